@@ -1,0 +1,1 @@
+//! Load generators and their answer checkers.

@@ -1,0 +1,1 @@
+//! Raft voters, placement and failure detection.

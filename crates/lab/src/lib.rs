@@ -1,0 +1,1 @@
+//! Many nodes in network namespaces, on shaped links.

@@ -1,0 +1,1 @@
+//! The lock table, free of I/O.

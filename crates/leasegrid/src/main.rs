@@ -1,0 +1,3 @@
+//! A database cluster with fenced leases and erasure-coded shards.
+
+fn main() {}

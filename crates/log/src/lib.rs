@@ -1,0 +1,1 @@
+//! A tablet's coded log, as its owner writes and recovers it.

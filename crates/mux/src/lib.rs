@@ -1,0 +1,1 @@
+//! The one connection between two nodes: lanes, credits and calls.

@@ -1,0 +1,1 @@
+//! Holds every third-party crate while the others are being written.

@@ -1,0 +1,1 @@
+//! Distributed queries: fragments, scans and the exchange.

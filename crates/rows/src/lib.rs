@@ -1,0 +1,1 @@
+//! A tablet's versioned rows: memtables, segments and scans.

@@ -1,0 +1,1 @@
+//! Immutable erasure-coded Parquet segments.

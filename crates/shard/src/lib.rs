@@ -1,0 +1,1 @@
+//! The shard store: erasure coding, the journal and fences.

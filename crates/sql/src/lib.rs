@@ -1,0 +1,1 @@
+//! The PostgreSQL protocol, the catalog and point statements.

@@ -1,0 +1,3 @@
+//! The tablet owner: leases, commits, checkpoints and takeover.
+
+pub mod protocol;

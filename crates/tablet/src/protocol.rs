@@ -1,0 +1,328 @@
+//! What gateways ask of tablet owners.
+//!
+//! Every answer but [`Refusal::Moved`] has authority: after the request arrived, the owner either saved
+//! an append or had its epoch confirmed. A gateway may send any request again.
+
+use std::time::Duration;
+
+use lg_types::{
+    Epoch, Error, Key, KeyRange, Mode, RequestId, Span, TableId, TabletId, Timestamp, Token, TxnId,
+};
+use lg_value::{Change, Layout, Row, Value};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// How long a transaction's leases and queued requests outlive the last word from its gateway.
+pub const TRANSACTION_TERM: Duration = Duration::from_secs(3);
+
+/// A page ends once its rows pass this size.
+pub const PAGE_BYTES: usize = 256 << 10;
+
+/// Something that one tablet can be asked. Its keys and spans are sorted and lie inside that tablet.
+pub trait Op: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: u16;
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Request<O> {
+    pub table: TableId,
+    pub tablet: TabletId,
+    /// An owner serves only its own epoch, and holds a request while it is still opening that epoch.
+    pub epoch: Epoch,
+    pub clock: Timestamp,
+    /// The layout version that the sender planned with, if it matters. Any other fails with
+    /// `STALE_PLAN`, also when the layout changed while the request waited.
+    pub layout: Option<u32>,
+    pub op: O,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Response<T> {
+    pub clock: Timestamp,
+    pub result: Result<T, Refusal>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Not served here, or no longer. This says nothing of the request's fate: send it to the successor.
+    Moved,
+    /// Final. Unless the state is `OUTCOME_UNKNOWN`, no copy of this request was or will be saved.
+    Failed(Error),
+}
+
+macro_rules! ops {
+    ($($method:literal $op:ty => $output:ty,)*) => {
+        $(impl Op for $op {
+            const METHOD: u16 = $method;
+            type Output = $output;
+        })*
+    };
+}
+
+ops! {
+    0x400 Read => Page,
+    0x401 Lock => Locked,
+    0x402 Unlock => (),
+    0x403 KeepAlive => (),
+    0x404 Blockers => Vec<TxnId>,
+    0x405 Commit => Timestamp,
+    0x406 Prepare => Vote,
+    0x407 Decide => (),
+    0x408 Apply => Applied,
+    0x409 Acquire => Vec<Token>,
+    0x40a Renew => Vec<bool>,
+    0x40b Release => Vec<bool>,
+    0x40c Use => Used,
+    0x40d Revoke => u32,
+    0x40e Now => Timestamp,
+    0x40f Pin => (),
+}
+
+/// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    /// What the lease covers, or any part of that.
+    pub span: Span,
+    /// For a transaction lease: the transaction has held `span` without a break since this grant.
+    pub token: Token,
+    /// For an explicit lease: the [`Acquire`] or [`Use`] that made the sender its user. Only the latest counts.
+    pub user: Option<RequestId>,
+}
+
+/// Identifies a request that saves something. The owner remembers its outcome, failures too.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Once {
+    pub id: RequestId,
+    /// This gateway will never again send an id below this. The owner may forget those outcomes, and
+    /// from then on fails such ids with `OUTCOME_UNKNOWN`.
+    pub settled_below: RequestId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    Forever,
+    /// Then fail with `LOCK_NOT_AVAILABLE`. Zero does not queue.
+    For(Duration),
+    /// Pass over the spans that are taken.
+    Skip,
+}
+
+/// How much of a request's spans to return.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Window {
+    pub max_rows: u32,
+    /// From the highest key down.
+    pub reverse: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub rows: Vec<(Key, Row)>,
+    /// The page was cut short: ask again for the spans' keys in this range.
+    pub rest: Option<KeyRange>,
+    /// The last write or delete among the keys that this page covers, even if later than the snapshot.
+    pub newest: Timestamp,
+}
+
+/// Reads without taking a lease. Waits only for undecided writes that it might have to see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub spans: Vec<Span>,
+    /// A snapshot, under which nothing may commit afterwards; or `None` for the latest saved rows.
+    pub at: Option<Timestamp>,
+    pub window: Window,
+    /// Explicit leases that must be live.
+    pub under: Vec<Hold>,
+}
+
+/// Takes transaction leases, span by span, and returns the latest rows under them.
+///
+/// Those taken before a failure stay held until [`Unlock`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lock {
+    pub txn: TxnId,
+    pub spans: Vec<Span>,
+    pub mode: Mode,
+    pub wait: Wait,
+    /// With [`Wait::Skip`], stop after taking this many spans; the rest count as skipped.
+    pub max_spans: u32,
+    pub window: Window,
+    /// Live explicit leases that `txn` acts under, inside `spans`. It does not wait for these.
+    pub under: Vec<Hold>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Locked {
+    pub token: Token,
+    /// Positions in `spans`.
+    pub skipped: Vec<u32>,
+    pub page: Page,
+}
+
+/// Ends a transaction's unprepared leases, and fails its queued requests with `QUERY_CANCELED`.
+/// The one answer that needs no authority: nothing rests on it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unlock {
+    pub txn: TxnId,
+    /// Only fail the queued requests.
+    pub keep_leases: bool,
+}
+
+/// Restarts the [`TRANSACTION_TERM`] of these transactions. Needs no authority: a commit checks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepAlive {
+    pub txns: Vec<TxnId>,
+}
+
+/// The transactions that `txn` waits for here: holders, and conflicting waiters ahead of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Blockers {
+    pub txn: TxnId,
+}
+
+/// One tablet's share of a transaction.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Writes {
+    /// Every lease that the transaction relied on here. An exclusive one covers each written key.
+    pub holds: Vec<Hold>,
+    /// `None` deletes.
+    pub rows: Vec<(Key, Option<Row>)>,
+    /// A new layout, under an exclusive lease on the whole tablet. A tablet has none until its first.
+    pub layout: Option<Layout>,
+}
+
+/// Commits a transaction that involves only this tablet, and ends its transaction leases, on failure too.
+/// With nothing to write it only confirms the holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub once: Once,
+    pub txn: TxnId,
+    pub writes: Writes,
+}
+
+/// Logs this tablet's share. The transaction is committed exactly when every tablet that overlaps
+/// `participants` has saved one, and its timestamp is their highest.
+///
+/// A refusal is saved before it is answered as [`Refusal::Failed`]. If no [`Decide`] follows soon,
+/// the participants ask each other. A tablet may get a `Prepare` for an id that it already committed
+/// (as a [`Commit`], before a split): it answers [`Vote::Committed`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub once: Once,
+    pub txn: TxnId,
+    pub writes: Writes,
+    pub participants: Vec<(TableId, KeyRange)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    Prepared(Timestamp),
+    Committed(Timestamp),
+}
+
+/// Applies or drops a prepared share and frees its leases, at once; answers when that is saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decide {
+    pub id: RequestId,
+    pub txn: TxnId,
+    /// The commit's timestamp, or `None` to abort.
+    pub commit: Option<Timestamp>,
+}
+
+/// A whole one-row statement: lease the key, compute, save, release. It waits as transaction `once.id`.
+/// Queued ones on the same key share a record, a token and an fsync.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Apply {
+    pub once: Once,
+    pub key: Key,
+    /// Act under this explicit lease instead of taking one.
+    pub under: Option<Hold>,
+    pub wait: Wait,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Applied {
+    /// The statement wrote or deleted the row.
+    pub affected: bool,
+    pub returned: Vec<Value>,
+}
+
+/// Takes explicit leases, all or none, and answers with their tokens once they are saved.
+/// `once.id` becomes their user.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Acquire {
+    pub once: Once,
+    /// Waits as this transaction. What it already holds turns explicit, and its other leases here end.
+    pub txn: TxnId,
+    /// Spans come whole, and the owner leases its part of each.
+    /// A range over several tablets brings its token, chosen once `txn` held all of them. If `txn` no
+    /// longer holds the span since a lower token, the request fails with `SERIALIZATION_FAILURE`.
+    pub spans: Vec<(Span, Option<Token>)>,
+    pub mode: Mode,
+    pub ttl: Duration,
+    pub wait: Wait,
+    pub role: String,
+    /// The client's name for this acquire. A live lease with the same name, role and span is renewed
+    /// and returned, and `once.id` becomes its user.
+    pub name: Option<String>,
+}
+
+/// An explicit lease, named by its token and by any key that it covers in this tablet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaseRef {
+    pub key: Key,
+    pub token: Token,
+}
+
+/// Starts a new term for each lease that is live. `false` means ended, durably.
+/// Another role's lease fails the request with `INSUFFICIENT_PRIVILEGE`, as in [`Release`] and [`Use`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renew {
+    pub leases: Vec<LeaseRef>,
+    pub role: String,
+}
+
+/// Ends leases, durably. `false` means that one had already ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub once: Once,
+    pub leases: Vec<LeaseRef>,
+    pub role: String,
+}
+
+/// Makes `once.id` the lease's user, and answers once the earlier user's admitted writes have settled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Use {
+    pub once: Once,
+    pub lease: LeaseRef,
+    pub role: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Used {
+    /// The lease's whole span as it was acquired, which may reach into other tablets.
+    pub span: Span,
+    pub mode: Mode,
+}
+
+/// Ends every explicit lease that overlaps `span`, durably, and counts them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revoke {
+    pub span: Span,
+}
+
+/// A timestamp at or above every write here that was acknowledged before this request was sent.
+/// Writes that were already prepared are resolved first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Now;
+
+/// Keeps a snapshot readable for another [`SNAPSHOT_TERM`]. Needs no authority: a read checks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    pub at: Timestamp,
+}
+
+/// How long an owner keeps a replaced version, or a pinned snapshot, without being asked to.
+pub const SNAPSHOT_TERM: Duration = Duration::from_secs(5);

@@ -1,0 +1,1 @@
+//! The gateway: routing, transactions and renewals.

@@ -1,0 +1,175 @@
+//! The cluster map, and the few things that other layers ask of the control plane that keeps it.
+//!
+//! Every node caches the map, and a cached map may be stale: safety never rests on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::{BootId, Epoch, Key, KeyRange, NodeId, TableId, TabletId};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub version: u64,
+    pub nodes: OrdMap<NodeId, Arc<NodeInfo>>,
+    /// A table's tablets by their first key. Together they cover every key.
+    pub tables: OrdMap<TableId, OrdMap<Key, Arc<TabletInfo>>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub boot: BootId,
+    pub state: NodeState,
+    /// The failure domain.
+    pub machine: String,
+    pub peer_addr: String,
+    pub sql_addr: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeState {
+    Up,
+    /// Suspected. It owns nothing, but its shards are expected back.
+    Down,
+    /// Serving, while its tablets and shards move away.
+    Draining,
+    /// Lost for good. Nobody waits for it, and its shards are rebuilt elsewhere.
+    Removed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TabletInfo {
+    pub id: TabletId,
+    pub table: TableId,
+    pub range: KeyRange,
+    /// Rises at every assignment, also when the same node restarts or must reopen its log.
+    pub epoch: Epoch,
+    /// The only process that may open `epoch`.
+    pub owner: Member,
+    /// Where the owner should put this epoch's log and new segments: six to eight stores, itself first.
+    pub group: Vec<NodeId>,
+    /// The log that holds the tablet's state, or `None` before its first. It is an older epoch's until
+    /// the owner has copied that state to a new log and [`Command::Open`] has succeeded.
+    pub log: Option<LogRef>,
+    /// Control would like the owner to hand the tablet over to this node.
+    pub move_to: Option<NodeId>,
+}
+
+/// One run of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub node: NodeId,
+    pub boot: BootId,
+}
+
+/// Where one epoch's log lives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogRef {
+    pub epoch: Epoch,
+    pub members: Vec<Member>,
+}
+
+/// One half of a split tablet. Its owner has already saved its state in `log`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Half {
+    pub id: TabletId,
+    pub log: LogRef,
+}
+
+/// A change to the map. Those that name an epoch apply only while it is the tablet's current one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Adds a table with one empty tablet, unless it exists.
+    CreateTable {
+        table: TableId,
+    },
+    DropTable {
+        table: TableId,
+    },
+    /// Makes `log` the tablet's state, if `log.epoch` is current. Only then may the owner serve.
+    Open {
+        table: TableId,
+        tablet: TabletId,
+        log: LogRef,
+    },
+    /// Starts a new epoch with a fresh group: on `to` if it is up, or else wherever control likes.
+    Reassign {
+        table: TableId,
+        tablet: TabletId,
+        epoch: Epoch,
+        to: Option<NodeId>,
+    },
+    /// Replaces a tablet by two open ones, with the same owner, cut before `at`.
+    Split {
+        table: TableId,
+        tablet: TabletId,
+        epoch: Epoch,
+        at: Key,
+        left: Half,
+        right: Half,
+    },
+}
+
+/// An owner's account of one tablet, for balancing and for `status`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TabletReport {
+    pub requests_per_second: f32,
+    pub bytes: u64,
+    /// Why it is not writable at full redundancy, in words for an operator.
+    pub trouble: Option<String>,
+}
+
+/// The control plane did not answer in time. The command may still apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ControlUnavailable;
+
+#[async_trait::async_trait]
+pub trait Control: Send + Sync + 'static {
+    /// This node's cached map. Its version only rises.
+    fn watch(&self) -> watch::Receiver<Arc<ClusterMap>>;
+
+    fn map(&self) -> Arc<ClusterMap>;
+
+    /// Brings the cached map up to every change committed before this call.
+    async fn refresh(&self) -> Result<(), ControlUnavailable>;
+
+    /// Returns once the cached map shows what came of `command`, so the caller reads its fate there.
+    /// Sending a command twice is harmless.
+    async fn propose(&self, command: Command) -> Result<(), ControlUnavailable>;
+
+    /// Replaces this node's account of the tablets it owns. Called a few times a second.
+    fn report(&self, tablets: BTreeMap<TabletId, TabletReport>);
+}
+
+impl ClusterMap {
+    /// The tablet that holds `key`.
+    pub fn tablet_at(&self, table: TableId, key: &Key) -> Option<&Arc<TabletInfo>> {
+        self.tables.get(&table)?.get_prev(key).map(|(_, tablet)| tablet)
+    }
+
+    /// The tablets that overlap `range`, in key order.
+    pub fn tablets_in<'a>(
+        &'a self,
+        table: TableId,
+        range: &'a KeyRange,
+    ) -> impl Iterator<Item = &'a Arc<TabletInfo>> {
+        let first = self.tablet_at(table, &range.start).zip(self.tables.get(&table));
+        let from_first = first.into_iter().flat_map(|(first, all)| all.range(first.range.start.clone()..));
+        from_first.map(|(_, tablet)| tablet).take_while(|tablet| tablet.range.overlaps(range))
+    }
+
+    pub fn tablets(&self) -> impl Iterator<Item = &Arc<TabletInfo>> {
+        self.tables.values().flat_map(OrdMap::values)
+    }
+}
+
+impl TabletInfo {
+    /// Whether the owner has finished taking it over.
+    pub fn is_open(&self) -> bool {
+        self.log.as_ref().is_some_and(|log| log.epoch == self.epoch)
+    }
+}

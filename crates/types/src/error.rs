@@ -1,0 +1,135 @@
+//! Errors as a client sees them: a SQLSTATE that says what to do next, and words that name the cause.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlState(pub [u8; 5]);
+
+macro_rules! states {
+    ($($name:ident = $code:literal,)*) => {
+        impl SqlState {
+            $(pub const $name: SqlState = SqlState(*$code);)*
+        }
+    };
+}
+
+// PostgreSQL's codes, and 55L01, which is ours.
+states! {
+    CONNECTION_FAILURE = b"08006",
+    PROTOCOL_VIOLATION = b"08P01",
+    FEATURE_NOT_SUPPORTED = b"0A000",
+    CARDINALITY_VIOLATION = b"21000",
+    STRING_TOO_LONG = b"22001",
+    NUMERIC_OUT_OF_RANGE = b"22003",
+    NULL_NOT_ALLOWED = b"22004",
+    INVALID_DATETIME_FORMAT = b"22007",
+    DATETIME_OVERFLOW = b"22008",
+    DIVISION_BY_ZERO = b"22012",
+    INVALID_ENCODING = b"22021",
+    INVALID_PARAMETER_VALUE = b"22023",
+    INVALID_TEXT = b"22P02",
+    INVALID_BINARY = b"22P03",
+    BAD_COPY_FORMAT = b"22P04",
+    NOT_NULL_VIOLATION = b"23502",
+    UNIQUE_VIOLATION = b"23505",
+    CHECK_VIOLATION = b"23514",
+    ACTIVE_TRANSACTION = b"25001",
+    READ_ONLY_TRANSACTION = b"25006",
+    NO_ACTIVE_TRANSACTION = b"25P01",
+    IN_FAILED_TRANSACTION = b"25P02",
+    IDLE_IN_TRANSACTION_TIMEOUT = b"25P03",
+    INVALID_PASSWORD = b"28P01",
+    SERIALIZATION_FAILURE = b"40001",
+    OUTCOME_UNKNOWN = b"40003",
+    DEADLOCK = b"40P01",
+    INSUFFICIENT_PRIVILEGE = b"42501",
+    SYNTAX_ERROR = b"42601",
+    DUPLICATE_COLUMN = b"42701",
+    AMBIGUOUS_COLUMN = b"42702",
+    UNDEFINED_COLUMN = b"42703",
+    UNDEFINED_OBJECT = b"42704",
+    DUPLICATE_OBJECT = b"42710",
+    GROUPING_ERROR = b"42803",
+    DATATYPE_MISMATCH = b"42804",
+    CANNOT_COERCE = b"42846",
+    UNDEFINED_FUNCTION = b"42883",
+    UNDEFINED_TABLE = b"42P01",
+    DUPLICATE_TABLE = b"42P07",
+    INSUFFICIENT_RESOURCES = b"53000",
+    DISK_FULL = b"53100",
+    OUT_OF_MEMORY = b"53200",
+    TOO_MANY_CONNECTIONS = b"53300",
+    LIMIT_EXCEEDED = b"54000",
+    STATEMENT_TOO_COMPLEX = b"54001",
+    NOT_IN_PREREQUISITE_STATE = b"55000",
+    LEASE_LOST = b"55L01",
+    LOCK_NOT_AVAILABLE = b"55P03",
+    QUERY_CANCELED = b"57014",
+    CANNOT_CONNECT_NOW = b"57P03",
+    SYSTEM_ERROR = b"58000",
+    IO_ERROR = b"58030",
+    SNAPSHOT_TOO_OLD = b"72000",
+    INTERNAL_ERROR = b"XX000",
+    DATA_CORRUPTED = b"XX001",
+}
+
+impl SqlState {
+    /// A plan was made for an older table definition. The SQL layer plans again; clients never see it.
+    pub const STALE_PLAN: SqlState = SqlState(*b"40L01");
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+}
+
+impl fmt::Debug for SqlState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Error {
+    pub state: SqlState,
+    pub message: String,
+    pub detail: Option<String>,
+}
+
+impl Error {
+    pub fn new(state: SqlState, message: impl Into<String>) -> Error {
+        Error { state, message: message.into(), detail: None }
+    }
+
+    pub fn unsupported(feature: impl fmt::Display) -> Error {
+        Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{feature} is not supported"))
+    }
+
+    /// A broken invariant: our bug, not the client's.
+    pub fn internal(cause: impl fmt::Display) -> Error {
+        Error::new(SqlState::INTERNAL_ERROR, cause.to_string())
+    }
+
+    pub fn with_detail(self, detail: impl Into<String>) -> Error {
+        Error { detail: Some(detail.into()), ..self }
+    }
+}
+
+/// `error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")`
+#[macro_export]
+macro_rules! error {
+    ($state:ident, $($message:tt)+) => {
+        $crate::Error::new($crate::SqlState::$state, format!($($message)+))
+    };
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({:?})", self.message, self.state)
+    }
+}
+
+impl std::error::Error for Error {}

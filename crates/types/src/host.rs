@@ -1,0 +1,87 @@
+//! What a node takes from its machine: time, randomness and threads. A simulator supplies its own.
+//!
+//! Leases, logs and the transport share the node's core runtime, where nothing may block or compute
+//! for more than about 100 µs. Everything longer goes to [`Host::blocking`] or [`Host::background`].
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinHandle;
+
+use crate::{BootId, Clock, NodeId};
+
+pub struct Host {
+    pub node: NodeId,
+    pub boot: BootId,
+    pub clock: Clock,
+    rng: Mutex<fastrand::Rng>,
+    simulated: bool,
+}
+
+impl Host {
+    pub fn real(node: NodeId) -> Arc<Host> {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        // The standard library keys this hasher from the operating system's entropy.
+        let seed = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), unix_time);
+        Host::new(node, unix_time, seed, false)
+    }
+
+    /// Runs everything on the current runtime, so that a seed decides the whole run.
+    pub fn simulated(node: NodeId, unix_time: Duration, seed: u64) -> Arc<Host> {
+        Host::new(node, unix_time, seed, true)
+    }
+
+    fn new(node: NodeId, unix_time: Duration, seed: u64, simulated: bool) -> Arc<Host> {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let boot = BootId(rng.u64(..));
+        Arc::new(Host { node, boot, clock: Clock::new(node, unix_time), rng: Mutex::new(rng), simulated })
+    }
+
+    pub fn random(&self) -> u64 {
+        self.rng.lock().u64(..)
+    }
+
+    /// Short work that a client is waiting for, such as a disk read or a page's decoding.
+    pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.simulated { work() } else { join(tokio::task::spawn_blocking(work)).await }
+    }
+
+    /// Heavy work, such as compaction, on threads that give way to all others.
+    pub async fn background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        join(self.background_runtime().spawn(async { work() })).await
+    }
+
+    /// The low-priority runtime, started on first use. Queries run here.
+    pub fn background_runtime(&self) -> Handle {
+        static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+        if self.simulated {
+            return Handle::current();
+        }
+        let start = || {
+            let mut builder = Builder::new_multi_thread();
+            builder.thread_name("background").thread_stack_size(16 << 20).on_thread_start(lower_priority);
+            builder.enable_all().build().expect("the background threads start")
+        };
+        RUNTIME.get_or_init(start).handle().clone()
+    }
+}
+
+async fn join<T>(task: JoinHandle<T>) -> T {
+    match task.await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop this task too.
+        Err(Err(_cancelled)) => std::future::pending().await,
+    }
+}
+
+/// Any waking thread of normal priority preempts this one at once.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the call reads one valid struct and changes only the calling thread's scheduling.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
+    }
+}

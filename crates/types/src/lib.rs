@@ -1,0 +1,19 @@
+//! The vocabulary that every layer shares: identities, keys, the clock, errors and the cluster map.
+
+mod clock;
+pub mod cluster;
+mod error;
+mod host;
+mod id;
+mod key;
+
+pub use clock::{Clock, Timestamp, Token};
+pub use error::{Error, Result, SqlState};
+pub use host::Host;
+pub use id::{BootId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
+pub use key::{Key, KeyRange, Mode, Span};
+
+/// Iterates in the same order on every run, so that a simulator's seed replays exactly.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// See [`HashMap`].
+pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
