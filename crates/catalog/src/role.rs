@@ -1,0 +1,70 @@
+//! Roles, and what each may do.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lg_types::{Result, error};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Oid, no_such_relation};
+
+/// The grantee that stands for every role.
+pub const PUBLIC: &str = "public";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: Oid,
+    pub name: String,
+    pub superuser: bool,
+    pub login: bool,
+    /// May create tables, views and sequences.
+    pub create: bool,
+    /// A SCRAM verifier in PostgreSQL's notation. Never show it.
+    pub verifier: Option<String>,
+    /// It has these roles' privileges too.
+    pub member_of: BTreeSet<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Privilege {
+    Select,
+    Insert,
+    /// Also needed to lease rows, in either mode.
+    Update,
+    Delete,
+    Truncate,
+    /// Of a sequence.
+    Usage,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    pub owner: String,
+    pub grants: BTreeMap<String, BTreeSet<Privilege>>,
+}
+
+impl Catalog {
+    pub fn is_superuser(&self, role: &str) -> bool {
+        self.roles.get(role).is_some_and(|role| role.superuser)
+    }
+
+    /// Whether `role` is `other`, or a member of it through any chain. Membership has no cycles.
+    pub fn is_member(&self, role: &str, other: &str) -> bool {
+        let groups = self.roles.get(role).into_iter().flat_map(|role| &role.member_of);
+        role == other || groups.into_iter().any(|group| self.is_member(group, other))
+    }
+
+    pub fn acts_as(&self, role: &str, other: &str) -> bool {
+        self.is_superuser(role) || self.is_member(role, other)
+    }
+
+    pub fn check_privilege(&self, role: &str, relation: &str, privilege: Privilege) -> Result<()> {
+        let access = self.access(relation).ok_or_else(|| no_such_relation(relation))?;
+        let granted = |(grantee, privileges): (&String, &BTreeSet<Privilege>)| {
+            privileges.contains(&privilege) && (grantee == PUBLIC || self.is_member(role, grantee))
+        };
+        if self.acts_as(role, &access.owner) || access.grants.iter().any(granted) {
+            return Ok(());
+        }
+        Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for relation {relation}"))
+    }
+}
