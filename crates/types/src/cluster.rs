@@ -15,6 +15,8 @@ use crate::{BootId, Epoch, Key, KeyRange, NodeId, TableId, TabletId};
 pub struct ClusterMap {
     pub version: u64,
     pub nodes: OrdMap<NodeId, Arc<NodeInfo>>,
+    /// The nodes whose Raft log holds this map.
+    pub voters: Vec<NodeId>,
     /// A table's tablets by their first key. Together they cover every key.
     pub tables: OrdMap<TableId, OrdMap<Key, Arc<TabletInfo>>>,
 }
@@ -28,6 +30,9 @@ pub struct NodeInfo {
     pub machine: String,
     pub peer_addr: String,
     pub sql_addr: String,
+    pub http_addr: String,
+    /// An operator asked to drain it. Unlike [`NodeState::Draining`], this outlasts a spell of being down.
+    pub drain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +42,8 @@ pub enum NodeState {
     Down,
     /// Serving, while its tablets and shards move away.
     Draining,
+    /// Serving, while its tablets move away before a restart. Its shards stay.
+    Stopping,
     /// Lost for good. Nobody waits for it, and its shards are rebuilt elsewhere.
     Removed,
 }
@@ -55,7 +62,8 @@ pub struct TabletInfo {
     /// The log that holds the tablet's state, or `None` before its first. It is an older epoch's until
     /// the owner has copied that state to a new log and [`Command::Open`] has succeeded.
     pub log: Option<LogRef>,
-    /// Control would like the owner to hand the tablet over to this node.
+    /// Control would like the owner to hand the tablet over to this node. If that is the owner itself,
+    /// the tablet only needs a fresh group.
     pub move_to: Option<NodeId>,
 }
 
@@ -121,6 +129,18 @@ pub struct TabletReport {
     pub bytes: u64,
     /// Why it is not writable at full redundancy, in words for an operator.
     pub trouble: Option<String>,
+    /// Stores that hold shards of its segments. A drain is finished once no tablet names the node.
+    pub stores: Vec<NodeId>,
+}
+
+/// The state of the whole cluster, gathered from every owner.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Health {
+    pub leader: NodeId,
+    /// In words for an operator. Empty exactly when all data is writable at full redundancy.
+    pub problems: Vec<String>,
+    /// Worth knowing, but no threat to data.
+    pub notes: Vec<String>,
 }
 
 /// The control plane did not answer in time. The command may still apply.
@@ -143,9 +163,42 @@ pub trait Control: Send + Sync + 'static {
 
     /// Replaces this node's account of the tablets it owns. Called a few times a second.
     fn report(&self, tablets: BTreeMap<TabletId, TabletReport>);
+
+    /// Every owner's latest account of its tablets.
+    async fn reports(&self) -> Result<BTreeMap<TabletId, TabletReport>, ControlUnavailable>;
+
+    async fn health(&self) -> Result<Health, ControlUnavailable>;
+}
+
+impl NodeState {
+    /// Whether the node is believed to be running and answering.
+    pub fn is_live(self) -> bool {
+        matches!(self, NodeState::Up | NodeState::Draining | NodeState::Stopping)
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            NodeState::Up => "up",
+            NodeState::Down => "down",
+            NodeState::Draining => "draining",
+            NodeState::Stopping => "stopping",
+            NodeState::Removed => "removed",
+        }
+    }
+}
+
+impl NodeInfo {
+    pub fn member(&self) -> Member {
+        Member { node: self.id, boot: self.boot }
+    }
 }
 
 impl ClusterMap {
+    /// Whether this very run of a node is believed to be answering.
+    pub fn is_live(&self, member: Member) -> bool {
+        self.nodes.get(&member.node).is_some_and(|node| node.boot == member.boot && node.state.is_live())
+    }
+
     /// The tablet that holds `key`.
     pub fn tablet_at(&self, table: TableId, key: &Key) -> Option<&Arc<TabletInfo>> {
         self.tables.get(&table)?.get_prev(key).map(|(_, tablet)| tablet)

@@ -1,0 +1,54 @@
+//! The map changes only by deltas. The leader works one out, Raft orders it, and every node applies it.
+//!
+//! A delta holds results, not commands, so nodes need not agree on how placement works, only on its
+//! outcome. It applies to exactly one version, so a deposed leader's plans come to nothing.
+
+use std::sync::Arc;
+
+use lg_types::cluster::{ClusterMap, NodeInfo, TabletInfo};
+use lg_types::{NodeId, TableId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Delta {
+    /// The version that it was planned on.
+    pub base: u64,
+    pub edits: Vec<Edit>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edit {
+    Node(Arc<NodeInfo>),
+    /// Replaces the tablet that has the same first key.
+    Tablet(Arc<TabletInfo>),
+    DropTable(TableId),
+    Voters(Vec<NodeId>),
+}
+
+impl Delta {
+    /// Returns whether `map` changed.
+    pub fn apply(&self, map: &mut ClusterMap) -> bool {
+        let applies = map.version == self.base && !self.edits.is_empty();
+        if applies {
+            self.edits.iter().for_each(|edit| edit.apply(map));
+            map.version += 1;
+        }
+        applies
+    }
+}
+
+impl Edit {
+    pub fn apply(&self, map: &mut ClusterMap) {
+        match self {
+            Edit::Node(node) => drop(map.nodes.insert(node.id, node.clone())),
+            Edit::Tablet(tablet) => {
+                map.tables
+                    .entry(tablet.table)
+                    .or_default()
+                    .insert(tablet.range.start.clone(), tablet.clone());
+            }
+            Edit::DropTable(table) => drop(map.tables.remove(table)),
+            Edit::Voters(voters) => map.voters.clone_from(voters),
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! A control plane inside one process, for tests of the layers above it.
+//!
+//! It follows the same rules as the real one, but has no Raft, and detects and balances nothing by itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lg_types::cluster::{
+    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodeState, TabletReport,
+};
+use lg_types::{Host, NodeId, TabletId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::planner::Planner;
+
+/// Join at least six nodes before creating a table.
+#[derive(Clone)]
+pub struct LocalCluster(Arc<Shared>);
+
+struct Shared {
+    planner: Mutex<Planner>,
+    map: watch::Sender<Arc<ClusterMap>>,
+    nodes: Mutex<BTreeMap<NodeId, Arc<LocalControl>>>,
+}
+
+struct LocalControl {
+    cluster: std::sync::Weak<Shared>,
+    map: watch::Sender<Arc<ClusterMap>>,
+    cut_off: Mutex<bool>,
+    report: Mutex<BTreeMap<TabletId, TabletReport>>,
+}
+
+impl Default for LocalCluster {
+    fn default() -> LocalCluster {
+        let planner = Mutex::new(Planner::new(ClusterMap::default(), 0));
+        LocalCluster(Arc::new(Shared { planner, map: watch::Sender::default(), nodes: Mutex::default() }))
+    }
+}
+
+impl LocalCluster {
+    /// Adds a node on a machine of its own. A new boot of a known node gives its tablets new epochs, and
+    /// leaves the old boot's handle cut off. Handles work for as long as the cluster is kept.
+    pub fn join(&self, host: &Host) -> Arc<dyn Control> {
+        let control = Arc::new(LocalControl {
+            cluster: Arc::downgrade(&self.0),
+            map: watch::Sender::new(self.map()),
+            cut_off: Mutex::new(false),
+            report: Mutex::default(),
+        });
+        if let Some(old) = self.0.nodes.lock().insert(host.node, control.clone()) {
+            *old.cut_off.lock() = true;
+        }
+        let node = NodeInfo {
+            id: host.node,
+            boot: host.boot,
+            state: NodeState::Up,
+            machine: format!("machine-{:04}", host.node.0),
+            peer_addr: String::new(),
+            sql_addr: String::new(),
+            http_addr: String::new(),
+            drain: false,
+        };
+        self.change(|planner| planner.join(node));
+        control
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.0.map.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.0.map.subscribe()
+    }
+
+    /// A node that is down or removed loses its tablets at once.
+    pub fn set_state(&self, node: NodeId, state: NodeState) {
+        self.change(|planner| planner.set_state(node, state));
+    }
+
+    /// Sets `move_to`, as the balancer would. [`Command::Reassign`] moves a tablet by force.
+    pub fn request_move(&self, tablet: TabletId, to: NodeId) {
+        self.change(|planner| planner.request_move(tablet, Some(to)));
+    }
+
+    pub fn command(&self, command: Command) {
+        self.change(|planner| planner.command(command));
+    }
+
+    /// While a node is cut off its map stays as it was, and its calls fail.
+    pub fn cut_off(&self, node: NodeId, cut_off: bool) {
+        *self.0.nodes.lock()[&node].cut_off.lock() = cut_off;
+        self.change(|_| ());
+    }
+
+    /// What the owners last reported of their tablets.
+    pub fn reports(&self) -> BTreeMap<TabletId, TabletReport> {
+        let (map, nodes) = (self.map(), self.0.nodes.lock());
+        let report = |tablet: &Arc<lg_types::cluster::TabletInfo>| {
+            Some((tablet.id, nodes[&tablet.owner.node].report.lock().get(&tablet.id)?.clone()))
+        };
+        map.tablets().filter_map(report).collect()
+    }
+
+    fn change(&self, event: impl FnOnce(&mut Planner)) {
+        let mut planner = self.0.planner.lock();
+        event(&mut planner);
+        planner.finish();
+        let map = Arc::new(planner.map().clone());
+        let nodes = self.0.nodes.lock();
+        let reachable = nodes.values().filter(|node| !*node.cut_off.lock());
+        for cached in reachable.map(|node| &node.map).chain([&self.0.map]) {
+            cached.send_if_modified(|old| std::mem::replace(old, map.clone()).version != map.version);
+        }
+    }
+}
+
+impl LocalControl {
+    async fn reach(&self) -> Result<LocalCluster, ControlUnavailable> {
+        // A real call takes time, and a caller that retries at once must not spin.
+        let cut_off = *self.cut_off.lock();
+        tokio::time::sleep(std::time::Duration::from_millis(if cut_off { 100 } else { 1 })).await;
+        self.cluster.upgrade().filter(|_| !*self.cut_off.lock()).map(LocalCluster).ok_or(ControlUnavailable)
+    }
+}
+
+#[async_trait::async_trait]
+impl Control for LocalControl {
+    fn watch(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.map.subscribe()
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    async fn refresh(&self) -> Result<(), ControlUnavailable> {
+        self.reach().await.map(drop)
+    }
+
+    async fn propose(&self, command: Command) -> Result<(), ControlUnavailable> {
+        self.reach().await.map(|cluster| cluster.command(command))
+    }
+
+    fn report(&self, tablets: BTreeMap<TabletId, TabletReport>) {
+        *self.report.lock() = tablets;
+    }
+
+    async fn reports(&self) -> Result<BTreeMap<TabletId, TabletReport>, ControlUnavailable> {
+        Ok(self.reach().await?.reports())
+    }
+
+    async fn health(&self) -> Result<Health, ControlUnavailable> {
+        let problems = self.reports().await?.into_values().filter_map(|report| report.trouble).collect();
+        Ok(Health { problems, ..Health::default() })
+    }
+}

@@ -1,0 +1,98 @@
+//! Which stores share a group.
+//!
+//! Nodes stand on a ring in which neighbours are on different machines, and an owner's group is itself
+//! and the next seven. So there are only as many groups as nodes, each node serves in about eight, and
+//! three random failures seldom fall in one.
+
+use std::collections::BTreeMap;
+
+use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::{HashMap, NodeId};
+
+/// A write needs six stores, one for each shard.
+pub const MIN_NODES: usize = 6;
+/// Six stores and two spares.
+pub const GROUP_SIZE: usize = 8;
+
+#[derive(Clone, Default)]
+pub struct Ring {
+    seats: Vec<Seat>,
+    seat_of: HashMap<NodeId, usize>,
+    machines: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Seat {
+    node: NodeId,
+    machine: usize,
+    state: NodeState,
+}
+
+impl Ring {
+    pub fn new(map: &ClusterMap) -> Ring {
+        let mut by_machine = BTreeMap::<&str, Vec<_>>::new();
+        for node in map.nodes.values().filter(|node| node.state != NodeState::Removed) {
+            by_machine.entry(&node.machine).or_default().push(node);
+        }
+        // Each machine's nodes are spaced evenly around the ring, however many it has.
+        let mut spaced = Vec::new();
+        for (machine, nodes) in by_machine.values().enumerate() {
+            for (rank, node) in nodes.iter().enumerate() {
+                let angle = ((2 * rank + 1) << 24) / nodes.len();
+                spaced.push((angle, Seat { node: node.id, machine, state: node.state }));
+            }
+        }
+        spaced.sort_by_key(|(angle, _)| *angle);
+        let seats: Vec<Seat> = spaced.into_iter().map(|(_, seat)| seat).collect();
+        let seat_of = seats.iter().enumerate().map(|(index, seat)| (seat.node, index)).collect();
+        Ring { seats, seat_of, machines: by_machine.len() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.seats.len()
+    }
+
+    /// `owner` and up to seven nodes that are up. Others are taken only to make six.
+    pub fn group(&self, owner: NodeId) -> Vec<NodeId> {
+        let mut group = vec![owner];
+        self.extend(&mut group, GROUP_SIZE, |_, state| state == NodeState::Up);
+        self.extend(&mut group, MIN_NODES, |_, state| state.is_live());
+        self.extend(&mut group, MIN_NODES, |_, _| true);
+        group
+    }
+
+    /// Walks on from the first of `chosen`, adding nodes on the machines least used so far.
+    pub fn extend(
+        &self,
+        chosen: &mut Vec<NodeId>,
+        size: usize,
+        eligible: impl Fn(NodeId, NodeState) -> bool,
+    ) {
+        let start = chosen.first().and_then(|first| self.seat_of.get(first)).copied().unwrap_or(0);
+        let mut used = vec![0; self.machines];
+        for seat in chosen.iter().filter_map(|node| self.seat_of.get(node)) {
+            used[self.seats[*seat].machine] += 1;
+        }
+        for per_machine in 1..=size {
+            for seat in self.seats[start..].iter().chain(&self.seats[..start]) {
+                if chosen.len() >= size {
+                    return;
+                }
+                if used[seat.machine] < per_machine
+                    && eligible(seat.node, seat.state)
+                    && !chosen.contains(&seat.node)
+                {
+                    used[seat.machine] += 1;
+                    chosen.push(seat.node);
+                }
+            }
+        }
+    }
+
+    /// The most nodes of `group` that one machine holds.
+    pub fn crowding(&self, group: &[NodeId]) -> usize {
+        let machine = |node| self.seat_of.get(node).map(|seat| self.seats[*seat].machine);
+        let sharing = |node| group.iter().filter(|other| machine(other) == machine(node)).count();
+        group.iter().map(sharing).max().unwrap_or(0)
+    }
+}

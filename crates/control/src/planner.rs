@@ -1,0 +1,229 @@
+//! The rules of the map, free of I/O: events go in, and a [`Delta`] comes out.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lg_types::cluster::{ClusterMap, Command, Half, Member, NodeInfo, NodeState, TabletInfo};
+use lg_types::{Epoch, HashMap, KeyRange, NodeId, TableId, TabletId};
+
+use crate::delta::{Delta, Edit};
+use crate::placement::{MIN_NODES, Ring};
+
+pub struct Planner {
+    /// The committed map with `edits` applied.
+    map: ClusterMap,
+    edits: Vec<Edit>,
+    tablets: HashMap<TabletId, Arc<TabletInfo>>,
+    owned: HashMap<NodeId, BTreeSet<TabletId>>,
+    /// Built on demand, since a thousand nodes may join in one delta.
+    ring: Option<Ring>,
+    rng: fastrand::Rng,
+}
+
+impl Planner {
+    pub fn new(map: ClusterMap, seed: u64) -> Planner {
+        let mut planner = Planner {
+            map: map.clone(),
+            edits: Vec::new(),
+            tablets: HashMap::default(),
+            owned: HashMap::default(),
+            ring: None,
+            rng: fastrand::Rng::with_seed(seed),
+        };
+        map.tablets().for_each(|tablet| planner.index(tablet));
+        planner
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    pub fn ring(&mut self) -> &Ring {
+        self.ring.get_or_insert_with(|| Ring::new(&self.map))
+    }
+
+    pub fn tablet(&self, id: TabletId) -> Option<&Arc<TabletInfo>> {
+        self.tablets.get(&id)
+    }
+
+    /// Ends a batch of events. If its delta does not commit, the planner must be thrown away.
+    pub fn finish(&mut self) -> Delta {
+        if self.edits.iter().any(|edit| matches!(edit, Edit::Node(_))) {
+            self.rehome();
+        }
+        let delta = Delta { base: self.map.version, edits: std::mem::take(&mut self.edits) };
+        self.map.version += u64::from(!delta.edits.is_empty());
+        delta
+    }
+
+    pub fn command(&mut self, command: Command) {
+        match command {
+            Command::CreateTable { table } => self.create_table(table),
+            Command::DropTable { table } => {
+                let Some(tablets) = self.map.tables.get(&table).cloned() else { return };
+                tablets.values().for_each(|tablet| self.unindex(tablet.id));
+                self.edit(Edit::DropTable(table));
+            }
+            Command::Open { tablet, log, .. } => {
+                if let Some(tablet) = self.current(tablet, log.epoch).filter(|tablet| !tablet.is_open()) {
+                    self.put(TabletInfo { log: Some(log), ..tablet });
+                }
+            }
+            Command::Reassign { tablet, epoch, to, .. } => {
+                let Some(tablet) = self.current(tablet, epoch) else { return };
+                let wanted = to.and_then(|to| self.map.nodes.get(&to)).filter(|to| to.state == NodeState::Up);
+                let owner = wanted.map(|node| node.member()).or_else(|| self.successor(&tablet));
+                self.assign(owner.unwrap_or(tablet.owner), tablet);
+            }
+            Command::Split { tablet, epoch, at, left, right, .. } => {
+                let Some(parent) = self.current(tablet, epoch).filter(TabletInfo::is_open) else { return };
+                let new_ids =
+                    left.id != right.id && [left.id, right.id].iter().all(|id| self.tablet(*id).is_none());
+                if !new_ids || at == parent.range.start || !parent.range.contains(&at) {
+                    return;
+                }
+                self.unindex(parent.id);
+                let below = KeyRange { start: parent.range.start.clone(), end: Some(at.clone()) };
+                let above = KeyRange { start: at, end: parent.range.end.clone() };
+                for (Half { id, log }, range) in [(left, below), (right, above)] {
+                    self.put(TabletInfo {
+                        id,
+                        range,
+                        epoch: log.epoch,
+                        log: Some(log),
+                        move_to: None,
+                        ..parent.clone()
+                    });
+                }
+            }
+        }
+    }
+
+    /// A node has started, or has come back from being thought down. A removed one stays removed.
+    pub fn join(&mut self, mut node: NodeInfo) {
+        let known = self.map.nodes.get(&node.id);
+        if known.is_some_and(|known| known.state == NodeState::Removed) || self.map.is_live(node.member()) {
+            return;
+        }
+        node.drain = known.is_some_and(|known| known.drain);
+        node.state = if node.drain { NodeState::Draining } else { NodeState::Up };
+        self.edit(Edit::Node(Arc::new(node)));
+    }
+
+    /// Changes a node that has not been removed.
+    pub fn update_node(&mut self, id: NodeId, change: impl FnOnce(&mut NodeInfo)) {
+        let Some(old) = self.map.nodes.get(&id).filter(|node| node.state != NodeState::Removed) else {
+            return;
+        };
+        let mut new = NodeInfo::clone(old);
+        change(&mut new);
+        if new != **old {
+            self.edit(Edit::Node(Arc::new(new)));
+        }
+    }
+
+    pub fn set_state(&mut self, id: NodeId, state: NodeState) {
+        self.update_node(id, |node| node.state = state);
+    }
+
+    pub fn set_drain(&mut self, id: NodeId, drain: bool) {
+        self.update_node(id, |node| {
+            node.drain = drain;
+            if matches!(node.state, NodeState::Up | NodeState::Draining) {
+                node.state = if drain { NodeState::Draining } else { NodeState::Up };
+            }
+        });
+    }
+
+    pub fn set_voters(&mut self, voters: Vec<NodeId>) {
+        if self.map.voters != voters {
+            self.edit(Edit::Voters(voters));
+        }
+    }
+
+    /// Asks the owner to hand a tablet over when it is ready to.
+    pub fn request_move(&mut self, tablet: TabletId, move_to: Option<NodeId>) {
+        if let Some(tablet) = self.tablet(tablet).filter(|tablet| tablet.move_to != move_to) {
+            self.put(TabletInfo { move_to, ..TabletInfo::clone(tablet) });
+        }
+    }
+
+    fn create_table(&mut self, table: TableId) {
+        if self.map.tables.contains_key(&table) || self.ring().len() < MIN_NODES {
+            return;
+        }
+        let Some(owner) = self.least_busy(self.map.nodes.keys().copied()) else { return };
+        let (id, group) = (TabletId(self.rng.u64(..)), self.ring().group(owner.node));
+        let range = KeyRange::default();
+        self.put(TabletInfo { id, table, range, epoch: Epoch(1), owner, group, log: None, move_to: None });
+    }
+
+    /// Gives a new epoch to each tablet that cannot go on in its present one.
+    fn rehome(&mut self) {
+        let live = |map: &ClusterMap, group: &[NodeId]| {
+            group.iter().filter(|node| map.nodes[*node].state.is_live()).count()
+        };
+        for tablet in self.map.clone().tablets() {
+            let node = self.map.nodes[&tablet.owner.node].clone();
+            let owner = if !node.state.is_live() {
+                self.successor(tablet)
+            } else if node.boot != tablet.owner.boot {
+                Some(node.member())
+            } else if !tablet.is_open() && live(&self.map, &tablet.group) < MIN_NODES {
+                let fresh = self.ring().group(node.id);
+                (live(&self.map, &fresh) >= MIN_NODES).then_some(tablet.owner)
+            } else {
+                None
+            };
+            if let Some(owner) = owner {
+                self.assign(owner, TabletInfo::clone(tablet));
+            }
+        }
+    }
+
+    /// A member of the old group if possible, as it already holds shards and has connections to the rest.
+    fn successor(&self, tablet: &TabletInfo) -> Option<Member> {
+        let others = tablet.group.iter().copied().filter(|node| *node != tablet.owner.node);
+        self.least_busy(others).or_else(|| self.least_busy(self.map.nodes.keys().copied()))
+    }
+
+    fn least_busy(&self, among: impl Iterator<Item = NodeId>) -> Option<Member> {
+        let up = among.map(|node| &self.map.nodes[&node]).filter(|node| node.state == NodeState::Up);
+        up.min_by_key(|node| self.owned.get(&node.id).map_or(0, BTreeSet::len)).map(|node| node.member())
+    }
+
+    fn assign(&mut self, owner: Member, tablet: TabletInfo) {
+        let group = self.ring().group(owner.node);
+        self.put(TabletInfo { epoch: Epoch(tablet.epoch.0 + 1), owner, group, move_to: None, ..tablet });
+    }
+
+    fn current(&self, id: TabletId, epoch: Epoch) -> Option<TabletInfo> {
+        self.tablet(id).filter(|tablet| tablet.epoch == epoch).map(|tablet| TabletInfo::clone(tablet))
+    }
+
+    fn put(&mut self, tablet: TabletInfo) {
+        let tablet = Arc::new(tablet);
+        self.unindex(tablet.id);
+        self.index(&tablet);
+        self.edit(Edit::Tablet(tablet));
+    }
+
+    fn edit(&mut self, edit: Edit) {
+        if let Edit::Node(_) = edit {
+            self.ring = None;
+        }
+        edit.apply(&mut self.map);
+        self.edits.push(edit);
+    }
+
+    fn index(&mut self, tablet: &Arc<TabletInfo>) {
+        self.tablets.insert(tablet.id, tablet.clone());
+        self.owned.entry(tablet.owner.node).or_default().insert(tablet.id);
+    }
+
+    fn unindex(&mut self, id: TabletId) {
+        if let Some(tablet) = self.tablets.remove(&id) {
+            self.owned.entry(tablet.owner.node).or_default().remove(&id);
+        }
+    }
+}
