@@ -1,0 +1,167 @@
+//! From a new socket to an authenticated client. The caller bounds the time that this may take.
+
+use std::sync::Arc;
+
+use lg_types::{Error, Result, error};
+use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+
+use crate::message::Fields;
+use crate::{MAX_MESSAGE_BYTES, Reader, Writer, broken, scram, violation};
+
+const VERSION_3_0: u32 = 3 << 16;
+const CANCEL_REQUEST: u32 = 80877102;
+const TLS_REQUEST: u32 = 80877103;
+const GSS_REQUEST: u32 = 80877104;
+
+/// All that a stranger can make the server hold.
+const MAX_LOGIN_BYTES: usize = 10_000;
+
+/// The certificate that clients are shown.
+#[derive(Clone)]
+pub struct Tls {
+    acceptor: TlsAcceptor,
+    /// Binds a login to that certificate, which defeats a man in the middle even if the client does not
+    /// verify it.
+    scram: ScramServerAuth,
+}
+
+impl Tls {
+    /// `chain` starts with the server's own certificate.
+    pub fn from_pem(chain: &str, key: &str) -> Result<Tls> {
+        fn unusable(cause: impl std::fmt::Display) -> Error {
+            error!(INVALID_PARAMETER_VALUE, "the certificate or key for SQL clients is unusable: {cause}")
+        }
+        let certificates = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>();
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable)?;
+        let mut config = rustls::ServerConfig::builder()
+            .with_no_client_auth()
+            .with_single_cert(certificates.map_err(unusable)?, key)
+            .map_err(unusable)?;
+        config.alpn_protocols = vec![b"postgresql".to_vec()];
+        let mut scram = ScramServerAuth::new();
+        scram.configure_certificate(chain.as_bytes()).map_err(unusable)?;
+        Ok(Tls { acceptor: Arc::new(config).into(), scram })
+    }
+}
+
+pub enum Greeting {
+    Cancel { pid: u32, secret: u32 },
+    Login(Login),
+}
+
+/// A client that has said who it claims to be.
+pub struct Login {
+    pub reader: Reader,
+    pub writer: Writer,
+    pub encrypted: bool,
+    /// `user`, `database`, `options` and settings, or what is wrong with the client's first packet.
+    pub parameters: Result<Vec<(String, String)>>,
+    scram: ScramServerAuth,
+}
+
+/// Reads a client's first packets, and starts TLS if it asks.
+pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
+    let mut packet = read_packet(&mut socket).await;
+    let asks = |packet: &Result<Vec<u8>>, code: u32| {
+        packet.as_ref().is_ok_and(|packet| *packet == code.to_be_bytes())
+    };
+    if asks(&packet, GSS_REQUEST) {
+        socket.write_u8(b'N').await.map_err(broken)?;
+        packet = read_packet(&mut socket).await;
+    }
+    let encrypted = asks(&packet, TLS_REQUEST);
+    let (mut reader, mut writer) = if encrypted {
+        socket.write_u8(b'S').await.map_err(broken)?;
+        let mut socket = tls.acceptor.accept(socket).await.map_err(broken)?;
+        packet = read_packet(&mut socket).await;
+        let (reading, writing) = tokio::io::split(socket);
+        (Reader::new(reading), Writer::new(writing))
+    } else {
+        let (reading, writing) = socket.into_split();
+        (Reader::new(reading), Writer::new(writing))
+    };
+    if let Some(key) =
+        packet.as_ref().ok().and_then(|packet| packet.strip_prefix(&CANCEL_REQUEST.to_be_bytes()))
+    {
+        let mut fields = Fields(key);
+        return Ok(Greeting::Cancel { pid: fields.u32()?, secret: fields.u32()? });
+    }
+    reader.max_bytes = MAX_LOGIN_BYTES;
+    let parameters = packet.and_then(|packet| parameters(&packet, &mut writer));
+    let mut scram = tls.scram.clone();
+    scram.set_channel_binding_supported(encrypted);
+    Ok(Greeting::Login(Login { reader, writer, encrypted, parameters, scram }))
+}
+
+/// Reads no further than the packet, so plain text sent before TLS starts cannot pass as encrypted.
+async fn read_packet(socket: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
+    let length = socket.read_u32().await.map_err(broken)? as usize;
+    if !(8..=MAX_LOGIN_BYTES).contains(&length) {
+        return Err(violation("invalid length of startup packet: this port speaks the PostgreSQL protocol"));
+    }
+    let mut packet = vec![0; length - 4];
+    socket.read_exact(&mut packet).await.map_err(broken)?;
+    Ok(packet)
+}
+
+fn parameters(packet: &[u8], writer: &mut Writer) -> Result<Vec<(String, String)>> {
+    let mut fields = Fields(packet);
+    let version = fields.u32()?;
+    if version >> 16 != 3 {
+        return Err(Error::unsupported(format_args!(
+            "protocol version {}.{}",
+            version >> 16,
+            version as u16
+        )));
+    }
+    let (mut parameters, mut extensions) = (Vec::new(), Vec::new());
+    loop {
+        match (fields.text()?.to_owned(), fields.0.is_empty()) {
+            (name, true) if name.is_empty() => break,
+            (name, _) if name.starts_with("_pq_.") => extensions.push(fields.text().map(|_| name)?),
+            (name, _) => parameters.push((name, fields.text()?.to_owned())),
+        }
+    }
+    if version != VERSION_3_0 || !extensions.is_empty() {
+        writer.negotiate_version(VERSION_3_0, &extensions);
+    }
+    Ok(parameters)
+}
+
+impl Login {
+    /// Has the client prove that it knows the password behind `verifier`.
+    pub async fn authenticate(&mut self, role: &str, verifier: &str) -> Result<()> {
+        let secret =
+            scram::secret(verifier).ok_or_else(|| Error::internal("a stored password is damaged"))?;
+        let offer =
+            if self.encrypted { "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0" } else { "SCRAM-SHA-256\0\0" };
+        let reply = self.exchange(10, offer).await?;
+        let mut fields = Fields(&reply);
+        let (mechanism, first) = (fields.text()?, fields.value()?.unwrap_or_default());
+        if mechanism != if first.starts_with(b"p=") { "SCRAM-SHA-256-PLUS" } else { "SCRAM-SHA-256" } {
+            return Err(violation("the client chose an invalid SASL mechanism"));
+        }
+        let (challenge, waiting) =
+            self.scram.on_client_first_message_with_secret(first, secret).map_err(violation)?;
+        let proof = self.exchange(11, &challenge).await?;
+        let signature = waiting
+            .on_client_final_message(&proof)
+            .map_err(|_| error!(INVALID_PASSWORD, "password authentication failed for user \"{role}\""))?;
+        self.writer.authentication(12, signature.as_bytes());
+        self.writer.authentication(0, b"");
+        self.reader.max_bytes = MAX_MESSAGE_BYTES;
+        Ok(())
+    }
+
+    async fn exchange(&mut self, step: u32, data: &str) -> Result<bytes::Bytes> {
+        self.writer.authentication(step, data.as_bytes());
+        self.writer.flush().await?;
+        let frame = self.reader.next().await?;
+        if frame.tag == b'p' { Ok(frame.body) } else { Err(violation("expected a SASL response")) }
+    }
+}

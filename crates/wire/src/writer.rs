@@ -1,0 +1,245 @@
+//! Builds replies in one buffer, which goes out at [`Writer::flush`].
+
+use bytes::BufMut;
+use lg_types::{Error, Result};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::broken;
+
+/// Past this much, a result should be sent before more of it is made.
+const FULL_BYTES: usize = 32 << 10;
+
+/// What an idle connection keeps.
+const IDLE_BYTES: usize = 2 << 10;
+
+pub struct Writer {
+    socket: Box<dyn AsyncWrite + Send + Sync + Unpin>,
+    buffer: Vec<u8>,
+    /// How much of the buffer has gone, so that an interrupted flush never tears a message.
+    sent: usize,
+}
+
+#[derive(Clone, Copy)]
+pub enum Severity {
+    Notice,
+    Warning,
+    Error,
+    /// The connection ends after it.
+    Fatal,
+}
+
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Status {
+    Idle = b'I',
+    InTransaction = b'T',
+    Failed = b'E',
+}
+
+/// One column of a result.
+pub struct Field<'a> {
+    pub name: &'a str,
+    pub type_oid: u32,
+    pub type_size: i16,
+    pub type_modifier: i32,
+    pub binary: bool,
+}
+
+/// Appends a message.
+pub fn framed(out: &mut Vec<u8>, tag: u8, body: impl FnOnce(&mut Vec<u8>)) {
+    out.push(tag);
+    sized(out, 4, body);
+}
+
+fn sized(out: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>)) {
+    out.put_u32(0);
+    let start = out.len();
+    body(out);
+    let length = (out.len() - start + extra) as u32;
+    out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+}
+
+/// Appends a row. `None` is NULL; `write` is given each other value with its position.
+pub fn data_row<T>(
+    out: &mut Vec<u8>,
+    values: impl ExactSizeIterator<Item = Option<T>>,
+    mut write: impl FnMut(usize, T, &mut Vec<u8>),
+) {
+    framed(out, b'D', |out| {
+        out.put_u16(values.len() as u16);
+        for (position, value) in values.enumerate() {
+            match value {
+                Some(value) => sized(out, 0, |out| write(position, value, out)),
+                None => out.put_i32(-1),
+            }
+        }
+    });
+}
+
+/// A zero byte would end the string early, and let the rest pass for protocol.
+fn put_text(out: &mut Vec<u8>, text: &str) {
+    out.extend(text.bytes().map(|byte| if byte == 0 { b'?' } else { byte }));
+    out.push(0);
+}
+
+impl Writer {
+    pub fn new(socket: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Writer {
+        Writer { socket: Box::new(socket), buffer: Vec::new(), sent: 0 }
+    }
+
+    /// For appending whole messages.
+    pub fn buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.buffer
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.buffer.len() >= FULL_BYTES
+    }
+
+    /// Waits while the client is not reading. Dropping this future loses nothing.
+    pub async fn flush(&mut self) -> Result<()> {
+        while self.sent < self.buffer.len() {
+            match self.socket.write(&self.buffer[self.sent..]).await.map_err(broken)? {
+                0 => return Err(broken("it was closed")),
+                count => self.sent += count,
+            }
+        }
+        self.buffer.clear();
+        self.buffer.shrink_to(IDLE_BYTES);
+        self.sent = 0;
+        self.socket.flush().await.map_err(broken)
+    }
+
+    fn empty(&mut self, tag: u8) {
+        framed(&mut self.buffer, tag, |_| {});
+    }
+
+    pub(crate) fn authentication(&mut self, step: u32, data: &[u8]) {
+        framed(&mut self.buffer, b'R', |out| {
+            out.put_u32(step);
+            out.put_slice(data);
+        });
+    }
+
+    pub(crate) fn negotiate_version(&mut self, version: u32, unknown_options: &[String]) {
+        framed(&mut self.buffer, b'v', |out| {
+            out.put_u32(version);
+            out.put_u32(unknown_options.len() as u32);
+            unknown_options.iter().for_each(|option| put_text(out, option));
+        });
+    }
+
+    pub fn backend_key(&mut self, pid: u32, secret: u32) {
+        framed(&mut self.buffer, b'K', |out| {
+            out.put_u32(pid);
+            out.put_u32(secret);
+        });
+    }
+
+    pub fn parameter_status(&mut self, name: &str, value: &str) {
+        framed(&mut self.buffer, b'S', |out| {
+            put_text(out, name);
+            put_text(out, value);
+        });
+    }
+
+    pub fn ready(&mut self, status: Status) {
+        framed(&mut self.buffer, b'Z', |out| out.push(status as u8));
+    }
+
+    pub fn report(&mut self, severity: Severity, error: &Error) {
+        let (tag, word) = match severity {
+            Severity::Notice => (b'N', "NOTICE"),
+            Severity::Warning => (b'N', "WARNING"),
+            Severity::Error => (b'E', "ERROR"),
+            Severity::Fatal => (b'E', "FATAL"),
+        };
+        let fields = [(b'S', word), (b'V', word), (b'C', error.state.as_str()), (b'M', &error.message)];
+        framed(&mut self.buffer, tag, |out| {
+            for (code, text) in fields.into_iter().chain(error.detail.as_deref().map(|detail| (b'D', detail)))
+            {
+                out.push(code);
+                put_text(out, text);
+            }
+            out.push(0);
+        });
+    }
+
+    /// A command's tag, such as `UPDATE`, and how many rows it touched.
+    pub fn command_complete(&mut self, command: &str, rows: Option<u64>) {
+        framed(&mut self.buffer, b'C', |out| {
+            out.put_slice(command.as_bytes());
+            if let Some(rows) = rows {
+                out.push(b' ');
+                out.put_slice(itoa::Buffer::new().format(rows).as_bytes());
+            }
+            out.push(0);
+        });
+    }
+
+    pub fn row_description<'a>(&mut self, fields: impl ExactSizeIterator<Item = Field<'a>>) {
+        framed(&mut self.buffer, b'T', |out| {
+            out.put_u16(fields.len() as u16);
+            for field in fields {
+                put_text(out, field.name);
+                // The table and column that it came from are not reported.
+                out.put_bytes(0, 6);
+                out.put_u32(field.type_oid);
+                out.put_i16(field.type_size);
+                out.put_i32(field.type_modifier);
+                out.put_u16(field.binary.into());
+            }
+        });
+    }
+
+    pub fn parameter_description(&mut self, type_oids: impl ExactSizeIterator<Item = u32>) {
+        framed(&mut self.buffer, b't', |out| {
+            out.put_u16(type_oids.len() as u16);
+            type_oids.for_each(|oid| out.put_u32(oid));
+        });
+    }
+
+    pub fn copy_in(&mut self, binary: bool, columns: usize) {
+        self.copy(b'G', binary, columns);
+    }
+
+    pub fn copy_out(&mut self, binary: bool, columns: usize) {
+        self.copy(b'H', binary, columns);
+    }
+
+    fn copy(&mut self, tag: u8, binary: bool, columns: usize) {
+        framed(&mut self.buffer, tag, |out| {
+            out.push(binary.into());
+            out.put_u16(columns as u16);
+            (0..columns).for_each(|_| out.put_u16(binary.into()));
+        });
+    }
+
+    pub fn copy_done(&mut self) {
+        self.empty(b'c');
+    }
+
+    pub fn parse_complete(&mut self) {
+        self.empty(b'1');
+    }
+
+    pub fn bind_complete(&mut self) {
+        self.empty(b'2');
+    }
+
+    pub fn close_complete(&mut self) {
+        self.empty(b'3');
+    }
+
+    pub fn no_data(&mut self) {
+        self.empty(b'n');
+    }
+
+    pub fn empty_query(&mut self) {
+        self.empty(b'I');
+    }
+
+    pub fn portal_suspended(&mut self) {
+        self.empty(b's');
+    }
+}
