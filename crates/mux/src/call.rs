@@ -1,0 +1,90 @@
+//! The two ends of a call.
+
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::oneshot;
+
+use crate::NetError;
+use crate::command::{Caller, Command, check_size, decode, encode};
+
+/// A request. Hold bulk bytes in it as `bytes::Bytes`: serde walks a `Vec<u8>` one byte at a time.
+pub trait Call: Serialize + DeserializeOwned + Send + 'static {
+    /// Unique among all calls and streams.
+    const METHOD: u16;
+    /// `()` for a request that is only ever sent with [`crate::Net::notify`].
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// The answer to a call that is already on its way. Dropping this does not recall it.
+#[must_use = "use `notify` when the reply does not matter"]
+pub struct Reply<R> {
+    receiver: oneshot::Receiver<Result<Vec<u8>, NetError>>,
+    reply: PhantomData<fn() -> R>,
+}
+
+impl<R> Reply<R> {
+    pub(crate) fn new(receiver: oneshot::Receiver<Result<Vec<u8>, NetError>>) -> Reply<R> {
+        Reply { receiver, reply: PhantomData }
+    }
+}
+
+impl<R: DeserializeOwned> Future for Reply<R> {
+    type Output = Result<R, NetError>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let body = ready!(Pin::new(&mut self.receiver).poll(cx)).unwrap_or(Err(NetError::Broken));
+        Poll::Ready(body.and_then(|body| decode(&body)))
+    }
+}
+
+/// Answers one call, at any later time and from any thread, on the lane that it came by.
+/// Dropping it fails the call with [`NetError::Dropped`].
+pub struct Responder<R> {
+    /// `None` for a notification.
+    caller: Option<Caller>,
+    reply: PhantomData<fn(R)>,
+}
+
+impl<R> Responder<R> {
+    pub(crate) fn new(caller: Option<Caller>) -> Responder<R> {
+        Responder { caller, reply: PhantomData }
+    }
+
+    /// Whether a reply can still arrive: false once the call's connection is known to have broken.
+    pub fn is_connected(&self) -> bool {
+        self.caller.as_ref().is_some_and(|caller| caller.session.alive.load(Relaxed))
+    }
+
+    pub fn reply(mut self, reply: &R)
+    where
+        R: Serialize,
+    {
+        if self.caller.is_some() {
+            let body = encode(reply);
+            self.answer(check_size(&body).map(|()| body));
+        }
+    }
+
+    pub(crate) fn answer(&mut self, body: Result<Vec<u8>, NetError>) {
+        if let Some(Caller { session, lane, id }) = self.caller.take() {
+            let _ = session.commands.send(Command::Reply { to: session.peer, session: session.id, lane, id, body });
+        }
+    }
+}
+
+impl<R> Drop for Responder<R> {
+    fn drop(&mut self) {
+        self.answer(Err(NetError::Dropped));
+    }
+}
+
+impl<R> std::fmt::Debug for Responder<R> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Responder")
+    }
+}

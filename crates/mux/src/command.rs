@@ -1,0 +1,87 @@
+//! What the handles that other crates hold ask of the node's transport task.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use lg_types::NodeId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::stream::Ends;
+use crate::{Lane, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Sender};
+
+pub(crate) enum Command {
+    Call { to: NodeId, lane: Lane, method: u16, body: Vec<u8>, waiter: Option<Waiter> },
+    Reply { to: NodeId, session: u64, lane: Lane, id: u64, body: Result<Vec<u8>, NetError> },
+    Open { to: NodeId, lane: Lane, method: u16, body: Vec<u8>, ends: Ends },
+    Stream { peer: NodeId, key: u64, command: StreamCommand },
+    Serve { method: u16, handler: Handler },
+    SetAddress { node: NodeId, address: String },
+    Stats(oneshot::Sender<Vec<LinkStats>>),
+    Shutdown,
+}
+
+pub(crate) enum StreamCommand {
+    Send(Bytes),
+    End(Result<(), NetError>),
+    Consumed(usize),
+    /// The receiver was dropped.
+    Stop,
+}
+
+/// Unbounded, because the task empties it on every turn into queues that have bounds.
+pub(crate) type Commands = mpsc::UnboundedSender<Command>;
+
+/// One connection's lifetime. What was asked on one connection is never answered on another.
+pub(crate) struct Session {
+    pub commands: Commands,
+    pub peer: NodeId,
+    pub id: u64,
+    pub alive: AtomicBool,
+}
+
+/// The call that a reply belongs to.
+pub(crate) struct Caller {
+    pub session: Arc<Session>,
+    pub lane: Lane,
+    pub id: u64,
+}
+
+type CallHandler = dyn FnMut(NodeId, &[u8], Option<Caller>) + Send;
+type StreamHandler = dyn FnMut(NodeId, &[u8], Sender, Receiver) + Send;
+type Callback = dyn FnOnce(Result<&[u8], NetError>) + Send;
+
+pub(crate) enum Handler {
+    Call(Box<CallHandler>),
+    Stream(Box<StreamHandler>),
+}
+
+pub(crate) enum Waiter {
+    Future(oneshot::Sender<Result<Vec<u8>, NetError>>),
+    Callback(Box<Callback>),
+}
+
+impl Waiter {
+    pub fn complete(self, reply: Result<std::borrow::Cow<[u8]>, NetError>) {
+        match (self, reply) {
+            (Waiter::Future(future), reply) => drop(future.send(reply.map(|body| body.into_owned()))),
+            (Waiter::Callback(callback), Ok(body)) => callback(Ok(&body)),
+            (Waiter::Callback(callback), Err(error)) => callback(Err(error)),
+        }
+    }
+}
+
+pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    // Room for most calls, so that they allocate once.
+    postcard::to_extend(value, Vec::with_capacity(512)).expect("messages are plain data")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, NetError> {
+    postcard::from_bytes(body).map_err(|_| NetError::Malformed)
+}
+
+pub(crate) fn check_size(body: &[u8]) -> Result<(), NetError> {
+    if body.len() > MAX_MESSAGE_BYTES { Err(NetError::TooLarge) } else { Ok(()) }
+}

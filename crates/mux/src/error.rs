@@ -1,0 +1,45 @@
+//! Why a call or stream failed, sorted by whether the peer may have acted on it.
+
+use lg_types::{Error, SqlState};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum NetError {
+    /// Not delivered.
+    #[error("the node cannot be reached")]
+    Unreachable,
+    /// Not delivered. The peer may still be starting.
+    #[error("the node does not serve this request")]
+    NotServed,
+    /// A request was not delivered, or its reply could not be.
+    #[error("the message is larger than 256 MiB")]
+    TooLarge,
+    /// The peer may have acted.
+    #[error("the connection to the node broke")]
+    Broken,
+    /// The peer dropped its [`crate::Responder`], or its end of the stream.
+    #[error("the node abandoned the request")]
+    Dropped,
+    #[error("a message between nodes could not be decoded")]
+    Malformed,
+    /// The peer ended the stream with [`crate::Sender::abort`].
+    #[error("{0}")]
+    Aborted(Box<Error>),
+}
+
+impl NetError {
+    /// Whether the peer's handler certainly never saw the request.
+    pub fn is_undelivered(&self) -> bool {
+        matches!(self, NetError::Unreachable | NetError::NotServed)
+    }
+}
+
+impl From<NetError> for Error {
+    fn from(error: NetError) -> Error {
+        match error {
+            NetError::Aborted(error) => *error,
+            NetError::TooLarge => Error::new(SqlState::LIMIT_EXCEEDED, error.to_string()),
+            _ => Error::new(SqlState::SYSTEM_ERROR, error.to_string()),
+        }
+    }
+}

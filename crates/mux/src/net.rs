@@ -1,0 +1,161 @@
+//! A node's handle on the network.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lg_types::NodeId;
+use tokio::sync::{broadcast, oneshot};
+
+use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
+use crate::stream::Ends;
+use crate::{Call, Lane, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
+
+/// Cheap to clone, and usable from any thread and under any lock: its methods only queue work, and
+/// never run a handler or callback themselves.
+///
+/// Calls, notifications, replies and stream openings arrive in the order they were queued, for each
+/// peer and lane, also when the peer is this node. When a connection breaks, what was queued on it
+/// is lost and its calls fail; the next message dials again. Callers own timeouts and retries.
+#[derive(Clone)]
+pub struct Net(Arc<Inner>);
+
+struct Inner {
+    id: NodeId,
+    commands: Commands,
+    events: broadcast::Sender<PeerEvent>,
+    streams_opened: AtomicU64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerEvent {
+    pub peer: NodeId,
+    pub change: PeerChange,
+}
+
+/// Closing an idle connection loses nothing, and is not reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerChange {
+    Connected,
+    /// The connection broke, and messages may have been lost. The transport dials again at once, so
+    /// [`PeerChange::Refused`] follows within a round trip if the peer's process has ended.
+    Dropped,
+    /// The peer's machine answered that the node is not running.
+    Refused,
+    /// A dial got no answer, or the address is unknown.
+    Unreachable,
+}
+
+impl Net {
+    /// The id of a process that is not a member. Handlers see each guest under a passing id above
+    /// [`NodeId::MAX`].
+    pub const GUEST: NodeId = NodeId(0);
+
+    pub(crate) fn new(id: NodeId, commands: Commands, events: broadcast::Sender<PeerEvent>) -> Net {
+        Net(Arc::new(Inner { id, commands, events, streams_opened: AtomicU64::new(0) }))
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.0.id
+    }
+
+    /// Queues the request at once, before the result is awaited.
+    pub fn call<C: Call>(&self, to: NodeId, lane: Lane, request: &C) -> Reply<C::Reply> {
+        let (sender, receiver) = oneshot::channel();
+        self.request(to, lane, request, Some(Waiter::Future(sender)));
+        Reply::new(receiver)
+    }
+
+    /// Like [`Net::call`], but needs no task: `then` runs on the transport's, and must not block.
+    pub fn call_then<C: Call>(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        request: &C,
+        then: impl FnOnce(Result<C::Reply, NetError>) + Send + 'static,
+    ) {
+        let waiter = Waiter::Callback(Box::new(move |body| then(body.and_then(decode))));
+        self.request(to, lane, request, Some(waiter));
+    }
+
+    /// Sends a request one way. Its handler's reply is discarded.
+    pub fn notify<C: Call>(&self, to: NodeId, lane: Lane, request: &C) {
+        self.request(to, lane, request, None);
+    }
+
+    fn request<C: Call>(&self, to: NodeId, lane: Lane, request: &C, waiter: Option<Waiter>) {
+        self.send(Command::Call { to, lane, method: C::METHOD, body: encode(request), waiter });
+    }
+
+    /// Handles calls and notifications of type `C`, in place of any earlier handler. It runs on the
+    /// transport's task, and must not block.
+    pub fn serve<C: Call>(&self, mut handler: impl FnMut(NodeId, C, Responder<C::Reply>) + Send + 'static) {
+        let handler = Handler::Call(Box::new(move |from, body, caller| {
+            let mut responder = Responder::new(caller);
+            match decode(body) {
+                Ok(request) => handler(from, request, responder),
+                Err(error) => responder.answer(Err(error)),
+            }
+        }));
+        self.send(Command::Serve { method: C::METHOD, handler });
+    }
+
+    /// Opens a stream in both directions, usable at once. The directions are independent: drop the
+    /// half that is not needed.
+    pub fn open<O: Open>(&self, to: NodeId, lane: Lane, header: &O) -> (Sender, Receiver) {
+        // Even keys are streams that this node opened. The peer knows them by the next odd number.
+        let key = 2 * self.0.streams_opened.fetch_add(1, Relaxed);
+        let (ends, sender, receiver) = Ends::new(&self.0.commands, to, key);
+        self.send(Command::Open { to, lane, method: O::METHOD, body: encode(header), ends });
+        (sender, receiver)
+    }
+
+    /// Handles streams of type `O`. It runs on the transport's task, and must not block.
+    pub fn accept<O: Open>(&self, mut handler: impl FnMut(NodeId, O, Sender, Receiver) + Send + 'static) {
+        let handler = Handler::Stream(Box::new(move |from, body, sender, receiver| match decode(body) {
+            Ok(header) => handler(from, header, sender, receiver),
+            Err(error) => sender.abort(error.into()),
+        }));
+        self.send(Command::Serve { method: O::METHOD, handler });
+    }
+
+    /// Says where `node` listens, as `host:port`. Nothing is dialled until there is something to send.
+    pub fn set_address(&self, node: NodeId, address: impl Into<String>) {
+        self.send(Command::SetAddress { node, address: address.into() });
+    }
+
+    /// Changes of connections from now on, for failure detection.
+    pub fn events(&self) -> broadcast::Receiver<PeerEvent> {
+        self.0.events.subscribe()
+    }
+
+    /// The open connections, by peer.
+    pub async fn links(&self) -> Vec<LinkStats> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Command::Stats(sender));
+        receiver.await.unwrap_or_default()
+    }
+
+    /// Drops every connection and handler, as the end of the process would.
+    /// So does dropping the last clone.
+    pub fn shutdown(&self) {
+        self.send(Command::Shutdown);
+    }
+
+    fn send(&self, command: Command) {
+        // After a shutdown, dropping the command fails whoever waits on it.
+        let _ = self.0.commands.send(command);
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        let _ = self.commands.send(Command::Shutdown);
+    }
+}
+
+impl std::fmt::Debug for Net {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Net({})", self.id())
+    }
+}
