@@ -1,0 +1,126 @@
+//! Reed-Solomon 4+2: four data shards and two of parity, of which any four give the rest.
+//!
+//! The code works byte by byte, so the same sub-range of any four shards rebuilds that sub-range.
+
+use std::sync::{LazyLock, OnceLock};
+
+use rusty_erasure::{Coder, DecodePlan};
+
+pub const DATA: usize = 4;
+pub const PARITY: usize = 2;
+pub const SHARDS: usize = DATA + PARITY;
+
+static CODER: LazyLock<Coder> = LazyLock::new(|| {
+    let matrix = rusty_erasure::compat::reed_solomon_erasure_matrix(DATA, PARITY);
+    matrix.and_then(rusty_erasure::coder).expect("4+2 is a valid code")
+});
+
+/// Rebuilding needs four shards of one length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Undecodable;
+
+/// The parity of four shards. Shorter ones count as padded with zeros to the longest.
+pub fn parity(data: [&[u8]; DATA]) -> [Vec<u8>; PARITY] {
+    let len = data.iter().map(|shard| shard.len()).max().unwrap_or(0);
+    let mut parity = [vec![0; len], vec![0; len]];
+    for (position, shard) in data.into_iter().enumerate() {
+        let mut parts = parity.each_mut().map(|parity| &mut parity[..shard.len()]);
+        CODER.update(position, shard, &mut parts).expect("the lengths are equal");
+    }
+    parity
+}
+
+/// Shard `position`, from the same byte range of at least four others. Pad short ones with zeros first.
+pub fn rebuild(shards: [Option<&[u8]>; SHARDS], position: usize) -> Result<Vec<u8>, Undecodable> {
+    static PLANS: [[OnceLock<Option<DecodePlan>>; SHARDS]; 1 << SHARDS] =
+        [const { [const { OnceLock::new() }; SHARDS] }; 1 << SHARDS];
+    if let Some(shard) = shards[position] {
+        return Ok(shard.to_vec());
+    }
+    let present = shards.map(|shard| shard.is_some());
+    let pattern = present.iter().fold(0, |bits, &present| bits << 1 | usize::from(present));
+    let plan = PLANS[pattern][position].get_or_init(|| CODER.decode_plan(&present, &[position]).ok());
+    let mut shard = vec![0; shards.iter().flatten().next().ok_or(Undecodable)?.len()];
+    CODER.recover_with(plan.as_ref().ok_or(Undecodable)?, &shards, &mut [&mut shard]).or(Err(Undecodable))?;
+    Ok(shard)
+}
+
+/// The length of each shard of a payload of `len` bytes.
+pub fn shard_len(len: usize) -> usize {
+    len.div_ceil(DATA)
+}
+
+/// Cuts a payload in four and adds parity: six shards of [`shard_len`] bytes, end to end.
+pub fn encode(payload: &[u8]) -> Vec<u8> {
+    let len = shard_len(payload.len());
+    let mut shards = Vec::with_capacity(len * SHARDS);
+    shards.extend_from_slice(payload);
+    shards.resize(len * SHARDS, 0);
+    let (data, parity) = shards.split_at_mut(len * DATA);
+    let data: [&[u8]; DATA] = std::array::from_fn(|position| &data[position * len..][..len]);
+    let (first, second) = parity.split_at_mut(len);
+    CODER.encode(&data, &mut [first, second]).expect("the lengths are equal");
+    shards
+}
+
+/// Appends to `out` the `len` bytes that [`encode`] was given.
+pub fn decode(shards: [Option<&[u8]>; SHARDS], len: usize, out: &mut Vec<u8>) -> Result<(), Undecodable> {
+    if shards.iter().flatten().any(|shard| shard.len() != shard_len(len)) {
+        return Err(Undecodable);
+    }
+    let end = out.len() + len;
+    for position in 0..DATA {
+        match shards[position] {
+            Some(shard) => out.extend_from_slice(shard),
+            None => out.extend(rebuild(shards, position)?),
+        }
+    }
+    out.truncate(end);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn random(len: usize) -> Vec<u8> {
+        let mut rng = fastrand::Rng::with_seed(len as u64);
+        (0..len).map(|_| rng.u8(..)).collect()
+    }
+
+    fn without(all: [&[u8]; SHARDS], lost: [usize; 2]) -> [Option<&[u8]>; SHARDS] {
+        std::array::from_fn(|position| (!lost.contains(&position)).then_some(all[position]))
+    }
+
+    fn pairs() -> impl Iterator<Item = [usize; 2]> {
+        (0..SHARDS).flat_map(|a| (a..SHARDS).map(move |b| [a, b]))
+    }
+
+    #[test]
+    fn parity_matches_an_independent_library_and_any_four_shards_decode() {
+        let oracle = reed_solomon_erasure::galois_8::ReedSolomon::new(DATA, PARITY).unwrap();
+        for len in (0..600).chain([4096, 65_537]) {
+            let (payload, size) = (random(len), shard_len(len));
+            let coded = encode(&payload);
+            let all: [&[u8]; SHARDS] = std::array::from_fn(|position| &coded[position * size..][..size]);
+            assert!(len == 0 || oracle.verify(&all).unwrap());
+            for lost in pairs() {
+                let mut decoded = Vec::new();
+                decode(without(all, lost), len, &mut decoded).unwrap();
+                assert_eq!(decoded, payload);
+            }
+        }
+    }
+
+    #[test]
+    fn an_unaligned_range_of_uneven_shards_is_rebuilt() {
+        let mut data = [1000, 0, 777, 333].map(random);
+        let [p, q] = parity(data.each_ref().map(Vec::as_slice));
+        data.iter_mut().for_each(|shard| shard.resize(1000, 0));
+        let all = [&data[0], &data[1], &data[2], &data[3], &p, &q].map(|shard| &shard[301..790]);
+        for lost in pairs() {
+            assert_eq!(rebuild(without(all, lost), lost[1]).unwrap(), all[lost[1]]);
+        }
+        assert_eq!(rebuild([Some(&p), Some(&p), Some(&p), None, None, None], 3), Err(Undecodable));
+    }
+}

@@ -1,0 +1,225 @@
+//! A disk in memory that fails in the ways real ones do, as a seed decides.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
+
+use super::{BLOCK, Disk, FileInfo};
+
+/// What a power cut keeps or loses as a whole.
+const SECTOR: usize = 512;
+
+pub struct MemoryDisk {
+    state: Mutex<State>,
+    stalled: watch::Sender<bool>,
+}
+
+/// A disk's durable contents at one moment. The default is an empty disk.
+#[derive(Clone, Default)]
+pub struct Image(BTreeMap<String, File>);
+
+struct State {
+    files: BTreeMap<String, File>,
+    rng: fastrand::Rng,
+    sync_time: Duration,
+    full: bool,
+    fail_next_sync: bool,
+    stopped: bool,
+}
+
+#[derive(Clone, Default)]
+struct File {
+    /// `None` until the first sync.
+    durable: Option<Arc<Vec<u8>>>,
+    unsynced: Vec<(usize, Bytes)>,
+}
+
+impl MemoryDisk {
+    pub fn new(seed: u64) -> Arc<MemoryDisk> {
+        let state = State {
+            files: BTreeMap::new(),
+            rng: fastrand::Rng::with_seed(seed),
+            sync_time: Duration::ZERO,
+            full: false,
+            fail_next_sync: false,
+            stopped: false,
+        };
+        Arc::new(MemoryDisk { state: Mutex::new(state), stalled: watch::Sender::new(false) })
+    }
+
+    /// Cuts the power: each unsynced write is kept, lost or torn. Stop the disk's users first.
+    pub fn crash(&self) {
+        let State { files, rng, stopped, .. } = &mut *self.state.lock();
+        *stopped = false;
+        files.retain(|_, file| file.durable.is_some() || rng.bool());
+        for file in files.values_mut() {
+            let contents = Arc::make_mut(file.durable.get_or_insert_default());
+            for (mut offset, mut data) in file.unsynced.drain(..) {
+                let kept_of_two = rng.u8(0..=2);
+                while !data.is_empty() {
+                    let sector = data.split_to(data.len().min(SECTOR - offset % SECTOR));
+                    if rng.u8(0..2) < kept_of_two {
+                        put(contents, offset, &sector);
+                    }
+                    offset += sector.len();
+                }
+            }
+        }
+    }
+
+    pub fn image(&self) -> Image {
+        let files = &self.state.lock().files;
+        let synced = files.iter().filter(|(_, file)| file.durable.is_some());
+        let copy = |file: &File| File { durable: file.durable.clone(), unsynced: Vec::new() };
+        Image(synced.map(|(name, file)| (name.clone(), copy(file))).collect())
+    }
+
+    /// Rolls the disk back, or with `Image::default()` wipes it.
+    pub fn restore(&self, image: Image) {
+        self.state.lock().files = image.0;
+    }
+
+    /// Flips one bit in a file whose name starts with `prefix`, and names that file.
+    pub fn corrupt(&self, prefix: &str) -> Option<String> {
+        let State { files, rng, .. } = &mut *self.state.lock();
+        let chosen = files.iter_mut().filter(|(name, _)| name.starts_with(prefix));
+        let (name, contents) = rng.choice(
+            chosen.filter_map(|(name, file)| Some((name, file.durable.as_mut()?))).collect::<Vec<_>>(),
+        )?;
+        // Preallocated files end in zeros, where a flip would test nothing.
+        let used = contents.iter().rposition(|&byte| byte != 0)?;
+        Arc::make_mut(contents)[rng.usize(..=used)] ^= 1 << rng.u8(..8);
+        Some(name.clone())
+    }
+
+    /// While stalled, no sync returns.
+    pub fn set_stalled(&self, stalled: bool) {
+        self.stalled.send_replace(stalled);
+    }
+
+    /// While full, no file can grow.
+    pub fn set_full(&self, full: bool) {
+        self.state.lock().full = full;
+    }
+
+    /// Each sync takes a random time up to this.
+    pub fn set_sync_time(&self, time: Duration) {
+        self.state.lock().sync_time = time;
+    }
+
+    /// Whether the next sync fails, which stops the disk until its next crash.
+    pub fn set_failing(&self, failing: bool) {
+        self.state.lock().fail_next_sync = failing;
+    }
+
+    fn changing(&self) -> io::Result<MutexGuard<'_, State>> {
+        Some(self.state.lock()).filter(|state| !state.stopped).ok_or_else(super::stopped)
+    }
+
+    async fn await_sync(&self) -> io::Result<MutexGuard<'_, State>> {
+        let time = {
+            let state = &mut *self.state.lock();
+            state.sync_time.mul_f64(state.rng.f64())
+        };
+        if time >= Duration::from_millis(1) {
+            tokio::time::sleep(time).await;
+        }
+        while *self.stalled.borrow() {
+            let _ = self.stalled.subscribe().wait_for(|stalled| !stalled).await;
+        }
+        let mut state = self.changing()?;
+        if std::mem::take(&mut state.fail_next_sync) {
+            state.stopped = true;
+            return Err(io::Error::other("the sync failed"));
+        }
+        Ok(state)
+    }
+}
+
+impl State {
+    fn file(&mut self, name: &str) -> io::Result<&mut File> {
+        self.files.get_mut(name).ok_or_else(|| io::Error::new(ErrorKind::NotFound, name))
+    }
+}
+
+impl File {
+    fn len(&self) -> usize {
+        let ends = self.unsynced.iter().map(|(offset, data)| offset + data.len());
+        ends.fold(self.durable.as_ref().map_or(0, |contents| contents.len()), usize::max)
+    }
+
+    fn contents(&self) -> Arc<Vec<u8>> {
+        let mut contents = self.durable.clone().unwrap_or_default();
+        self.unsynced.iter().for_each(|(offset, data)| put(Arc::make_mut(&mut contents), *offset, data));
+        contents
+    }
+}
+
+fn put(contents: &mut Vec<u8>, offset: usize, data: &[u8]) {
+    contents.resize(contents.len().max(offset + data.len()), 0);
+    contents[offset..][..data.len()].copy_from_slice(data);
+}
+
+#[async_trait::async_trait]
+impl Disk for MemoryDisk {
+    async fn list(&self, dir: &str) -> io::Result<Vec<FileInfo>> {
+        let files = &self.state.lock().files;
+        let inside = files.iter().filter_map(|(path, file)| {
+            let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
+            (parent == dir).then(|| FileInfo { name: name.to_owned(), len: file.len() as u64 })
+        });
+        Ok(inside.collect())
+    }
+
+    async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
+        self.read_blocking(name, offset, len)
+    }
+
+    fn read_blocking(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
+        let contents = self.state.lock().file(name)?.contents();
+        let rest = contents.get(offset as usize..).unwrap_or_default();
+        Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
+    }
+
+    async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
+        let mut state = self.changing()?;
+        if state.full && offset as usize + data.len() > state.files.get(name).map_or(0, File::len) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        state.files.entry(name.to_owned()).or_default().unsynced.push((offset as usize, data));
+        Ok(())
+    }
+
+    async fn sync(&self, name: &str) -> io::Result<()> {
+        let mut state = self.await_sync().await?;
+        let file = state.file(name)?;
+        let contents = Arc::make_mut(file.durable.get_or_insert_default());
+        file.unsynced.drain(..).for_each(|(offset, data)| put(contents, offset, &data));
+        Ok(())
+    }
+
+    async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
+        assert!(offset.is_multiple_of(BLOCK as u64) && data.len().is_multiple_of(BLOCK));
+        self.write(name, offset, data).await?;
+        self.sync(name).await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.await_sync().await?;
+        let mut file = std::mem::take(state.file(from)?);
+        file.durable.get_or_insert_default();
+        state.files.remove(from);
+        state.files.insert(to.to_owned(), file);
+        Ok(())
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.changing()?.files.remove(name);
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! A node's files, real or simulated. Names are relative paths such as `segments/1f.0`.
+//!
+//! A write is durable only after a sync. A failed sync is never retried, since the kernel may have
+//! dropped the pages and would report success: from then on, every change to the disk fails.
+
+mod memory;
+mod real;
+
+use std::io;
+
+use bytes::Bytes;
+pub use memory::{Image, MemoryDisk};
+pub use real::RealDisk;
+
+/// The unit of [`Disk::overwrite`].
+pub const BLOCK: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileInfo {
+    /// Without its directory.
+    pub name: String,
+    pub len: u64,
+}
+
+#[async_trait::async_trait]
+pub trait Disk: Send + Sync + 'static {
+    /// The files directly in `dir`, sorted by name. A missing directory has none.
+    async fn list(&self, dir: &str) -> io::Result<Vec<FileInfo>>;
+
+    /// Up to `len` bytes; fewer only at the file's end. `usize::MAX` reads to the end.
+    async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
+
+    /// [`Disk::read`] for code that is already inside `Host::blocking` or `Host::background`.
+    fn read_blocking(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
+
+    /// Creates the file and its directory if need be. A full disk fails with `StorageFull`, harmlessly.
+    async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()>;
+
+    /// Makes the file's contents and its name durable.
+    async fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// Durably replaces whole [`BLOCK`]s of a synced file: the fastest way to commit.
+    async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()>;
+
+    /// Atomic and durable. Both names are in one directory.
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// A missing file is no error. A crash may bring the file back.
+    async fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Atomically and durably makes `data` the whole file. A crash may leave `<name>.new` behind.
+    async fn replace(&self, name: &str, data: Bytes) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        self.remove(&draft).await?;
+        self.write(&draft, 0, data).await?;
+        self.sync(&draft).await?;
+        self.rename(&draft, name).await
+    }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the disk takes no more writes after a failed sync")
+}

@@ -1,0 +1,152 @@
+//! Files under one directory. Every system call runs on a blocking thread.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use bytes::Bytes;
+
+use super::{Disk, FileInfo};
+
+#[derive(Clone)]
+pub struct RealDisk(Arc<Root>);
+
+struct Root {
+    dir: PathBuf,
+    stopped: AtomicBool,
+}
+
+impl RealDisk {
+    /// Creates `dir` if it is missing.
+    pub fn open(dir: impl Into<PathBuf>) -> io::Result<Arc<RealDisk>> {
+        let dir = std::path::absolute(dir.into())?;
+        create_dir(&dir)?;
+        Ok(Arc::new(RealDisk(Arc::new(Root { dir, stopped: AtomicBool::new(false) }))))
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Root, &Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (root, path) = (self.0.clone(), self.0.dir.join(name));
+        tokio::task::spawn_blocking(move || work(&root, &path).map_err(|error| naming(&path, error))).await?
+    }
+
+    async fn change(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Root, &Path) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        if self.0.stopped.load(SeqCst) {
+            return Err(super::stopped());
+        }
+        self.run(name, work).await
+    }
+}
+
+impl Root {
+    fn stop_unless(&self, synced: io::Result<()>) -> io::Result<()> {
+        synced.inspect_err(|_| self.stopped.store(true, SeqCst))
+    }
+
+    fn sync_name(&self, path: &Path) -> io::Result<()> {
+        self.stop_unless(File::open(parent(path))?.sync_all())
+    }
+}
+
+#[async_trait::async_trait]
+impl Disk for RealDisk {
+    async fn list(&self, dir: &str) -> io::Result<Vec<FileInfo>> {
+        self.run(dir, |_, dir| {
+            let mut files = Vec::new();
+            for entry in if_found(fs::read_dir(dir))?.into_iter().flatten() {
+                let entry = entry?;
+                if let Some(metadata) = if_found(entry.metadata())?.filter(fs::Metadata::is_file) {
+                    let name = entry.file_name().to_string_lossy().into_owned();
+                    files.push(FileInfo { name, len: metadata.len() });
+                }
+            }
+            files.sort_by(|a, b| a.name.cmp(&b.name));
+            Ok(files)
+        })
+        .await
+    }
+
+    async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
+        self.run(name, move |_, path| read(path, offset, len)).await
+    }
+
+    fn read_blocking(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
+        let path = self.0.dir.join(name);
+        read(&path, offset, len).map_err(|error| naming(&path, error))
+    }
+
+    async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
+        self.change(name, move |_, path| {
+            create_dir(parent(path))?;
+            File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(&data, offset)
+        })
+        .await
+    }
+
+    async fn sync(&self, name: &str) -> io::Result<()> {
+        self.change(name, |root, path| {
+            root.stop_unless(File::open(path)?.sync_data())?;
+            root.sync_name(path)
+        })
+        .await
+    }
+
+    async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
+        self.change(name, move |root, path| {
+            let file = File::options().write(true).custom_flags(libc::O_DSYNC).open(path)?;
+            root.stop_unless(file.write_all_at(&data, offset))
+        })
+        .await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let from = self.0.dir.join(from);
+        self.change(to, move |root, to| fs::rename(from, to).and_then(|()| root.sync_name(to))).await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.change(name, |_, path| if_found(fs::remove_file(path)).map(drop)).await
+    }
+}
+
+fn read(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
+    let file = File::open(path)?;
+    let mut data = vec![0; file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize];
+    file.read_exact_at(&mut data, offset)?;
+    Ok(data.into())
+}
+
+/// Like `create_dir_all`, but durable.
+fn create_dir(dir: &Path) -> io::Result<()> {
+    if dir.is_dir() {
+        return Ok(());
+    }
+    create_dir(parent(dir))?;
+    fs::create_dir_all(dir)?;
+    File::open(parent(dir))?.sync_all()
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn naming(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
