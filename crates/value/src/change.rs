@@ -1,6 +1,213 @@
 //! A one-row statement, in a form that runs at the row's owner.
+//!
+//! Everything that can fail, `RETURNING` included, is computed before anything is saved.
 
+use std::sync::Arc;
+
+use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
+use crate::{Arithmetic, Context, Env, Expr, Kind, Layout, Row, RowWriter, Type, Value};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Change {}
+pub struct Change {
+    pub plan: Arc<ChangePlan>,
+    pub params: Vec<Value>,
+    pub context: Context,
+    /// The row to insert. Its sender computes it, as it needs the key.
+    pub proposed: Option<Row>,
+}
+
+/// What every run of a statement shares. Expressions name columns by their position in the layout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangePlan {
+    /// For messages.
+    pub table: String,
+    pub action: Action,
+    /// Tested on every new row. The plan travels with each request, so leave out those it cannot break.
+    pub constraints: Vec<Constraint>,
+    /// Over the new row, or the deleted one.
+    pub returning: Vec<Expr>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Action {
+    Insert(Conflict),
+    Update(Update),
+    Delete { filter: Option<Expr> },
+}
+
+/// What an insert does if the key has a row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Conflict {
+    /// Names the primary key's constraint, and its columns as `a, b`.
+    Fail {
+        constraint: String,
+        columns: String,
+    },
+    Nothing,
+    /// The columns of `excluded` follow those of the existing row.
+    Update(Update),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub filter: Option<Expr>,
+    /// New values, each of its column's type. None may change the key.
+    pub set: Vec<(usize, Expr)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Constraint {
+    NotNull { column: usize, name: String },
+    Check { name: String, condition: Expr },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outcome {
+    pub write: Write,
+    /// Empty if nothing was written.
+    pub returned: Vec<Value>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Write {
+    Nothing,
+    Put(Row),
+    Delete,
+}
+
+impl Constraint {
+    /// Tests the row that `row` supplies.
+    pub fn check(&self, table: &str, row: &dyn Env) -> Result<()> {
+        match self {
+            Constraint::NotNull { column, name } if row.column(*column)?.is_null() => Err(error!(
+                NOT_NULL_VIOLATION,
+                "null value in column \"{name}\" of relation \"{table}\" violates not-null constraint"
+            )),
+            Constraint::Check { name, condition } if condition.eval(row)? == Value::Bool(false) => {
+                Err(error!(
+                    CHECK_VIOLATION,
+                    "new row for relation \"{table}\" violates check constraint \"{name}\""
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Change {
+    /// Inserts `row`, or fails if its key has one.
+    pub fn insert(row: Row) -> Change {
+        let conflict = Conflict::Fail { constraint: "primary key".into(), columns: "key".into() };
+        Change { proposed: Some(row), ..Change::new(Action::Insert(conflict), Vec::new()) }
+    }
+
+    /// Adds to a bigint column, and returns the sum.
+    pub fn add(column: usize, amount: i64) -> Change {
+        let old = Expr::column(column, Type::Int8);
+        let operands = vec![old.clone(), Expr::constant(amount, Type::Int8)];
+        let sum = Expr::new(Kind::Arithmetic(Arithmetic::Add), Type::Int8, operands);
+        Change::new(Action::Update(Update { filter: None, set: vec![(column, sum)] }), vec![old])
+    }
+
+    /// A statement without parameters or constraints.
+    pub fn new(action: Action, returning: Vec<Expr>) -> Change {
+        let plan = Arc::new(ChangePlan { table: String::new(), action, constraints: Vec::new(), returning });
+        Change { plan, params: Vec::new(), context: Context::default(), proposed: None }
+    }
+
+    /// What the statement does, given the key's latest row.
+    pub fn run(&self, layout: &Layout, current: Option<&Row>) -> Result<Outcome> {
+        let over = |row| Over { change: self, layout, row };
+        let nothing = Ok(Outcome { write: Write::Nothing, returned: Vec::new() });
+        let (update, old) = match (&self.plan.action, current) {
+            (Action::Insert(conflict), _) => {
+                let proposed =
+                    self.proposed.as_ref().ok_or_else(|| Error::internal("an insert has no row"))?;
+                over(proposed).check()?;
+                match (conflict, current) {
+                    (_, None) => return over(proposed).outcome(Write::Put(proposed.clone())),
+                    (Conflict::Fail { constraint, columns }, _) => {
+                        return Err(over(proposed).duplicate(constraint, columns)?);
+                    }
+                    (Conflict::Nothing, _) => return nothing,
+                    (Conflict::Update(update), Some(old)) => (update, over(old)),
+                }
+            }
+            (Action::Update(update), Some(old)) => (update, over(old)),
+            (Action::Delete { filter }, Some(old)) if over(old).passes(filter)? => {
+                return over(old).outcome(Write::Delete);
+            }
+            _ => return nothing,
+        };
+        if !old.passes(&update.filter)? {
+            return nothing;
+        }
+        let row = old.updated(&update.set)?;
+        let new = Over { row: &row, ..old };
+        new.check()?;
+        new.outcome(Write::Put(row.clone()))
+    }
+}
+
+/// A change's view of one row, which decodes only the columns that are asked for.
+struct Over<'a> {
+    change: &'a Change,
+    layout: &'a Layout,
+    row: &'a Row,
+}
+
+impl Env for Over<'_> {
+    fn column(&self, position: usize) -> Result<Value> {
+        match (position.checked_sub(self.layout.columns.len()), &self.change.proposed) {
+            (Some(excluded), Some(proposed)) => self.layout.get(proposed, excluded),
+            _ => self.layout.get(self.row, position),
+        }
+    }
+
+    fn params(&self) -> &[Value] {
+        &self.change.params
+    }
+
+    fn context(&self) -> &Context {
+        &self.change.context
+    }
+}
+
+impl Over<'_> {
+    fn passes(&self, filter: &Option<Expr>) -> Result<bool> {
+        filter.as_ref().map_or(Ok(true), |filter| filter.is_true(self))
+    }
+
+    fn check(&self) -> Result<()> {
+        let plan = &self.change.plan;
+        plan.constraints.iter().try_for_each(|constraint| constraint.check(&plan.table, self))
+    }
+
+    fn outcome(&self, write: Write) -> Result<Outcome> {
+        let returned =
+            self.change.plan.returning.iter().map(|expr| expr.eval(self)).collect::<Result<_>>()?;
+        Ok(Outcome { write, returned })
+    }
+
+    fn updated(&self, set: &[(usize, Expr)]) -> Result<Row> {
+        let mut writer = RowWriter::with_capacity(self.row.0.len() + 32);
+        let mut fields = self.row.fields()?;
+        for (position, column) in self.layout.columns.iter().enumerate() {
+            match (fields.next().transpose()?, set.iter().find(|(target, _)| *target == position)) {
+                (_, Some((_, value))) => writer.push(&value.eval(self)?),
+                (Some(field), None) => writer.push_field(field),
+                (None, None) => writer.push(&column.missing),
+            }
+        }
+        Ok(writer.into_row())
+    }
+
+    fn duplicate(&self, constraint: &str, columns: &str) -> Result<Error> {
+        let show = |&key: &usize| Ok(self.column(key)?.to_text(&self.layout.columns[key].ty, self.context()));
+        let values = self.layout.key.iter().map(show).collect::<Result<Vec<_>>>()?.join(", ");
+        Ok(error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{constraint}\"")
+            .with_detail(format!("Key ({columns})=({values}) already exists.")))
+    }
+}

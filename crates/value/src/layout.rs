@@ -1,13 +1,9 @@
-//! Stored rows, and what storage needs to know about their columns.
+//! What storage needs to know about a table's columns.
 
-use bytes::Bytes;
+use lg_types::{Error, Key, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{Type, Value};
-
-/// One encoded row: a value for each column that its layout had when it was written, key included.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Row(pub Bytes);
+use crate::{Row, Type, Value, key};
 
 /// A table as its tablets see it. Columns are only ever appended; a dropped one keeps its place.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,4 +22,24 @@ pub struct Column {
     pub ty: Type,
     /// Its value in rows that were written before it was added.
     pub missing: Value,
+}
+
+impl Layout {
+    /// A value for every column, including those added since `row` was written.
+    pub fn decode(&self, row: &Row) -> Result<Vec<Value>> {
+        let mut values = row.decode()?;
+        values.extend(self.columns.iter().skip(values.len()).map(|column| column.missing.clone()));
+        Ok(values)
+    }
+
+    /// One column of `row`, without decoding the others.
+    pub fn get(&self, row: &Row, column: usize) -> Result<Value> {
+        let missing = || self.columns.get(column).map(|column| column.missing.clone());
+        row.get(column)?.or_else(missing).ok_or_else(|| Error::internal(format!("no column {column}")))
+    }
+
+    /// The key of the row that has these values.
+    pub fn key_of(&self, values: &[Value]) -> Key {
+        key::encode(self.key.iter().map(|&column| &values[column]))
+    }
 }

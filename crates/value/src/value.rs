@@ -1,52 +1,44 @@
-//! Types and their values.
+//! Values, owned and borrowed, and their order.
+
+use std::cmp::Ordering;
 
 use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Type {
-    Bool,
-    Int2,
-    Int4,
-    Int8,
-    Float4,
-    Float8,
-    /// Precision and scale, if declared.
-    Numeric(Option<(u16, i16)>),
-    Text,
-    Varchar(Option<u32>),
-    Char(Option<u32>),
-    Bytea,
-    Date,
-    Time,
-    Timestamp,
-    TimestampTz,
-    Interval,
-    Uuid,
-    Jsonb,
-    Array(Box<Type>),
-}
-
-/// A value of some [`Type`]. Types that are held alike share a variant.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A value of some [`Type`](crate::Type). Types that are held alike share a variant.
+///
+/// `==` compares representations. SQL's order and equality are [`Value::compare`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Value {
+    #[default]
     Null,
     Bool(bool),
     Int(i64),
     Float(f64),
-    Numeric(Box<BigDecimal>),
-    /// Also `jsonb`, in its normal form.
+    /// Its scale is the number of decimals shown, and is never negative.
+    Numeric(#[serde(with = "decimal")] Box<BigDecimal>),
+    /// Never contains NUL. Also `jsonb`, in its normal form.
     Text(String),
     Bytes(Vec<u8>),
-    /// Days since 1970.
+    /// Days since 1970. The extremes stand for the infinities.
     Date(i32),
     /// Microseconds since midnight.
     Time(i64),
-    /// Microseconds since 1970.
+    /// Microseconds since 1970. The extremes stand for the infinities.
     Timestamp(i64),
     Interval(Interval),
     Uuid([u8; 16]),
     Array(Vec<Value>),
+}
+
+/// A value that is read in place, so that converting a row needs no allocation.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ValueRef<'a> {
+    Text(&'a str),
+    Bytes(&'a [u8]),
+    /// A numeric's digits and scale.
+    Decimal(i128, u32),
+    Other(Value),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,4 +46,113 @@ pub struct Interval {
     pub months: i32,
     pub days: i32,
     pub micros: i64,
+}
+
+impl Interval {
+    /// Its length for comparison, with 30 days to a month and 24 hours to a day.
+    pub fn span(self) -> i128 {
+        (i128::from(self.months) * 30 + i128::from(self.days)) * 86_400_000_000 + i128::from(self.micros)
+    }
+}
+
+impl Value {
+    pub fn is_null(&self) -> bool {
+        matches!(self, Value::Null)
+    }
+
+    pub fn as_bool(&self) -> Option<bool> {
+        if let Value::Bool(b) = self { Some(*b) } else { None }
+    }
+
+    pub fn as_int(&self) -> Option<i64> {
+        if let Value::Int(n) = self { Some(*n) } else { None }
+    }
+
+    pub fn as_str(&self) -> Option<&str> {
+        if let Value::Text(text) = self { Some(text) } else { None }
+    }
+
+    pub fn as_array(&self) -> Option<&[Value]> {
+        if let Value::Array(items) = self { Some(items) } else { None }
+    }
+
+    /// The order of two values of one type, as `ORDER BY` has it: text by its bytes, NaN above every
+    /// number, NULL last and equal to itself.
+    pub fn compare(&self, other: &Value) -> Ordering {
+        use Value::*;
+        match (self, other) {
+            (Int(a), Int(b)) | (Time(a), Time(b)) | (Timestamp(a), Timestamp(b)) => a.cmp(b),
+            (Text(a), Text(b)) => a.cmp(b),
+            (Bool(a), Bool(b)) => a.cmp(b),
+            (Float(a), Float(b)) => a.partial_cmp(b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan())),
+            (Numeric(a), Numeric(b)) => a.cmp(b),
+            (Bytes(a), Bytes(b)) => a.cmp(b),
+            (Date(a), Date(b)) => a.cmp(b),
+            (Interval(a), Interval(b)) => a.span().cmp(&b.span()),
+            (Uuid(a), Uuid(b)) => a.cmp(b),
+            (Array(a), Array(b)) => {
+                let mut orders = a.iter().zip(b).map(|(a, b)| a.compare(b));
+                orders.find(|order| order.is_ne()).unwrap_or(a.len().cmp(&b.len()))
+            }
+            _ => self.is_null().cmp(&other.is_null()),
+        }
+    }
+}
+
+impl From<ValueRef<'_>> for Value {
+    fn from(value: ValueRef<'_>) -> Value {
+        match value {
+            ValueRef::Text(text) => text.into(),
+            ValueRef::Bytes(bytes) => Value::Bytes(bytes.to_vec()),
+            ValueRef::Decimal(digits, scale) => BigDecimal::new(digits.into(), scale.into()).into(),
+            ValueRef::Other(value) => value,
+        }
+    }
+}
+
+macro_rules! conversions {
+    ($($from:ty => $variant:ident,)*) => {
+        $(impl From<$from> for Value {
+            fn from(value: $from) -> Value {
+                Value::$variant(value.into())
+            }
+        })*
+    };
+}
+
+conversions! {
+    bool => Bool,
+    i16 => Int,
+    i32 => Int,
+    u32 => Int,
+    i64 => Int,
+    f64 => Float,
+    BigDecimal => Numeric,
+    &str => Text,
+    String => Text,
+    Interval => Interval,
+    Vec<Value> => Array,
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Value {
+        value.map_or(Value::Null, Into::into)
+    }
+}
+
+/// `BigDecimal`'s own form needs a self-describing format, and may drop trailing zeros.
+mod decimal {
+    use bigdecimal::BigDecimal;
+    use bigdecimal::num_bigint::BigInt;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(number: &BigDecimal, serializer: S) -> Result<S::Ok, S::Error> {
+        let (digits, scale) = number.as_bigint_and_scale();
+        (digits.to_signed_bytes_le(), scale as u16).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<BigDecimal>, D::Error> {
+        let (digits, scale) = <(Vec<u8>, u16)>::deserialize(deserializer)?;
+        Ok(Box::new(BigDecimal::new(BigInt::from_signed_bytes_le(&digits), scale.into())))
+    }
 }

@@ -1,0 +1,63 @@
+//! Turns parsed SQL expressions into typed ones.
+//!
+//! The binder knows operators, casts and built-in functions. A [`Scope`] supplies the rest: columns, and
+//! whatever needs a session or a plan, such as lease calls, aggregates and subqueries.
+#![allow(unused_variables)]
+
+use lg_types::Result;
+use lg_value::typing::Typer;
+use lg_value::{Expr, Type};
+use sqlparser::ast;
+
+/// What names mean in one clause of a statement.
+pub trait Scope {
+    /// Shared by all of the statement's scopes.
+    fn typer(&mut self) -> &mut Typer;
+
+    /// The column called `name`. `qualifier` is empty, a table, or a schema and a table.
+    fn column(&mut self, qualifier: &[String], name: &str) -> Result<Expr>;
+
+    /// Is offered every expression before the binder looks at it, and may call [`bind`] on its parts.
+    /// Subqueries, aggregates and window calls that it leaves are errors.
+    fn intercept(&mut self, _expr: &ast::Expr) -> Result<Option<Expr>> {
+        Ok(None)
+    }
+
+    /// Is offered each plain function call, `current_user` included, with its arguments bound, before the
+    /// built-in ones. It returns `None` and leaves `args` alone if the name is not its own.
+    fn function(&mut self, _name: &str, _args: &mut Vec<Argument>) -> Result<Option<Expr>> {
+        Ok(None)
+    }
+}
+
+pub struct Argument {
+    /// From `name => value`.
+    pub name: Option<String>,
+    /// May be untyped yet. `ROW(..)` is a `Kind::List` whose fields may be, too.
+    pub value: Expr,
+}
+
+/// The result may be untyped yet: pass it to the [`Typer`]'s `assign`, `condition`, `coerce` or `settle`.
+pub fn bind(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Expr> {
+    todo!()
+}
+
+/// The type that a cast or a column definition names. `SERIAL` is for the caller to recognise first.
+pub fn data_type(ty: &ast::DataType) -> Result<Type> {
+    todo!()
+}
+
+/// A name as the catalog holds it: in lower case unless quoted.
+pub fn identifier(ident: &ast::Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+/// A function's name, without `pg_catalog.`.
+pub fn function_name(function: &ast::Function) -> String {
+    todo!()
+}
+
+/// The heading of a result column that has no alias.
+pub fn column_name(expr: &ast::Expr) -> String {
+    todo!()
+}

@@ -1,0 +1,179 @@
+//! Typed expressions, and their evaluation one row at a time.
+
+use std::cmp::Ordering;
+
+use lg_types::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{Coercion, Context, Function, Type, Value};
+
+/// Built by [`typing`](crate::typing), which inserts every cast that the operands need.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Expr {
+    pub kind: Kind,
+    pub ty: Type,
+    pub args: Vec<Expr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    Const(Value),
+    Column(usize),
+    /// `$1` is 0.
+    Param(usize),
+    /// Computed by [`Env::external`]: a session function, subquery or aggregate that the caller numbered.
+    External(usize),
+    /// Of its argument, to this expression's type.
+    Cast(Coercion),
+    /// Two numbers: both integers (of any widths), both floats or both numerics (of any scales).
+    Arithmetic(Arithmetic),
+    /// Two values that are held alike. Integer widths, numeric scales and string types may differ.
+    Compare(Comparison),
+    /// A value against the items of an array: `ANY`, or else `ALL`. `IN (..)` is `= ANY (ARRAY[..])`.
+    Quantified {
+        op: Comparison,
+        any: bool,
+    },
+    /// `IS DISTINCT FROM`.
+    Distinct,
+    And,
+    Or,
+    Not,
+    IsNull,
+    /// Conditions alternate with results, and the last argument is the `ELSE`.
+    Case,
+    Coalesce,
+    /// `ARRAY[..]` or `ROW(..)`, by its type.
+    List,
+    Call(Function),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Modulo,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    Eq,
+    Ne,
+    Lt,
+    Le,
+    Gt,
+    Ge,
+}
+
+impl Comparison {
+    pub fn holds(self, order: Ordering) -> bool {
+        match self {
+            Comparison::Eq => order.is_eq(),
+            Comparison::Ne => order.is_ne(),
+            Comparison::Lt => order.is_lt(),
+            Comparison::Le => order.is_le(),
+            Comparison::Gt => order.is_gt(),
+            Comparison::Ge => order.is_ge(),
+        }
+    }
+
+    /// The same test with its operands swapped.
+    pub fn flip(self) -> Comparison {
+        match self {
+            Comparison::Lt => Comparison::Gt,
+            Comparison::Le => Comparison::Ge,
+            Comparison::Gt => Comparison::Lt,
+            Comparison::Ge => Comparison::Le,
+            symmetric => symmetric,
+        }
+    }
+}
+
+/// Where an expression's leaves get their values.
+pub trait Env {
+    fn column(&self, position: usize) -> Result<Value>;
+
+    fn params(&self) -> &[Value];
+
+    fn context(&self) -> &Context;
+
+    /// The value of [`Kind::External`]. Its arguments are not evaluated yet.
+    fn external(&self, id: usize, _args: &[Expr]) -> Result<Value> {
+        Err(Error::internal(format!("external expression {id} has no value here")))
+    }
+}
+
+/// The plain [`Env`]: a decoded row and parameters.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    pub row: &'a [Value],
+    pub params: &'a [Value],
+    pub context: &'a Context,
+}
+
+impl Env for Inputs<'_> {
+    fn column(&self, position: usize) -> Result<Value> {
+        self.row.get(position).cloned().ok_or_else(|| Error::internal(format!("no column {position}")))
+    }
+
+    fn params(&self) -> &[Value] {
+        self.params
+    }
+
+    fn context(&self) -> &Context {
+        self.context
+    }
+}
+
+impl Expr {
+    pub fn new(kind: Kind, ty: Type, args: Vec<Expr>) -> Expr {
+        Expr { kind, ty, args }
+    }
+
+    pub fn constant(value: impl Into<Value>, ty: Type) -> Expr {
+        Expr::new(Kind::Const(value.into()), ty, Vec::new())
+    }
+
+    pub fn column(position: usize, ty: Type) -> Expr {
+        Expr::new(Kind::Column(position), ty, Vec::new())
+    }
+
+    /// This expression or one inside it passes `test`.
+    pub fn any(&self, test: &mut impl FnMut(&Expr) -> bool) -> bool {
+        test(self) || self.args.iter().any(|arg| arg.any(test))
+    }
+
+    /// Visits every expression, arguments first.
+    pub fn rewrite(&mut self, change: &mut impl FnMut(&mut Expr)) {
+        self.args.iter_mut().for_each(|arg| arg.rewrite(change));
+        change(self);
+    }
+
+    /// Has one value for a whole statement: it reads no column, and calls nothing volatile or external.
+    pub fn is_stable(&self) -> bool {
+        !self.any(&mut |expr| match expr.kind {
+            Kind::Column(_) | Kind::External(_) => true,
+            Kind::Call(function) => function.is_volatile(),
+            _ => false,
+        })
+    }
+
+    /// The conditions that this one joins with `AND`, or else itself.
+    pub fn conjuncts(&self) -> Vec<&Expr> {
+        match self.kind {
+            Kind::And => self.args.iter().flat_map(Expr::conjuncts).collect(),
+            _ => vec![self],
+        }
+    }
+
+    /// As `WHERE` tests it: NULL does not pass.
+    pub fn is_true(&self, env: &dyn Env) -> Result<bool> {
+        Ok(self.eval(env)? == Value::Bool(true))
+    }
+
+    pub fn eval(&self, _env: &dyn Env) -> Result<Value> {
+        todo!()
+    }
+}

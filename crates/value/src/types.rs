@@ -1,0 +1,199 @@
+//! SQL types, with the names and numbers that PostgreSQL gives them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Stored in the catalog by position, so new variants go last.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Type {
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Float4,
+    Float8,
+    /// Precision and scale, if every value has that scale: declared, or worked out from the operands.
+    Numeric(Option<(u16, i16)>),
+    Text,
+    Varchar(Option<u32>),
+    /// Held without trailing spaces, so that it compares as text does. Output pads it again.
+    Char(Option<u32>),
+    Bytea,
+    Date,
+    Time,
+    Timestamp,
+    TimestampTz,
+    Interval,
+    Uuid,
+    Jsonb,
+    /// One dimension, counted from 1.
+    Array(Box<Type>),
+    Json,
+    Oid,
+    Name,
+    /// The catalog's one-byte `"char"`, held as text.
+    Byte,
+    Void,
+    /// `ROW(...)`, held as an array.
+    Record(Box<[Type]>),
+    /// A quoted literal, `NULL` or parameter whose use has not given it a type yet.
+    Unknown,
+}
+
+/// Every scalar type: its OID, its array's OID, its name in the catalog and its name in SQL.
+static SCALARS: [(Type, u32, u32, &str, &str); 24] = [
+    (Type::Int8, 20, 1016, "int8", "bigint"),
+    (Type::Int4, 23, 1007, "int4", "integer"),
+    (Type::Text, 25, 1009, "text", "text"),
+    (Type::Bool, 16, 1000, "bool", "boolean"),
+    (Type::Int2, 21, 1005, "int2", "smallint"),
+    (Type::Float4, 700, 1021, "float4", "real"),
+    (Type::Float8, 701, 1022, "float8", "double precision"),
+    (Type::Numeric(None), 1700, 1231, "numeric", "numeric"),
+    (Type::Varchar(None), 1043, 1015, "varchar", "character varying"),
+    (Type::Char(None), 1042, 1014, "bpchar", "character"),
+    (Type::Bytea, 17, 1001, "bytea", "bytea"),
+    (Type::Date, 1082, 1182, "date", "date"),
+    (Type::Time, 1083, 1183, "time", "time without time zone"),
+    (Type::Timestamp, 1114, 1115, "timestamp", "timestamp without time zone"),
+    (Type::TimestampTz, 1184, 1185, "timestamptz", "timestamp with time zone"),
+    (Type::Interval, 1186, 1187, "interval", "interval"),
+    (Type::Uuid, 2950, 2951, "uuid", "uuid"),
+    (Type::Jsonb, 3802, 3807, "jsonb", "jsonb"),
+    (Type::Json, 114, 199, "json", "json"),
+    (Type::Oid, 26, 1028, "oid", "oid"),
+    (Type::Name, 19, 1003, "name", "name"),
+    (Type::Byte, 18, 1002, "char", "\"char\""),
+    (Type::Void, 2278, 0, "void", "void"),
+    (Type::Unknown, 705, 0, "unknown", "unknown"),
+];
+
+const RECORD: (Type, u32, u32, &str, &str) = (Type::Unknown, 2249, 2287, "record", "record");
+
+impl Type {
+    /// Every type that is neither an array nor a record.
+    pub fn scalars() -> impl Iterator<Item = Type> {
+        SCALARS.iter().map(|entry| entry.0.clone())
+    }
+
+    pub fn from_oid(oid: u32) -> Option<Type> {
+        SCALARS.iter().find_map(|(ty, own, array, ..)| match oid {
+            0 => None,
+            _ if oid == *own => Some(ty.clone()),
+            _ => (oid == *array).then(|| ty.clone().array()),
+        })
+    }
+
+    /// Finds a type by its catalog name (`int4`, `_int4`) or its SQL name (`integer`, `integer[]`).
+    pub fn from_name(name: &str) -> Option<Type> {
+        let scalar = |name| SCALARS.iter().find(|e| e.3 == name || e.4 == name).map(|e| e.0.clone());
+        match name.strip_suffix("[]").or(name.strip_prefix('_')) {
+            Some(element) => scalar(element).map(Type::array),
+            None => scalar(name),
+        }
+    }
+
+    fn entry(&self) -> &'static (Type, u32, u32, &'static str, &'static str) {
+        let own = std::mem::discriminant(self);
+        SCALARS.iter().find(|entry| std::mem::discriminant(&entry.0) == own).unwrap_or(&RECORD)
+    }
+
+    pub fn oid(&self) -> u32 {
+        self.element().map_or_else(|| self.entry().1, |element| element.entry().2)
+    }
+
+    /// The catalog's name for this type or, for an array, its elements: `int4`, `timestamptz`.
+    pub fn name(&self) -> &'static str {
+        self.element().unwrap_or(self).entry().3
+    }
+
+    /// `pg_type.typlen`: the size in bytes, or -1 if it varies.
+    pub fn size(&self) -> i16 {
+        match self {
+            Type::Bool | Type::Byte => 1,
+            Type::Int2 => 2,
+            Type::Int4 | Type::Float4 | Type::Date | Type::Oid | Type::Void => 4,
+            Type::Int8 | Type::Float8 | Type::Time | Type::Timestamp | Type::TimestampTz => 8,
+            Type::Interval | Type::Uuid => 16,
+            Type::Name => 64,
+            _ => -1,
+        }
+    }
+
+    /// The declared length, or precision and scale, as PostgreSQL packs them; -1 if there is none.
+    pub fn modifier(&self) -> i32 {
+        match self {
+            Type::Numeric(Some((precision, scale))) => {
+                (i32::from(*precision) << 16 | i32::from(*scale) & 0x7ff) + 4
+            }
+            Type::Varchar(Some(length)) | Type::Char(Some(length)) => *length as i32 + 4,
+            Type::Array(element) => element.modifier(),
+            _ => -1,
+        }
+    }
+
+    /// The inverse of [`Type::modifier`].
+    pub fn with_modifier(&self, modifier: i32) -> Type {
+        let packed = modifier.checked_sub(4).and_then(|packed| u32::try_from(packed).ok());
+        match self {
+            Type::Numeric(_) => {
+                Type::Numeric(packed.map(|p| ((p >> 16) as u16, ((p & 0x7ff) ^ 0x400) as i16 - 0x400)))
+            }
+            Type::Varchar(_) => Type::Varchar(packed),
+            Type::Char(_) => Type::Char(packed),
+            Type::Array(element) => element.with_modifier(modifier).array(),
+            other => other.clone(),
+        }
+    }
+
+    /// This type without its length, precision or scale.
+    pub fn base(&self) -> Type {
+        self.with_modifier(-1)
+    }
+
+    pub fn array(self) -> Type {
+        Type::Array(Box::new(self))
+    }
+
+    pub fn element(&self) -> Option<&Type> {
+        match self {
+            Type::Array(element) => Some(element),
+            _ => None,
+        }
+    }
+
+    pub fn is_integer(&self) -> bool {
+        matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
+    }
+
+    pub fn is_number(&self) -> bool {
+        self.is_integer() || matches!(self, Type::Float4 | Type::Float8 | Type::Numeric(_))
+    }
+
+    pub fn is_string(&self) -> bool {
+        matches!(self, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name)
+    }
+
+    /// Its values have an order, so it can be part of a primary key or an index.
+    pub fn is_ordered(&self) -> bool {
+        match self {
+            Type::Json | Type::Jsonb | Type::Void => false,
+            Type::Array(element) => element.is_ordered(),
+            Type::Record(fields) => fields.iter().all(Type::is_ordered),
+            _ => true,
+        }
+    }
+}
+
+/// As `format_type` writes it: `character varying(20)`, `integer[]`.
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Type::Array(element) => write!(f, "{element}[]"),
+            Type::Numeric(Some((precision, scale))) => write!(f, "numeric({precision},{scale})"),
+            Type::Varchar(Some(n)) | Type::Char(Some(n)) => write!(f, "{}({n})", self.entry().4),
+            _ => f.write_str(self.entry().4),
+        }
+    }
+}
