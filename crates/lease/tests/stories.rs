@@ -1,0 +1,196 @@
+//! The lock table's rules, each told as a short story, and then checked against a brute-force model.
+
+use std::time::Duration;
+
+use lg_lease::{Holder, LockTable, Term};
+use lg_types::Mode::{self, Exclusive, Shared};
+use lg_types::{Key, KeyRange, Span, Timestamp, Token, TxnId};
+
+#[derive(Default)]
+struct Story {
+    table: LockTable,
+    tokens: u64,
+    now: Duration,
+}
+
+fn txn(n: u64) -> Holder {
+    Holder::Txn(TxnId(Timestamp(n)))
+}
+
+fn key(n: u64) -> Key {
+    n.to_be_bytes()[..].into()
+}
+
+fn row(n: u64) -> Span {
+    Span::Key(key(n))
+}
+
+fn range(start: u64, end: u64) -> Span {
+    Span::Range(KeyRange { start: key(start), end: Some(key(end)) })
+}
+
+impl Story {
+    /// Each request also renews its holder for three seconds.
+    fn lock(&mut self, n: u64, span: Span, mode: Mode) -> bool {
+        self.tokens += 1;
+        let term = Term::Until(self.now + Duration::from_secs(3));
+        match self.table.status(txn(n)) {
+            Some(_) => self.table.set_term(txn(n), term),
+            None => self.table.begin(txn(n), Token(self.tokens), term),
+        }
+        self.table.lock(txn(n), &span, mode, Token(self.tokens), true)
+    }
+
+    /// Who goes next once `n` ends.
+    fn end(&mut self, n: u64) -> Vec<Holder> {
+        self.table.end(txn(n));
+        while self.table.drain() {}
+        self.table.take_granted()
+    }
+
+    fn pass(&mut self, millis: u64) -> Vec<Holder> {
+        self.now += Duration::from_millis(millis);
+        self.table.expired(self.now)
+    }
+}
+
+#[test]
+fn readers_share_and_a_late_reader_does_not_starve_a_writer() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(7), Shared) && s.lock(2, row(7), Shared));
+    assert!(!s.lock(3, row(7), Exclusive));
+    assert!(!s.lock(4, row(7), Shared) && !s.lock(5, row(7), Shared));
+    assert_eq!(s.table.blockers(txn(3)), [txn(1), txn(2)]);
+    assert_eq!(s.table.blockers(txn(5)), [txn(3)]);
+    assert_eq!(s.end(1), []);
+    assert_eq!(s.end(2), [txn(3)]);
+    assert_eq!(s.end(3), [txn(4), txn(5)]);
+}
+
+#[test]
+fn a_range_covers_its_gaps_and_keeps_its_place_in_line() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(15), Exclusive));
+    assert!(!s.lock(2, range(10, 20), Exclusive));
+    assert!(!s.lock(3, row(12), Exclusive), "the row is free, but the range asked first");
+    assert!(s.lock(4, row(20), Exclusive));
+    assert!(s.lock(1, row(16), Exclusive), "the range waits for 1 anyway");
+    assert_eq!(s.end(1), [txn(2)]);
+    assert_eq!(s.end(2), [txn(3)]);
+}
+
+#[test]
+fn an_upgrade_passes_the_waiters_and_takes_a_new_token() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(7), Shared) && s.lock(2, row(7), Shared));
+    assert!(!s.lock(3, row(7), Exclusive) && !s.lock(1, row(7), Exclusive));
+    assert_eq!(s.table.blockers(txn(1)), [txn(2)]);
+    assert_eq!(s.end(2), [txn(1)]);
+    assert!(s.lock(1, row(7), Exclusive));
+    assert_eq!(s.table.token(txn(1), &row(7), Exclusive), Some(Token(5)));
+}
+
+#[test]
+fn two_upgrades_wait_for_each_other() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(7), Shared) && s.lock(2, row(7), Shared));
+    assert!(!s.lock(1, row(7), Exclusive) && !s.lock(2, row(7), Exclusive));
+    assert_eq!((s.table.blockers(txn(1)), s.table.blockers(txn(2))), (vec![txn(2)], vec![txn(1)]));
+}
+
+#[test]
+fn a_waiter_that_gives_up_lets_those_behind_it_through() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(7), Shared));
+    assert!(!s.lock(2, row(7), Exclusive) && !s.lock(3, row(7), Shared));
+    s.table.stop_waiting(txn(2));
+    assert_eq!(s.table.take_granted(), [txn(3)]);
+}
+
+#[test]
+fn a_pinned_holder_outlives_its_term() {
+    let mut s = Story::default();
+    assert!(s.lock(1, range(0, 9), Exclusive) && s.lock(2, row(9), Exclusive));
+    s.table.set_term(txn(1), Term::Pinned { at: Timestamp(40), prepared: true });
+    assert_eq!(s.pass(60_000), [txn(2)]);
+    assert_eq!(s.table.pinned_in(&row(3)).collect::<Vec<_>>(), [(txn(1), Timestamp(40), true)]);
+    assert_eq!(s.table.pinned_in(&row(9)).count(), 0);
+}
+
+/// Holder 0 has 10,000 rows and stops for eight seconds. A waiter for each row keeps renewing.
+#[test]
+fn the_eight_second_pause() {
+    let mut s = Story::default();
+    assert!((1..=10_000).all(|n| s.lock(0, row(n), Exclusive)));
+    let (since, _) = s.table.status(txn(0)).unwrap();
+    let stale = s.table.token(txn(0), &row(10_000), Exclusive).unwrap();
+    for _ in 0..2 {
+        assert_eq!(s.pass(1000), []);
+        assert!((1..=10_000).all(|n| !s.lock(n, row(n), Exclusive)));
+    }
+    assert_eq!(s.pass(999), []);
+    assert_eq!(s.pass(1), [txn(0)]);
+
+    // One step frees them all, and each waiter is woken exactly once.
+    let mut granted = s.end(0);
+    granted.sort();
+    assert_eq!(granted, (1..=10_000).map(txn).collect::<Vec<_>>());
+    for _ in 0..5 {
+        assert!((1..=10_000).all(|n| s.lock(n, row(n), Exclusive)));
+        assert_eq!(s.pass(1000), []);
+    }
+    assert!((1..=10_000).all(|n| s.table.token(txn(n), &row(n), Exclusive).unwrap() > stale));
+
+    // It wakes with nothing, goes to the back of the line, and cannot pass for its old self.
+    assert_eq!(s.table.token(txn(0), &row(1), Exclusive), None);
+    assert!(!s.lock(0, row(1), Exclusive));
+    assert!(s.table.status(txn(0)).unwrap().0 > since);
+}
+
+/// Quadratic work anywhere would take these minutes.
+#[test]
+fn large_holders_and_long_lines_are_served_in_order() {
+    let mut s = Story::default();
+    assert!((0..500_000).all(|n| s.lock(0, row(n), Exclusive)));
+    assert!((0..50_000).all(|n| s.lock(0, range(1_000_000 + 2 * n, 1_000_001 + 2 * n), Exclusive)));
+    assert!((1..=10_000).all(|n| !s.lock(n, row(0), Exclusive)));
+    assert!((10_001..=20_000).all(|n| !s.lock(n, row(0), Shared)));
+    assert!((0..10_000).all(|n| s.end(n) == [txn(n + 1)]));
+    assert_eq!(s.end(10_000), (10_001..=20_000).map(txn).collect::<Vec<_>>());
+    assert!((10_001..=20_000).all(|n| s.end(n).is_empty()));
+    assert!(s.table.is_empty());
+}
+
+#[test]
+fn random_histories_never_double_a_grant_or_strand_a_waiter() {
+    for seed in 0..300 {
+        let (mut rng, mut s) = (fastrand::Rng::with_seed(seed), Story::default());
+        let mut waiting: Vec<(u64, Span, Mode)> = Vec::new();
+        for _ in 0..300 {
+            let n = rng.u64(0..8);
+            if rng.u8(0..4) == 0 {
+                waiting.retain(|(waiter, ..)| *waiter != n);
+                for woken in s.end(n) {
+                    let at = waiting.iter().position(|(waiter, ..)| txn(*waiter) == woken).unwrap();
+                    let (waiter, span, mode) = waiting.remove(at);
+                    assert!(s.lock(waiter, span, mode), "seed {seed}");
+                }
+            } else if waiting.iter().all(|(waiter, ..)| *waiter != n) {
+                let start = rng.u64(0..12);
+                let span = if rng.bool() { row(start) } else { range(start, start + rng.u64(1..5)) };
+                let mode = if rng.bool() { Shared } else { Exclusive };
+                if !s.lock(n, span.clone(), mode) {
+                    waiting.push((n, span, mode));
+                }
+            }
+            let held: Vec<_> = s.table.claims().filter(|claim| claim.token.is_some()).collect();
+            for (a, b) in held.iter().flat_map(|a| held.iter().map(move |b| (a, b))) {
+                let clash = a.holder != b.holder && a.span.overlaps(b.span) && a.mode.conflicts_with(b.mode);
+                assert!(!clash, "seed {seed}: {a:?} and {b:?}");
+            }
+            assert!(waiting.iter().all(|(n, ..)| !s.table.blockers(txn(*n)).is_empty()), "seed {seed}");
+        }
+        (0..8).for_each(|n| drop(s.end(n)));
+        assert!(s.table.is_empty(), "seed {seed}");
+    }
+}
