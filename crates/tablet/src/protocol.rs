@@ -37,6 +37,11 @@ pub struct Request<O> {
     pub op: O,
 }
 
+impl<O: Op> lg_mux::Call for Request<O> {
+    const METHOD: u16 = O::METHOD;
+    type Reply = Response<O::Output>;
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Response<T> {
     pub clock: Timestamp,
@@ -71,8 +76,8 @@ ops! {
     0x407 Decide => (),
     0x408 Apply => Applied,
     0x409 Acquire => Vec<Token>,
-    0x40a Renew => Vec<bool>,
-    0x40b Release => Vec<bool>,
+    0x40a Renew => Vec<(Token, Span)>,
+    0x40b Release => Vec<(Token, Span)>,
     0x40c Use => Used,
     0x40d Revoke => u32,
     0x40e Now => Timestamp,
@@ -148,8 +153,6 @@ pub struct Lock {
     /// With [`Wait::Skip`], stop after taking this many spans; the rest count as skipped.
     pub max_spans: u32,
     pub window: Window,
-    /// Live explicit leases that `txn` acts under, inside `spans`. It does not wait for these.
-    pub under: Vec<Hold>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

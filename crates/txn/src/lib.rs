@@ -1,1 +1,34 @@
 //! The gateway: routing, transactions and renewals.
+//!
+//! Each node has one [`Gateway`], and each client connection one [`Session`]. A session buffers its
+//! transaction's writes, takes leases from tablet owners as it goes, and names those leases again when
+//! it commits. Nothing here is trusted for safety: the owners check every claim.
+//!
+//! Futures may be dropped to cancel a statement, except those that save: [`Session::commit`] and
+//! [`Session::apply`] then leave the outcome unknown, and [`Session::acquire`] a lease to expire.
+
+mod acquire;
+mod apply;
+mod attached;
+mod commit;
+mod deadlock;
+mod explicit;
+mod footprint;
+mod gateway;
+mod holder;
+mod lock;
+mod once;
+mod read;
+mod route;
+mod session;
+mod snapshot;
+
+pub use acquire::Terms;
+pub use explicit::LeaseName;
+pub use gateway::Gateway;
+pub use lg_tablet::protocol::{Applied, Wait};
+pub use lock::{Locked, Locking};
+pub use read::{Reading, Scan};
+pub use route::Table;
+pub use session::{Isolation, MAX_TRANSACTION_BYTES, Savepoint, Session};
+pub use snapshot::Snapshot;

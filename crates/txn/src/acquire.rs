@@ -1,0 +1,184 @@
+//! Acquires explicit leases: one key in one request, and more in two steps, so that it is all or none.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use lg_tablet::protocol::{Acquire, Lock, Wait};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, Token, TxnId, error};
+use tokio::time::Instant;
+
+use crate::attached::Lease;
+use crate::explicit::NO_ROWS;
+use crate::footprint::normalize;
+use crate::holder::Holder;
+use crate::once::Identity;
+use crate::route::{Leg, Route};
+use crate::{Session, Table};
+
+/// Bounds a connection's memory, and the size of its `lease_renew()`.
+const MAX_ATTACHED: usize = 1_000_000;
+
+#[derive(Clone, Debug)]
+pub struct Terms {
+    pub mode: Mode,
+    pub ttl: Duration,
+    /// For the whole request, after which it fails with `LOCK_NOT_AVAILABLE`.
+    pub wait: Duration,
+    /// The connection reads and writes these keys under the leases, and renews them by token alone.
+    pub attach: bool,
+    /// A retried acquire with the same name returns the same leases.
+    pub name: Option<String>,
+}
+
+impl Session {
+    /// Acquires all of `spans` or none, and returns their tokens in the order given.
+    pub async fn acquire(&mut self, table: Table, spans: Vec<Span>, terms: &Terms) -> Result<Vec<Token>> {
+        let sorted = normalize(spans.clone());
+        if sorted.len() != spans.len() {
+            return Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "the leases to acquire overlap, or a range is empty"
+            ));
+        }
+        if terms.attach && self.attached.len() + sorted.len() > MAX_ATTACHED {
+            return Err(error!(LIMIT_EXCEEDED, "a connection may hold at most {MAX_ATTACHED} leases"));
+        }
+        let table = self.as_saved(table)?;
+        let own = self.refuse_own_leases(table.id, &sorted).await;
+        let mut request = Acquiring { session: self, table, terms, identity: Identity::new(&self.gateway) };
+        let tokens = match (own, &sorted[..]) {
+            (Err(refusal), _) => Box::pin(request.find_named(&sorted)).await?.ok_or(refusal)?,
+            (Ok(()), [Span::Key(_)]) => request.one_key(&sorted).await?,
+            (Ok(()), _) => match Box::pin(request.find_named(&sorted)).await? {
+                Some(tokens) => tokens,
+                None => {
+                    // Owners remember the search's failure under its identity.
+                    request.identity = Identity::new(&self.gateway);
+                    Box::pin(request.hold_then_convert(&sorted)).await?
+                }
+            },
+        };
+        let (mode, user) = (terms.mode, request.identity.once.id);
+        let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
+        let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
+        for (span, token) in sorted.into_iter().zip(tokens) {
+            if terms.attach {
+                self.attached.insert(Lease { table: table.id, span, mode, token, user, borrowed: false });
+            } else {
+                self.attached.remove_overlapping(table.id, &span);
+            }
+        }
+        Ok(in_given_order)
+    }
+
+    /// Waiting for a lease of one's own would never end well.
+    async fn refuse_own_leases(&self, table: TableId, spans: &[Span]) -> Result<()> {
+        let refuse =
+            |what| error!(NOT_IN_PREREQUISITE_STATE, "this connection already holds {what} on these keys");
+        if let Some(footprint) = self.txn.tables.get(&table) {
+            let locked = |span: &Span| {
+                footprint.keys.range(&span.to_range()).next().is_some()
+                    || footprint.ranges.iter().any(|(range, ..)| span.clip(range).is_some())
+            };
+            if spans.iter().any(locked) {
+                return Err(refuse("a transaction lease"));
+            }
+        }
+        let own: Vec<_> = spans.iter().flat_map(|span| self.attached.overlapping(table, span)).collect();
+        if !own.is_empty()
+            && try_join_all(own.into_iter().map(|lease| self.is_live(lease))).await?.contains(&true)
+        {
+            return Err(refuse("a lease"));
+        }
+        Ok(())
+    }
+}
+
+struct Acquiring<'a> {
+    session: &'a Session,
+    table: Table,
+    terms: &'a Terms,
+    identity: Identity,
+}
+
+impl Acquiring<'_> {
+    fn holder(&self) -> Holder {
+        Holder::new(&self.session.gateway, TxnId(self.session.gateway.host.clock.now()))
+    }
+
+    /// Nothing depends on an acquire whose answer was lost: its lease expires.
+    fn route(&self) -> Route {
+        Route { saves: false, ..Route::saving(self.table) }
+    }
+
+    fn request(&self, txn: TxnId, spans: Vec<(Span, Option<Token>)>, wait: Duration) -> Acquire {
+        let Terms { mode, ttl, name, .. } = self.terms.clone();
+        let (once, role) = (self.identity.once, self.session.role.clone());
+        Acquire { once, txn, spans, mode, ttl, wait: Wait::For(wait), role, name }
+    }
+
+    async fn one_key(&self, spans: &[Span]) -> Result<Vec<Token>> {
+        let (holder, all, deadline) = (self.holder(), KeyRange::default(), Instant::now() + self.terms.wait);
+        let acquire = |leg: &Leg<Span>| {
+            holder.visit(&leg.tablet);
+            self.request(holder.id, vec![(spans[0].clone(), None)], deadline - Instant::now())
+        };
+        let answer =
+            holder.wait(false, self.session.gateway.step(self.route(), spans, &all, acquire)).await?;
+        let (leg, tokens) = answer.expect("one key takes one step");
+        holder.leave(&leg.tablet);
+        Ok(tokens)
+    }
+
+    /// Holds everything under transaction leases first. Only then is a token sure to be above all earlier
+    /// ones in each tablet, and only then does any term begin.
+    async fn hold_then_convert(&self, spans: &[Span]) -> Result<Vec<Token>> {
+        let (gateway, holder, deadline) =
+            (&self.session.gateway, self.holder(), Instant::now() + self.terms.wait);
+        let lock = |leg: &Leg<Span>| {
+            holder.visit(&leg.tablet);
+            let (mode, wait) = (self.terms.mode, Wait::For(deadline - Instant::now()));
+            Lock { txn: holder.id, spans: leg.spans(), mode, wait, max_spans: u32::MAX, window: NO_ROWS }
+        };
+        holder
+            .wait(true, gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock))
+            .await?;
+        let leases = self.with_new_tokens(spans);
+        if let Err(error) = self.convert(holder.id, &leases).await {
+            let _ = self.session.release_in(self.table.id, &leases, &Identity::new(gateway)).await;
+            return Err(error);
+        }
+        Ok(leases.into_iter().map(|(_, token)| token).collect())
+    }
+
+    /// The leases of an earlier try with the same name. A conversion that holds nothing can only find.
+    async fn find_named(&self, spans: &[Span]) -> Result<Option<Vec<Token>>> {
+        if self.terms.name.is_none() {
+            return Ok(None);
+        }
+        let found = match self.convert(self.holder().id, &self.with_new_tokens(spans)).await {
+            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => return Ok(None),
+            found => found?,
+        };
+        Ok(spans.iter().map(|span| found.get(span.start()).copied()).collect())
+    }
+
+    fn with_new_tokens(&self, spans: &[Span]) -> Vec<(Span, Token)> {
+        spans.iter().map(|span| (span.clone(), self.session.gateway.host.clock.token())).collect()
+    }
+
+    /// The tokens that the owners answered with, by the start of their spans.
+    async fn convert(&self, txn: TxnId, leases: &[(Span, Token)]) -> Result<BTreeMap<Key, Token>> {
+        let acquire = |leg: &Leg<(Span, Token)>| {
+            let spans = leg.items.iter().map(|(span, token)| (span.clone(), Some(*token)));
+            self.request(txn, spans.collect(), Duration::ZERO)
+        };
+        let answers = self.session.gateway.each(self.route(), leases, acquire).await?;
+        // A remembered answer from before a split lists other spans too, and cannot be matched up.
+        let whole = answers.into_iter().filter(|(leg, tokens)| leg.items.len() == tokens.len());
+        Ok(whole
+            .flat_map(|(leg, tokens)| leg.items.iter().map(|(span, _)| span.start().clone()).zip(tokens))
+            .collect())
+    }
+}

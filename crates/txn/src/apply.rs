@@ -1,0 +1,72 @@
+//! A one-row statement outside a transaction: one request, which the owner runs from lease to release.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use lg_tablet::protocol::{Applied, Apply, Wait};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TxnId};
+use lg_value::Change;
+
+use crate::holder::Holder;
+use crate::lock::write_under_shared_lease;
+use crate::once::Identity;
+use crate::route::{Leg, Route, unknown};
+use crate::{Session, Table};
+
+/// How long a cancelled statement waits to learn whether it was too late.
+const CANCEL_GRACE: Duration = Duration::from_secs(1);
+
+impl Session {
+    /// Saves `change` at once, apart from the current transaction, which must hold nothing.
+    ///
+    /// When `cancel` yields an error the statement leaves the queue and fails with it, unless it is
+    /// already being saved.
+    pub async fn apply(
+        &mut self,
+        table: Table,
+        key: Key,
+        change: &Change,
+        wait: Wait,
+        cancel: impl Future<Output = Error>,
+    ) -> Result<Applied> {
+        let spans = [Span::Key(key)];
+        let lease = self.attached.overlapping(table.id, &spans[0]).next();
+        if lease.is_some_and(|lease| lease.mode == Mode::Shared) {
+            return Err(write_under_shared_lease());
+        }
+        let identity = Identity::new(&self.gateway);
+        let holder = Holder::new(&self.gateway, TxnId(identity.once.id.0));
+        let cancelled = AtomicBool::new(false);
+        let request = |leg: &Leg<Span>| {
+            holder.visit(&leg.tablet);
+            Apply {
+                once: identity.once,
+                key: spans[0].start().clone(),
+                under: lease.map(|lease| lease.hold()),
+                wait: if cancelled.load(Relaxed) { Wait::For(Duration::ZERO) } else { wait },
+                change: change.clone(),
+            }
+        };
+        let all = KeyRange::default();
+        let mut answer =
+            pin!(holder.wait(false, self.gateway.step(Route::saving(table), &spans, &all, request)));
+        let cause = tokio::select! {
+            biased;
+            answer = &mut answer => {
+                let (leg, applied) = answer?.expect("one key takes one step");
+                holder.leave(&leg.tablet);
+                return Ok(applied);
+            }
+            cause = cancel => cause,
+        };
+        cancelled.store(true, Relaxed);
+        holder.leave_queues();
+        match Box::pin(tokio::time::timeout(CANCEL_GRACE, answer)).await {
+            Ok(Ok(answer)) => Ok(answer.expect("one key takes one step").1),
+            Ok(Err(error)) if error.state == SqlState::OUTCOME_UNKNOWN => Err(error),
+            Ok(Err(_)) => Err(cause),
+            Err(_elapsed) => Err(unknown(&cause.message)),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The explicit leases that a connection acts under.
+
+use std::collections::BTreeMap;
+
+use lg_tablet::protocol::Hold;
+use lg_types::{Key, KeyRange, Mode, RequestId, Span, TableId, Token};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Lease {
+    pub table: TableId,
+    pub span: Span,
+    pub mode: Mode,
+    pub token: Token,
+    pub user: RequestId,
+    /// Borrowed by `lease_use`, for one transaction.
+    pub borrowed: bool,
+}
+
+impl Lease {
+    pub fn hold(&self) -> Hold {
+        Hold { span: self.span.clone(), token: self.token, user: Some(self.user) }
+    }
+}
+
+/// No two of them overlap. One that has ended stays, so that its keys keep failing.
+#[derive(Default)]
+pub(crate) struct Attached {
+    by_start: BTreeMap<(TableId, Key), Lease>,
+    starts: BTreeMap<Token, (TableId, Key)>,
+}
+
+impl Attached {
+    pub fn len(&self) -> usize {
+        self.starts.len()
+    }
+
+    pub fn get(&self, token: Token) -> Option<&Lease> {
+        self.by_start.get(self.starts.get(&token)?)
+    }
+
+    /// By table, then by key.
+    pub fn iter(&self) -> impl Iterator<Item = &Lease> {
+        self.by_start.values()
+    }
+
+    /// Takes the place of any that it overlaps.
+    pub fn insert(&mut self, lease: Lease) {
+        self.remove_overlapping(lease.table, &lease.span);
+        let start = (lease.table, lease.span.start().clone());
+        self.starts.insert(lease.token, start.clone());
+        self.by_start.insert(start, lease);
+    }
+
+    pub fn remove(&mut self, token: Token) -> Option<Lease> {
+        self.by_start.remove(&self.starts.remove(&token)?)
+    }
+
+    pub fn remove_overlapping(&mut self, table: TableId, span: &Span) {
+        for token in self.overlapping(table, span).map(|lease| lease.token).collect::<Vec<_>>() {
+            self.remove(token);
+        }
+    }
+
+    /// In key order.
+    pub fn overlapping<'a>(&'a self, table: TableId, span: &'a Span) -> impl Iterator<Item = &'a Lease> {
+        let start = (table, span.start().clone());
+        let overlaps = move |lease: &&Lease| lease.table == table && lease.span.overlaps(span);
+        let before = self.by_start.range(..&start).next_back().map(|(_, lease)| lease).filter(overlaps);
+        before.into_iter().chain(self.by_start.range(start..).map(|(_, lease)| lease).take_while(overlaps))
+    }
+
+    /// Cuts `span` into pieces, in key order, each with the lease that covers it, if any.
+    pub fn cut<'a>(&'a self, table: TableId, span: &'a Span, mut piece: impl FnMut(Span, Option<&'a Lease>)) {
+        let mut leases = self.overlapping(table, span);
+        let Span::Range(range) = span else { return piece(span.clone(), leases.next()) };
+        let mut rest = Some(range.start.clone());
+        for lease in leases {
+            let covered = lease.span.clip(range).expect("it overlaps");
+            if let Some(start) = rest.filter(|start| start < covered.start()) {
+                piece(Span::Range(KeyRange { start, end: Some(covered.start().clone()) }), None);
+            }
+            rest = covered.to_range().end;
+            piece(covered, Some(lease));
+        }
+        if let Some(start) = rest.filter(|start| range.ends_after(start)) {
+            piece(Span::Range(KeyRange { start, end: range.end.clone() }), None);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Commits in one round of fsyncs: one record for one tablet, or a prepare at each of several.
+
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+use lg_tablet::protocol::{Commit, Decide, Prepare, Vote};
+use lg_types::cluster::TabletInfo;
+use lg_types::{Error, Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, error};
+use tokio::time::timeout;
+
+use crate::footprint::Footprint;
+use crate::holder::Holder;
+use crate::once::Identity;
+use crate::route::{Leg, PATIENCE, Retry, Route, reaching, unknown};
+use crate::session::Transaction;
+use crate::{Gateway, Table};
+
+struct Committing<'a> {
+    gateway: &'a Arc<Gateway>,
+    identity: Identity,
+    holder: Holder,
+    tables: Vec<(TableId, &'a Footprint, Vec<Span>)>,
+}
+
+fn route(table: TableId) -> Route {
+    // The leases keep the layout from changing, so it needs no check.
+    Route::saving(Table::system(table))
+}
+
+impl Transaction {
+    pub(crate) async fn commit(&mut self, gateway: &Arc<Gateway>) -> Result<()> {
+        self.holder(gateway);
+        let holder = self.holder.take().expect("just made");
+        let tables = self.tables.iter().map(|(&id, footprint)| (id, footprint, footprint.extent())).collect();
+        let committing = Committing { gateway, identity: Identity::new(gateway), holder, tables };
+        if !self.tables.values().any(Footprint::has_writes) {
+            return Box::pin(committing.confirm()).await;
+        }
+        // A tablet with too few stores holds a commit for as long as they stay away.
+        let saved = timeout(2 * PATIENCE, committing.save()).await;
+        match saved.unwrap_or_else(|_| Err(unknown("its shard stores did not answer"))) {
+            Err(error) if error.state == SqlState::STALE_PLAN => {
+                Err(error!(SERIALIZATION_FAILURE, "{}", error.message))
+            }
+            saved => saved,
+        }
+    }
+}
+
+impl Committing<'_> {
+    fn commit_at(&self, footprint: &Footprint, tablet: &TabletInfo) -> Commit {
+        Commit { once: self.identity.once, txn: self.holder.id, writes: footprint.share(&tablet.range) }
+    }
+
+    /// Each lease is checked after the last was granted, so at that moment all were held together.
+    async fn confirm(self) -> Result<()> {
+        let checks = self.tables.iter().map(|(table, footprint, extent)| {
+            let route = Route { saves: false, ..route(*table) };
+            self.gateway.each(route, extent, |leg| self.commit_at(footprint, &leg.tablet))
+        });
+        for (leg, _) in try_join_all(checks).await?.into_iter().flatten() {
+            self.holder.leave(&leg.tablet);
+        }
+        Ok(())
+    }
+
+    async fn save(self) -> Result<()> {
+        let mut retry = Retry::new(route(self.tables[0].0));
+        loop {
+            // A lone tablet may split between attempts. Both halves then know what it had saved.
+            let tablets = self.tablets().map_err(|error| retry.unless_saved(error))?;
+            let [tablet] = &tablets[..] else { return Box::pin(self.save_at_several(&tablets)).await };
+            let commit = self.commit_at(self.footprint(tablet.table), tablet);
+            if self.gateway.attempt(route(tablet.table), tablet, commit, &mut retry).await?.is_some() {
+                self.holder.leave(tablet);
+                return Ok(());
+            }
+            Box::pin(self.gateway.back_off(&mut retry)).await?;
+        }
+    }
+
+    fn footprint(&self, table: TableId) -> &Footprint {
+        self.tables.iter().find(|(id, ..)| *id == table).expect("a table of this transaction").1
+    }
+
+    /// The tablets where the transaction holds a lease.
+    fn tablets(&self) -> Result<Vec<Arc<TabletInfo>>> {
+        let mut tablets = Vec::with_capacity(1);
+        for (table, footprint, extent) in &self.tables {
+            if !covers_writes(extent, footprint) {
+                return Err(Error::internal("a row was written without a lease"));
+            }
+            let mut rest = Some(KeyRange::default());
+            while let Some(within) = rest
+                && let Some(leg) = self.gateway.leg(route(*table), extent, &within)
+            {
+                rest = leg.rest(&within, false);
+                tablets.push(leg.tablet);
+            }
+            // Checked last, since a table that goes midway would leave the list short.
+            if !self.gateway.control.map().tables.contains_key(table) {
+                return Err(error!(SERIALIZATION_FAILURE, "the table was dropped"));
+            }
+        }
+        Ok(tablets)
+    }
+
+    async fn save_at_several(self, tablets: &[Arc<TabletInfo>]) -> Result<()> {
+        let participants: Vec<_> =
+            tablets.iter().map(|tablet| (tablet.table, tablet.range.clone())).collect();
+        let prepares = participants.iter().map(|(table, range)| async {
+            let footprint = self.footprint(*table);
+            let prepare = |leg: &Leg<Span>| {
+                let Commit { once, txn, writes } = self.commit_at(footprint, &leg.tablet);
+                Prepare { once, txn, writes, participants: participants.clone() }
+            };
+            let spans = [Span::Range(range.clone())];
+            let votes = self.gateway.each(route(*table), &spans, prepare).await?;
+            let times = votes.into_iter().map(|(_, Vote::Prepared(at) | Vote::Committed(at))| at);
+            Ok(times.max().unwrap_or_default())
+        });
+        let outcome: Result<Timestamp> =
+            try_join_all(prepares).await.map(|times| times.into_iter().max().unwrap_or_default());
+        // With a vote unknown, only the participants can decide, and they will.
+        if !outcome.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+            let commit = outcome.as_ref().ok().copied();
+            self.gateway.host.clock.observe(commit.unwrap_or_default());
+            tokio::spawn(decide(self.gateway.clone(), self.identity, self.holder, participants, commit));
+        }
+        outcome.map(drop)
+    }
+}
+
+/// Writes travel with their leases, so one that has none would be left out unnoticed.
+fn covers_writes(extent: &[Span], footprint: &Footprint) -> bool {
+    let from = |key: &Key| reaching(extent, &KeyRange { start: key.clone(), end: None });
+    footprint.writes.keys().all(|key| from(key).first().is_some_and(|span| span.contains(key)))
+        && (footprint.layout.is_none() || !extent.is_empty())
+}
+
+/// Tells the participants, after the client has heard. They would find out without it, only later.
+async fn decide(
+    gateway: Arc<Gateway>,
+    identity: Identity,
+    holder: Holder,
+    participants: Vec<(TableId, KeyRange)>,
+    commit: Option<Timestamp>,
+) {
+    let decision = Decide { id: identity.once.id, txn: holder.id, commit };
+    let tell = |(table, range): &(TableId, KeyRange)| {
+        let (route, spans) = (route(*table), [Span::Range(range.clone())]);
+        let (gateway, holder, decision) = (&gateway, &holder, &decision);
+        async move {
+            for (leg, ()) in gateway.each(route, &spans, |_| decision.clone()).await.into_iter().flatten() {
+                holder.leave(&leg.tablet);
+            }
+        }
+    };
+    let _ = timeout(PATIENCE, join_all(participants.iter().map(tell))).await;
+}

@@ -1,0 +1,228 @@
+//! Renews, uses and ends explicit leases. None of this is undone by a rollback.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use lg_mux::Lane;
+use lg_tablet::protocol::{LeaseRef, Op, Read, Release, Renew, Revoke, Use, Window};
+use lg_types::{Error, Key, Result, Span, SqlState, TableId, Token, error};
+
+use crate::attached::Lease;
+use crate::footprint::{clip, normalize};
+use crate::once::Identity;
+use crate::route::{Leg, Route};
+use crate::{Session, Table};
+
+#[derive(Clone, Debug)]
+pub enum LeaseName {
+    /// One of this connection's own.
+    Token(Token),
+    /// Any lease of this role, named by a key that it covers. For a prefix, give the span's start.
+    Keyed(TableId, Key, Token),
+}
+
+pub(crate) const NO_ROWS: Window = Window { max_rows: 0, reverse: false };
+
+/// Leases by table, each list in key order.
+type ByTable = BTreeMap<TableId, Vec<(Span, Token)>>;
+
+impl Session {
+    pub(crate) async fn is_live(&self, lease: &Lease) -> Result<bool> {
+        let holds = [lease.hold()];
+        let check = |leg: &Leg<_>| Read {
+            spans: Vec::new(),
+            at: None,
+            window: NO_ROWS,
+            under: clip(&holds[0], &leg.covers).into_iter().collect(),
+        };
+        match self.gateway.each(Route::reading(Table::system(lease.table)), &holds, check).await {
+            Err(error) if matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN) => Ok(false),
+            answer => answer.map(|_| true),
+        }
+    }
+
+    /// Fails with `LEASE_LOST` if the lease has ended.
+    pub async fn renew(&mut self, name: LeaseName) -> Result<()> {
+        let (table, span, token) = self.resolve(name)?;
+        let mut live = self.renew_in(table, &[(span.clone(), token)]).await?;
+        if let Some(whole) = wider(&live, token, &span) {
+            live = Box::pin(self.renew_in(table, &[(whole, token)])).await?;
+        }
+        if live.is_empty() { Err(lost(&[token])) } else { Ok(()) }
+    }
+
+    /// Renews all attached leases and counts them; then fails with `LEASE_LOST` if any had ended.
+    pub async fn renew_all(&mut self) -> Result<u64> {
+        let all = self.all_attached();
+        let answers = join_all(all.iter().map(|(table, leases)| self.renew_in(*table, leases))).await;
+        let (mut renewed, mut ended) = (0, Vec::new());
+        for (leases, live) in all.values().zip(answers) {
+            let live = live?;
+            renewed += live.len() as u64;
+            ended.extend(leases.iter().map(|&(_, token)| token).filter(|token| !live.contains_key(token)));
+        }
+        if ended.is_empty() { Ok(renewed) } else { Err(lost(&ended)) }
+    }
+
+    /// Whether the lease was live. If the transaction acted under it, it ends when that does.
+    pub async fn release(&mut self, name: LeaseName) -> Result<bool> {
+        let (table, span, token) = self.resolve(name)?;
+        if let Some(lease) = self.in_use(token).cloned() {
+            self.txn.releases.push((lease.table, lease.span.clone(), token));
+            return Box::pin(self.is_live(&lease)).await;
+        }
+        let identity = Identity::new(&self.gateway);
+        let live = self.release_in(table, &[(span.clone(), token)], &identity).await?;
+        if let Some(whole) = wider(&live, token, &span) {
+            Box::pin(self.release_in(table, &[(whole, token)], &identity)).await?;
+        }
+        self.attached.remove(token);
+        Ok(!live.is_empty())
+    }
+
+    /// Releases all attached leases, and counts those that were live.
+    pub async fn release_all(&mut self) -> Result<u64> {
+        let mut released = 0;
+        for (table, leases) in self.all_attached() {
+            let (in_use, free): (Vec<_>, Vec<_>) =
+                leases.into_iter().partition(|&(_, token)| self.in_use(token).is_some());
+            for (_, token) in in_use {
+                released += u64::from(self.release(LeaseName::Token(token)).await?);
+            }
+            released += self.release_in(table, &free, &Identity::new(&self.gateway)).await?.len() as u64;
+            free.into_iter().for_each(|(_, token)| drop(self.attached.remove(token)));
+        }
+        Ok(released)
+    }
+
+    /// Forgets the attached leases without ending them, as when a pool resets the connection.
+    pub fn detach_all(&mut self) {
+        self.attached = Default::default();
+    }
+
+    /// Makes this transaction act under the lease, in place of its earlier user.
+    pub async fn use_lease(&mut self, table: TableId, key: Key, token: Token) -> Result<()> {
+        let identity = Identity::new(&self.gateway);
+        let route = Route { saves: false, ..Route::saving(Table::system(table)) };
+        let take_over = |leg: &Leg<(Span, Token)>| Use {
+            once: identity.once,
+            lease: references(leg).remove(0),
+            role: self.role.clone(),
+        };
+        let named = [(Span::Key(key), token)];
+        let (leg, used) = self.gateway.each(route, &named, take_over).await?.remove(0);
+        if !leg.tablet.range.covers(&used.span.to_range()) {
+            self.gateway.each(route, &[(used.span.clone(), token)], take_over).await?;
+        }
+        let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
+        let lease =
+            Lease { table, span: used.span, mode: used.mode, token, user: identity.once.id, borrowed };
+        self.txn.borrowed.extend(borrowed.then_some(token));
+        self.txn.leased_requests += 1;
+        self.txn.tables.entry(table).or_default().explicit.insert(token, lease.hold());
+        self.attached.insert(lease);
+        Ok(())
+    }
+
+    /// Ends every explicit lease that overlaps `span`, whoever holds it. `false` if there was none.
+    pub async fn revoke(&mut self, table: TableId, span: Span) -> Result<bool> {
+        let revoke = |leg: &Leg<Span>| Revoke { span: leg.spans().remove(0) };
+        let spans = normalize(vec![span]);
+        let ended = self.gateway.each(Route::reading(Table::system(table)), &spans, revoke).await?;
+        Ok(ended.iter().any(|&(_, count)| count > 0))
+    }
+
+    /// The transaction is over whatever comes of this, and a lease that stays behind expires.
+    pub(crate) async fn release_deferred(&mut self, releases: Vec<(TableId, Span, Token)>) {
+        for (table, span, token) in releases {
+            let _ = Box::pin(self.release_in(table, &[(span, token)], &Identity::new(&self.gateway))).await;
+        }
+    }
+
+    fn in_use(&self, token: Token) -> Option<&Lease> {
+        let used = |lease: &&Lease| {
+            self.txn.tables.get(&lease.table).is_some_and(|f| f.explicit.contains_key(&token))
+        };
+        self.attached.get(token).filter(used)
+    }
+
+    fn resolve(&self, name: LeaseName) -> Result<(TableId, Span, Token)> {
+        match name {
+            LeaseName::Keyed(table, key, token) => Ok((table, Span::Key(key), token)),
+            LeaseName::Token(token) => match self.attached.get(token) {
+                Some(lease) => Ok((lease.table, lease.span.clone(), token)),
+                None => Err(error!(UNDEFINED_OBJECT, "this connection has no lease with token {token}")
+                    .with_detail("Through a pool, or after reconnecting, name the table and key as well.")),
+            },
+        }
+    }
+
+    fn all_attached(&self) -> ByTable {
+        let mut all = ByTable::new();
+        for lease in self.attached.iter() {
+            all.entry(lease.table).or_default().push((lease.span.clone(), lease.token));
+        }
+        all
+    }
+
+    async fn renew_in(&self, table: TableId, leases: &[(Span, Token)]) -> Result<BTreeMap<Token, Span>> {
+        let route = Route { lane: Lane::Lease, ..Route::reading(Table::system(table)) };
+        self.live_among(route, leases, |leg| Renew { leases: references(leg), role: self.role.clone() }).await
+    }
+
+    pub(crate) async fn release_in(
+        &self,
+        table: TableId,
+        leases: &[(Span, Token)],
+        identity: &Identity,
+    ) -> Result<BTreeMap<Token, Span>> {
+        let route = Route { saves: false, ..Route::saving(Table::system(table)) };
+        let release =
+            |leg: &Leg<_>| Release { once: identity.once, leases: references(leg), role: self.role.clone() };
+        self.live_among(route, leases, release).await
+    }
+
+    /// The leases that were live at every one of their tablets, with their whole spans.
+    async fn live_among<O: Op<Output = Vec<(Token, Span)>>>(
+        &self,
+        route: Route,
+        leases: &[(Span, Token)],
+        make: impl Fn(&Leg<(Span, Token)>) -> O,
+    ) -> Result<BTreeMap<Token, Span>> {
+        let answers = match self.gateway.each(route, leases, make).await {
+            Err(dropped) if dropped.state == SqlState::STALE_PLAN => Vec::new(),
+            answers => answers?,
+        };
+        let (mut live, mut ended) = (BTreeMap::new(), Vec::new());
+        for (leg, answer) in answers {
+            let mut here: BTreeMap<_, _> = answer.into_iter().collect();
+            for &(_, token) in leg.items {
+                match here.remove(&token) {
+                    Some(span) => drop(live.insert(token, span)),
+                    None => ended.push(token),
+                }
+            }
+        }
+        ended.iter().for_each(|token| drop(live.remove(token)));
+        Ok(live)
+    }
+}
+
+/// A range that was named by one of its keys may reach into other tablets.
+fn wider(live: &BTreeMap<Token, Span>, token: Token, named: &Span) -> Option<Span> {
+    live.get(&token).filter(|whole| *whole != named).cloned()
+}
+
+fn references(leg: &Leg<(Span, Token)>) -> Vec<LeaseRef> {
+    let key = |span: &Span| span.start().max(&leg.covers.start).clone();
+    leg.items.iter().map(|(span, token)| LeaseRef { key: key(span), token: *token }).collect()
+}
+
+fn lost(tokens: &[Token]) -> Error {
+    let names: Vec<_> = tokens.iter().map(Token::to_string).collect();
+    match &names[..] {
+        [token] => error!(LEASE_LOST, "the lease with token {token} has ended"),
+        _ => error!(LEASE_LOST, "{} leases have ended", names.len())
+            .with_detail(format!("Tokens: {}.", names.join(", "))),
+    }
+}

@@ -1,0 +1,117 @@
+//! What one transaction holds and has written in one table.
+
+use std::collections::BTreeMap;
+
+use lg_tablet::protocol::{Hold, Writes};
+use lg_types::{Key, KeyRange, Mode, Span, Token};
+use lg_value::{Layout, Row};
+
+#[derive(Default)]
+pub(crate) struct Footprint {
+    /// The layout version that a lease was granted under. It cannot change while that lease is held.
+    pub version: Option<u32>,
+    pub keys: BTreeMap<Key, HeldKey>,
+    pub ranges: Vec<(KeyRange, Mode, Token)>,
+    /// The explicit leases that the transaction has acted under.
+    pub explicit: BTreeMap<Token, Hold>,
+    pub writes: BTreeMap<Key, Option<Row>>,
+    pub layout: Option<Layout>,
+}
+
+pub(crate) struct HeldKey {
+    pub mode: Mode,
+    /// Its first grant, so that a commit also finds out if it was lost before an upgrade.
+    pub since: Token,
+    /// The saved row or its absence, if the grant brought it.
+    pub saved: Option<Option<Row>>,
+}
+
+impl Footprint {
+    pub fn holds(&self, span: &Span, mode: Mode) -> bool {
+        let in_range = |(range, held, _): &(KeyRange, Mode, Token)| {
+            *held >= mode
+                && match span {
+                    Span::Key(key) => range.contains(key),
+                    Span::Range(part) => range.covers(part),
+                }
+        };
+        matches!(span, Span::Key(key) if self.keys.get(key).is_some_and(|held| held.mode >= mode))
+            || self.ranges.iter().any(in_range)
+    }
+
+    pub fn granted(&mut self, span: Span, mode: Mode, token: Token) {
+        match span {
+            Span::Key(key) => {
+                let held = self.keys.entry(key).or_insert(HeldKey { mode, since: token, saved: None });
+                held.mode = held.mode.max(mode);
+            }
+            Span::Range(range) => self.ranges.push((range, mode, token)),
+        }
+    }
+
+    /// The row as this transaction sees it, if no owner need be asked.
+    pub fn known(&self, key: &Key) -> Option<&Option<Row>> {
+        self.writes.get(key).or_else(|| self.keys.get(key)?.saved.as_ref())
+    }
+
+    pub fn writes_in(&self, span: &Span) -> impl Iterator<Item = (Key, Option<Row>)> {
+        self.writes.range(&span.to_range()).map(|(key, row)| (key.clone(), row.clone()))
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty() || self.layout.is_some()
+    }
+
+    /// Sorted spans that cover every lease and do not overlap.
+    pub fn extent(&self) -> Vec<Span> {
+        let keys = self.keys.keys().cloned().map(Span::Key);
+        let ranges = self.ranges.iter().map(|(range, ..)| Span::Range(range.clone()));
+        normalize(keys.chain(ranges).chain(self.explicit.values().map(|hold| hold.span.clone())).collect())
+    }
+
+    /// What the tablet with these keys must check and save.
+    pub fn share(&self, tablet: &KeyRange) -> Writes {
+        let own = |span, token| Hold { span, token, user: None };
+        let keys = self.keys.range(tablet).map(|(key, held)| own(Span::Key(key.clone()), held.since));
+        let ranges = (self.ranges.iter())
+            .filter_map(|(range, _, token)| Some(own(Span::Range(range.intersect(tablet)?), *token)));
+        let explicit = self.explicit.values().filter_map(|hold| clip(hold, tablet));
+        Writes {
+            holds: keys.chain(ranges).chain(explicit).collect(),
+            rows: self.writes.range(tablet).map(|(key, row)| (key.clone(), row.clone())).collect(),
+            layout: self.layout.clone(),
+        }
+    }
+}
+
+pub(crate) fn clip(hold: &Hold, range: &KeyRange) -> Option<Hold> {
+    Some(Hold { span: hold.span.clip(range)?, token: hold.token, user: hold.user })
+}
+
+/// Sorts spans, drops empty ones, and joins those that overlap.
+pub(crate) fn normalize(mut spans: Vec<Span>) -> Vec<Span> {
+    spans.retain(|span| !matches!(span, Span::Range(range) if range.is_empty()));
+    spans.sort_by(|a, b| a.start().cmp(b.start()));
+    spans.dedup_by(|next, kept| {
+        let overlaps = kept.overlaps(next);
+        if overlaps && !kept.covers(next) {
+            *kept = Span::Range(KeyRange { start: kept.start().clone(), end: next.to_range().end });
+        }
+        overlaps
+    });
+    spans
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overlapping_spans_become_one() {
+        let key = |byte: u8| Key::from(&[byte][..]);
+        let one = |byte| Span::Key(key(byte));
+        let range = |start, end| Span::Range(KeyRange { start: key(start), end: Some(key(end)) });
+        let spans = vec![one(9), range(3, 7), one(1), range(1, 4), one(7), one(9), range(8, 8), one(5)];
+        assert_eq!(normalize(spans), [range(1, 7), one(7), one(9)]);
+    }
+}

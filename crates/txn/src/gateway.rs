@@ -1,0 +1,77 @@
+//! What a node's sessions share, and the one timer that serves them all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_mux::Net;
+use lg_types::cluster::{Command, Control, ControlUnavailable};
+use lg_types::{Host, Result, TableId, error};
+use tokio::sync::Notify;
+
+use crate::holder::Holders;
+use crate::once::Unsettled;
+use crate::snapshot::Snapshots;
+
+/// Most transactions end well inside one tick, and so never cost a renewal or a deadlock search.
+pub(crate) const TICK: Duration = Duration::from_millis(250);
+
+pub struct Gateway {
+    pub host: Arc<Host>,
+    pub(crate) net: Net,
+    pub(crate) control: Arc<dyn Control>,
+    pub(crate) holders: Holders,
+    pub(crate) snapshots: Snapshots,
+    pub(crate) unsettled: Unsettled,
+    /// Wakes the timer, which stops while there is nothing to renew.
+    pub(crate) busy: Notify,
+}
+
+impl Gateway {
+    pub fn start(host: Arc<Host>, net: Net, control: Arc<dyn Control>) -> Arc<Gateway> {
+        let gateway = Arc::new(Gateway {
+            host,
+            net,
+            control,
+            holders: Holders::default(),
+            snapshots: Snapshots::default(),
+            unsettled: Unsettled::default(),
+            busy: Notify::new(),
+        });
+        gateway.serve_waits();
+        tokio::spawn(gateway.clone().tick());
+        gateway
+    }
+
+    async fn tick(self: Arc<Self>) {
+        loop {
+            if self.holders.is_empty() && self.snapshots.is_empty() {
+                self.busy.notified().await;
+            }
+            tokio::time::sleep(TICK).await;
+            self.keep_holders_alive();
+            self.pin_snapshots();
+            self.search_for_deadlocks();
+        }
+    }
+
+    /// Makes empty storage. It takes rows once a transaction has given it a layout.
+    pub async fn create_table(&self) -> Result<TableId> {
+        let table = TableId(self.host.random());
+        self.propose(Command::CreateTable { table }).await?;
+        if !self.control.map().tables.contains_key(&table) {
+            return Err(error!(INSUFFICIENT_RESOURCES, "a table needs six nodes that are up"));
+        }
+        Ok(table)
+    }
+
+    /// Destroys storage that no committed catalog row names.
+    pub async fn drop_table(&self, table: TableId) -> Result<()> {
+        self.propose(Command::DropTable { table }).await
+    }
+
+    async fn propose(&self, command: Command) -> Result<()> {
+        self.control.propose(command).await.map_err(|ControlUnavailable| {
+            error!(SYSTEM_ERROR, "tables cannot be created or dropped until most voters are reachable")
+        })
+    }
+}

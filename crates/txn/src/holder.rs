@@ -1,0 +1,142 @@
+//! Keeps a transaction's leases and queued requests alive, and frees them when it ends.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lg_mux::Lane;
+use lg_tablet::protocol::{KeepAlive, Unlock};
+use lg_types::cluster::TabletInfo;
+use lg_types::{HashMap, Result, TabletId, TxnId, error};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::Gateway;
+use crate::gateway::TICK;
+
+#[derive(Default)]
+pub(crate) struct Holders(pub Mutex<HashMap<TxnId, Holding>>);
+
+pub(crate) struct Holding {
+    /// Where it may hold or await a lease. These may have moved or split since.
+    pub tablets: BTreeMap<TabletId, Arc<TabletInfo>>,
+    pub waiting: Option<Waiting>,
+    renewed: Instant,
+}
+
+pub(crate) struct Waiting {
+    pub since: Instant,
+    /// Ends the wait as a deadlock's victim. Only those that hold something can be one.
+    pub abort: Option<oneshot::Sender<()>>,
+    pub next_search: Instant,
+}
+
+impl Holders {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+}
+
+/// One transaction, as owners know it. Dropping it frees all that it holds.
+pub(crate) struct Holder {
+    gateway: Arc<Gateway>,
+    pub id: TxnId,
+}
+
+impl Holder {
+    pub fn new(gateway: &Arc<Gateway>, id: TxnId) -> Holder {
+        let holding = Holding { tablets: BTreeMap::new(), waiting: None, renewed: Instant::now() };
+        let mut holders = gateway.holders.0.lock();
+        if holders.is_empty() {
+            gateway.busy.notify_one();
+        }
+        holders.insert(id, holding);
+        Holder { gateway: gateway.clone(), id }
+    }
+
+    fn with<T>(&self, change: impl FnOnce(&mut Holding) -> T) -> T {
+        change(self.gateway.holders.0.lock().get_mut(&self.id).expect("registered until dropped"))
+    }
+
+    /// Call before asking `tablet` for a lease.
+    pub fn visit(&self, tablet: &Arc<TabletInfo>) {
+        self.with(|holding| holding.tablets.insert(tablet.id, tablet.clone()));
+    }
+
+    /// `tablet` has freed this transaction's leases by itself.
+    pub fn leave(&self, tablet: &TabletInfo) {
+        self.with(|holding| holding.tablets.remove(&tablet.id));
+    }
+
+    /// Runs requests that may queue for leases. `takes_several` says that they may hold one lease while
+    /// they wait for the next.
+    pub async fn wait<T>(&self, takes_several: bool, requests: impl Future<Output = Result<T>>) -> Result<T> {
+        let aborted = self.with(|holding| {
+            let (abort, aborted) =
+                (takes_several || !holding.tablets.is_empty()).then(oneshot::channel).unzip();
+            let since = Instant::now();
+            holding.waiting = Some(Waiting { since, abort, next_search: since + TICK / 2 });
+            aborted
+        });
+        let mut queued = Queued { holder: self, answered: false };
+        let answer = tokio::select! {
+            biased;
+            answer = requests => answer?,
+            Some(()) = async { aborted?.await.ok() } => return Err(error!(DEADLOCK, "deadlock detected")),
+        };
+        queued.answered = true;
+        Ok(answer)
+    }
+
+    /// Fails this transaction's queued requests.
+    pub fn leave_queues(&self) {
+        self.unlock(&self.with(|holding| holding.tablets.clone()), true);
+    }
+
+    fn unlock(&self, tablets: &BTreeMap<TabletId, Arc<TabletInfo>>, keep_leases: bool) {
+        for tablet in tablets.values() {
+            // On the lane of the requests that it undoes, so that it cannot overtake them.
+            self.gateway.tell(tablet, Lane::Commit, &Unlock { txn: self.id, keep_leases });
+        }
+    }
+}
+
+struct Queued<'a> {
+    holder: &'a Holder,
+    answered: bool,
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.holder.with(|holding| holding.waiting = None);
+        if !self.answered {
+            self.holder.leave_queues();
+        }
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        let holding = self.gateway.holders.0.lock().remove(&self.id);
+        self.unlock(&holding.expect("registered until dropped").tablets, false);
+    }
+}
+
+impl Gateway {
+    /// One message to each tablet renews all that this gateway holds there.
+    pub(crate) fn keep_holders_alive(&self) {
+        let now = Instant::now();
+        let mut due = BTreeMap::<TabletId, (Arc<TabletInfo>, Vec<TxnId>)>::new();
+        for (&txn, holding) in self.holders.0.lock().iter_mut() {
+            if now - holding.renewed >= 2 * TICK {
+                holding.renewed = now;
+                for (&id, tablet) in &holding.tablets {
+                    due.entry(id).or_insert_with(|| (tablet.clone(), Vec::new())).1.push(txn);
+                }
+            }
+        }
+        for (tablet, txns) in due.into_values() {
+            self.tell(&tablet, Lane::Lease, &KeepAlive { txns });
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Takes transaction leases, and gets the latest rows with the grants.
+
+use lg_tablet::protocol::{Lock, Locked as Grant, Wait, Window};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
+use lg_value::Row;
+
+use crate::footprint::normalize;
+use crate::read::{concurrent_update, overlay};
+use crate::route::{Leg, Route};
+use crate::{Isolation, Reading, Session, Table};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Locking {
+    pub mode: Mode,
+    pub wait: Wait,
+    /// With [`Wait::Skip`], take no more than this many new leases.
+    pub max_spans: usize,
+    /// Return the rows. Under REPEATABLE READ, also fail if one changed since the snapshot.
+    pub fetch: bool,
+    /// Ask all tablets at once instead of in key order: faster, but it can deadlock. For inserts.
+    pub any_order: bool,
+}
+
+impl Locking {
+    pub fn new(mode: Mode, wait: Wait) -> Locking {
+        Locking { mode, wait, max_spans: usize::MAX, fetch: true, any_order: false }
+    }
+
+    pub fn without_rows(mode: Mode) -> Locking {
+        Locking { fetch: false, ..Locking::new(mode, Wait::Forever) }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Locked {
+    /// The latest rows in the spans that are now held, with the transaction's own writes, in key order.
+    pub rows: Vec<(Key, Row)>,
+    pub skipped: Vec<Span>,
+}
+
+/// What is known so far about the rows of one [`Session::lock`].
+#[derive(Default)]
+struct Progress {
+    locked: Locked,
+    /// Held, but their rows must still be read.
+    unread: Vec<Span>,
+    newest: Timestamp,
+}
+
+impl Session {
+    /// `spans` may come in any order, and overlap. Keys of attached leases are used under those.
+    pub async fn lock(&mut self, table: Table, spans: Vec<Span>, locking: Locking) -> Result<Locked> {
+        let snapshot = match self.isolation_for(table) {
+            Isolation::RepeatableRead if locking.fetch => Some(self.transaction_snapshot().await?),
+            _ => None,
+        };
+        let table = self.as_saved(table)?;
+        let mut progress = Progress::default();
+        let wanted = self.not_yet_held(table, &normalize(spans), locking, &mut progress)?;
+        if !wanted.is_empty() {
+            self.take_leases(table, &wanted, locking, &mut progress).await?;
+        }
+        let Progress { mut locked, unread, mut newest } = progress;
+        if !unread.is_empty() {
+            let mut scan = self.start_scan(table, normalize(unread), Reading::default())?;
+            if locking.fetch {
+                locked.rows.extend(Box::pin(scan.all()).await?);
+            }
+            newest = newest.max(scan.newest);
+            self.txn.leased_requests += 1;
+            self.acted_under(table, &scan);
+        }
+        if snapshot.is_some_and(|snapshot| newest > snapshot.at()) {
+            return Err(concurrent_update());
+        }
+        locked.rows.sort_by(|(a, _), (b, _)| a.cmp(b));
+        Ok(locked)
+    }
+
+    fn not_yet_held(
+        &self,
+        table: Table,
+        spans: &[Span],
+        locking: Locking,
+        progress: &mut Progress,
+    ) -> Result<Vec<Span>> {
+        let footprint = self.txn.tables.get(&table.id);
+        let (mut wanted, mut too_weak) = (Vec::new(), false);
+        for span in spans {
+            self.attached.cut(table.id, span, |piece, lease| {
+                let held = footprint.filter(|footprint| footprint.holds(&piece, locking.mode));
+                let known = held.and_then(|footprint| match &piece {
+                    Span::Key(key) => footprint.known(key),
+                    Span::Range(_) => None,
+                });
+                too_weak |= lease.is_some_and(|lease| lease.mode < locking.mode);
+                match known {
+                    Some(row) if locking.fetch => {
+                        progress.locked.rows.extend(row.clone().map(|row| (piece.start().clone(), row)));
+                    }
+                    _ if held.is_some() || lease.is_some() => progress.unread.push(piece),
+                    _ => wanted.push(piece),
+                }
+            });
+        }
+        if too_weak { Err(write_under_shared_lease()) } else { Ok(wanted) }
+    }
+
+    async fn take_leases(
+        &mut self,
+        table: Table,
+        spans: &[Span],
+        locking: Locking,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        for span in spans {
+            self.txn.grow(span.start().len())?;
+        }
+        let (gateway, route) = (&self.gateway, Route::reading(table));
+        let holder = self.txn.holder(gateway);
+        let window = Window { max_rows: if locking.fetch { u32::MAX } else { 0 }, reverse: false };
+        let request = |leg: &Leg<Span>, max_spans: usize| {
+            holder.visit(&leg.tablet);
+            let max_spans = max_spans.min(u32::MAX as usize) as u32;
+            Lock {
+                txn: holder.id,
+                spans: leg.spans(),
+                mode: locking.mode,
+                wait: locking.wait,
+                max_spans,
+                window,
+            }
+        };
+        let requests = async {
+            if locking.any_order {
+                return Box::pin(gateway.each(route, spans, |leg| request(leg, usize::MAX))).await;
+            }
+            let (mut grants, mut rest, mut left) = (Vec::new(), Some(KeyRange::default()), locking.max_spans);
+            while let Some(within) = rest.take_if(|_| left > 0)
+                && let Some((leg, grant)) =
+                    gateway.step(route, spans, &within, |leg| request(leg, left)).await?
+            {
+                left = left.saturating_sub(leg.items.len() - grant.skipped.len());
+                rest = leg.rest(&within, false);
+                grants.push((leg, grant));
+            }
+            if let Some(rest) = rest {
+                progress.locked.skipped.extend(spans.iter().filter_map(|span| span.clip(&rest)));
+            }
+            Ok(grants)
+        };
+        let grants = holder.wait(!matches!(spans, [Span::Key(_)]), requests).await?;
+        for (leg, grant) in grants {
+            self.record(table, &leg, grant, locking, progress);
+        }
+        progress.locked.skipped.sort_by(|a, b| a.start().cmp(b.start()));
+        Ok(())
+    }
+
+    fn record(
+        &mut self,
+        table: Table,
+        leg: &Leg<Span>,
+        grant: Grant,
+        locking: Locking,
+        progress: &mut Progress,
+    ) {
+        let Grant { token, skipped, page } = grant;
+        self.txn.leased_requests += 1;
+        progress.newest = progress.newest.max(page.newest);
+        let footprint = self.txn.tables.entry(table.id).or_default();
+        let mut own_writes = Vec::new();
+        for (position, span) in (0..).zip(leg.spans()) {
+            if skipped.binary_search(&position).is_ok() {
+                progress.locked.skipped.push(span);
+                continue;
+            }
+            footprint.version = table.version.or(footprint.version);
+            footprint.granted(span.clone(), locking.mode, token);
+            if !locking.fetch {
+                continue;
+            }
+            let unread = page.rest.as_ref().and_then(|rest| span.clip(rest));
+            if let (Span::Key(key), None) = (&span, &unread) {
+                let found = page.rows.binary_search_by(|(other, _)| other.cmp(key)).ok();
+                let held = footprint.keys.get_mut(key).expect("just granted");
+                held.saved = Some(found.map(|position| page.rows[position].1.clone()));
+            }
+            if !footprint.writes.is_empty() {
+                let is_read =
+                    |(key, _): &(Key, _)| !unread.as_ref().is_some_and(|unread| unread.contains(key));
+                own_writes.extend(footprint.writes_in(&span).filter(is_read));
+            }
+            progress.unread.extend(unread);
+        }
+        progress.locked.rows.extend(overlay(page.rows, own_writes.into_iter(), false));
+    }
+}
+
+pub(crate) fn write_under_shared_lease() -> Error {
+    error!(NOT_IN_PREREQUISITE_STATE, "cannot write or lock for update under a shared lease")
+        .with_detail("Release the lease, and acquire it with mode => 'exclusive'.")
+}

@@ -1,0 +1,37 @@
+//! Request identities, and the mark below which owners may forget them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lg_tablet::protocol::Once;
+use lg_types::RequestId;
+use parking_lot::Mutex;
+
+use crate::Gateway;
+
+/// The requests that this gateway might still send again.
+#[derive(Default)]
+pub(crate) struct Unsettled(Mutex<BTreeSet<RequestId>>);
+
+/// Owners remember the request's outcome for as long as this lives.
+pub(crate) struct Identity {
+    gateway: Arc<Gateway>,
+    pub once: Once,
+}
+
+impl Identity {
+    pub fn new(gateway: &Arc<Gateway>) -> Identity {
+        let mut unsettled = gateway.unsettled.0.lock();
+        // Drawn under the lock, so that no later mark can pass it unseen.
+        let id = RequestId(gateway.host.clock.now());
+        let settled_below = unsettled.first().copied().unwrap_or(id);
+        unsettled.insert(id);
+        Identity { gateway: gateway.clone(), once: Once { id, settled_below } }
+    }
+}
+
+impl Drop for Identity {
+    fn drop(&mut self) {
+        self.gateway.unsettled.0.lock().remove(&self.once.id);
+    }
+}

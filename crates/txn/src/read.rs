@@ -1,0 +1,267 @@
+//! Reads at the transaction's isolation level, with its own writes laid over the saved rows.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use lg_tablet::protocol::{Hold, Page, Read, Window};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
+use lg_value::Row;
+
+use crate::footprint::{clip, normalize};
+use crate::route::{Leg, Route, Spanned, reaching};
+use crate::{Gateway, Isolation, Locking, Session, Snapshot, Table};
+
+#[derive(Clone, Default)]
+pub struct Reading {
+    /// From the highest key down.
+    pub reverse: bool,
+    /// The scan ends after this many rows.
+    pub limit: Option<usize>,
+    /// From [`Session::snapshot`], when several reads of one statement must agree.
+    pub snapshot: Option<Snapshot>,
+}
+
+/// One consistent read, a page at a time. Later writes of its own transaction do not show in it.
+pub struct Scan {
+    gateway: Arc<Gateway>,
+    route: Route,
+    spans: Vec<Span>,
+    /// The keys still to ask for.
+    rest: Option<KeyRange>,
+    snapshot: Option<Snapshot>,
+    under: Vec<Hold>,
+    /// In the order of the scan.
+    own_writes: VecDeque<(Key, Option<Row>)>,
+    rows_left: usize,
+    ready: Vec<(Key, Row)>,
+    pub(crate) newest: Timestamp,
+}
+
+impl Spanned for Hold {
+    fn span(&self) -> &Span {
+        &self.span
+    }
+}
+
+impl Session {
+    pub async fn get(&mut self, table: Table, key: Key) -> Result<Option<Row>> {
+        let rows = self.scan(table, vec![Span::Key(key)], Reading::default()).await?.all().await?;
+        Ok(rows.into_iter().next().map(|(_, row)| row))
+    }
+
+    /// `spans` may come in any order, and overlap.
+    pub async fn scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
+        let spans = normalize(spans);
+        let snapshot = match self.isolation_for(table) {
+            Isolation::ReadCommitted => reading.snapshot,
+            Isolation::RepeatableRead => {
+                let snapshot = self.transaction_snapshot().await?;
+                Box::pin(self.check_leased_keys(table, &spans, &snapshot)).await?;
+                Some(snapshot)
+            }
+            Isolation::Serializable => {
+                Box::pin(self.lock(table, spans.clone(), Locking::without_rows(Mode::Shared))).await?;
+                None
+            }
+        };
+        let mut scan = self.start_scan(table, spans, Reading { snapshot, ..reading })?;
+        if scan.snapshot.is_none() && self.isolation_for(table) == Isolation::ReadCommitted {
+            scan.read_at_once_or_take_snapshot().await?;
+        } else {
+            scan.ready = scan.next(usize::MAX).await?.unwrap_or_default();
+        }
+        self.acted_under(table, &scan);
+        Ok(scan)
+    }
+
+    /// One snapshot for a statement that reads these ranges, by the rules of the isolation level.
+    pub async fn snapshot(&mut self, ranges: &[(Table, KeyRange)]) -> Result<Snapshot> {
+        if self.txn.isolation == Isolation::Serializable {
+            for (table, range) in ranges.iter().filter(|(table, _)| table.version.is_some()) {
+                self.lock(*table, vec![Span::Range(range.clone())], Locking::without_rows(Mode::Shared))
+                    .await?;
+            }
+        }
+        let snapshot =
+            if ranges.iter().any(|(table, _)| self.isolation_for(*table) == Isolation::RepeatableRead) {
+                self.transaction_snapshot().await?
+            } else {
+                let ranges = ranges.iter().map(|(table, range)| (table.id, range.clone()));
+                self.gateway.snapshot_of(ranges.collect()).await?
+            };
+        // The query's workers know nothing of explicit leases, so their keys are checked from here.
+        for (table, range) in ranges {
+            self.check_leased_keys(*table, &[Span::Range(range.clone())], &snapshot).await?;
+        }
+        Ok(snapshot)
+    }
+
+    /// An explicit lease must be live, and promises every write saved before its grant, which an older
+    /// snapshot might hide.
+    async fn check_leased_keys(&mut self, table: Table, spans: &[Span], snapshot: &Snapshot) -> Result<()> {
+        let mut leased = Vec::new();
+        for span in spans {
+            self.attached.cut(table.id, span, |piece, lease| leased.extend(lease.map(|_| piece)));
+        }
+        let mut scan = self.start_scan(table, normalize(leased), Reading::default())?;
+        while scan.next(usize::MAX).await?.is_some() {}
+        self.acted_under(table, &scan);
+        if scan.newest > snapshot.at() { Err(concurrent_update()) } else { Ok(()) }
+    }
+
+    pub(crate) fn isolation_for(&self, table: Table) -> Isolation {
+        if table.version.is_some() { self.txn.isolation } else { Isolation::ReadCommitted }
+    }
+
+    pub(crate) async fn transaction_snapshot(&mut self) -> Result<Snapshot> {
+        if let Some(snapshot) = &self.txn.snapshot {
+            return Ok(snapshot.clone());
+        }
+        Ok(self.txn.snapshot.insert(Box::pin(self.gateway.snapshot_of_everything()).await?).clone())
+    }
+
+    /// Without a snapshot each page shows the latest rows, which is consistent only under leases.
+    pub(crate) fn start_scan(&self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
+        let leases = spans.iter().flat_map(|span| self.attached.overlapping(table.id, span));
+        let mut under: Vec<_> = leases.map(|lease| lease.hold()).collect();
+        under.dedup();
+        let footprint = self.txn.tables.get(&table.id).filter(|footprint| !footprint.writes.is_empty());
+        let mut own_writes: VecDeque<_> = footprint
+            .iter()
+            .flat_map(|footprint| spans.iter().flat_map(|span| footprint.writes_in(span)))
+            .collect();
+        if reading.reverse {
+            own_writes.make_contiguous().reverse();
+        }
+        Ok(Scan {
+            gateway: self.gateway.clone(),
+            route: Route { reverse: reading.reverse, ..Route::reading(self.as_saved(table)?) },
+            spans,
+            rest: Some(KeyRange::default()),
+            snapshot: reading.snapshot,
+            under,
+            own_writes,
+            rows_left: reading.limit.unwrap_or(usize::MAX),
+            ready: Vec::new(),
+            newest: Timestamp::MIN,
+        })
+    }
+
+    /// From here on, the transaction commits only if the explicit leases that `scan` relies on are live.
+    pub(crate) fn acted_under(&mut self, table: Table, scan: &Scan) {
+        if !scan.under.is_empty() {
+            self.txn.leased_requests += 1;
+            let explicit = &mut self.txn.tables.entry(table.id).or_default().explicit;
+            explicit.extend(scan.under.iter().map(|hold| (hold.token, hold.clone())));
+        }
+    }
+}
+
+impl Scan {
+    /// The next rows, about `max_rows` at most and never none; or `None` at the end.
+    pub async fn next(&mut self, max_rows: usize) -> Result<Option<Vec<(Key, Row)>>> {
+        while self.ready.is_empty() && !self.is_finished() {
+            let page = self.fetch(max_rows).await?;
+            self.accept(page);
+        }
+        Ok(Some(std::mem::take(&mut self.ready)).filter(|rows| !rows.is_empty()))
+    }
+
+    pub async fn all(&mut self) -> Result<Vec<(Key, Row)>> {
+        let mut rows = std::mem::take(&mut self.ready);
+        while let Some(page) = self.next(usize::MAX).await? {
+            rows.extend(page);
+        }
+        Ok(rows)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.rest.is_none() || self.rows_left == 0
+    }
+
+    /// One page of one tablet is a snapshot in itself, and most reads need no more.
+    async fn read_at_once_or_take_snapshot(&mut self) -> Result<()> {
+        let all = KeyRange::default();
+        let first = self.gateway.leg(self.route, &self.spans, &all);
+        let rest = first.and_then(|leg| leg.rest(&all, self.route.reverse));
+        if self.rows_left < usize::MAX || rest.is_none_or(|rest| reaching(&self.spans, &rest).is_empty()) {
+            let page = self.fetch(usize::MAX).await?;
+            if page.rest.is_none() || page.rows.len() >= self.rows_left.saturating_add(self.own_writes.len())
+            {
+                self.accept(page);
+                return Ok(());
+            }
+        }
+        let (Some(first), Some(last)) = (self.spans.first(), self.spans.last()) else { return Ok(()) };
+        let range = KeyRange { start: first.start().clone(), end: last.to_range().end };
+        self.snapshot = Some(Box::pin(self.gateway.snapshot_of(vec![(self.route.table.id, range)])).await?);
+        Ok(())
+    }
+
+    /// The next saved rows. The page's `rest` reaches to the end of the whole scan.
+    async fn fetch(&self, max_rows: usize) -> Result<Page> {
+        let (Some(within), reverse) = (&self.rest, self.route.reverse) else { return Ok(Page::default()) };
+        let wanted = max_rows.min(self.rows_left.saturating_add(self.own_writes.len()));
+        let window = Window { max_rows: wanted.clamp(1, u32::MAX as usize) as u32, reverse };
+        let read = |leg: &Leg<Span>| Read {
+            spans: leg.spans(),
+            at: self.snapshot.as_ref().map(Snapshot::at),
+            window,
+            under: reaching(&self.under, &leg.covers)
+                .iter()
+                .filter_map(|hold| clip(hold, &leg.covers))
+                .collect(),
+        };
+        let Some((mut leg, mut page)) = self.gateway.step(self.route, &self.spans, within, read).await?
+        else {
+            return Ok(Page::default());
+        };
+        match page.rest.take().and_then(|rest| rest.intersect(&leg.covers)) {
+            Some(rest) if reverse => leg.covers.start = rest.end.ok_or_else(no_progress)?,
+            Some(rest) => leg.covers.end = Some(rest.start),
+            None => {}
+        }
+        page.rest = leg.rest(within, reverse).filter(|rest| !reaching(&self.spans, rest).is_empty());
+        Ok(page)
+    }
+
+    fn accept(&mut self, page: Page) {
+        self.newest = self.newest.max(page.newest);
+        self.rest = page.rest;
+        let passed =
+            |(key, _): &(Key, Option<Row>)| !self.rest.as_ref().is_some_and(|rest| rest.contains(key));
+        let own_writes = self.own_writes.drain(..self.own_writes.partition_point(passed));
+        self.ready = overlay(page.rows, own_writes, self.route.reverse);
+        self.ready.truncate(self.rows_left);
+        self.rows_left -= self.ready.len();
+    }
+}
+
+/// Merges writes and deletes into saved rows. Both come in the order of the scan.
+pub(crate) fn overlay(
+    saved: Vec<(Key, Row)>,
+    writes: impl Iterator<Item = (Key, Option<Row>)>,
+    reverse: bool,
+) -> Vec<(Key, Row)> {
+    let mut writes = writes.peekable();
+    if writes.peek().is_none() {
+        return saved;
+    }
+    let (mut saved, mut merged) = (saved.into_iter().peekable(), Vec::new());
+    for (key, row) in writes {
+        let earlier = |(other, _): &(Key, Row)| if reverse { *other > key } else { *other < key };
+        merged.extend(std::iter::from_fn(|| saved.next_if(earlier)));
+        saved.next_if(|(other, _)| *other == key);
+        merged.extend(row.map(|row| (key, row)));
+    }
+    merged.extend(saved);
+    merged
+}
+
+pub(crate) fn concurrent_update() -> Error {
+    error!(SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+}
+
+fn no_progress() -> Error {
+    Error::internal("a page was cut short before its first key")
+}

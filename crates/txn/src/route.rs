@@ -1,0 +1,331 @@
+//! Finds each key's owner, and follows it through failovers, moves and splits.
+//!
+//! A request is built afresh for each attempt, from the tablet that the map names at that moment, so a
+//! split needs no special case: the remaining keys simply take more steps.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
+use lg_tablet::protocol::{Op, Refusal, Request};
+use lg_types::cluster::TabletInfo;
+use lg_types::{Error, KeyRange, Result, Span, TableId, Token, error};
+use tokio::time::{Instant, sleep};
+
+use crate::Gateway;
+
+/// How long a tablet may have no reachable owner before its requests fail.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(100);
+
+/// A table's storage, as one plan saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Table {
+    pub id: TableId,
+    /// The layout version that the plan assumes; any other fails with `STALE_PLAN`.
+    pub version: Option<u32>,
+}
+
+impl Table {
+    pub fn new(id: TableId, version: u32) -> Table {
+        Table { id, version: Some(version) }
+    }
+
+    /// For the catalog, and for storage that has no layout yet. Its version is not checked, and it is
+    /// read as under READ COMMITTED whatever the transaction's level.
+    pub fn system(id: TableId) -> Table {
+        Table { id, version: None }
+    }
+}
+
+pub(crate) trait Spanned {
+    fn span(&self) -> &Span;
+}
+
+impl Spanned for Span {
+    fn span(&self) -> &Span {
+        self
+    }
+}
+
+impl Spanned for (Span, Token) {
+    fn span(&self) -> &Span {
+        &self.0
+    }
+}
+
+/// The items that reach into `range`. Items are sorted and do not overlap.
+pub(crate) fn reaching<'a, T: Spanned>(items: &'a [T], range: &KeyRange) -> &'a [T] {
+    let before = |item: &T| *item.span().start() < range.start && !item.span().contains(&range.start);
+    let items = &items[items.partition_point(before)..];
+    let inside = items.partition_point(|item| range.ends_after(item.span().start()));
+    if range.is_empty() { &[] } else { &items[..inside] }
+}
+
+/// How one kind of request travels.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub table: Table,
+    pub lane: Lane,
+    pub reverse: bool,
+    pub max_items: usize,
+    /// An unanswered copy may have been saved.
+    pub saves: bool,
+}
+
+impl Route {
+    /// In small steps, so that no one request keeps an owner from its renewals.
+    pub fn reading(table: Table) -> Route {
+        Route { table, lane: Lane::Commit, reverse: false, max_items: 1024, saves: false }
+    }
+
+    /// Whole, since an owner applies each identity once.
+    pub fn saving(table: Table) -> Route {
+        Route { max_items: usize::MAX, saves: true, ..Route::reading(table) }
+    }
+}
+
+/// The items that one request carries to one tablet.
+pub(crate) struct Leg<'a, T> {
+    pub tablet: Arc<TabletInfo>,
+    pub items: &'a [T],
+    /// The keys that this request answers for.
+    pub covers: KeyRange,
+}
+
+impl<T: Spanned> Leg<'_, T> {
+    pub fn spans(&self) -> Vec<Span> {
+        self.items.iter().filter_map(|item| item.span().clip(&self.covers)).collect()
+    }
+
+    /// What is left of `within` after this leg.
+    pub fn rest(&self, within: &KeyRange, reverse: bool) -> Option<KeyRange> {
+        let rest = match reverse {
+            false => KeyRange { start: self.covers.end.clone()?, end: within.end.clone() },
+            true => KeyRange { start: within.start.clone(), end: Some(self.covers.start.clone()) },
+        };
+        (!rest.is_empty()).then_some(rest)
+    }
+}
+
+impl Gateway {
+    /// Asks every tablet that overlaps `range`, all at once, and returns the answers in key order.
+    /// `make` gets the part of `range` that one tablet holds.
+    pub async fn ask_each<O: Op>(
+        &self,
+        table: Table,
+        range: &KeyRange,
+        make: impl Fn(&KeyRange) -> O + Sync,
+    ) -> Result<Vec<O::Output>> {
+        let spans = [Span::Range(range.clone())];
+        let part = |leg: &Leg<Span>| make(&leg.covers.intersect(range).expect("a leg overlaps its span"));
+        let answers = self.each(Route::reading(table), &spans, part).await?;
+        Ok(answers.into_iter().map(|(_, answer)| answer).collect())
+    }
+
+    /// Sends all `items` to their tablets at once, and returns the answers in key order.
+    pub(crate) async fn each<'a, T: Spanned, O: Op>(
+        &self,
+        route: Route,
+        items: &'a [T],
+        make: impl Fn(&Leg<T>) -> O,
+    ) -> Result<Vec<(Leg<'a, T>, O::Output)>> {
+        let mut parts = Vec::new();
+        let mut rest = KeyRange::default();
+        let whole = Route { max_items: usize::MAX, ..route };
+        while let Some(leg) = self.leg(whole, items, &rest)
+            && let Some(after) = leg.rest(&rest, false)
+            && !reaching(items, &after).is_empty()
+        {
+            parts.push(KeyRange { start: rest.start, end: leg.covers.end });
+            rest = after;
+        }
+        if parts.is_empty() {
+            return self.in_order(route, items, rest, &make).await;
+        }
+        parts.push(rest);
+        let answers = try_join_all(parts.into_iter().map(|part| self.in_order(route, items, part, &make)));
+        Ok(answers.await?.into_iter().flatten().collect())
+    }
+
+    /// Sends the items inside `within` to one tablet after another.
+    pub(crate) async fn in_order<'a, T: Spanned, O: Op>(
+        &self,
+        route: Route,
+        items: &'a [T],
+        within: KeyRange,
+        make: &impl Fn(&Leg<T>) -> O,
+    ) -> Result<Vec<(Leg<'a, T>, O::Output)>> {
+        let (mut answers, mut rest) = (Vec::with_capacity(1), Some(within));
+        while let Some(within) = rest
+            && let Some((leg, answer)) = self.step(route, items, &within, make).await?
+        {
+            rest = leg.rest(&within, false);
+            answers.push((leg, answer));
+        }
+        Ok(answers)
+    }
+
+    /// Asks the first tablet that has items inside `within`, until it or a successor answers.
+    pub(crate) async fn step<'a, T: Spanned, O: Op>(
+        &self,
+        route: Route,
+        items: &'a [T],
+        within: &KeyRange,
+        make: impl Fn(&Leg<T>) -> O,
+    ) -> Result<Option<(Leg<'a, T>, O::Output)>> {
+        if reaching(items, within).is_empty() {
+            return Ok(None);
+        }
+        let mut retry = Retry::new(route);
+        loop {
+            if let Some(leg) = self.leg(route, items, within)
+                && let Some(answer) = self.attempt(route, &leg.tablet, make(&leg), &mut retry).await?
+            {
+                return Ok(Some((leg, answer)));
+            }
+            Box::pin(self.back_off(&mut retry)).await?;
+        }
+    }
+
+    /// `None` if no item lies inside `within`, or the map has no such table.
+    pub(crate) fn leg<'a, T: Spanned>(
+        &self,
+        route: Route,
+        items: &'a [T],
+        within: &KeyRange,
+    ) -> Option<Leg<'a, T>> {
+        let (map, table, items) = (self.control.map(), route.table.id, reaching(items, within));
+        let tablet = if route.reverse {
+            let last = items.last()?.span().to_range().intersect(within)?;
+            map.tablets_in(table, &last).last()?.clone()
+        } else {
+            map.tablet_at(table, items.first()?.span().start().max(&within.start))?.clone()
+        };
+        let mut covers = tablet.range.intersect(within)?;
+        let mut items = reaching(items, &covers);
+        if items.len() > route.max_items && route.reverse {
+            items = &items[items.len() - route.max_items..];
+            covers.start = items[0].span().start().clone();
+        } else if items.len() > route.max_items {
+            covers.end = Some(items[route.max_items].span().start().clone());
+            items = &items[..route.max_items];
+        }
+        Some(Leg { tablet, items, covers })
+    }
+
+    /// Sends `op` once. `None` means that its fate is unknown, and it should be sent again.
+    pub(crate) async fn attempt<O: Op>(
+        &self,
+        route: Route,
+        tablet: &TabletInfo,
+        op: O,
+        retry: &mut Retry,
+    ) -> Result<Option<O::Output>> {
+        let request = self.request(tablet, route.table.version, op);
+        let reply = self.net.call(tablet.owner.node, route.lane, &request);
+        drop(request);
+        retry.sent = true;
+        let response = tokio::select! {
+            biased;
+            response = reply => response,
+            // A paused owner never answers, and its connection stays up.
+            () = self.superseded(tablet) => {
+                retry.progress();
+                return Ok(None);
+            }
+        };
+        let response = match response {
+            Ok(response) => response,
+            Err(NetError::TooLarge) => {
+                let limit = MAX_MESSAGE_BYTES >> 20;
+                return Err(error!(
+                    LIMIT_EXCEEDED,
+                    "a transaction may write at most {limit} MiB to one tablet"
+                ));
+            }
+            Err(_) => return Ok(None),
+        };
+        self.host.clock.observe(response.clock);
+        match response.result {
+            Ok(answer) => Ok(Some(answer)),
+            Err(Refusal::Moved) => Ok(None),
+            Err(Refusal::Failed(error)) => Err(error),
+        }
+    }
+
+    /// Tells the present owners of `tablet`'s keys something that needs no answer.
+    pub(crate) fn tell<O: Op + Clone>(&self, tablet: &TabletInfo, lane: Lane, op: &O) {
+        for tablet in self.control.map().tablets_in(tablet.table, &tablet.range) {
+            self.net.notify(tablet.owner.node, lane, &self.request(tablet, None, op.clone()));
+        }
+    }
+
+    fn request<O>(&self, tablet: &TabletInfo, layout: Option<u32>, op: O) -> Request<O> {
+        let clock = self.host.clock.now();
+        Request { table: tablet.table, tablet: tablet.id, epoch: tablet.epoch, clock, layout, op }
+    }
+
+    async fn superseded(&self, tablet: &TabletInfo) {
+        let mut maps = self.control.watch();
+        let changed = maps.wait_for(|map| {
+            let now = map.tablet_at(tablet.table, &tablet.range.start);
+            now.is_none_or(|now| (now.id, now.epoch) != (tablet.id, tablet.epoch))
+        });
+        if changed.await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Waits until another attempt is worth making, or gives up.
+    pub(crate) async fn back_off(&self, retry: &mut Retry) -> Result<()> {
+        let table = retry.route.table.id;
+        let known = || self.control.map().tables.contains_key(&table);
+        // The catalog is missing only while the cluster is starting.
+        if !known() && self.control.refresh().await.is_ok() && !known() && table != TableId::CATALOG {
+            return Err(retry.unless_saved(error!(STALE_PLAN, "the table was dropped")));
+        }
+        if retry.since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+            let error = error!(SYSTEM_ERROR, "no owner of these rows answered for {PATIENCE:?}");
+            return Err(retry.unless_saved(error));
+        }
+        if !retry.backoff.is_zero() {
+            let mut maps = self.control.watch();
+            maps.mark_unchanged();
+            tokio::select! {
+                biased;
+                Ok(()) = maps.changed() => {}
+                () = sleep(retry.backoff) => {}
+            }
+        }
+        retry.backoff = (retry.backoff * 2).clamp(Duration::from_millis(1), MAX_BACKOFF);
+        Ok(())
+    }
+}
+
+pub(crate) struct Retry {
+    route: Route,
+    sent: bool,
+    since: Option<Instant>,
+    backoff: Duration,
+}
+
+impl Retry {
+    pub fn new(route: Route) -> Retry {
+        Retry { route, sent: false, since: None, backoff: Duration::ZERO }
+    }
+
+    /// The tablet has a new owner, so there is fresh hope.
+    fn progress(&mut self) {
+        (self.since, self.backoff) = (None, Duration::ZERO);
+    }
+
+    pub fn unless_saved(&self, cause: Error) -> Error {
+        if self.route.saves && self.sent { unknown(&cause.message) } else { cause }
+    }
+}
+
+pub(crate) fn unknown(cause: &str) -> Error {
+    error!(OUTCOME_UNKNOWN, "the write may or may not have been saved: {cause}")
+}

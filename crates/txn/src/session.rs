@@ -1,0 +1,197 @@
+//! One connection's transaction: its life, its buffered writes and its savepoints.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lg_types::{Key, KeyRange, Result, Span, TableId, Token, TxnId, error};
+use lg_value::{Layout, Row};
+
+use crate::attached::Attached;
+use crate::footprint::Footprint;
+use crate::holder::Holder;
+use crate::{Gateway, Snapshot, Table};
+
+/// The gateway holds a transaction's writes and leases in memory until it commits.
+pub const MAX_TRANSACTION_BYTES: usize = 1 << 30;
+/// What a row or a lease costs in memory beyond its own bytes, roughly.
+const ENTRY_BYTES: usize = 96;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    ReadCommitted,
+    /// One snapshot, taken at the first read. Leasing a row that changed since then fails.
+    RepeatableRead,
+    /// Reads take shared leases.
+    Serializable,
+}
+
+/// A session is always in a transaction: ending one starts the next, at READ COMMITTED.
+pub struct Session {
+    pub(crate) gateway: Arc<Gateway>,
+    pub(crate) role: String,
+    pub(crate) attached: Attached,
+    pub(crate) txn: Transaction,
+}
+
+#[derive(Default)]
+pub(crate) struct Transaction {
+    pub isolation: Isolation,
+    pub holder: Option<Holder>,
+    pub snapshot: Option<Snapshot>,
+    pub tables: BTreeMap<TableId, Footprint>,
+    /// Requests that relied on a lease. A lone one vouches for itself; several need a last check.
+    pub leased_requests: usize,
+    pub borrowed: Vec<Token>,
+    /// Explicit leases to release when the transaction ends.
+    pub releases: Vec<(TableId, Span, Token)>,
+    bytes: usize,
+    /// Kept only once there is a savepoint.
+    undo: Option<Vec<Undo>>,
+}
+
+enum Undo {
+    Write(TableId, Key, Option<Option<Row>>),
+    Layout(TableId, Option<Layout>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Savepoint(usize);
+
+impl Gateway {
+    /// Only `role` may use, renew or release the leases that the session acquires.
+    pub fn session(self: &Arc<Self>, role: &str) -> Session {
+        let (attached, txn) = Default::default();
+        Session { gateway: self.clone(), role: role.into(), attached, txn }
+    }
+}
+
+impl Session {
+    pub fn gateway(&self) -> &Arc<Gateway> {
+        &self.gateway
+    }
+
+    pub fn set_role(&mut self, role: &str) {
+        self.role = role.into();
+    }
+
+    /// Call before the transaction's first read.
+    pub fn set_isolation(&mut self, isolation: Isolation) {
+        self.txn.isolation = isolation;
+    }
+
+    pub fn txn_id(&mut self) -> TxnId {
+        self.txn.holder(&self.gateway).id
+    }
+
+    /// Whether the transaction holds, has written or has acted under anything.
+    pub fn holds_leases(&self) -> bool {
+        !self.txn.tables.is_empty()
+    }
+
+    /// Buffers a write, or a delete. The key must have been locked exclusively.
+    pub fn write(&mut self, table: TableId, key: Key, row: Option<Row>) -> Result<()> {
+        let size = |row: &Option<Row>| row.as_ref().map_or(0, |row| row.0.len());
+        let txn = &mut self.txn;
+        txn.grow(key.len() + size(&row))?;
+        let before = txn.tables.entry(table).or_default().writes.insert(key.clone(), row);
+        match (&mut txn.undo, before) {
+            (Some(undo), before) => undo.push(Undo::Write(table, key, before)),
+            (None, Some(before)) => txn.bytes -= ENTRY_BYTES + key.len() + size(&before),
+            (None, None) => {}
+        }
+        Ok(())
+    }
+
+    /// Buffers a new layout. The whole table must have been locked exclusively.
+    pub fn set_layout(&mut self, table: TableId, layout: Layout) {
+        let before = self.txn.tables.entry(table).or_default().layout.replace(layout);
+        if let Some(undo) = &mut self.txn.undo {
+            undo.push(Undo::Layout(table, before));
+        }
+    }
+
+    /// This transaction's writes and deletes in `range`, in key order, for a query to lay over its scan.
+    pub fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)> {
+        let footprint = self.txn.tables.get(&table).filter(|_| !range.is_empty());
+        footprint
+            .map_or_else(Vec::new, |footprint| footprint.writes_in(&Span::Range(range.clone())).collect())
+    }
+
+    /// `table` as its owners know it: a layout that this transaction has yet to save is not theirs.
+    pub fn as_saved(&self, table: Table) -> Result<Table> {
+        match (self.txn.tables.get(&table.id), table.version) {
+            (Some(Footprint { layout: Some(_), .. }), _) => Ok(Table::system(table.id)),
+            (Some(Footprint { version: Some(held), .. }), Some(planned)) if *held != planned => {
+                Err(error!(STALE_PLAN, "the table's definition changed"))
+            }
+            _ => Ok(table),
+        }
+    }
+
+    pub fn savepoint(&mut self) -> Savepoint {
+        Savepoint(self.txn.undo.get_or_insert_default().len())
+    }
+
+    /// Undoes the writes since `savepoint`. Leases stay until the transaction ends.
+    pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        let Transaction { undo: Some(undo), tables, .. } = &mut self.txn else { return };
+        for step in undo.drain(savepoint.0.min(undo.len())..).rev() {
+            match step {
+                Undo::Write(table, key, Some(row)) => {
+                    drop(tables.entry(table).or_default().writes.insert(key, row))
+                }
+                Undo::Write(table, key, None) => drop(tables.entry(table).or_default().writes.remove(&key)),
+                Undo::Layout(table, layout) => tables.entry(table).or_default().layout = layout,
+            }
+        }
+    }
+
+    /// Saves the transaction and ends it, whatever the result. One that only locked confirms its leases.
+    pub async fn commit(&mut self) -> Result<()> {
+        let (mut txn, releases) = self.end();
+        let result = if txn.tables.is_empty() { Ok(()) } else { txn.commit(&self.gateway).await };
+        drop(txn);
+        self.release_deferred(releases).await;
+        result
+    }
+
+    /// [`Session::commit`] for a statement outside a transaction block. It skips the last check of a
+    /// statement that made one request and wrote nothing.
+    pub async fn commit_statement(&mut self) -> Result<()> {
+        if self.txn.leased_requests <= 1 && !self.txn.tables.values().any(Footprint::has_writes) {
+            self.txn.tables.clear();
+        }
+        self.commit().await
+    }
+
+    pub async fn rollback(&mut self) {
+        let (_, releases) = self.end();
+        self.release_deferred(releases).await;
+    }
+
+    fn end(&mut self) -> (Transaction, Vec<(TableId, Span, Token)>) {
+        let mut txn = std::mem::take(&mut self.txn);
+        for token in txn.borrowed.drain(..).chain(txn.releases.iter().map(|&(.., token)| token)) {
+            self.attached.remove(token);
+        }
+        let releases = std::mem::take(&mut txn.releases);
+        (txn, releases)
+    }
+}
+
+impl Transaction {
+    pub fn holder(&mut self, gateway: &Arc<Gateway>) -> &Holder {
+        self.holder.get_or_insert_with(|| Holder::new(gateway, TxnId(gateway.host.clock.now())))
+    }
+
+    /// Makes room for one more row or lease.
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        if self.bytes + bytes + ENTRY_BYTES > MAX_TRANSACTION_BYTES {
+            let limit = MAX_TRANSACTION_BYTES >> 20;
+            return Err(error!(LIMIT_EXCEEDED, "a transaction may write and lease at most {limit} MiB"));
+        }
+        self.bytes += bytes + ENTRY_BYTES;
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! Snapshots: a timestamp at or above the clocks of the owners that will be read, kept readable.
+
+use std::sync::{Arc, Weak};
+
+use futures::future::try_join_all;
+use lg_mux::Lane;
+use lg_tablet::protocol::{Now, Pin, SNAPSHOT_TERM};
+use lg_types::{KeyRange, Result, SqlState, TableId, Timestamp};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Gateway, Table};
+
+/// Includes everything acknowledged before it was taken. Owners keep it readable while a clone lives.
+#[derive(Clone)]
+pub struct Snapshot(Arc<Taken>);
+
+struct Taken {
+    at: Timestamp,
+    ranges: Vec<(TableId, KeyRange)>,
+}
+
+impl Snapshot {
+    pub fn at(&self) -> Timestamp {
+        self.0.at
+    }
+}
+
+/// The snapshots in use, each with the time of its last pin.
+#[derive(Default)]
+pub(crate) struct Snapshots(Mutex<Vec<(Weak<Taken>, Instant)>>);
+
+impl Snapshots {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+}
+
+impl Gateway {
+    pub(crate) async fn snapshot_of(&self, ranges: Vec<(TableId, KeyRange)>) -> Result<Snapshot> {
+        let clocks = ranges.iter().map(|(table, range)| async {
+            match self.ask_each(Table::system(*table), range, |_| Now).await {
+                // Dropped meanwhile. Whoever reads it will hear so.
+                Err(error) if error.state == SqlState::STALE_PLAN => Ok(Vec::new()),
+                clocks => clocks,
+            }
+        });
+        for clock in try_join_all(clocks).await?.into_iter().flatten() {
+            self.host.clock.observe(clock);
+        }
+        let taken = Arc::new(Taken { at: self.host.clock.now(), ranges });
+        self.snapshots.0.lock().push((Arc::downgrade(&taken), Instant::now()));
+        self.busy.notify_one();
+        Ok(Snapshot(taken))
+    }
+
+    pub(crate) async fn snapshot_of_everything(&self) -> Result<Snapshot> {
+        // A table that this node has not heard of yet would be left unasked.
+        let _ = self.control.refresh().await;
+        let tables = self.control.map().tables.keys().map(|&table| (table, KeyRange::default())).collect();
+        self.snapshot_of(tables).await
+    }
+
+    pub(crate) fn pin_snapshots(&self) {
+        let (now, map) = (Instant::now(), self.control.map());
+        let mut due = Vec::new();
+        self.snapshots.0.lock().retain_mut(|(taken, pinned)| {
+            if now - *pinned >= SNAPSHOT_TERM / 5 {
+                *pinned = now;
+                due.extend(taken.upgrade());
+            }
+            taken.strong_count() > 0
+        });
+        for taken in due {
+            for tablet in taken.ranges.iter().flat_map(|(table, range)| map.tablets_in(*table, range)) {
+                self.tell(tablet, Lane::Lease, &Pin { at: taken.at });
+            }
+        }
+    }
+}
