@@ -26,6 +26,11 @@ pub enum Edit {
 }
 
 impl Delta {
+    /// The version that it leads to.
+    pub fn version(&self) -> u64 {
+        self.base + u64::from(!self.edits.is_empty())
+    }
+
     /// Returns whether `map` changed.
     pub fn apply(&self, map: &mut ClusterMap) -> bool {
         let applies = map.version == self.base && !self.edits.is_empty();
@@ -51,4 +56,14 @@ impl Edit {
             Edit::Voters(voters) => map.voters.clone_from(voters),
         }
     }
+}
+
+impl std::fmt::Display for Delta {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} edits to version {}", self.edits.len(), self.base)
+    }
+}
+
+pub fn encode(value: &impl Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("plain data always encodes").into()
 }

@@ -1,9 +1,31 @@
 //! The control plane: who is in the cluster, and who owns each tablet.
+//!
+//! Five voters keep the map in a Raft log. Their leader alone plans changes, and spreads each one to
+//! every node's cache. None of this lies on the path of a lease, a write or a query: while control is
+//! down, tablets go on serving, and only takeovers, splits and joins wait.
+//!
+//! | Module | Runs on | Job |
+//! |---|---|---|
+//! | `plane` | every node | Joining, and requests to the leader |
+//! | `feed` | every node | The cached map, and passing changes on |
+//! | `witness` | every node | Watching three neighbours |
+//! | `report` | every node | Telling the leader of its tablets |
+//! | `raft` | voters | The log, elections, and distrust of one's own disk |
+//! | `leader` | the leader | Commits, verdicts on suspects, balancing, health |
+//! | `planner`, `placement` | the leader | The rules of the map |
 
 mod delta;
+mod feed;
+mod leader;
 mod local;
 mod placement;
+mod plane;
 mod planner;
+mod protocol;
+mod raft;
+mod report;
+mod witness;
 
 pub use local::LocalCluster;
 pub use placement::{GROUP_SIZE, MIN_NODES};
+pub use plane::{AdminError, Config, Plane};

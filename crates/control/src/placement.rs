@@ -89,6 +89,13 @@ impl Ring {
         }
     }
 
+    /// The live nodes that follow `node`, nearest first. Reversed, those that precede it.
+    pub fn after(&self, node: NodeId) -> impl DoubleEndedIterator<Item = NodeId> {
+        let around =
+            self.seat_of.get(&node).map(|&seat| self.seats[seat + 1..].iter().chain(&self.seats[..seat]));
+        around.into_iter().flatten().filter(|seat| seat.state.is_live()).map(|seat| seat.node)
+    }
+
     /// The most nodes of `group` that one machine holds.
     pub fn crowding(&self, group: &[NodeId]) -> usize {
         let machine = |node| self.seat_of.get(node).map(|seat| self.seats[*seat].machine);

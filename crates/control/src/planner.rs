@@ -52,7 +52,7 @@ impl Planner {
             self.rehome();
         }
         let delta = Delta { base: self.map.version, edits: std::mem::take(&mut self.edits) };
-        self.map.version += u64::from(!delta.edits.is_empty());
+        self.map.version = delta.version();
         delta
     }
 
@@ -141,6 +141,21 @@ impl Planner {
         }
     }
 
+    /// Takes a tablet from its owner without waiting, and gives it to any other node of its group.
+    pub fn evict(&mut self, tablet: TabletId) {
+        let Some(tablet) = self.tablet(tablet).map(|tablet| TabletInfo::clone(tablet)) else { return };
+        // At random: the least busy node may be one that cannot reach the group either.
+        let mut others = tablet.group[1..].to_vec();
+        self.rng.shuffle(&mut others);
+        if let Some(owner) = others.into_iter().find_map(|node| self.least_busy([node].into_iter())) {
+            self.assign(owner, tablet);
+        }
+    }
+
+    pub fn owned_by(&self, node: NodeId) -> usize {
+        self.owned.get(&node).map_or(0, BTreeSet::len)
+    }
+
     /// Asks the owner to hand a tablet over when it is ready to.
     pub fn request_move(&mut self, tablet: TabletId, move_to: Option<NodeId>) {
         if let Some(tablet) = self.tablet(tablet).filter(|tablet| tablet.move_to != move_to) {
@@ -189,7 +204,7 @@ impl Planner {
 
     fn least_busy(&self, among: impl Iterator<Item = NodeId>) -> Option<Member> {
         let up = among.map(|node| &self.map.nodes[&node]).filter(|node| node.state == NodeState::Up);
-        up.min_by_key(|node| self.owned.get(&node.id).map_or(0, BTreeSet::len)).map(|node| node.member())
+        up.min_by_key(|node| self.owned_by(node.id)).map(|node| node.member())
     }
 
     fn assign(&mut self, owner: Member, tablet: TabletInfo) {

@@ -129,6 +129,9 @@ pub struct TabletReport {
     pub bytes: u64,
     /// Why it is not writable at full redundancy, in words for an operator.
     pub trouble: Option<String>,
+    /// A save or a takeover has been waiting on stores for over a second. If control believes that
+    /// enough of them are up, it blames the owner's links and gives the tablet to another node.
+    pub stalled: bool,
     /// Stores that hold shards of its segments. A drain is finished once no tablet names the node.
     pub stores: Vec<NodeId>,
 }
@@ -224,5 +227,12 @@ impl TabletInfo {
     /// Whether the owner has finished taking it over.
     pub fn is_open(&self) -> bool {
         self.log.as_ref().is_some_and(|log| log.epoch == self.epoch)
+    }
+}
+
+impl Health {
+    /// The note which says that a drain has finished.
+    pub fn drained(node: NodeId) -> String {
+        format!("node {node} is drained, and can be removed")
     }
 }

@@ -1,0 +1,195 @@
+//! A node's cached map, and how it stays current.
+//!
+//! The leader pushes each delta down a tree two levels deep. A node that misses one notices, from the
+//! next delta or from a neighbour's beat, and fetches what it lacks from whoever is ahead.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lg_mux::{Lane, Net};
+use lg_types::cluster::ClusterMap;
+use lg_types::{Host, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::delta::Delta;
+use crate::protocol::{Fetch, Reign, Spread, Update};
+
+/// The leader sends to at most this many nodes, each of which passes the delta on to its share.
+const FAN_OUT: usize = 32;
+/// Recent deltas are kept up to this many edits. A node further behind gets the whole map.
+const HISTORY_EDITS: usize = 4096;
+/// A map of 100,000 tablets is about 15 MB.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Feed {
+    host: Arc<Host>,
+    net: Net,
+    map: watch::Sender<Arc<ClusterMap>>,
+    reign: watch::Sender<Option<Reign>>,
+    history: Mutex<History>,
+    /// The peers being fetched from. There may be several, so that a paused one holds nothing up.
+    fetching: Mutex<Vec<NodeId>>,
+    /// The last map encoded for others, as many ask for the same one after a cold start.
+    encoded: tokio::sync::Mutex<(u64, Bytes)>,
+}
+
+#[derive(Default)]
+struct History {
+    deltas: VecDeque<Arc<Delta>>,
+    edits: usize,
+}
+
+impl Feed {
+    pub fn start(host: Arc<Host>, net: Net) -> Arc<Feed> {
+        let feed = Arc::new(Feed {
+            host,
+            net,
+            map: watch::Sender::default(),
+            reign: watch::Sender::default(),
+            history: Mutex::default(),
+            fetching: Mutex::default(),
+            encoded: tokio::sync::Mutex::default(),
+        });
+        let this = feed.clone();
+        feed.net.serve::<Spread>(move |from, Spread { reign, delta, others }, _| {
+            this.learn(reign);
+            this.offer(&delta);
+            this.notice(from, delta.version());
+            let relayed = Spread { reign, delta, others: Vec::new() };
+            others.into_iter().for_each(|node| this.net.notify(node, Lane::Commit, &relayed));
+        });
+        let this = feed.clone();
+        feed.net.serve::<Fetch>(move |_, Fetch { have }, responder| {
+            let this = this.clone();
+            tokio::spawn(async move { responder.reply(&this.update_from(have).await) });
+        });
+        feed
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    pub fn version(&self) -> u64 {
+        self.map.borrow().version
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.map.subscribe()
+    }
+
+    pub fn reign(&self) -> Option<Reign> {
+        *self.reign.borrow()
+    }
+
+    pub fn watch_reign(&self) -> watch::Receiver<Option<Reign>> {
+        self.reign.subscribe()
+    }
+
+    pub fn learn(&self, reign: Reign) {
+        self.reign.send_if_modified(|known| *known < Some(reign) && known.replace(reign) != Some(reign));
+    }
+
+    /// Sends a committed delta to every live node. An empty one only announces the leader.
+    pub fn spread(&self, reign: Reign, delta: Arc<Delta>) {
+        let map = self.map();
+        let others = map.nodes.values().filter(|node| node.state.is_live() && node.id != self.host.node);
+        let nodes: Vec<NodeId> = others.map(|node| node.id).collect();
+        for (first, relay) in nodes.iter().enumerate().take(FAN_OUT) {
+            // Neighbours get different relays, so those of a dead one catch up at the next beat.
+            let others = nodes.iter().skip(first + FAN_OUT).step_by(FAN_OUT).copied().collect();
+            self.net.notify(*relay, Lane::Commit, &Spread { reign, delta: delta.clone(), others });
+        }
+    }
+
+    /// Applies a committed delta if it is the next one. A node starts from a whole map, never by replay.
+    pub fn offer(&self, delta: &Arc<Delta>) {
+        let mut history = self.history.lock();
+        let mut map = ClusterMap::clone(&self.map());
+        if map.version == 0 || !delta.apply(&mut map) {
+            return;
+        }
+        history.edits += delta.edits.len();
+        history.deltas.push_back(delta.clone());
+        while history.edits > HISTORY_EDITS && history.deltas.len() > 8 {
+            history.edits -= history.deltas.pop_front().map_or(0, |old| old.edits.len());
+        }
+        self.publish(map);
+    }
+
+    pub fn install(&self, map: &ClusterMap) {
+        let mut history = self.history.lock();
+        if map.version > self.version() {
+            *history = History::default();
+            self.publish(map.clone());
+        }
+    }
+
+    fn publish(&self, map: ClusterMap) {
+        // Addresses come first, since whoever sees the new map may call a new node at once.
+        for change in self.map().nodes.diff(&map.nodes) {
+            if let imbl::ordmap::DiffItem::Add(_, node)
+            | imbl::ordmap::DiffItem::Update { new: (_, node), .. } = change
+            {
+                self.net.set_address(node.id, &node.peer_addr);
+            }
+        }
+        self.map.send_replace(Arc::new(map));
+    }
+
+    /// Starts catching up if `peer`, which has `version`, is ahead.
+    pub fn notice(self: &Arc<Self>, peer: NodeId, version: u64) {
+        let (have, mut fetching) = (self.version(), self.fetching.lock());
+        let most_at_once = if have == 0 { 1 } else { 2 };
+        if version <= have || fetching.contains(&peer) || fetching.len() >= most_at_once {
+            return;
+        }
+        fetching.push(peer);
+        let this = self.clone();
+        tokio::spawn(async move {
+            this.fetch(peer).await;
+            this.fetching.lock().retain(|other| *other != peer);
+        });
+    }
+
+    /// Returns once the cached map has reached `version`, which `peer` has or soon will.
+    pub async fn reach(self: &Arc<Self>, peer: NodeId, version: u64) {
+        let mut map = self.watch();
+        // The delta is usually on its way already.
+        let mut patience = Duration::from_millis(10);
+        while timeout(patience, map.wait_for(|map| map.version >= version)).await.is_err() {
+            self.notice(peer, version);
+            patience = (patience * 2).min(Duration::from_millis(200));
+        }
+    }
+
+    async fn fetch(&self, peer: NodeId) {
+        match timeout(FETCH_TIMEOUT, self.net.call(peer, Lane::Commit, &Fetch { have: self.version() })).await
+        {
+            Ok(Ok(Update::Deltas(deltas))) => deltas.iter().for_each(|delta| self.offer(delta)),
+            Ok(Ok(Update::Whole(bytes))) => {
+                if let Ok(map) = self.host.blocking(move || postcard::from_bytes(&bytes)).await {
+                    self.install(&map);
+                }
+            }
+            Ok(Err(_)) | Err(_) => {}
+        }
+    }
+
+    async fn update_from(&self, have: u64) -> Update {
+        let missing: Vec<_> = self.history.lock().deltas.iter().filter(|d| d.base >= have).cloned().collect();
+        if missing.first().map_or(self.version() <= have, |first| first.base == have) {
+            return Update::Deltas(missing);
+        }
+        let mut encoded = self.encoded.lock().await;
+        let map = self.map();
+        if encoded.0 != map.version {
+            *encoded = (map.version, self.host.blocking(move || crate::delta::encode(&*map)).await);
+        }
+        Update::Whole(encoded.1.clone())
+    }
+}

@@ -1,0 +1,244 @@
+//! Which tablets should move, free of I/O. A move copies no data, so it is cheap, but not free.
+//!
+//! Busy tablets move to even out requests, and quiet ones to even out bytes, so the two aims do not
+//! undo each other. A move must close much of a real gap, and the tablet then rests, so noise moves nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_types::cluster::{ClusterMap, NodeState, TabletInfo};
+use lg_types::{Epoch, HashMap, NodeId, TabletId};
+use tokio::time::{Instant, sleep};
+
+use super::{Event, Leader};
+use crate::placement::Ring;
+use crate::protocol::Reports;
+use crate::{GROUP_SIZE, MIN_NODES};
+
+/// A node sheds tablets only while it has this much more than the average, in percent.
+const TOLERANCE: u64 = 15;
+/// Below this many requests a second, a node is not worth relieving, and a tablet counts as quiet.
+const BUSY_NODE: u64 = 500;
+const QUIET_TABLET: u64 = 20;
+/// What an empty tablet weighs, so that counts even out too.
+const EMPTY_BYTES: u64 = 4 << 20;
+const REST: Duration = Duration::from_secs(5);
+/// A new owner's measure of requests starts from nothing, so the old one stands for this long.
+const WARM_UP: Duration = Duration::from_secs(3);
+/// Groups follow a change of nodes after this long, unless they have no spare left.
+const SETTLE: Duration = Duration::from_secs(2);
+const EVICT_AFTER: Duration = Duration::from_secs(1);
+/// Moves under way from one owner, for balance and for fresh groups. Each pauses its tablet briefly.
+const MOVES_AT_ONCE: usize = 4;
+const REGROUPS_AT_ONCE: usize = 16;
+
+/// Each owner's latest report.
+pub type Accounts = BTreeMap<NodeId, Arc<Reports>>;
+
+#[derive(Debug, PartialEq)]
+pub struct Move {
+    pub tablet: TabletId,
+    pub epoch: Epoch,
+    pub action: Action,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Action {
+    HandOver(NodeId, &'static str),
+    Evict,
+}
+
+#[derive(Default)]
+pub struct Balancer {
+    memory: HashMap<TabletId, Memory>,
+    /// The nodes as last seen, and since when they have been so.
+    nodes: Option<(ClusterMap, Instant)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Memory {
+    /// Requests a second, and bytes.
+    weight: [u64; 2],
+    epoch: Option<(Epoch, Instant)>,
+    moved: Option<Instant>,
+    stalled_since: Option<Instant>,
+    evictions: u32,
+}
+
+const LOAD: usize = 0;
+const SIZE: usize = 1;
+
+/// One round's view of a node that is up, as it will be once the moves under way are done.
+#[derive(Default)]
+struct Share<'a> {
+    weight: [u64; 2],
+    movable: Vec<(&'a TabletInfo, [u64; 2])>,
+    moving: usize,
+}
+
+impl Balancer {
+    pub fn plan(&mut self, map: &ClusterMap, accounts: &Accounts, now: Instant) -> Vec<Move> {
+        self.remember(map, accounts, now);
+        let up = map.nodes.values().filter(|node| node.state == NodeState::Up);
+        let mut shares: BTreeMap<NodeId, Share> = up.map(|node| (node.id, Share::default())).collect();
+        let (ring, mut groups) = (Ring::new(map), HashMap::default());
+        let settled = self.nodes.as_ref().is_some_and(|(_, since)| now - *since >= SETTLE);
+        let (mut moves, mut homeless, mut regroups) = (Vec::new(), Vec::new(), Vec::new());
+
+        for tablet in map.tablets() {
+            let (owner, memory) =
+                (tablet.owner.node, self.memory.get_mut(&tablet.id).expect("just remembered"));
+            if memory.is_stranded(map, tablet, now) {
+                (memory.evictions, memory.stalled_since) = (memory.evictions + 1, None);
+                moves.push(Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::Evict });
+                continue;
+            }
+            let target = tablet.move_to.filter(|to| shares.contains_key(to));
+            let Some(share) = shares.get_mut(&target.unwrap_or(owner)) else {
+                homeless.extend(map.is_live(tablet.owner).then_some((&**tablet, memory.weight)));
+                continue;
+            };
+            share.add(memory.weight);
+            let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
+            if target.is_some() || !tablet.is_open() {
+                shares.entry(owner).and_modify(|share| share.moving += 1);
+            } else if needs_regroup(map, tablet, fresh, settled) {
+                regroups.push(tablet);
+            } else if memory.moved.is_none_or(|moved| now - moved >= REST) {
+                share.movable.push((tablet, memory.weight));
+            }
+        }
+        // With too few left, a new owner could not open its log.
+        if shares.len() + 1 < MIN_NODES {
+            return moves;
+        }
+
+        for tablet in regroups {
+            let share = shares.get_mut(&tablet.owner.node).expect("its owner is up");
+            if share.moving < REGROUPS_AT_ONCE {
+                share.moving += 1;
+                moves.push(hand_over(tablet, tablet.owner.node, "its group is out of date"));
+            }
+        }
+        let balancing_from = moves.len();
+        for (tablet, weight) in homeless {
+            let by = if weight[LOAD] >= QUIET_TABLET { LOAD } else { SIZE };
+            if let Some((to, share)) = shares.iter_mut().min_by_key(|(_, share)| share.weight[by]) {
+                share.add(weight);
+                moves.push(hand_over(tablet, *to, "its owner is leaving"));
+            }
+        }
+        level(&mut shares, LOAD, &mut moves);
+        level(&mut shares, SIZE, &mut moves);
+        for step in &moves[balancing_from..] {
+            self.memory.entry(step.tablet).and_modify(|memory| memory.moved = Some(now));
+        }
+        moves
+    }
+
+    fn remember(&mut self, map: &ClusterMap, accounts: &Accounts, now: Instant) {
+        if self.nodes.as_ref().is_none_or(|(seen, _)| seen.nodes != map.nodes) {
+            self.nodes = Some((ClusterMap { nodes: map.nodes.clone(), ..ClusterMap::default() }, now));
+        }
+        let update = |tablet: &Arc<TabletInfo>| {
+            let mut memory = self.memory.get(&tablet.id).copied().unwrap_or_default();
+            memory.epoch.take_if(|(epoch, _)| *epoch != tablet.epoch);
+            let (_, since) = *memory.epoch.get_or_insert((tablet.epoch, now));
+            memory.weight[SIZE] = memory.weight[SIZE].max(EMPTY_BYTES);
+            let report = accounts.get(&tablet.owner.node).and_then(|reports| reports.get(&tablet.id));
+            if let Some(report) = report {
+                let floor = if now - since < WARM_UP { memory.weight } else { [0; 2] };
+                let load = report.requests_per_second as u64;
+                memory.weight = [load.max(floor[LOAD]), (report.bytes + EMPTY_BYTES).max(floor[SIZE])];
+            }
+            let stalled = report.is_some_and(|report| report.stalled);
+            memory.stalled_since = stalled.then(|| memory.stalled_since.unwrap_or(now).max(since));
+            if !stalled && tablet.is_open() && now - since > REST {
+                memory.evictions = 0;
+            }
+            (tablet.id, memory)
+        };
+        self.memory = map.tablets().map(update).collect();
+    }
+}
+
+impl Memory {
+    /// Whether the owner is stuck although its stores are up. Evictions back off, in case it is the stores.
+    fn is_stranded(&self, map: &ClusterMap, tablet: &TabletInfo, now: Instant) -> bool {
+        let live = |node: &&NodeId| map.nodes[*node].state.is_live();
+        self.stalled_since
+            .is_some_and(|since| now - since >= EVICT_AFTER * (1 << (self.evictions / 2).min(5)))
+            && tablet.group.iter().filter(live).count() >= MIN_NODES
+    }
+}
+
+impl Share<'_> {
+    fn add(&mut self, weight: [u64; 2]) {
+        self.weight = [LOAD, SIZE].map(|by| self.weight[by] + weight[by]);
+    }
+}
+
+fn hand_over(tablet: &TabletInfo, to: NodeId, reason: &'static str) -> Move {
+    Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::HandOver(to, reason) }
+}
+
+fn needs_regroup(map: &ClusterMap, tablet: &TabletInfo, fresh: &[NodeId], settled: bool) -> bool {
+    let members = || tablet.log.iter().flat_map(|log| &log.members);
+    let usable = members().filter(|member| map.is_live(**member)).count();
+    let available = fresh.iter().filter(|node| map.nodes[*node].state.is_live()).count();
+    let restarted = members().any(|member| !map.is_live(*member) && map.nodes[&member.node].state.is_live());
+    let urgent = restarted || (usable < available && usable < GROUP_SIZE - 1);
+    // A wish for a node that is no longer up is replaced, so that the owner does not wait on it.
+    let stale_wish = tablet.move_to.is_some();
+    available >= MIN_NODES
+        && (urgent || stale_wish || (settled && (tablet.group != fresh || usable < available)))
+}
+
+/// Moves tablets from the heaviest nodes to the lightest.
+fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>) {
+    let mean = |by: usize| shares.values().map(|share| share.weight[by]).sum::<u64>() / shares.len() as u64;
+    let limit = (mean(by) + mean(by) * TOLERANCE / 100).max(if by == LOAD { BUSY_NODE } else { 0 });
+    let quiet = QUIET_TABLET.max(mean(LOAD) / 200);
+    let mut ranked: BTreeSet<_> = shares.iter().map(|(node, share)| (share.weight[by], *node)).collect();
+    while let (Some((most, from)), Some(&(least, to))) = (ranked.pop_last(), ranked.first()) {
+        if most <= limit {
+            return;
+        }
+        let (gap, source) = (most - least, shares.get_mut(&from).expect("ranked from shares"));
+        let helps = |weight: &[u64; 2]| {
+            (gap / 1000 + 1..=gap * 7 / 10).contains(&weight[by]) && (by == LOAD || weight[LOAD] < quiet)
+        };
+        let candidates = source.movable.iter().enumerate().filter(|(_, (_, weight))| helps(weight));
+        let best = candidates.min_by_key(|(_, (_, weight))| weight[by].abs_diff(gap / 2));
+        let Some((index, _)) = best.filter(|_| source.moving < MOVES_AT_ONCE) else { continue };
+        let (tablet, weight) = source.movable.swap_remove(index);
+        source.moving += 1;
+        source.weight = [LOAD, SIZE].map(|by| source.weight[by] - weight[by]);
+        shares.entry(to).and_modify(|target| target.add(weight));
+        ranked.remove(&(least, to));
+        ranked.extend([(most - weight[by], from), (least + weight[by], to)]);
+        moves.push(hand_over(
+            tablet,
+            to,
+            if by == LOAD { "to even out requests" } else { "to even out bytes" },
+        ));
+    }
+}
+
+impl Leader {
+    pub(super) async fn keep_balance(&self) {
+        let mut balancer = Balancer::default();
+        loop {
+            let tablets: usize = self.feed.map().tables.values().map(|tablets| tablets.len()).sum();
+            sleep(Duration::from_millis(200) + Duration::from_micros(10) * tablets as u32).await;
+            let (map, accounts, now) = (self.feed.map(), self.accounts.lock().clone(), Instant::now());
+            let moves;
+            (moves, balancer) =
+                self.host.blocking(move || (balancer.plan(&map, &accounts, now), balancer)).await;
+            if !moves.is_empty() {
+                let _ = self.events.send(Event::Moves(moves)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Whether an accused node is down, free of I/O.
+//!
+//! A wrong verdict costs only a takeover, but a loaded machine must not cause them. So the leader never
+//! takes a witness's word alone: it probes the accused itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lg_types::NodeId;
+use lg_types::cluster::{ClusterMap, Member};
+use tokio::time::Instant;
+
+use crate::MIN_NODES;
+
+/// Witnesses repeat themselves several times in this.
+const TESTIMONY_LASTS: Duration = Duration::from_millis(400);
+/// How long the leader's probe may go unanswered, with two accusers and with one.
+const WITH_TWO: Duration = Duration::from_millis(120);
+const WITH_ONE: Duration = Duration::from_millis(1000);
+/// How long two witnesses must insist if the accused does answer the leader.
+const PARTIAL_PARTITION: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Probe {
+    Answered,
+    Refused,
+    /// A later run of the node answered, and has not managed to join.
+    Restarted,
+    /// The connection broke, which proves nothing.
+    Lost,
+}
+
+#[derive(Default)]
+pub struct Court {
+    cases: BTreeMap<NodeId, Case>,
+}
+
+struct Case {
+    member: Member,
+    opened: Instant,
+    accusers: BTreeMap<NodeId, Instant>,
+    unanswered_since: Option<Instant>,
+    probing: bool,
+    last_probe: Option<Probe>,
+}
+
+impl Court {
+    pub fn is_idle(&self) -> bool {
+        self.cases.is_empty()
+    }
+
+    /// Returns whether to probe the accused now.
+    pub fn accuse(&mut self, map: &ClusterMap, by: NodeId, member: Member, now: Instant) -> bool {
+        if !map.is_live(member) || !is_live(map, by) {
+            return false;
+        }
+        self.cases.retain(|_, case| map.is_live(case.member));
+        let case = self.cases.entry(member.node).or_insert_with(|| Case {
+            member,
+            opened: now,
+            accusers: BTreeMap::new(),
+            unanswered_since: None,
+            probing: false,
+            last_probe: None,
+        });
+        case.accusers.insert(by, now);
+        case.unanswered_since.get_or_insert(now);
+        !std::mem::replace(&mut case.probing, true)
+    }
+
+    pub fn probed(&mut self, member: Member, probe: Probe) {
+        if let Some(case) = self.cases.get_mut(&member.node).filter(|case| case.member == member) {
+            (case.probing, case.last_probe) = (false, Some(probe));
+            case.unanswered_since.take_if(|_| probe == Probe::Answered);
+        }
+    }
+
+    /// The next node to declare down, and why. The most accused goes first, since the word of a node
+    /// that is down no longer counts: when two sides accuse each other, the smaller one loses.
+    pub fn verdict(&mut self, map: &ClusterMap, now: Instant) -> Option<(NodeId, String)> {
+        self.cases.retain(|_, case| {
+            case.accusers.retain(|by, at| now - *at < TESTIMONY_LASTS && is_live(map, *by));
+            map.is_live(case.member) && !case.accusers.is_empty()
+        });
+        let can_spare_one = || map.nodes.values().filter(|node| node.state.is_live()).count() > MIN_NODES;
+        let guilty = self.cases.values().filter_map(|case| {
+            let unanswered = case.unanswered_since.map_or(Duration::ZERO, |since| now - since);
+            let several = case.accusers.len() >= 2;
+            let finding = match case.last_probe {
+                Some(Probe::Refused) => "its connection was refused",
+                Some(Probe::Restarted) if unanswered >= WITH_TWO => "it has restarted and not rejoined",
+                _ if unanswered >= if several { WITH_TWO } else { WITH_ONE } => {
+                    "it does not answer the leader"
+                }
+                _ if several && now - case.opened >= PARTIAL_PARTITION && can_spare_one() => {
+                    "only the leader reaches it"
+                }
+                _ => return None,
+            };
+            Some((case, finding))
+        });
+        let (case, finding) = guilty.max_by_key(|(case, _)| case.accusers.len())?;
+        let accusers: Vec<_> = case.accusers.keys().map(NodeId::to_string).collect();
+        let node = case.member.node;
+        self.cases.remove(&node);
+        Some((node, format!("witnesses lost it (nodes {}), and {finding}", accusers.join(", "))))
+    }
+}
+
+fn is_live(map: &ClusterMap, node: NodeId) -> bool {
+    map.nodes.get(&node).is_some_and(|node| node.state.is_live())
+}

@@ -1,0 +1,260 @@
+//! Control's one file, described in `docs/formats/control.md`. All of it is also kept in memory.
+//!
+//! Reading stops at the first damaged record. What is left is an old disk, which floors make safe.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lg_shard::Disk;
+use openraft::type_config::alias::{EntryOf, SnapshotMetaOf};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep};
+
+use super::{Addresses, LogId, Types, Vote};
+use crate::delta::encode;
+
+const FILE: &str = "control/journal";
+const VERSION: u32 = 1;
+
+pub type Entry = EntryOf<Types>;
+pub type SnapshotMeta = SnapshotMetaOf<Types>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Record {
+    Contacts(Addresses),
+    Vote(Vote),
+    Entry(Entry),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    /// Drops the entries up to and including this one.
+    Purge(LogId),
+    Snapshot(SnapshotMeta, Bytes),
+}
+
+#[derive(Default)]
+pub struct Saved {
+    pub contacts: Addresses,
+    pub vote: Option<Vote>,
+    pub entries: BTreeMap<u64, Entry>,
+    pub purged: Option<LogId>,
+    pub snapshot: Option<(SnapshotMeta, Bytes)>,
+}
+
+#[derive(Clone)]
+pub struct Journal(Arc<Shared>);
+
+struct Shared {
+    saved: Mutex<Saved>,
+    /// Unbounded, as Raft bounds its own writes in flight.
+    writes: Mutex<Option<mpsc::UnboundedSender<Write>>>,
+    writing_since: Mutex<Option<Instant>>,
+    fatal: watch::Sender<Option<String>>,
+}
+
+struct Write {
+    bytes: Vec<u8>,
+    replaces_file: bool,
+    done: Box<dyn FnOnce() + Send>,
+}
+
+impl Journal {
+    pub async fn open(disk: Arc<dyn Disk>, fatal: watch::Sender<Option<String>>) -> io::Result<Journal> {
+        let bytes = match disk.read(FILE, 0, usize::MAX).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Bytes::new(),
+            result => result?,
+        };
+        let (saved, intact) = Saved::parse(&bytes)?;
+        let (writes, queue) = mpsc::unbounded_channel();
+        let journal = Journal(Arc::new(Shared {
+            saved: Mutex::new(saved),
+            writes: Mutex::new(Some(writes)),
+            writing_since: Mutex::default(),
+            fatal,
+        }));
+        // A damaged tail goes with the next write. Appending after it would hide the new records too.
+        let end = Some(bytes.len() as u64).filter(|end| intact && *end > 0);
+        tokio::spawn(journal.clone().write_queued(disk, queue, end));
+        Ok(journal)
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Saved) -> T) -> T {
+        read(&self.0.saved.lock())
+    }
+
+    /// Applies `records` at once, and calls `done` when they are durable.
+    pub fn submit(&self, records: Vec<Record>, done: impl FnOnce() + Send + 'static) {
+        let mut saved = self.0.saved.lock();
+        let replaces_file = records.iter().any(|record| matches!(record, Record::Snapshot(..)));
+        let mut bytes = Vec::new();
+        for record in records {
+            if !replaces_file {
+                frame(&mut bytes, &encode(&record));
+            }
+            saved.apply(record);
+        }
+        if let Some(writes) = &*self.0.writes.lock() {
+            let _ = writes.send(Write { bytes, replaces_file, done: Box::new(done) });
+        }
+    }
+
+    /// Never returns if the disk has failed, as the node is then stopping.
+    pub async fn save(&self, records: Vec<Record>) {
+        let (done, durable) = oneshot::channel();
+        self.submit(records, move || done.send(()).unwrap_or_default());
+        if durable.await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// How long the write in progress has taken.
+    pub fn stall(&self) -> Duration {
+        self.0.writing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    pub fn fail(&self, cause: impl std::fmt::Display) {
+        self.0.fatal.send_replace(Some(format!("{FILE} cannot be used: {cause}")));
+    }
+
+    pub fn close(&self) {
+        self.0.writes.lock().take();
+    }
+
+    async fn write_queued(
+        self,
+        disk: Arc<dyn Disk>,
+        mut queue: mpsc::UnboundedReceiver<Write>,
+        mut end: Option<u64>,
+    ) {
+        while let Some(first) = queue.recv().await {
+            // The lock keeps the batch and the state that a rewrite encodes in step.
+            let (batch, bytes, at) = self.read(|saved| {
+                let batch: Vec<_> =
+                    std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())).collect();
+                let at = end.filter(|_| !batch.iter().any(|write| write.replaces_file));
+                let appended = || batch.iter().flat_map(|write| &write.bytes).copied().collect();
+                let bytes = Bytes::from(if at.is_some() { appended() } else { saved.whole_file() });
+                (batch, bytes, at)
+            });
+            *self.0.writing_since.lock() = Some(Instant::now());
+            while let Err(error) = self.write(&*disk, at, bytes.clone()).await {
+                if error.kind() != io::ErrorKind::StorageFull {
+                    return self.fail(error);
+                }
+                sleep(Duration::from_millis(500)).await;
+            }
+            *self.0.writing_since.lock() = None;
+            end = Some(at.unwrap_or(0) + bytes.len() as u64);
+            batch.into_iter().for_each(|write| (write.done)());
+        }
+    }
+
+    async fn write(&self, disk: &dyn Disk, at: Option<u64>, bytes: Bytes) -> io::Result<()> {
+        if self.0.writes.lock().is_none() {
+            return Err(io::Error::other("the node has stopped"));
+        }
+        let Some(at) = at else { return disk.replace(FILE, bytes).await };
+        disk.write(FILE, at, bytes).await?;
+        disk.sync(FILE).await
+    }
+}
+
+impl Saved {
+    pub fn last(&self) -> Option<LogId> {
+        let in_snapshot = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
+        self.entries.values().next_back().map(|entry| entry.log_id).max(in_snapshot)
+    }
+
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::Contacts(contacts) => self.contacts = contacts,
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            Record::Truncate(index) => drop(self.entries.split_off(&index)),
+            Record::Purge(last) => {
+                self.entries = self.entries.split_off(&(last.index + 1));
+                self.purged = Some(last);
+            }
+            Record::Snapshot(meta, map) => self.snapshot = Some((meta, map)),
+        }
+    }
+
+    /// Also says whether every byte was good.
+    fn parse(mut bytes: &[u8]) -> io::Result<(Saved, bool)> {
+        let mut saved = Saved::default();
+        let Some(version) = unframe(&mut bytes) else { return Ok((saved, false)) };
+        let version: u32 = postcard::from_bytes(version).map_err(io::Error::other)?;
+        if version != VERSION {
+            return Err(io::Error::other(format!(
+                "{FILE} has format version {version}; this build reads {VERSION}"
+            )));
+        }
+        while let Some(record) = unframe(&mut bytes) {
+            saved.apply(postcard::from_bytes(record).map_err(io::Error::other)?);
+        }
+        Ok((saved, bytes.is_empty()))
+    }
+
+    fn whole_file(&self) -> Vec<u8> {
+        let mut file = Vec::new();
+        frame(&mut file, &encode(&VERSION));
+        let records = [Record::Contacts(self.contacts.clone())]
+            .into_iter()
+            .chain(self.vote.map(Record::Vote))
+            .chain(self.snapshot.clone().map(|(meta, map)| Record::Snapshot(meta, map)))
+            .chain(self.purged.map(Record::Purge))
+            .chain(self.entries.values().cloned().map(Record::Entry));
+        records.for_each(|record| frame(&mut file, &encode(&record)));
+        file
+    }
+}
+
+fn frame(file: &mut Vec<u8>, payload: &[u8]) {
+    file.extend((payload.len() as u32).to_le_bytes());
+    file.extend(crc32fast::hash(payload).to_le_bytes());
+    file.extend(payload);
+}
+
+fn unframe<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (len, rest) = file.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+    // A run of zeros would otherwise pass as an empty record.
+    let intact = !payload.is_empty() && crc32fast::hash(payload) == u32::from_le_bytes(*checksum);
+    intact.then(|| *file = rest).map(|()| payload)
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_types::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn damage_anywhere_leaves_an_older_state() {
+        let mut file = Saved::default().whole_file();
+        let before_vote = file.len();
+        frame(&mut file, &encode(&Record::Vote(Vote::new(7, NodeId(2)))));
+        assert!(matches!(Saved::parse(&file), Ok((Saved { vote: Some(_), .. }, true))));
+        for flipped in 0..file.len() {
+            let mut damaged = file.clone();
+            damaged[flipped] ^= 0x10;
+            assert!(
+                matches!(Saved::parse(&damaged), Ok((Saved { vote: None, .. }, false))),
+                "byte {flipped}"
+            );
+        }
+        assert!(matches!(Saved::parse(&file[..before_vote]), Ok((Saved { vote: None, .. }, true))));
+    }
+
+    #[test]
+    fn an_unknown_version_is_refused_by_name() {
+        let mut file = Vec::new();
+        frame(&mut file, &encode(&2u32));
+        assert!(Saved::parse(&file).err().unwrap().to_string().contains("format version 2"));
+    }
+}

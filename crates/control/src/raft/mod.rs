@@ -1,0 +1,191 @@
+//! A node's part in Raft. Most nodes never start it: it starts when a leader first sends entries.
+//!
+//! Raft assumes that a disk keeps its promises, and ours may come back old or empty. So after every
+//! start a node stays out of Raft until it has a [`Floor`]: a vote and a log position at or above all
+//! that it could have promised before. `recovery` says where floors come from.
+
+mod election;
+mod journal;
+mod network;
+mod recovery;
+mod storage;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_mux::Net;
+use lg_shard::Disk;
+use lg_types::{Host, NodeId};
+use openraft::type_config::alias::{LogIdOf, VoteOf};
+use openraft::{BasicNode, SnapshotPolicy};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OnceCell, watch};
+use tokio::time::Instant;
+
+use self::journal::{Journal, Record};
+pub use self::storage::Machine;
+use crate::delta::Delta;
+use crate::feed::Feed;
+
+pub const VOTERS: usize = 5;
+const HEARTBEAT: Duration = Duration::from_millis(60);
+/// A follower refuses other candidates for this long after hearing from the leader. It bounds how fast a
+/// killed leader is replaced, and voters' round trips must stay under it, less a heartbeat.
+const LEADER_LEASE: Duration = Duration::from_millis(200);
+
+openraft::declare_raft_types!(pub Types: D = Arc<Delta>, R = bool, NodeId = NodeId);
+
+pub type Raft = openraft::Raft<Types, Machine>;
+pub type Vote = VoteOf<Types>;
+pub type LogId = LogIdOf<Types>;
+/// Nodes with their peer addresses.
+type Addresses = BTreeMap<NodeId, String>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Floor {
+    /// Leaders and candidates below this are refused.
+    pub vote: Option<Vote>,
+    /// Nobody whose log ends below this gets the node's vote, not even the node itself.
+    pub last: Option<LogId>,
+}
+
+pub struct Voter {
+    host: Arc<Host>,
+    net: Net,
+    feed: Arc<Feed>,
+    journal: Journal,
+    pub machine: Machine,
+    seeds: Addresses,
+    floor: Mutex<Option<Floor>>,
+    starting: OnceCell<Raft>,
+    started: watch::Sender<Option<Raft>>,
+    /// When a leader or a candidate that got this node's vote was last heard from.
+    heard: Mutex<Instant>,
+    recovery: Mutex<recovery::Progress>,
+}
+
+impl Voter {
+    pub async fn open(
+        host: Arc<Host>,
+        net: Net,
+        disk: Arc<dyn Disk>,
+        feed: Arc<Feed>,
+        seeds: &Addresses,
+        fatal: watch::Sender<Option<String>>,
+    ) -> io::Result<Arc<Voter>> {
+        let journal = Journal::open(disk, fatal).await?;
+        let machine = Machine::open(host.clone(), journal.clone(), feed.clone())?;
+        let voter = Arc::new(Voter {
+            host,
+            net,
+            feed,
+            journal,
+            machine,
+            seeds: seeds.clone(),
+            floor: Mutex::default(),
+            starting: OnceCell::new(),
+            started: watch::Sender::default(),
+            heard: Mutex::new(Instant::now()),
+            recovery: Mutex::default(),
+        });
+        let remembered = voter.journal.read(|saved| saved.contacts.clone());
+        for (node, address) in remembered.iter().chain(seeds) {
+            voter.net.set_address(*node, address);
+        }
+        network::serve(&voter);
+        Ok(voter)
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        tokio::join!(biased; self.remember_voters(), self.campaign_when_due());
+    }
+
+    pub fn shutdown(&self) {
+        self.journal.close();
+        if let Some(raft) = self.started.borrow().clone() {
+            tokio::spawn(async move { raft.shutdown().await });
+        }
+    }
+
+    /// Nodes that are likely to know the leader.
+    pub fn contacts(&self) -> Vec<NodeId> {
+        self.journal.read(|saved| saved.contacts.keys().chain(self.seeds.keys()).copied().collect())
+    }
+
+    pub fn trust(&self, floor: Floor) {
+        *self.floor.lock() = Some(floor);
+    }
+
+    /// Waits until this node has been drawn into Raft.
+    pub async fn started(&self) -> Raft {
+        let mut started = self.started.subscribe();
+        let raft = started.wait_for(Option::is_some).await.ok().and_then(|raft| raft.clone());
+        raft.expect("the sender lives as long as the voter")
+    }
+
+    /// Starts Raft if need be. `None` until there is a floor.
+    async fn raft(self: &Arc<Self>) -> Option<&Raft> {
+        let floor = (*self.floor.lock())?;
+        let start = async || {
+            if let Some(vote) = floor.vote.filter(|_| floor.vote > self.journal.read(|saved| saved.vote)) {
+                self.journal.save(vec![Record::Vote(vote)]).await;
+            }
+            let network = network::Network { net: self.net.clone(), journal: self.journal.clone() };
+            let raft =
+                Raft::new(self.host.node, config(), network, self.journal.clone(), self.machine.clone())
+                    .await;
+            raft.inspect(|raft| drop(self.started.send_replace(Some(raft.clone()))))
+        };
+        self.starting.get_or_try_init(start).await.inspect_err(|error| self.journal.fail(error)).ok()
+    }
+
+    /// Whether a log that ends at `last` holds everything that this node may once have acknowledged.
+    fn is_complete(&self, last: Option<LogId>) -> bool {
+        self.floor.lock().is_some_and(|floor| last >= floor.last)
+    }
+
+    /// Every node saves where the voters are, so that it finds them after its seeds are gone.
+    async fn remember_voters(&self) {
+        let mut maps = self.feed.watch();
+        while maps.changed().await.is_ok() {
+            let map = self.feed.map();
+            let voters = map.voters.iter().filter_map(|id| Some((*id, map.nodes.get(id)?.peer_addr.clone())));
+            let voters: Addresses = voters.collect();
+            if !voters.is_empty() && self.journal.read(|saved| saved.contacts != voters) {
+                self.journal.save(vec![Record::Contacts(voters)]).await;
+            }
+        }
+    }
+}
+
+fn members(nodes: &Addresses) -> BTreeMap<NodeId, BasicNode> {
+    nodes.iter().take(VOTERS).map(|(id, address)| (*id, BasicNode::new(address))).collect()
+}
+
+pub fn voters_of(raft: &Raft) -> BTreeSet<NodeId> {
+    raft.voter_ids().collect()
+}
+
+fn config() -> Arc<openraft::Config> {
+    let lease = LEADER_LEASE.as_millis() as u64;
+    let config = openraft::Config {
+        heartbeat_interval: HEARTBEAT.as_millis() as u64,
+        // `election` decides when to campaign. The upper timeout only sets the leader's lease.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        election_timeout_min: lease - 1,
+        election_timeout_max: lease,
+        // Floors make it safe for a follower's log to have shrunk.
+        allow_log_reversion: Some(true),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(2000),
+        max_in_snapshot_log_to_keep: 200,
+        replication_lag_threshold: 100,
+        install_snapshot_timeout: 60_000,
+        backoff: Some("50ms".into()),
+        ..openraft::Config::default()
+    };
+    Arc::new(config.validate().expect("the constants agree"))
+}

@@ -1,0 +1,205 @@
+//! Raft's messages, over the nodes' one connection, and the floor's checks on the way in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lg_mux::{Call, Lane, Net};
+use lg_types::NodeId;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use super::journal::{Journal, SnapshotMeta};
+use super::recovery::{Account, Poll};
+use super::{LogId, Raft, Types, Vote, Voter};
+use crate::protocol::{Reign, calls};
+
+/// A leader whose own disk has hung for this long falls silent, so that another is elected.
+const STALLED_DISK: Duration = Duration::from_millis(1000);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+struct Append(AppendEntriesRequest<Types>);
+
+/// An [`AppendResult`] that can be sent.
+#[derive(Serialize, Deserialize)]
+enum Appended {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Ballot {
+    request: VoteRequest<Types>,
+    pre_vote: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Install(Vote, SnapshotMeta, Bytes);
+
+#[derive(Serialize, Deserialize)]
+struct Transfer(TransferLeaderRequest<Types>);
+
+calls! {
+    0x210 Append => Appended,
+    0x211 Ballot => VoteResponse<Types>,
+    0x212 Install => SnapshotResponse<Types>,
+    0x213 Transfer => TransferLeaderResponse<Types>,
+    0x214 Poll => Account,
+}
+
+pub fn serve(voter: &Arc<Voter>) {
+    handle(voter, |voter, raft, Append(request)| async move {
+        let leader = request.vote.leader_id;
+        // Noted on arrival, as the answer may wait for the disk.
+        if Some(request.vote) >= voter.journal.read(|saved| saved.vote) {
+            *voter.heard.lock() = Instant::now();
+        }
+        let result = raft.append_entries(request).await.ok()?;
+        let appended = match result {
+            Ok(matched) => Appended::Matched(matched),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => return Some(Appended::HigherVote(vote)),
+        };
+        voter.feed.learn(Reign { term: leader.term, leader: leader.node_id });
+        Some(appended)
+    });
+    handle(voter, |voter, raft, Ballot { request, pre_vote }| async move {
+        voter.is_complete(request.last_log_id).then_some(())?;
+        if pre_vote {
+            return raft.pre_vote(request).await.ok();
+        }
+        let response = raft.vote(request).await.ok()?;
+        if response.vote_granted {
+            *voter.heard.lock() = Instant::now();
+        }
+        Some(response)
+    });
+    handle(voter, |_, raft, Install(vote, meta, snapshot)| async move {
+        raft.install_full_snapshot(vote, SnapshotOf::<Types, Bytes> { meta, snapshot }).await.ok()
+    });
+    handle(voter, |voter, raft, Transfer(request)| async move {
+        voter.may_campaign().then_some(())?;
+        raft.handle_transfer_leader(request).await.ok()
+    });
+    let this = voter.clone();
+    voter.net.serve::<Poll>(move |_, Poll, responder| responder.reply(&this.account()));
+}
+
+/// A node that has no floor, or whose handler declines, seems unreachable.
+fn handle<C: Call, F>(voter: &Arc<Voter>, handler: fn(Arc<Voter>, Raft, C) -> F)
+where
+    F: Future<Output = Option<C::Reply>> + Send + 'static,
+{
+    let this = voter.clone();
+    voter.net.serve::<C>(move |_, request, responder| {
+        // With a hung disk, requests would only pile up.
+        if this.journal.stall() > CALL_TIMEOUT {
+            return;
+        }
+        let voter = this.clone();
+        tokio::spawn(async move {
+            let raft = voter.raft().await?.clone();
+            responder.reply(&handler(voter, raft, request).await?);
+            Some(())
+        });
+    });
+}
+
+#[derive(Clone)]
+pub struct Network {
+    pub net: Net,
+    pub journal: Journal,
+}
+
+pub struct Peer {
+    network: Network,
+    node: NodeId,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Peer;
+
+    async fn new_client(&mut self, node: NodeId, _: &BasicNode) -> Peer {
+        Peer { network: self.clone(), node }
+    }
+}
+
+impl Peer {
+    async fn call<C: Call>(
+        &self,
+        lane: Lane,
+        request: C,
+        limit: Duration,
+    ) -> Result<C::Reply, Unreachable<Types>> {
+        let unreachable = |cause: &dyn std::fmt::Display| Unreachable::new(&AnyError::error(cause));
+        if self.network.journal.stall() > STALLED_DISK {
+            return Err(unreachable(&"this node's disk has stalled"));
+        }
+        let reply = timeout(limit, self.network.net.call(self.node, lane, &request));
+        reply.await.map_err(|late| unreachable(&late))?.map_err(|error| unreachable(&error))
+    }
+}
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        let lane = if request.entries.is_empty() { Lane::Lease } else { Lane::Commit };
+        Ok(match self.call(lane, Append(request), CALL_TIMEOUT).await? {
+            Appended::Matched(matched) => Ok(matched),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
+        Ok(self.call(Lane::Lease, Ballot { request, pre_vote: false }, CALL_TIMEOUT).await?)
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
+        Ok(self.call(Lane::Lease, Ballot { request, pre_vote: true }, CALL_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Bytes>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            reply = self.call(Lane::Commit, Install(vote, snapshot.meta, snapshot.snapshot), SNAPSHOT_TIMEOUT) => Ok(reply?),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        Ok(self.call(Lane::Lease, Transfer(request), CALL_TIMEOUT).await?)
+    }
+}

@@ -1,0 +1,64 @@
+//! An owner's account of its tablets. The leader is told only when something has changed enough to
+//! matter, so an idle node sends it nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_mux::Net;
+use lg_types::cluster::TabletReport;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::feed::Feed;
+use crate::protocol::{Inspect, Reports};
+
+/// Owners report a few times a second.
+const FRESH_WITHIN: Duration = Duration::from_millis(800);
+
+pub struct Reporter {
+    feed: Arc<Feed>,
+    /// With the version that the map had when it was made.
+    latest: watch::Sender<(u64, Arc<Reports>)>,
+    /// The last one that differed from its predecessor here.
+    notable: watch::Sender<Arc<Reports>>,
+}
+
+impl Reporter {
+    pub fn start(net: &Net, feed: Arc<Feed>) -> Reporter {
+        let reporter = Reporter { feed, latest: watch::Sender::default(), notable: watch::Sender::default() };
+        let latest = reporter.latest.subscribe();
+        net.serve::<Inspect>(move |_, Inspect { version }, responder| {
+            let mut latest = latest.clone();
+            tokio::spawn(async move {
+                let fresh = timeout(FRESH_WITHIN, latest.wait_for(|(seen, _)| *seen >= version)).await;
+                if let Ok(Ok(report)) = fresh {
+                    responder.reply(&report.1);
+                }
+            });
+        });
+        reporter
+    }
+
+    pub fn set(&self, reports: Reports) {
+        let reports = Arc::new(reports);
+        self.notable.send_if_modified(|told| {
+            let same = told.keys().eq(reports.keys()) && told.values().zip(reports.values()).all(alike);
+            if !same {
+                told.clone_from(&reports);
+            }
+            !same
+        });
+        self.latest.send_replace((self.feed.version(), reports));
+    }
+
+    pub fn watch_notable(&self) -> watch::Receiver<Arc<Reports>> {
+        self.notable.subscribe()
+    }
+}
+
+fn alike((a, b): (&TabletReport, &TabletReport)) -> bool {
+    let near = |a: f64, b: f64, noise: f64| (a - b).abs() <= noise + a.max(b) / 10.0;
+    a.stalled == b.stalled
+        && near(a.requests_per_second.into(), b.requests_per_second.into(), 5.0)
+        && near(a.bytes as f64, b.bytes as f64, 65536.0)
+}

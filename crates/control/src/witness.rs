@@ -1,0 +1,115 @@
+//! Each node is watched by the next three on the ring, so idle traffic does not grow with the cluster.
+//!
+//! A witness always has a call waiting at the node, which answers at its next beat. A process that
+//! ends breaks that call at once. One that is paused or cut off, in either direction, lets it run late.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lg_mux::{Lane, Net, NetError, Responder};
+use lg_types::cluster::Member;
+use lg_types::{Host, NodeId};
+use parking_lot::Mutex;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::feed::Feed;
+use crate::placement::Ring;
+use crate::protocol::{Accuse, Ping, Pong};
+
+const WITNESSES: usize = 3;
+const BEAT: Duration = Duration::from_millis(160);
+/// Silence is timed in slices, so that a stall of the witness itself counts as one slice at most.
+const SLICE: Duration = Duration::from_millis(200);
+const SILENT_SLICES: u32 = 3;
+const REPEAT_ACCUSATION: Duration = Duration::from_millis(100);
+/// A node that has only just come into view may still be setting up connections.
+const GRACE: Duration = Duration::from_millis(1500);
+
+/// Answers pings, from before the node has joined.
+pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
+    let pong = move || Pong { boot: host.boot, version: feed.version(), reign: feed.reign() };
+    let waiting = Arc::new(Mutex::new(Vec::<Responder<Pong>>::new()));
+    let (held, pong_now) = (waiting.clone(), pong.clone());
+    net.serve::<Ping>(move |_, ping, responder| match ping.on_beat {
+        true => held.lock().push(responder),
+        false => responder.reply(&pong_now()),
+    });
+    loop {
+        sleep(BEAT).await;
+        waiting.lock().drain(..).for_each(|responder| responder.reply(&pong()));
+    }
+}
+
+/// Keeps one task watching each of the three live nodes before this one.
+pub async fn watch_neighbours(me: NodeId, net: Net, feed: Arc<Feed>) {
+    let (mut maps, mut tasks) = (feed.watch(), JoinSet::new());
+    let mut watched = BTreeMap::<_, AbortHandle>::new();
+    loop {
+        let map = maps.borrow_and_update().clone();
+        let ring = Ring::new(&map);
+        let wanted: Vec<_> =
+            ring.after(me).rev().take(WITNESSES).map(|id| (id, map.nodes[&id].boot)).collect();
+        watched.extract_if(.., |member, _| !wanted.contains(member)).for_each(|(_, task)| task.abort());
+        while tasks.try_join_next().is_some() {}
+        for (node, boot) in wanted {
+            let watch = || tasks.spawn(watch(Member { node, boot }, net.clone(), feed.clone()));
+            watched.entry((node, boot)).or_insert_with(watch);
+        }
+        let nodes = map.nodes.clone();
+        drop((map, ring));
+        if maps.wait_for(|next| !next.nodes.ptr_eq(&nodes)).await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
+    let mut accuse_from = Instant::now() + GRACE;
+    let accuse = |from: Instant| {
+        if let Some(reign) = feed.reign().filter(|_| Instant::now() >= from) {
+            net.notify(reign.leader, Lane::Lease, &Accuse(member));
+        }
+    };
+    let mut failures = 0;
+    loop {
+        let mut reply = pin!(net.call(member.node, Lane::Lease, &Ping { on_beat: true }));
+        let mut slices = 0;
+        let result = loop {
+            match timeout(if slices < SILENT_SLICES { SLICE } else { REPEAT_ACCUSATION }, &mut reply).await {
+                Ok(result) => break result,
+                Err(_) => slices += 1,
+            }
+            if slices >= SILENT_SLICES || failures > 0 {
+                accuse(accuse_from);
+            }
+        };
+        match result {
+            Ok(pong) if pong.boot == member.boot => {
+                (failures, accuse_from) = (0, Instant::now());
+                pong.reign.into_iter().for_each(|reign| feed.learn(reign));
+                feed.notice(member.node, pong.version);
+            }
+            // One broken connection proves nothing. Dialling again will.
+            Err(NetError::Broken) if failures == 0 => failures = 1,
+            _ => {
+                failures = 1;
+                accuse(accuse_from);
+                sleep(REPEAT_ACCUSATION / 4).await;
+            }
+        }
+    }
+}
+
+/// Whether most of this node's witnesses answer it. If not, rejoining would only get it accused again.
+pub async fn would_vouch(me: NodeId, net: &Net, feed: &Feed) -> bool {
+    let witnesses: Vec<_> = Ring::new(&feed.map()).after(me).take(WITNESSES).collect();
+    let ping = |node: &NodeId| {
+        timeout(SLICE * SILENT_SLICES, net.call(*node, Lane::Lease, &Ping { on_beat: false }))
+    };
+    let answers = join_all(witnesses.iter().map(ping)).await;
+    answers.iter().filter(|answer| !matches!(answer, Ok(Ok(_)))).count() <= 1
+}
