@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use lg_rows::ScanPart;
 use lg_types::{
     Epoch, Error, Key, KeyRange, Mode, RequestId, Span, TableId, TabletId, Timestamp, Token, TxnId,
 };
@@ -17,6 +18,12 @@ pub const TRANSACTION_TERM: Duration = Duration::from_secs(3);
 
 /// A page ends once its rows pass this size.
 pub const PAGE_BYTES: usize = 256 << 10;
+
+/// The most spans in one [`Read`], [`Lock`] or [`PlanScan`], which the owner handles without a break.
+pub const MAX_SPANS: usize = 4096;
+
+/// The most leases in one [`Acquire`]. They are granted in one step, at about a microsecond each.
+pub const MAX_ACQUIRE: usize = 100_000;
 
 /// Something that one tablet can be asked. Its keys and spans are sorted and lie inside that tablet.
 pub trait Op: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -82,6 +89,11 @@ ops! {
     0x40d Revoke => u32,
     0x40e Now => Timestamp,
     0x40f Pin => (),
+    0x410 PlanScan => Vec<ScanPart>,
+    0x411 ListLeases => Vec<LeaseInfo>,
+    0x412 Inquire => Option<Vote>,
+    0x413 OpenPrepares => Vec<RequestId>,
+    0x414 Retire => (),
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -172,7 +184,8 @@ pub struct Unlock {
     pub keep_leases: bool,
 }
 
-/// Restarts the [`TRANSACTION_TERM`] of these transactions. Needs no authority: a commit checks.
+/// Restarts the [`TRANSACTION_TERM`] of these transactions, and keeps participants from resolving their
+/// prepares. Needs no authority: a commit checks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepAlive {
     pub txns: Vec<TxnId>,
@@ -191,7 +204,7 @@ pub struct Writes {
     pub holds: Vec<Hold>,
     /// `None` deletes.
     pub rows: Vec<(Key, Option<Row>)>,
-    /// A new layout, under an exclusive lease on the whole tablet. A tablet has none until its first.
+    /// A new layout, under an exclusive lease on the whole tablet. A tablet takes no rows before its first.
     pub layout: Option<Layout>,
 }
 
@@ -279,7 +292,7 @@ pub struct LeaseRef {
     pub token: Token,
 }
 
-/// Starts a new term for each lease that is live. `false` means ended, durably.
+/// Starts a new term for each live lease, and lists those with their whole spans. The rest have ended, durably.
 /// Another role's lease fails the request with `INSUFFICIENT_PRIVILEGE`, as in [`Release`] and [`Use`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
@@ -287,7 +300,7 @@ pub struct Renew {
     pub role: String,
 }
 
-/// Ends leases, durably. `false` means that one had already ended.
+/// Ends leases, durably, and lists those that were live with their whole spans.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
     pub once: Once,
@@ -295,7 +308,7 @@ pub struct Release {
     pub role: String,
 }
 
-/// Makes `once.id` the lease's user, and answers once the earlier user's admitted writes have settled.
+/// Makes `once.id` the lease's user. Its reads and writes then wait for the earlier user's admitted writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Use {
     pub once: Once,
@@ -329,3 +342,50 @@ pub struct Pin {
 
 /// How long an owner keeps a replaced version, or a pinned snapshot, without being asked to.
 pub const SNAPSHOT_TERM: Duration = Duration::from_secs(5);
+
+/// Plans a scan of sorted, disjoint ranges. Like a [`Read`], it lifts the owner's clock to the snapshot and
+/// waits for undecided writes beneath it. It also counts as a [`Pin`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlanScan {
+    pub ranges: Vec<KeyRange>,
+    pub at: Timestamp,
+}
+
+/// The leases and waiters here. More than `limit` fail with `LIMIT_EXCEEDED`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLeases {
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaseInfo {
+    /// The part that lies in this tablet.
+    pub span: Span,
+    pub mode: Mode,
+    /// `None` for a waiter.
+    pub token: Option<Token>,
+    pub holder: LeaseHolder,
+    /// `None` while it cannot expire, as its writes are being saved or are prepared.
+    pub expires_in: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LeaseHolder {
+    Txn(TxnId),
+    Explicit { role: String, name: Option<String>, ttl: Duration, user: RequestId },
+}
+
+/// One participant asks another how it voted. `None` is a refusal, saved first if it had not voted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquire {
+    pub id: RequestId,
+}
+
+/// The prepares whose decision is not saved here. Until it is, the other participants keep the outcome.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenPrepares;
+
+/// Answers once no transaction's fate rests on this tablet. Ask every tablet of a table that takes no more
+/// writes before dropping it, since a participant that is gone counts as having refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retire;
