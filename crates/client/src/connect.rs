@@ -1,0 +1,167 @@
+//! From a URL to a connection that is logged in.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use lg_types::{Error, Result, error};
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::backend::Message;
+use postgres_protocol::message::frontend;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{DigitallySignedStruct, SignatureScheme};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_postgres::config::{Config, Host, SslMode};
+
+use crate::{Client, Socket, broken, server_error};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A `postgresql://` URL. It prints as `host:port`, without its password.
+#[derive(Clone)]
+pub struct Url {
+    host: String,
+    port: u16,
+    config: Arc<Config>,
+}
+
+impl FromStr for Url {
+    type Err = Error;
+
+    fn from_str(url: &str) -> Result<Url> {
+        let invalid = |cause: &dyn fmt::Display| {
+            error!(INVALID_PARAMETER_VALUE, "expected postgresql://USER:PASSWORD@HOST:PORT/DATABASE: {cause}")
+        };
+        let config = Config::from_str(url).map_err(|error| invalid(&error))?;
+        let ([Host::Tcp(host)], Some(_)) = (config.get_hosts(), config.get_user()) else {
+            return Err(invalid(&"it needs a user and one host"));
+        };
+        let port = config.get_ports().first().copied().unwrap_or(5432);
+        Ok(Url { host: host.clone(), port, config: Arc::new(config) })
+    }
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}
+
+impl fmt::Debug for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl Client {
+    pub async fn connect(url: &Url) -> Result<Client> {
+        let connecting = async {
+            let (socket, (input, output, prepared)) = (open(url).await?, Default::default());
+            let mut client = Client { socket, input, output, prepared };
+            client.log_in(&url.config).await.map(|()| client)
+        };
+        let connected = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await;
+        let connected = connected.unwrap_or_else(|_| Err(broken("no answer")));
+        connected.map_err(|error| Error {
+            message: format!("cannot connect to {url}: {}", error.message),
+            ..error
+        })
+    }
+
+    async fn log_in(&mut self, config: &Config) -> Result<()> {
+        let settings = [
+            ("user", config.get_user()),
+            ("database", config.get_dbname()),
+            ("options", config.get_options()),
+        ];
+        let settings = settings.into_iter().filter_map(|(name, value)| Some((name, value?)));
+        frontend::startup_message(settings, &mut self.output).map_err(broken)?;
+        let mut scram =
+            ScramSha256::new(config.get_password().unwrap_or_default(), ChannelBinding::unsupported());
+        loop {
+            self.flush().await?;
+            let step = match self.receive().await? {
+                Message::AuthenticationSasl(_) => {
+                    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut self.output)
+                }
+                Message::AuthenticationSaslContinue(body) => scram
+                    .update(body.data())
+                    .and_then(|()| frontend::sasl_response(scram.message(), &mut self.output)),
+                Message::AuthenticationSaslFinal(body) => scram.finish(body.data()),
+                Message::AuthenticationOk => return self.answer().await.map(drop),
+                Message::ErrorResponse(body) => return Err(server_error(&body)),
+                _ => return Err(Error::unsupported("a login method other than SCRAM")),
+            };
+            step.map_err(broken)?;
+        }
+    }
+}
+
+async fn open(url: &Url) -> Result<Box<dyn Socket>> {
+    let mut socket = TcpStream::connect((url.host.as_str(), url.port)).await.map_err(broken)?;
+    socket.set_nodelay(true).map_err(broken)?;
+    let mode = url.config.get_ssl_mode();
+    if mode == SslMode::Disable {
+        return Ok(Box::new(socket));
+    }
+    let mut request = BytesMut::new();
+    frontend::ssl_request(&mut request);
+    socket.write_all(&request).await.map_err(broken)?;
+    match (socket.read_u8().await.map_err(broken)?, mode) {
+        (b'S', _) => {}
+        (_, SslMode::Prefer) => return Ok(Box::new(socket)),
+        _ => return Err(broken("the server does not offer TLS")),
+    }
+    #[expect(deprecated, reason = "ring has no post-quantum algorithms, but builds with a C compiler alone")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let verifier = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
+    let builder = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let tls =
+        builder.map_err(broken)?.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth();
+    let name = ServerName::try_from(url.host.clone()).map_err(broken)?;
+    Ok(Box::new(tokio_rustls::TlsConnector::from(Arc::new(tls)).connect(name, socket).await.map_err(broken)?))
+}
+
+/// libpq's `sslmode=prefer` and `require`: encrypted, with the certificate's issuer unchecked.
+#[derive(Debug)]
+struct AnyCertificate(WebPkiSupportedAlgorithms);
+
+impl ServerCertVerifier for AnyCertificate {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls12_signature(message, certificate, signature, &self.0)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(message, certificate, signature, &self.0)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_schemes()
+    }
+}

@@ -1,0 +1,167 @@
+//! A lean PostgreSQL client for the commands that take a URL.
+//!
+//! A statement costs one write and one read on the caller's own task, because a load generator often
+//! shares its cores with the cluster that it measures. Values travel as text. A broken connection is an
+//! error with the state `CONNECTION_FAILURE`; after that, or after dropping a call, connect again.
+
+mod connect;
+mod row;
+
+use std::fmt::{Display, Write};
+
+use bytes::{Bytes, BytesMut};
+use lg_types::{Error, Result, SqlState, error};
+use postgres_protocol::IsNull;
+use postgres_protocol::message::backend::{ErrorResponseBody, Message};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_postgres::fallible_iterator::FallibleIterator;
+
+pub use connect::Url;
+pub use row::Row;
+
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+pub struct Client {
+    socket: Box<dyn Socket>,
+    input: BytesMut,
+    output: BytesMut,
+    /// Statements by their text. A position is the name that the server knows one by.
+    prepared: Vec<(&'static str, String)>,
+}
+
+pub type Param<'a> = &'a (dyn Display + Sync);
+
+#[derive(Debug, Default)]
+pub struct Answer {
+    pub rows: Vec<Row>,
+    /// The last command's tag, such as `UPDATE 1`.
+    pub tag: String,
+}
+
+impl Answer {
+    pub fn affected(&self) -> u64 {
+        self.tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0)
+    }
+
+    pub fn only_row(&self) -> Result<&Row> {
+        match &self.rows[..] {
+            [row] => Ok(row),
+            rows => Err(error!(CARDINALITY_VIOLATION, "expected one row, got {}", rows.len())),
+        }
+    }
+}
+
+impl Client {
+    /// Runs statements by the simple protocol.
+    pub async fn run(&mut self, sql: &str) -> Result<Answer> {
+        frontend::query(sql, &mut self.output).map_err(broken)?;
+        self.answer().await
+    }
+
+    /// Runs a statement that is prepared on first use.
+    pub async fn query(&mut self, sql: &'static str, params: &[Param<'_>]) -> Result<Answer> {
+        let known = self.prepared.iter().position(|(text, _)| *text == sql);
+        let position = known.unwrap_or(self.prepared.len());
+        if known.is_none() {
+            let name = format!("s{position}");
+            frontend::parse(&name, sql, [], &mut self.output).map_err(broken)?;
+            frontend::sync(&mut self.output);
+            self.answer().await?;
+            self.prepared.push((sql, name));
+        }
+        let as_text = |param: &Param, out: &mut BytesMut| Ok(write!(out, "{param}").map(|()| IsNull::No)?);
+        frontend::bind("", &self.prepared[position].1, [], params, as_text, [], &mut self.output)
+            .map_err(|_| broken("a parameter is too large"))?;
+        frontend::execute("", 0, &mut self.output).map_err(broken)?;
+        frontend::sync(&mut self.output);
+        self.answer().await
+    }
+
+    /// Runs `COPY … FROM STDIN` with these pieces of data. An error among them cancels it.
+    pub async fn copy_in(
+        &mut self,
+        sql: &str,
+        data: impl IntoIterator<Item = Result<Bytes>>,
+    ) -> Result<Answer> {
+        // A server that refuses the statement ignores the data.
+        frontend::query(sql, &mut self.output).map_err(broken)?;
+        for piece in data {
+            match piece {
+                Ok(piece) => frontend::CopyData::new(piece).map_err(broken)?.write(&mut self.output),
+                Err(error) => {
+                    frontend::copy_fail("the client could not read its data", &mut self.output)
+                        .map_err(broken)?;
+                    let _cancelled = self.answer().await;
+                    return Err(error);
+                }
+            }
+            self.flush().await?;
+        }
+        frontend::copy_done(&mut self.output);
+        self.answer().await
+    }
+
+    /// Runs `COPY … TO STDOUT`. If `take` fails, connect again.
+    pub async fn copy_out(&mut self, sql: &str, take: impl FnMut(Bytes) -> Result<()>) -> Result<Answer> {
+        frontend::query(sql, &mut self.output).map_err(broken)?;
+        self.answer_with(take).await
+    }
+
+    async fn answer(&mut self) -> Result<Answer> {
+        self.answer_with(|_| Ok(())).await
+    }
+
+    async fn answer_with(&mut self, mut take: impl FnMut(Bytes) -> Result<()>) -> Result<Answer> {
+        self.flush().await?;
+        let (mut answer, mut failure) = (Answer::default(), None);
+        loop {
+            match self.receive().await {
+                Ok(Message::DataRow(row)) => answer.rows.push(Row(row)),
+                Ok(Message::CopyData(data)) => take(data.into_bytes())?,
+                Ok(Message::CommandComplete(done)) => answer.tag = done.tag().map_err(broken)?.into(),
+                Ok(Message::ErrorResponse(body)) => failure = Some(server_error(&body)),
+                Ok(Message::ReadyForQuery(_)) => return failure.map_or(Ok(answer), Err),
+                Ok(_) => {}
+                Err(error) => return Err(failure.map_or(error, |fatal| broken(fatal.message))),
+            }
+        }
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        self.socket.write_all_buf(&mut self.output).await.map_err(broken)?;
+        self.socket.flush().await.map_err(broken)
+    }
+
+    async fn receive(&mut self) -> Result<Message> {
+        loop {
+            if let Some(message) = Message::parse(&mut self.input).map_err(broken)? {
+                return Ok(message);
+            }
+            self.input.reserve(8 << 10);
+            if self.socket.read_buf(&mut self.input).await.map_err(broken)? == 0 {
+                return Err(broken("the server closed the connection"));
+            }
+        }
+    }
+}
+
+fn broken(cause: impl Display) -> Error {
+    error!(CONNECTION_FAILURE, "{cause}")
+}
+
+fn server_error(body: &ErrorResponseBody) -> Error {
+    let mut error = Error::internal("the server sent an error with no message");
+    let mut fields = body.fields();
+    while let Ok(Some(field)) = fields.next() {
+        let text = || String::from_utf8_lossy(field.value_bytes()).into_owned();
+        match field.type_() {
+            b'C' => error.state = field.value_bytes().try_into().map_or(error.state, SqlState),
+            b'M' => error.message = text(),
+            b'D' => error.detail = Some(text()),
+            _ => {}
+        }
+    }
+    error
+}
