@@ -72,7 +72,13 @@ impl<R> Responder<R> {
 
     pub(crate) fn answer(&mut self, body: Result<Vec<u8>, NetError>) {
         if let Some(Caller { session, lane, id }) = self.caller.take() {
-            let _ = session.commands.send(Command::Reply { to: session.peer, session: session.id, lane, id, body });
+            let _ = session.commands.send(Command::Reply {
+                to: session.peer,
+                session: session.id,
+                lane,
+                id,
+                body,
+            });
         }
     }
 }

@@ -28,15 +28,27 @@
 //! # }
 //! ```
 
+mod budget;
 mod call;
 mod command;
+mod connection;
+mod credit;
+mod delay;
 mod error;
+mod frame;
+mod limit;
+mod link;
 mod memory;
 mod net;
+mod node;
+mod outbox;
+mod pacing;
 mod stats;
 mod stream;
+mod switches;
 mod tcp;
 mod tls;
+mod wire;
 
 pub use call::{Call, Reply, Responder};
 pub use error::NetError;

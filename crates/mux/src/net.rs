@@ -51,8 +51,14 @@ impl Net {
     /// [`NodeId::MAX`].
     pub const GUEST: NodeId = NodeId(0);
 
-    pub(crate) fn new(id: NodeId, commands: Commands, events: broadcast::Sender<PeerEvent>) -> Net {
-        Net(Arc::new(Inner { id, commands, events, streams_opened: AtomicU64::new(0) }))
+    pub(crate) fn new(
+        id: NodeId,
+        boot: u64,
+        commands: Commands,
+        events: broadcast::Sender<PeerEvent>,
+    ) -> Net {
+        // Keys start at random, so a peer's leftover handle cannot name a stream of this run.
+        Net(Arc::new(Inner { id, commands, events, streams_opened: AtomicU64::new(boot >> 16) }))
     }
 
     pub fn id(&self) -> NodeId {

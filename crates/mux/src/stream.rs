@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 
 use crate::NetError;
 use crate::command::{Command, Commands, StreamCommand, check_size};
+use crate::switches::switches;
 
 /// Every stream starts with this credit and never has a smaller window, so none can starve another.
 pub(crate) const MIN_WINDOW: usize = 32 << 10;
@@ -67,32 +68,36 @@ impl Gate {
 /// A message, the end (`None`), or a failure.
 pub(crate) type Delivery = Result<Option<Bytes>, NetError>;
 
+/// The transport's hold on a [`Sender`], which fails once this is gone.
+pub(crate) struct GateKeeper(pub Arc<Gate>);
+
+impl Drop for GateKeeper {
+    fn drop(&mut self) {
+        self.0.close(NetError::Broken);
+    }
+}
+
 /// The transport's hold on a [`Sender`] and its [`Receiver`].
 pub(crate) struct Ends {
     pub key: u64,
-    pub gate: Arc<Gate>,
+    pub gate: GateKeeper,
     /// Bounded by the stream's window.
     pub deliveries: mpsc::UnboundedSender<Delivery>,
 }
 
 impl Ends {
     pub fn new(commands: &Commands, peer: NodeId, key: u64) -> (Ends, Sender, Receiver) {
-        let gate = Arc::new(Gate { credit: AtomicI64::new(MIN_WINDOW as i64), ..Gate::default() });
+        let credit = if switches().credits { MIN_WINDOW as i64 } else { i64::MAX / 2 };
+        let gate = Arc::new(Gate { credit: AtomicI64::new(credit), ..Gate::default() });
         let (deliveries, queue) = mpsc::unbounded_channel();
         let route = Route { commands: commands.clone(), peer, key };
         let sender = Sender { route: route.clone(), gate: gate.clone(), end: Err(NetError::Dropped) };
-        (Ends { key, gate, deliveries }, sender, Receiver { route, queue, end: None })
+        (Ends { key, gate: GateKeeper(gate), deliveries }, sender, Receiver { route, queue, end: None })
     }
 
-    pub fn fail(&self, error: &NetError) {
-        self.gate.close(error.clone());
-        let _ = self.deliveries.send(Err(error.clone()));
-    }
-}
-
-impl Drop for Ends {
-    fn drop(&mut self) {
-        self.gate.close(NetError::Broken);
+    pub fn fail(self, error: NetError) {
+        self.gate.0.close(error.clone());
+        let _ = self.deliveries.send(Err(error));
     }
 }
 

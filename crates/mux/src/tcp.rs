@@ -1,12 +1,167 @@
-//! The real network.
-#![allow(unused)]
+//! The real network: TCP, tuned for short queues and quick recovery, under mutual TLS.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lg_types::NodeId;
-use crate::{Credentials, Net};
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Sleep, interval, sleep, timeout};
+
+use crate::tls::NODE_NAME;
+use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, Wire};
+use crate::{Credentials, Net, node};
 
 impl Net {
     /// Starts a node's transport on the current runtime.
-    pub fn listen(id: NodeId, listener: tokio::net::TcpListener, credentials: &Credentials) -> Net { todo!() }
+    pub fn listen(id: NodeId, listener: TcpListener, credentials: &Credentials) -> Net {
+        // Room for every peer of a large cluster to dial at once.
+        let _ = socket2::SockRef::from(&listener).listen(4096);
+        start(id, Some(listener), credentials)
+    }
+
     /// A transport for a process that has no id yet. It can only dial, and takes whichever node
     /// answers at an address: `set_address(NodeId(1), seed)`, then `call(NodeId(1), ..)`.
-    pub fn guest(credentials: &Credentials) -> Net { todo!() }
+    pub fn guest(credentials: &Credentials) -> Net {
+        start(Net::GUEST, None, credentials)
+    }
+}
+
+fn start(id: NodeId, listener: Option<TcpListener>, credentials: &Credentials) -> Net {
+    // The standard library keys this hasher from the operating system's entropy.
+    let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
+    node::start(id, boot, Tcp { listener, credentials: credentials.clone(), pause: None })
+}
+
+struct Tcp {
+    listener: Option<TcpListener>,
+    credentials: Credentials,
+    /// Set after a failed accept, such as for want of file descriptors.
+    pause: Option<Pin<Box<Sleep>>>,
+}
+
+impl Wire for Tcp {
+    fn dial(&self, _peer: NodeId, address: Option<&str>) -> Connecting {
+        let (address, connector) = (address.map(str::to_owned), self.credentials.connector.clone());
+        Box::pin(async move {
+            let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
+            let (stream, nearby) = prepare(timeout(CONNECT_TIMEOUT, connect(&address)).await??)?;
+            let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
+            let stream = connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await?;
+            Ok(Socket { stream: Box::new(stream), nearby })
+        })
+    }
+
+    fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<Connecting> {
+        let Some(listener) = &self.listener else { return Poll::Pending };
+        let stream = loop {
+            if let Some(pause) = &mut self.pause {
+                ready!(pause.as_mut().poll(cx));
+                self.pause = None;
+            }
+            match ready!(listener.poll_accept(cx)) {
+                Ok((stream, _)) => break stream,
+                Err(error) => tracing::warn!("cannot accept a connection from a peer: {error}"),
+            }
+            self.pause = Some(Box::pin(sleep(Duration::from_millis(100))));
+        };
+        let acceptor = self.credentials.acceptor.clone();
+        Poll::Ready(Box::pin(async move {
+            let (stream, nearby) = prepare(stream)?;
+            let stream = acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await?;
+            Ok(Socket { stream: Box::new(stream), nearby })
+        }))
+    }
+}
+
+/// The first of several staggered attempts to be answered.
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut attempts = FuturesUnordered::from_iter([TcpStream::connect(address)]);
+    let mut retry = interval(CONNECT_RETRY);
+    retry.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    retry.reset();
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = attempts.next() => return result,
+            _ = retry.tick() => attempts.push(TcpStream::connect(address)),
+        }
+    }
+}
+
+/// Also says whether the peer is on this machine.
+fn prepare(stream: TcpStream) -> io::Result<(tokio::io::Join<BurstReader, OwnedWriteHalf>, bool)> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    tune(&stream)?;
+    let peer = stream.peer_addr()?.ip();
+    let nearby = peer.is_loopback() || peer == stream.local_addr()?.ip();
+    let (reader, writer) = stream.into_split();
+    Ok((tokio::io::join(BurstReader { reader, buffer: Vec::new(), taken: 0 }, writer), nearby))
+}
+
+#[cfg(target_os = "linux")]
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    const TCP_DELACK_MAX_US: libc::c_int = 46;
+    let set = |option, value: libc::c_int| {
+        // SAFETY: the descriptor is open, and the pointer and length describe `value`.
+        unsafe {
+            libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), 4) == 0
+        }
+    };
+    let socket = socket2::SockRef::from(stream);
+    socket.set_tcp_user_timeout(Some(crate::wire::UNACKNOWLEDGED_TIMEOUT))?;
+    // Bytes in the kernel are past the reach of lanes.
+    socket.set_tcp_notsent_lowat(crate::link::TURN_BYTES as u32)?;
+    // BBR paces by its own estimate, which fights the budget. A lost packet must not cost 200 ms.
+    if socket.set_tcp_congestion(b"cubic").is_err()
+        | !(set(TCP_RTO_MIN_US, 8000) && set(TCP_DELACK_MAX_US, 8000))
+    {
+        static WARN: std::sync::Once = std::sync::Once::new();
+        WARN.call_once(|| {
+            tracing::warn!("the kernel refused cubic or an 8 ms retransmission timeout (Linux 6.15): packet loss will delay renewals")
+        });
+    }
+    Ok(())
+}
+
+/// rustls reads 4 KiB at a time. This turns that into few system calls during a burst, and holds no
+/// buffer otherwise.
+struct BurstReader {
+    reader: OwnedReadHalf,
+    buffer: Vec<u8>,
+    taken: usize,
+}
+
+impl AsyncRead for BurstReader {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        if this.buffer.is_empty() {
+            ready!(Pin::new(&mut this.reader).poll_read(cx, out))?;
+            if out.remaining() == 0 {
+                let mut buffer = Vec::with_capacity(crate::link::TURN_BYTES);
+                // After an error, the next read finds the connection closed.
+                if let Ok(1..) = this.reader.try_read_buf(&mut buffer) {
+                    (this.buffer, this.taken) = (buffer, 0);
+                }
+            }
+        } else {
+            let size = out.remaining().min(this.buffer.len() - this.taken);
+            out.put_slice(&this.buffer[this.taken..][..size]);
+            this.taken += size;
+            if this.taken == this.buffer.len() {
+                this.buffer = Vec::new();
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
 }

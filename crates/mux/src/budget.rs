@@ -1,0 +1,162 @@
+//! Shares one direction's limit on bulk bytes in flight among a node's peers.
+//!
+//! A peer's flow is three counters: bytes wanted, allowed, and arrived. Allowed bytes are charged to
+//! the budget until they arrive. Inbound, allowing is a grant to the peer; outbound, it is leave to write.
+
+use std::collections::VecDeque;
+
+use lg_types::{HashMap, NodeId};
+
+use crate::limit::Limit;
+
+/// Two full packets, less headers.
+const MIN_SHARE: u64 = 2700;
+const MAX_SHARE: u64 = 128 << 10;
+/// A flow that makes no progress for this long, beyond its travel time, is written off.
+const STALL_MICROS: u64 = 20_000;
+
+#[derive(Default)]
+pub(crate) struct Budget {
+    pub limit: Limit,
+    in_flight: u64,
+    flows: HashMap<NodeId, Flow>,
+    /// Flows that want more, in order of turn: ordinary ones, then urgent ones.
+    waiting: [VecDeque<NodeId>; 2],
+    turns: u64,
+}
+
+#[derive(Default)]
+struct Flow {
+    wanted: u64,
+    allowed: u64,
+    arrived: u64,
+    urgent: bool,
+    /// This flow's part of `in_flight`.
+    charged: u64,
+    progress_at: u64,
+    /// Its bytes no longer count, and it gets no more until some arrive.
+    written_off: bool,
+    waiting: bool,
+}
+
+impl Flow {
+    fn wants_more(&self) -> bool {
+        self.wanted > self.allowed && !self.written_off
+    }
+}
+
+impl Budget {
+    /// Records a flow's counters. `wanted` may fall, when a stream is cancelled.
+    pub fn update(&mut self, peer: NodeId, wanted: u64, arrived: u64, urgent: bool, now: u64) {
+        let flow = self.flows.entry(peer).or_default();
+        if arrived > flow.arrived || wanted <= arrived {
+            (flow.progress_at, flow.written_off) = (now, false);
+        }
+        (flow.wanted, flow.arrived, flow.urgent) = (wanted, arrived, urgent);
+        self.settle(peer);
+    }
+
+    pub fn remove(&mut self, peer: NodeId) {
+        if let Some(flow) = self.flows.remove(&peer) {
+            self.in_flight -= flow.charged;
+            self.waiting.iter_mut().for_each(|queue| queue.retain(|waiter| *waiter != peer));
+        }
+    }
+
+    /// Gives the next flow in turn a share, if there is room. Returns its new `allowed`.
+    pub fn allot(&mut self, now: u64) -> Option<(NodeId, u64)> {
+        let limit = self.limit.bytes();
+        let share = (limit / 4).clamp(MIN_SHARE, MAX_SHARE);
+        while self.is_contended() {
+            if self.in_flight > 0 && self.in_flight + share > limit {
+                self.limit.was_reached();
+                break;
+            }
+            // Urgent flows take three turns in four.
+            self.turns += 1;
+            let first = usize::from(!self.turns.is_multiple_of(4));
+            let peer = self.waiting[first].pop_front().or_else(|| self.waiting[1 - first].pop_front())?;
+            let flow = self.flows.get_mut(&peer)?;
+            flow.waiting = false;
+            if flow.wants_more() {
+                if flow.charged == 0 {
+                    flow.progress_at = now;
+                }
+                flow.allowed = flow.wanted.min(flow.allowed.saturating_add(share));
+                let allowed = flow.allowed;
+                self.settle(peer);
+                return Some((peer, allowed));
+            }
+        }
+        None
+    }
+
+    pub fn is_contended(&self) -> bool {
+        self.waiting.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Stops counting the bytes of peers that have gone quiet, or a few paused ones would hold it all.
+    pub fn write_off(&mut self, now: u64) {
+        let travel = self.limit.round_trip.saturating_add(self.limit.queueing);
+        let patience = STALL_MICROS + 2 * travel.min(1_000_000);
+        for flow in self.flows.values_mut() {
+            if flow.charged > 0 && now - flow.progress_at > patience {
+                self.in_flight -= std::mem::take(&mut flow.charged);
+                flow.written_off = true;
+            }
+        }
+    }
+
+    /// Brings a flow's charge and its place in line up to date.
+    fn settle(&mut self, peer: NodeId) {
+        let Some(flow) = self.flows.get_mut(&peer) else { return };
+        let outstanding = flow.allowed.min(flow.wanted).saturating_sub(flow.arrived);
+        let charge = if flow.written_off { 0 } else { outstanding };
+        self.in_flight = self.in_flight - flow.charged + charge;
+        flow.charged = charge;
+        if flow.wants_more() && !flow.waiting {
+            flow.waiting = true;
+            self.waiting[usize::from(flow.urgent)].push_back(peer);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allot_all(budget: &mut Budget, now: u64) -> Vec<u16> {
+        std::iter::from_fn(|| budget.allot(now)).map(|(peer, _)| peer.0).collect()
+    }
+
+    fn with_six_senders() -> Budget {
+        let mut budget = Budget::default();
+        (1..=6).for_each(|peer| budget.update(NodeId(peer), 1 << 30, 0, false, 0));
+        assert_eq!(allot_all(&mut budget, 0), [1, 2, 3, 4]);
+        budget
+    }
+
+    #[test]
+    fn bytes_return_on_arrival_and_go_to_the_next_in_turn() {
+        let mut budget = with_six_senders();
+        budget.update(NodeId(2), 1 << 30, 8192, false, 100);
+        assert_eq!(allot_all(&mut budget, 100), [5]);
+    }
+
+    #[test]
+    fn paused_peers_are_written_off_and_get_no_more_until_they_resume() {
+        let mut budget = with_six_senders();
+        budget.write_off(STALL_MICROS + 1);
+        assert_eq!(allot_all(&mut budget, STALL_MICROS + 1), [5, 6, 5, 6]);
+        budget.remove(NodeId(5));
+        budget.update(NodeId(1), 1 << 30, 8192, false, 30_000);
+        assert_eq!(allot_all(&mut budget, 30_000), [6, 1]);
+    }
+
+    #[test]
+    fn a_cancelled_backlog_returns_its_grant() {
+        let mut budget = with_six_senders();
+        budget.update(NodeId(3), 0, 0, false, 100);
+        assert_eq!(allot_all(&mut budget, 100), [5]);
+    }
+}

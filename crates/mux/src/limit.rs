@@ -1,0 +1,88 @@
+//! Finds how many bulk bytes may be in flight, without being told the link's rate.
+//!
+//! Bytes in flight equal rate times (round trip + queueing). So once a round trip, scaling the limit
+//! by (round trip + target) / (round trip + measured queueing) moves the queue to its target.
+
+use crate::switches::switches;
+
+const TARGET_MICROS: f64 = 2000.0;
+/// Six full packets.
+const FLOOR: f64 = 8400.0;
+const START: f64 = 32768.0;
+/// Bytes a microsecond that bulk keeps when a queue of someone else's making never drains.
+const MIN_RATE: f64 = 0.5;
+/// Enough for a median, and a bound on memory.
+const MAX_SAMPLES: usize = 256;
+
+/// All times are in microseconds.
+pub(crate) struct Limit {
+    bytes: f64,
+    /// The highest rate of arrival lately, in bytes a microsecond.
+    peak_rate: f64,
+    pub queueing: u64,
+    pub round_trip: u64,
+    round: Round,
+}
+
+#[derive(Default)]
+struct Round {
+    start: u64,
+    arrived: u64,
+    was_full: bool,
+    /// Queueing and round trip, for each arrival.
+    samples: Vec<(u64, u64)>,
+}
+
+impl Default for Limit {
+    fn default() -> Limit {
+        Limit { bytes: START, peak_rate: 0.0, queueing: 0, round_trip: 0, round: Round::default() }
+    }
+}
+
+impl Limit {
+    pub fn bytes(&self) -> u64 {
+        switches().fixed_budget.unwrap_or(self.bytes as u64)
+    }
+
+    /// Somebody had to wait. Otherwise a short queue says nothing about a higher limit.
+    pub fn was_reached(&mut self) {
+        self.round.was_full = true;
+    }
+
+    pub fn observe(&mut self, arrived: u64, queueing: u64, round_trip: u64, now: u64) {
+        let round = &mut self.round;
+        round.arrived = round.arrived.saturating_add(arrived);
+        if round.samples.len() < MAX_SAMPLES {
+            round.samples.push((queueing, round_trip));
+        }
+        // A change shows only after the bytes that were already in flight have arrived.
+        let length = self.round_trip.saturating_add(self.queueing).max(TARGET_MICROS as u64);
+        if now - round.start >= length && round.samples.len() >= 3 {
+            self.adjust(now);
+        }
+    }
+
+    fn adjust(&mut self, now: u64) {
+        let mut round = std::mem::replace(&mut self.round, Round { start: now, ..Round::default() });
+        let middle = round.samples.len() / 2;
+        self.queueing = round.samples.select_nth_unstable(middle).1.0;
+        self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
+        let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
+        let elapsed = (now - round.start) as f64;
+        // The peak fades over a second or so of traffic, and is kept through idle time.
+        let fading = 1.0 - elapsed.min(50_000.0) / 2e6;
+        self.peak_rate = (self.peak_rate * fading).max(round.arrived as f64 / elapsed);
+
+        // Small limits aim at a longer queue, so nodes that share a link converge on equal shares.
+        let target = TARGET_MICROS * (1.0 + 2.0 * (FLOOR / self.bytes).sqrt());
+        let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
+        if ideal < 1.0 {
+            self.bytes *= (1.0 + ideal) / 2.0;
+        } else if round.was_full {
+            // Waiting for a slow peer is no reason to grow past what the link has shown it can carry.
+            let ceiling = 2.0 * self.peak_rate * (round_trip + target);
+            self.bytes = (self.bytes * ideal.min(1.125)).min(ceiling.max(self.bytes));
+        }
+        self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));
+    }
+}

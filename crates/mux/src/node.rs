@@ -1,0 +1,357 @@
+//! The task that owns a node's links and sockets.
+//!
+//! Each turn reads the sockets that are ready, runs their handlers, lets the runtime's other tasks
+//! run, and then writes once to each peer that has anything queued.
+
+mod handshake;
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use lg_types::{HashMap, NodeId};
+use tokio::sync::{broadcast, mpsc};
+use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, Sleep, sleep};
+
+use self::handshake::{Event, Phase};
+use crate::command::{Command, check_size};
+use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
+use crate::wire::Wire;
+use crate::{MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
+
+/// A peer that lets this much pile up is cut off, which fails its calls and frees the memory.
+const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+const TICK: Duration = Duration::from_secs(1);
+const WRITE_OFF_CHECK: Duration = Duration::from_millis(10);
+
+struct Node {
+    id: NodeId,
+    boot: u64,
+    started: Instant,
+    wire: Box<dyn Wire>,
+    peers: HashMap<NodeId, Box<Peer>>,
+    shared: Shared,
+    addresses: HashMap<NodeId, String>,
+    /// When each unreachable peer's last dial failed.
+    failed_dials: HashMap<NodeId, Instant>,
+    /// Numbers dials, sessions and guests.
+    counter: u64,
+    /// Peers that may have something to write.
+    dirty: Vec<NodeId>,
+    /// Peers whose sockets have woken.
+    ready: Vec<NodeId>,
+    events: mpsc::UnboundedSender<Event>,
+    changes: broadcast::Sender<PeerEvent>,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+}
+
+struct Peer {
+    link: Link,
+    phase: Phase,
+    dirty: bool,
+}
+
+/// What wakes the task.
+struct Inputs {
+    commands: mpsc::UnboundedReceiver<Command>,
+    events: mpsc::UnboundedReceiver<Event>,
+    tick: Option<Pin<Box<Sleep>>>,
+    write_off: Option<Pin<Box<Sleep>>>,
+    stopped: bool,
+}
+
+/// Starts the task on the current runtime.
+pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
+    let (commands, command_queue) = mpsc::unbounded_channel();
+    let (events, event_queue) = mpsc::unbounded_channel();
+    let changes = broadcast::Sender::new(1024);
+    let net = Net::new(id, boot, commands.clone(), changes.clone());
+    let node = Node {
+        id,
+        boot,
+        started: Instant::now(),
+        wire: Box::new(wire),
+        peers: HashMap::default(),
+        shared: Shared {
+            commands,
+            handlers: HashMap::default(),
+            pool: Default::default(),
+            budgets: Default::default(),
+            now: 0,
+        },
+        addresses: HashMap::default(),
+        failed_dials: HashMap::default(),
+        counter: 0,
+        dirty: Vec::new(),
+        ready: Vec::new(),
+        events,
+        changes,
+        // Larger than any frame, so that a read always makes progress.
+        read_buffer: vec![0; TURN_BYTES + (32 << 10)],
+        write_buffer: Vec::new(),
+    };
+    let inputs =
+        Inputs { commands: command_queue, events: event_queue, tick: None, write_off: None, stopped: false };
+    // A turn bounds its own work, and tokio's budget would cut it short between read and write.
+    tokio::spawn(unconstrained(node.run(inputs)));
+    net
+}
+
+impl Node {
+    async fn run(mut self, mut inputs: Inputs) {
+        while !inputs.stopped {
+            poll_fn(|cx| {
+                self.take_inputs(&mut inputs, cx);
+                if self.dirty.is_empty() && self.ready.is_empty() && !inputs.stopped {
+                    return Poll::Pending;
+                }
+                Poll::Ready(())
+            })
+            .await;
+            for peer in std::mem::take(&mut self.ready) {
+                self.read(peer);
+            }
+            // What the tasks that were just woken send joins the same writes.
+            tokio::task::yield_now().await;
+            poll_fn(|cx| {
+                self.take_inputs(&mut inputs, cx);
+                Poll::Ready(())
+            })
+            .await;
+            if !inputs.stopped {
+                self.write_all();
+            }
+        }
+        for (_, peer) in self.peers.drain() {
+            peer.link.fail(NetError::Broken, &mut self.shared);
+        }
+    }
+
+    fn read_clock(&mut self) {
+        self.shared.now = self.started.elapsed().as_micros() as u64;
+    }
+
+    fn take_inputs(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
+        self.read_clock();
+        while !inputs.stopped
+            && let Poll::Ready(Some(command)) = inputs.commands.poll_recv(cx)
+        {
+            inputs.stopped = matches!(command, Command::Shutdown);
+            self.command(command);
+        }
+        while let Poll::Ready(Some(event)) = inputs.events.poll_recv(cx) {
+            self.event(event);
+        }
+        while let Poll::Ready(connecting) = self.wire.poll_accept(cx) {
+            self.greet(connecting);
+        }
+        if inputs.tick.take_if(|tick| tick.as_mut().poll(cx).is_ready()).is_some() {
+            self.tick();
+        }
+        if inputs.write_off.take_if(|check| check.as_mut().poll(cx).is_ready()).is_some() {
+            for budgets in &mut self.shared.budgets {
+                budgets.inbound.write_off(self.shared.now);
+                budgets.outbound.write_off(self.shared.now);
+            }
+            self.allot();
+        }
+        self.arm_timers(inputs, cx);
+    }
+
+    /// Timers run only while there is something for them to do.
+    fn arm_timers(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
+        let contended = self
+            .shared
+            .budgets
+            .iter()
+            .any(|both| both.inbound.is_contended() || both.outbound.is_contended());
+        let timers = [
+            (&mut inputs.tick, !self.peers.is_empty(), TICK),
+            (&mut inputs.write_off, contended, WRITE_OFF_CHECK),
+        ];
+        for (timer, needed, delay) in timers {
+            if needed && timer.is_none() && timer.insert(Box::pin(sleep(delay))).as_mut().poll(cx).is_ready()
+            {
+                cx.waker().wake_by_ref();
+            }
+        }
+    }
+
+    fn command(&mut self, command: Command) {
+        let now = self.shared.now;
+        match command {
+            Command::Call { to, lane, method, body, waiter } => match (check_size(&body), waiter) {
+                (Ok(()), waiter) => self.link_to(to).call(lane, method, body, waiter, now),
+                (Err(error), Some(waiter)) => waiter.complete(Err(error)),
+                (Err(error), None) => tracing::error!(method, "dropped a notification: {error}"),
+            },
+            Command::Open { to, lane, method, body, ends } => match check_size(&body) {
+                Ok(()) => self.link_to(to).open(lane, method, body, ends, now),
+                Err(error) => ends.fail(error),
+            },
+            Command::Reply { to, session, lane, id, body } => {
+                if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.link.session.id == session) {
+                    peer.link.reply(lane, id, body, now);
+                    peer.mark(&mut self.dirty);
+                }
+            }
+            Command::Stream { peer, key, command } => {
+                if let Some(peer) = self.peers.get_mut(&peer) {
+                    peer.link.stream_command(key, command, &mut self.shared);
+                    peer.mark(&mut self.dirty);
+                }
+            }
+            Command::Serve { method, handler } => drop(self.shared.handlers.insert(method, handler)),
+            Command::SetAddress { node, address } => drop(self.addresses.insert(node, address)),
+            Command::Stats(reply) => {
+                let open = self.peers.values().filter(|peer| matches!(peer.phase, Phase::Open { .. }));
+                let mut links: Vec<_> = open.map(|peer| peer.link.stats(&self.shared)).collect();
+                links.sort_by_key(|link| link.peer);
+                let _ = reply.send(links);
+            }
+            Command::Shutdown => {}
+        }
+    }
+
+    /// The link to queue a message on. It is dialled if it is new.
+    fn link_to(&mut self, id: NodeId) -> &mut Link {
+        if !self.peers.contains_key(&id) {
+            let phase = if id == self.id { Phase::Loopback } else { self.dial(id) };
+            self.add_peer(id, phase);
+        }
+        let peer = self.peers.get_mut(&id).expect("it was just added");
+        peer.mark(&mut self.dirty);
+        &mut peer.link
+    }
+
+    fn add_peer(&mut self, id: NodeId, phase: Phase) {
+        self.counter += 1;
+        let mut link = Link::new(id, self.counter, self.shared.commands.clone());
+        if id == self.id {
+            link.connected(true);
+        }
+        self.peers.insert(id, Box::new(Peer { link, phase, dirty: false }));
+    }
+
+    fn read(&mut self, id: NodeId) {
+        self.read_clock();
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        // The same waker reports room to write.
+        peer.mark(&mut self.dirty);
+        let connection = match &mut peer.phase {
+            Phase::Open { connection, .. } => connection,
+            Phase::Greeting { .. } => return self.read_greeting(id),
+            Phase::Dialling { .. } | Phase::Loopback => return,
+        };
+        let Poll::Ready(input) = connection.read(&mut self.read_buffer) else { return };
+        let result = input.and_then(|mut input| {
+            peer.link.receive(&mut input, &mut self.shared).map_err(io::Error::other)?;
+            connection.keep(input);
+            Ok(())
+        });
+        match result {
+            Ok(()) if peer.link.state.closing != Closing::Agreed => {}
+            Ok(()) => self.disconnect(id, io::ErrorKind::UnexpectedEof.into()),
+            Err(error) => self.disconnect(id, error),
+        }
+    }
+
+    fn write_all(&mut self) {
+        for id in &self.dirty {
+            if let Some(peer) = self.peers.get_mut(id) {
+                peer.link.account(&mut self.shared);
+            }
+        }
+        self.allot();
+        let mut dirty = std::mem::take(&mut self.dirty);
+        for id in dirty.drain(..) {
+            if let Err(error) = self.write(id) {
+                self.disconnect(id, error);
+            }
+        }
+        dirty.append(&mut self.dirty);
+        self.dirty = dirty;
+    }
+
+    /// Hands out whatever room the budgets have.
+    fn allot(&mut self) {
+        for budgets in &mut self.shared.budgets {
+            for (budget, inbound) in [(&mut budgets.inbound, true), (&mut budgets.outbound, false)] {
+                while let Some((id, allowed)) = budget.allot(self.shared.now) {
+                    let peer = self.peers.get_mut(&id).expect("a flow ends with its link");
+                    let pacing = &mut peer.link.state.pacing;
+                    *if inbound { &mut pacing.granted } else { &mut pacing.permitted } = allowed;
+                    peer.mark(&mut self.dirty);
+                }
+            }
+        }
+    }
+
+    fn write(&mut self, id: NodeId) -> io::Result<()> {
+        self.read_clock();
+        let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
+        peer.dirty = false;
+        if peer.link.queued_bytes() > MAX_QUEUED_BYTES {
+            return Err(io::Error::other("512 MiB are queued for it"));
+        }
+        let out = &mut self.write_buffer;
+        out.clear();
+        let more = match &mut peer.phase {
+            Phase::Dialling { .. } => false,
+            Phase::Greeting { connection, .. } => {
+                let _ = connection.flush()?;
+                false
+            }
+            Phase::Open { connection, .. } => {
+                if connection.flush()?.is_ready() {
+                    peer.link.transmit(out, self.shared.now);
+                }
+                !out.is_empty() && connection.write(out)?.is_ready() && out.len() >= TURN_BYTES
+            }
+            Phase::Loopback => {
+                peer.link.transmit(out, self.shared.now);
+                peer.link.receive(&mut &out[..], &mut self.shared).map_err(io::Error::other)?;
+                !out.is_empty()
+            }
+        };
+        if more {
+            peer.mark(&mut self.dirty);
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) {
+        let mut dead = Vec::new();
+        for (id, peer) in &mut self.peers {
+            let tick = match &mut peer.phase {
+                Phase::Open { .. } => peer.link.tick(),
+                Phase::Greeting { deadline, .. } if *deadline < Instant::now() => Tick::Dead,
+                _ => Tick::Nothing,
+            };
+            match tick {
+                Tick::Nothing => {}
+                Tick::Transmit => peer.mark(&mut self.dirty),
+                Tick::Dead => dead.push(*id),
+            }
+        }
+        dead.into_iter().for_each(|id| self.disconnect(id, io::ErrorKind::TimedOut.into()));
+    }
+
+    fn announce(&self, peer: NodeId, change: PeerChange) {
+        if peer <= NodeId::MAX {
+            let _ = self.changes.send(PeerEvent { peer, change });
+        }
+    }
+}
+
+impl Peer {
+    fn mark(&mut self, dirty: &mut Vec<NodeId>) {
+        if !std::mem::replace(&mut self.dirty, true) {
+            dirty.push(self.link.session.peer);
+        }
+    }
+}

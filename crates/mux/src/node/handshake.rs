@@ -1,0 +1,251 @@
+//! How a pair of nodes comes to have exactly one connection, and what happens when it ends.
+//!
+//! A dialler sends no frame until its greeting is accepted, so the loser of a tie loses no message.
+//! When two greetings cross, the lower id's connection wins.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Poll, Wake, Waker};
+use std::time::Duration;
+
+use lg_types::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::Node;
+use crate::connection::Connection;
+use crate::frame::{Hello, Violation};
+use crate::link::Closing;
+use crate::wire::{Connecting, HANDSHAKE_TIMEOUT, Socket};
+use crate::{Net, NetError, PeerChange};
+
+/// The pause after a failed dial. Callers that retry at once are slowed to this pace.
+const REDIAL_PAUSE: Duration = Duration::from_millis(25);
+
+pub(super) enum Phase {
+    Dialling {
+        dial: u64,
+        _task: AbortOnDrop,
+    },
+    /// This node's greeting is on its way.
+    Greeting {
+        connection: Connection,
+        deadline: Instant,
+    },
+    Open {
+        connection: Connection,
+        hello: Hello,
+    },
+    Loopback,
+}
+
+pub(super) enum Event {
+    Ready(NodeId),
+    Dialled { peer: NodeId, dial: u64, socket: io::Result<Socket> },
+    Greeted { socket: Socket, hello: Result<Hello, Violation> },
+}
+
+pub(super) struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+struct ReadyWaker(NodeId, mpsc::UnboundedSender<Event>);
+
+impl Wake for ReadyWaker {
+    fn wake(self: Arc<Self>) {
+        let _ = self.1.send(Event::Ready(self.0));
+    }
+}
+
+impl Node {
+    pub(super) fn dial(&mut self, peer: NodeId) -> Phase {
+        self.counter += 1;
+        let (dial, events) = (self.counter, self.events.clone());
+        let not_before = self.failed_dials.get(&peer).map(|failed| *failed + REDIAL_PAUSE);
+        let connecting = self.wire.dial(peer, self.addresses.get(&peer).map(String::as_str));
+        let task = tokio::spawn(async move {
+            if let Some(time) = not_before {
+                sleep_until(time).await;
+            }
+            let socket = timeout(HANDSHAKE_TIMEOUT, connecting).await.unwrap_or_else(|late| Err(late.into()));
+            let _ = events.send(Event::Dialled { peer, dial, socket });
+        });
+        Phase::Dialling { dial, _task: AbortOnDrop(task.abort_handle()) }
+    }
+
+    /// Waits for the greeting on an incoming connection.
+    pub(super) fn greet(&self, connecting: Connecting) {
+        let events = self.events.clone();
+        tokio::spawn(timeout(HANDSHAKE_TIMEOUT, async move {
+            let (mut socket, mut bytes) = (connecting.await?, [0; Hello::BYTES]);
+            socket.stream.read_exact(&mut bytes).await?;
+            let _ = events.send(Event::Greeted { socket, hello: Hello::decode(&bytes) });
+            io::Result::Ok(())
+        }));
+    }
+
+    pub(super) fn event(&mut self, event: Event) {
+        match event {
+            Event::Ready(peer) => self.ready.push(peer),
+            Event::Dialled { peer, dial, socket } => self.dialled(peer, dial, socket),
+            Event::Greeted { socket, hello: Ok(hello) } => self.greeted(socket, hello),
+            Event::Greeted { socket, hello: Err(violation) } => {
+                tracing::warn!("refused a connection: {violation}");
+                self.decline(socket, Net::GUEST);
+            }
+        }
+    }
+
+    fn dialled(&mut self, id: NodeId, dial: u64, socket: io::Result<Socket>) {
+        // Makes this greeting newer than every answer that this node has given.
+        self.counter += 1;
+        let current =
+            |phase: &Phase| matches!(phase, Phase::Dialling { dial: current, .. } if *current == dial);
+        match socket {
+            _ if !self.peers.get(&id).is_some_and(|peer| current(&peer.phase)) => {}
+            Ok(socket) => {
+                let connection = self.connection(id, socket, id);
+                self.set_phase(
+                    id,
+                    Phase::Greeting { connection, deadline: Instant::now() + HANDSHAKE_TIMEOUT },
+                );
+            }
+            Err(error) => self.disconnect(id, error),
+        }
+    }
+
+    fn greeted(&mut self, socket: Socket, hello: Hello) {
+        let id = if hello.from == Net::GUEST { self.guest_id() } else { hello.from };
+        let acceptable = match self.peers.get(&id).map(|peer| &peer.phase) {
+            _ if hello.from != Net::GUEST && (hello.to != self.id || id == self.id || id > NodeId::MAX) => {
+                false
+            }
+            Some(Phase::Greeting { .. }) => id < self.id,
+            // A newer dial means that the peer has lost the open connection.
+            Some(Phase::Open { hello: open, .. }) => hello.boot != open.boot || hello.dials > open.dials,
+            _ => true,
+        };
+        if !acceptable {
+            return self.decline(socket, hello.from);
+        }
+        if self.peers.get(&id).is_some_and(|peer| matches!(peer.phase, Phase::Open { .. })) {
+            self.disconnect(id, io::Error::other("the peer dialled again"));
+        }
+        let connection = self.connection(id, socket, hello.from);
+        self.open(id, connection, hello);
+    }
+
+    pub(super) fn read_greeting(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Phase::Greeting { connection, .. } = &mut peer.phase else { return };
+        let input = match connection.read(&mut self.read_buffer) {
+            Poll::Ready(Ok(input)) => input,
+            Poll::Ready(Err(error)) => return self.disconnect(id, error),
+            Poll::Pending => return,
+        };
+        let Some((greeting, mut frames)) = input.split_first_chunk() else { return connection.keep(input) };
+        match Hello::decode(greeting) {
+            Err(violation) => self.disconnect(id, io::Error::other(violation)),
+            Ok(hello) if hello.from != id && self.id != Net::GUEST => {
+                let message = format!("node {} has its address", hello.from);
+                self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, message));
+            }
+            Ok(hello) if hello.busy => {
+                // The peer's own dial should arrive during the pause.
+                self.failed_dials.insert(id, Instant::now());
+                let phase = self.dial(id);
+                self.set_phase(id, phase);
+            }
+            Ok(hello) => {
+                peer.link.connected(connection.is_nearby());
+                let result = peer.link.receive(&mut frames, &mut self.shared);
+                connection.keep(frames);
+                if let Phase::Greeting { connection, .. } =
+                    std::mem::replace(&mut peer.phase, Phase::Loopback)
+                {
+                    peer.phase = Phase::Open { connection, hello };
+                }
+                self.failed_dials.remove(&id);
+                self.announce(id, PeerChange::Connected);
+                if let Err(violation) = result {
+                    self.disconnect(id, io::Error::other(violation));
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, id: NodeId, connection: Connection, hello: Hello) {
+        let nearby = connection.is_nearby();
+        self.set_phase(id, Phase::Open { connection, hello });
+        self.peers.get_mut(&id).expect("it was just added").link.connected(nearby);
+        self.failed_dials.remove(&id);
+        self.announce(id, PeerChange::Connected);
+    }
+
+    /// Ends a peer's connection or dial.
+    pub(super) fn disconnect(&mut self, id: NodeId, error: io::Error) {
+        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+        let Some(mut peer) = self.peers.remove(&id) else { return };
+        if matches!(peer.link.state.closing, Closing::Offered | Closing::Agreed) {
+            // Whatever was queued since the offer goes on a new connection.
+            peer.link.disconnected(&mut self.shared);
+            if !peer.link.is_idle() {
+                peer.phase = self.dial(id);
+                self.peers.insert(id, peer);
+            }
+        } else if let Phase::Open { .. } | Phase::Loopback = peer.phase {
+            peer.link.fail(NetError::Broken, &mut self.shared);
+            self.announce(id, PeerChange::Dropped);
+            if id <= NodeId::MAX && id != self.id {
+                tracing::info!("lost the connection to node {id}: {error}");
+                self.link_to(id);
+            }
+        } else {
+            if self.failed_dials.insert(id, Instant::now()).is_none() {
+                tracing::info!("cannot connect to node {id}: {error}");
+            }
+            peer.link.fail(NetError::Unreachable, &mut self.shared);
+            let refused =
+                matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof);
+            self.announce(id, if refused { PeerChange::Refused } else { PeerChange::Unreachable });
+        }
+    }
+
+    fn set_phase(&mut self, id: NodeId, phase: Phase) {
+        match self.peers.get_mut(&id) {
+            Some(peer) => peer.phase = phase,
+            None => self.add_peer(id, phase),
+        }
+        self.ready.push(id);
+    }
+
+    fn connection(&self, id: NodeId, socket: Socket, greet: NodeId) -> Connection {
+        let waker = Waker::from(Arc::new(ReadyWaker(id, self.events.clone())));
+        Connection::new(socket, waker, &self.hello(greet, false))
+    }
+
+    /// Answers before closing, so that the dialler can tell why.
+    fn decline(&self, mut socket: Socket, to: NodeId) {
+        let answer = self.hello(to, true);
+        tokio::spawn(timeout(HANDSHAKE_TIMEOUT, async move {
+            socket.stream.write_all(&answer).await?;
+            socket.stream.shutdown().await
+        }));
+    }
+
+    fn hello(&self, to: NodeId, busy: bool) -> [u8; Hello::BYTES] {
+        Hello { from: self.id, to, boot: self.boot, dials: self.counter, busy }.encode()
+    }
+
+    /// Ids go round, so a late message for one guest does not reach the next.
+    fn guest_id(&mut self) -> NodeId {
+        self.counter += 1;
+        NodeId(NodeId::MAX.0 + 1 + (self.counter % u64::from(u16::MAX - NodeId::MAX.0)) as u16)
+    }
+}

@@ -1,0 +1,255 @@
+//! What waits to be written to one peer, and the order in which it leaves.
+//!
+//! Each lane has one queue of messages and any number of streams, which take turns frame by frame.
+//! Small messages leave at once, highest lane first. The rest is *paced*: it waits for the budgets.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use lg_types::HashMap;
+
+use crate::command::encode;
+use crate::frame::{self, Header, Kind, MAX_PAYLOAD};
+use crate::pacing::Backlog;
+use crate::stream::GateKeeper;
+use crate::switches::switches;
+use crate::{Lane, LaneStats, NetError};
+
+/// By lane, the largest message that is not paced. A lane may queue four times as much unpaced.
+const UNPACED_BYTES: [usize; 4] = [usize::MAX / 4, 16 << 10, 4 << 10, 4 << 10];
+/// Which lane has first claim on each paced frame in turn, so the lowest keep a minimum share.
+const PACED_TURNS: [usize; 8] = [1, 1, 2, 1, 1, 2, 1, 3];
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    lanes: [LaneQueue; 4],
+    streams: HashMap<u64, Outgoing>,
+    paced_frames: usize,
+}
+
+#[derive(Default)]
+struct LaneQueue {
+    messages: VecDeque<Message>,
+    /// How many messages have left whole.
+    departed: u64,
+    /// Streams with data, in order of turn.
+    turns: VecDeque<u64>,
+    streams_go_next: bool,
+    paced_bytes: usize,
+    unpaced_bytes: usize,
+    bytes_sent: u64,
+    wait_micros: u64,
+}
+
+struct Message {
+    kind: Kind,
+    /// What has not left yet.
+    body: Bytes,
+    length: usize,
+    paced: bool,
+    queued_at: u64,
+}
+
+struct Outgoing {
+    lane: Lane,
+    gate: GateKeeper,
+    messages: VecDeque<Message>,
+    /// Its data must follow this many of the lane's messages, the last being its own.
+    after: u64,
+    bytes: usize,
+    finished: bool,
+}
+
+impl Outbox {
+    pub fn push(&mut self, lane: Lane, kind: Kind, body: Bytes, now: u64) {
+        let lane = effective(lane);
+        let (queue, most) = (&mut self.lanes[lane as usize], UNPACED_BYTES[lane as usize]);
+        let paced = !body.is_empty() && (body.len() > most || queue.unpaced_bytes > 4 * most);
+        *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();
+        queue.messages.push_back(Message { kind, length: body.len(), body, paced, queued_at: now });
+    }
+
+    /// Adds a stream, whose opening message is already queued or came from the peer.
+    pub fn add_stream(&mut self, key: u64, lane: Lane, gate: GateKeeper) {
+        let lane = effective(lane);
+        let after = self.lanes[lane as usize].pushed();
+        self.streams.insert(
+            key,
+            Outgoing { lane, gate, messages: VecDeque::new(), after, bytes: 0, finished: false },
+        );
+    }
+
+    pub fn push_data(&mut self, key: u64, body: Bytes, now: u64) {
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        let (kind, lane) = (Kind::Data { key }, stream.lane);
+        let queue = &mut self.lanes[lane as usize];
+        stream.bytes += body.len();
+        // A short stream need not wait a round trip for a grant.
+        if stream.bytes <= UNPACED_BYTES[Lane::Exchange as usize] || !switches().lanes {
+            stream.after = queue.pushed() + 1;
+            stream.gate.0.sent(body.len());
+            return self.push(lane, kind, body, now);
+        }
+        if stream.messages.is_empty() {
+            queue.turns.push_back(key);
+        }
+        // An empty message is charged one byte, so that it asks for a turn like any other.
+        queue.paced_bytes += body.len().max(1);
+        stream.messages.push_back(Message { kind, length: body.len(), body, paced: true, queued_at: now });
+    }
+
+    /// Ends a stream: after its data if it finished, at once if it failed.
+    pub fn end_stream(&mut self, key: u64, end: Result<(), NetError>, now: u64) {
+        match self.streams.get_mut(&key) {
+            Some(stream) if end.is_ok() && !stream.messages.is_empty() => stream.finished = true,
+            Some(stream) => {
+                let lane = stream.lane;
+                self.remove_stream(key, NetError::Dropped);
+                self.push(lane, Kind::End { key }, encode(&end).into(), now);
+            }
+            None => {}
+        }
+    }
+
+    /// Discards a stream's data, and fails its sender.
+    pub fn remove_stream(&mut self, key: u64, error: NetError) {
+        let Some(stream) = self.streams.remove(&key) else { return };
+        stream.gate.0.close(error);
+        if !stream.messages.is_empty() {
+            let queue = &mut self.lanes[stream.lane as usize];
+            queue.turns.retain(|other| *other != key);
+            queue.paced_bytes -=
+                stream.messages.iter().map(|message| message.body.len().max(1)).sum::<usize>();
+        }
+    }
+
+    pub fn fail_streams(&self, error: &NetError) {
+        self.streams.values().for_each(|stream| stream.gate.0.close(error.clone()));
+    }
+
+    pub fn add_credit(&self, key: u64, bytes: u32) {
+        if let Some(stream) = self.streams.get(&key) {
+            stream.gate.0.add_credit(bytes);
+        }
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        let bytes = self.lanes.iter().map(|queue| queue.paced_bytes as u64).sum();
+        Backlog { bytes, urgent: self.lanes[..2].iter().any(|queue| queue.paced_bytes > 0) }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.lanes.iter().map(|queue| queue.paced_bytes + queue.unpaced_bytes).sum()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.streams.is_empty() && self.lanes.iter().all(|queue| queue.messages.is_empty())
+    }
+
+    /// Writes the next frame, taking at most `allowance` paced bytes. Returns how many it took.
+    pub fn write_frame(&mut self, out: &mut Vec<u8>, allowance: u64, now: u64) -> Option<u64> {
+        let unpaced = |queue: &LaneQueue| queue.messages.front().is_some_and(|message| !message.paced);
+        if let Some(lane) = self.lanes.iter().position(unpaced) {
+            self.lanes[lane].write_message(Lane::ALL[lane], out, MAX_PAYLOAD, now);
+            return Some(0);
+        }
+        let most = allowance.min(MAX_PAYLOAD as u64) as usize;
+        let favoured = PACED_TURNS[self.paced_frames % PACED_TURNS.len()];
+        let lane =
+            [favoured, 0, 1, 2, 3].into_iter().find(|lane| most > 0 && self.lanes[*lane].paced_bytes > 0)?;
+        self.paced_frames += 1;
+        Some(self.write_paced(Lane::ALL[lane], out, most, now) as u64)
+    }
+
+    fn write_paced(&mut self, lane: Lane, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
+        let queue = &mut self.lanes[lane as usize];
+        queue.streams_go_next ^= true;
+        let key = queue.turns.front().copied().filter(|_| queue.streams_go_next || queue.messages.is_empty());
+        let stream =
+            key.and_then(|key| self.streams.get_mut(&key)).filter(|stream| stream.after <= queue.departed);
+        let Some((key, stream)) = key.zip(stream) else { return queue.write_message(lane, out, most, now) };
+
+        let message = stream.messages.front_mut().expect("a stream in line has data");
+        let taken = queue.write_piece(lane, message, out, most, now);
+        if message.body.is_empty() {
+            stream.gate.0.sent(message.length);
+            stream.messages.pop_front();
+        }
+        queue.turns.pop_front();
+        if !stream.messages.is_empty() {
+            queue.turns.push_back(key);
+        } else if stream.finished {
+            self.end_stream(key, Ok(()), now);
+        }
+        taken
+    }
+
+    /// Returns the memory of past bursts.
+    pub fn shrink(&mut self) {
+        self.streams.shrink_to_fit();
+        self.lanes.iter_mut().for_each(|queue| queue.messages.shrink_to_fit());
+    }
+
+    pub fn stats(&self) -> [LaneStats; 4] {
+        let mut stats = self.lanes.each_ref().map(|queue| LaneStats {
+            bytes_sent: queue.bytes_sent,
+            bytes_queued: (queue.paced_bytes + queue.unpaced_bytes) as u64,
+            queue_delay: Duration::from_micros(queue.wait_micros),
+            ..LaneStats::default()
+        });
+        for stream in self.streams.values() {
+            stats[stream.lane as usize].streams += 1;
+            stats[stream.lane as usize].credit += stream.gate.0.credit.load(Relaxed).max(0) as u64;
+        }
+        stats
+    }
+}
+
+impl LaneQueue {
+    fn pushed(&self) -> u64 {
+        self.departed + self.messages.len() as u64
+    }
+
+    fn write_message(&mut self, lane: Lane, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
+        let mut message = self.messages.pop_front().expect("the lane has a message");
+        let taken = self.write_piece(lane, &mut message, out, most, now);
+        if message.body.is_empty() {
+            self.departed += 1;
+        } else {
+            self.messages.push_front(message);
+        }
+        taken
+    }
+
+    /// Returns the paced bytes that the piece counts for.
+    fn write_piece(
+        &mut self,
+        lane: Lane,
+        message: &mut Message,
+        out: &mut Vec<u8>,
+        most: usize,
+        now: u64,
+    ) -> usize {
+        let Message { kind, paced, .. } = *message;
+        let size = message.body.len().min(most);
+        let rest = (message.body.len() - size) as u32;
+        frame::write(out, &Header::Piece { lane, kind, paced, rest }, &message.body[..size]);
+        message.body.advance(size);
+        self.bytes_sent += size as u64;
+        if rest == 0 {
+            self.wait_micros = (7 * self.wait_micros + (now - message.queued_at)) / 8;
+        }
+        if !paced {
+            self.unpaced_bytes -= size;
+            return 0;
+        }
+        self.paced_bytes -= size.max(1);
+        size.max(1)
+    }
+}
+
+fn effective(lane: Lane) -> Lane {
+    if switches().lanes { lane } else { Lane::Exchange }
+}

@@ -1,0 +1,96 @@
+//! One connection's side of the bulk budgets.
+//!
+//! A sender reports its backlog. The receiver grants from its inbound budget; the sender then takes
+//! the same bytes from its own outbound budget, writes them, and gets them back when the receiver
+//! reports their arrival. Reports carry stamps, from which both learn how long bytes queue.
+
+use lg_types::NodeId;
+
+use crate::budget::Budget;
+use crate::delay::Delays;
+use crate::frame::Report;
+
+/// An older lag is not reported, because the clocks have drifted since.
+const FRESH_MICROS: u64 = 100_000;
+
+#[derive(Default)]
+pub(crate) struct Budgets {
+    pub inbound: Budget,
+    pub outbound: Budget,
+}
+
+#[derive(Default)]
+pub(crate) struct Pacing {
+    /// The last report each way.
+    told: Report,
+    heard: Report,
+    /// The lag of `heard`, and when it came.
+    lag: Option<(i64, u64)>,
+    pub delays: Delays,
+    pub sent: u64,
+    pub received: u64,
+    /// From the inbound budget.
+    pub granted: u64,
+    /// From the outbound budget.
+    pub permitted: u64,
+    pub ping: bool,
+    /// The counters that each budget last saw.
+    inbound: (u64, u64),
+    outbound: (u64, u64),
+}
+
+impl Pacing {
+    pub fn hear(&mut self, report: Report, now: u64) {
+        let lag = now.wrapping_sub(report.stamp) as i64;
+        self.delays.observe(lag, report.lag, now);
+        self.lag = Some((lag, now));
+        self.heard = Report { ping: report.ping || self.heard.ping, ..report };
+    }
+
+    /// Tells the budgets what has changed.
+    pub fn account(&mut self, peer: NodeId, backlog: Backlog, budgets: &mut Budgets, now: u64) {
+        let round_trip = self.delays.round_trip();
+        let update = |budget: &mut Budget, seen: &mut (u64, u64), (wanted, arrived), urgent, queueing| {
+            if arrived > seen.1 {
+                budget.limit.observe(arrived - seen.1, queueing, round_trip, now);
+            }
+            if *seen != (wanted, arrived) {
+                *seen = (wanted, arrived);
+                budget.update(peer, wanted, arrived, urgent, now);
+            }
+        };
+        let inbound = (self.heard.wanted, self.received);
+        update(&mut budgets.inbound, &mut self.inbound, inbound, self.heard.urgent, self.delays.inbound);
+        let outbound = ((self.sent + backlog.bytes).min(self.heard.granted), self.heard.received);
+        update(&mut budgets.outbound, &mut self.outbound, outbound, backlog.urgent, self.delays.outbound);
+    }
+
+    /// How many paced bytes may be written now.
+    pub fn allowance(&self) -> u64 {
+        self.permitted - self.sent
+    }
+
+    /// The report to write ahead of this turn's frames, if there is news or bulk to stamp.
+    pub fn report(&mut self, backlog: Backlog, now: u64) -> Option<Report> {
+        let (wanted, granted, received) = (self.sent + backlog.bytes, self.granted, self.received);
+        // A longer backlog can wait until the peer has granted all that it knows of.
+        let asks = wanted < self.told.wanted
+            || (wanted > self.told.wanted && self.heard.granted >= self.told.wanted);
+        let answers = (granted, received) != (self.told.granted, self.told.received) || self.heard.ping;
+        if !(asks || answers || self.ping || self.allowance().min(backlog.bytes) > 0) {
+            return None;
+        }
+        let lag = self.lag.filter(|(_, at)| now - at < FRESH_MICROS).map(|(lag, _)| lag);
+        let ping = std::mem::take(&mut self.ping);
+        self.heard.ping = false;
+        self.told = Report { wanted, urgent: backlog.urgent, granted, received, stamp: now, lag, ping };
+        Some(self.told)
+    }
+}
+
+/// Paced bytes that wait in this process.
+#[derive(Clone, Copy)]
+pub(crate) struct Backlog {
+    pub bytes: u64,
+    pub urgent: bool,
+}

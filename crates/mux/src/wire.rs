@@ -1,0 +1,37 @@
+//! What the transport needs from a network, real or in memory.
+
+use std::io;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use lg_types::NodeId;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// A dial that the peer's machine has not answered by then fails.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A dial tries again this often, so a healed partition does not wait for TCP's own back-off.
+pub(crate) const CONNECT_RETRY: Duration = Duration::from_millis(100);
+/// A connection breaks when the peer's machine has acknowledged nothing for this long.
+pub(crate) const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+/// The peer's process gets longer than its machine, since it may only be busy.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// An authenticated byte stream.
+pub(crate) struct Socket {
+    pub stream: Box<dyn Stream>,
+    /// The peer is on this machine.
+    pub nearby: bool,
+}
+
+pub(crate) type Connecting = BoxFuture<'static, io::Result<Socket>>;
+
+pub(crate) trait Wire: Send + 'static {
+    fn dial(&self, peer: NodeId, address: Option<&str>) -> Connecting;
+
+    /// The next connection from a peer, still to be authenticated.
+    fn poll_accept(&mut self, cx: &mut std::task::Context<'_>) -> std::task::Poll<Connecting>;
+}

@@ -1,0 +1,298 @@
+//! The transport's contract, over the in-memory network and over TCP.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lg_mux::{Call, Credentials, Lane, MemoryNetwork, Net, NetError, Open, PeerChange, Receiver, Sender};
+use lg_types::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+const ONE: NodeId = NodeId(1);
+const TWO: NodeId = NodeId(2);
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+
+impl Call for Echo {
+    const METHOD: u16 = 1;
+    type Reply = Bytes;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Numbered(u32, Bytes);
+
+impl Call for Numbered {
+    const METHOD: u16 = 2;
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pipe;
+
+impl Open for Pipe {
+    const METHOD: u16 = 3;
+}
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn noise(length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    fastrand::Rng::with_seed(length as u64).fill(&mut bytes);
+    bytes.into()
+}
+
+fn echoing(net: Net) -> Net {
+    net.serve::<Echo>(|_, Echo(bytes), responder| responder.reply(&bytes));
+    net
+}
+
+fn memory_pair(seed: u64) -> (MemoryNetwork, Net, Net) {
+    let network = MemoryNetwork::new(seed);
+    network.set_delay(ms(1), ms(3));
+    let (one, two) = (echoing(network.start(ONE)), echoing(network.start(TWO)));
+    (network, one, two)
+}
+
+async fn tcp_node(id: NodeId, credentials: &Credentials) -> (Net, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (echoing(Net::listen(id, listener, credentials)), address)
+}
+
+fn new_credentials() -> Credentials {
+    Credentials::from_pem(&Credentials::generate_pem()).unwrap()
+}
+
+async fn ping(from: &Net, to: NodeId) -> Result<(), NetError> {
+    from.call(to, Lane::Lease, &Echo(noise(8))).await.map(|reply| assert_eq!(reply, noise(8)))
+}
+
+/// Opens a stream, and returns the opener's sender and the acceptor's receiver.
+async fn pipe(from: &Net, to: &Net) -> (Sender, Receiver) {
+    let (accepted, mut queue) = mpsc::unbounded_channel();
+    to.accept::<Pipe>(move |_, Pipe, _, receiver| accepted.send(receiver).ok().unwrap());
+    (from.open(to.id(), Lane::Exchange, &Pipe).0, queue.recv().await.unwrap())
+}
+
+async fn carries_every_size(from: &Net, to: &Net) {
+    const SIZES: [usize; 9] = [0, 1, 4096, 0, 16384, 16385, 0, 3_000_000, 7];
+    for lane in Lane::ALL {
+        for (size, reply) in SIZES.map(|size| (size, from.call(to.id(), lane, &Echo(noise(size))))) {
+            assert_eq!(reply.await, Ok(noise(size)));
+        }
+    }
+    let (mut sender, mut receiver) = pipe(from, to).await;
+    tokio::spawn(async move {
+        for size in SIZES {
+            sender.send(noise(size)).await.unwrap();
+        }
+        sender.finish();
+    });
+    for size in SIZES {
+        assert_eq!(receiver.recv().await, Ok(Some(noise(size))));
+    }
+    assert_eq!(receiver.recv().await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn messages_of_every_size_reach_a_peer_and_oneself() {
+    let (_network, one, two) = memory_pair(1);
+    carries_every_size(&one, &two).await;
+    carries_every_size(&one, &one).await;
+}
+
+#[tokio::test]
+async fn tcp_carries_messages_admits_guests_and_reports_a_dead_peer() {
+    let credentials = new_credentials();
+    let ((one, _), (two, address)) = (tcp_node(ONE, &credentials).await, tcp_node(TWO, &credentials).await);
+    one.set_address(TWO, &address);
+    carries_every_size(&one, &two).await;
+    carries_every_size(&two, &one).await;
+
+    let guest = Net::guest(&credentials);
+    guest.set_address(NodeId(9), &address);
+    assert_eq!(ping(&guest, NodeId(9)).await, Ok(()));
+
+    let mut events = one.events();
+    two.shutdown();
+    assert_eq!(events.recv().await.unwrap().change, PeerChange::Dropped);
+    assert_eq!(events.recv().await.unwrap().change, PeerChange::Refused);
+    assert_eq!(ping(&one, TWO).await, Err(NetError::Unreachable));
+}
+
+#[tokio::test]
+async fn tcp_refuses_another_cluster_and_the_wrong_node() {
+    let credentials = new_credentials();
+    let (_two, address) = tcp_node(TWO, &credentials).await;
+    let (stranger, _) = tcp_node(ONE, &new_credentials()).await;
+    stranger.set_address(TWO, &address);
+    assert_eq!(ping(&stranger, TWO).await, Err(NetError::Unreachable));
+
+    let (one, _) = tcp_node(ONE, &credentials).await;
+    one.set_address(NodeId(3), &address);
+    assert_eq!(ping(&one, NodeId(3)).await, Err(NetError::Unreachable));
+    assert_eq!(ping(&one, NodeId(4)).await, Err(NetError::Unreachable));
+    assert!(Credentials::from_pem("not a certificate").is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lane_keeps_order_and_a_renewal_overtakes_bulk() {
+    let (_network, one, two) = memory_pair(2);
+    let (seen, mut order) = mpsc::unbounded_channel();
+    two.serve::<Numbered>(move |_, Numbered(number, _), _| seen.send(number).unwrap());
+    one.notify(TWO, Lane::Commit, &Numbered(1, noise(1 << 20)));
+    one.notify(TWO, Lane::Commit, &Numbered(2, noise(1)));
+    one.notify(TWO, Lane::Lease, &Numbered(0, noise(1)));
+    for expected in 0..3 {
+        assert_eq!(order.recv().await, Some(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn crossing_dials_leave_one_connection_and_lose_nothing() {
+    for seed in 0..200 {
+        let (network, one, two) = memory_pair(seed);
+        network.set_delay(ms(0), ms(20));
+        let mut events = one.events();
+        let late = async {
+            sleep(ms(seed % 40)).await;
+            ping(if seed % 2 == 0 { &one } else { &two }, if seed % 2 == 0 { TWO } else { ONE }).await
+        };
+        let early = if seed % 2 == 0 { ping(&two, ONE) } else { ping(&one, TWO) };
+        assert_eq!(tokio::join!(early, late), (Ok(()), Ok(())), "seed {seed}");
+        sleep(ms(200)).await;
+        assert_eq!(network.connections(ONE, TWO), 1, "seed {seed}");
+        assert_eq!(events.try_recv().unwrap().change, PeerChange::Connected);
+        assert!(events.is_empty(), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_connection_closes_and_a_message_that_races_the_close_arrives() {
+    for offset in 0..120 {
+        let (network, one, two) = memory_pair(offset);
+        let start = Instant::now();
+        ping(&one, TWO).await.unwrap();
+        tokio::time::sleep_until(start + ms(59_995 + offset / 4)).await;
+        let (from, to) = if offset % 2 == 0 { (&one, TWO) } else { (&two, ONE) };
+        assert_eq!(ping(from, to).await, Ok(()), "offset {offset}");
+        let mut events = one.events();
+        sleep(ms(63_000)).await;
+        assert_eq!(network.connections(ONE, TWO), 0);
+        assert!(events.try_recv().is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_fails_calls_and_healing_reconnects_at_once() {
+    for one_way in [false, true] {
+        let (network, one, _two) = memory_pair(3);
+        ping(&one, TWO).await.unwrap();
+        if one_way {
+            network.block(TWO, ONE)
+        } else {
+            network.partition(&[ONE], &[TWO])
+        }
+        assert_eq!(ping(&one, TWO).await, Err(NetError::Broken));
+        assert_eq!(ping(&one, TWO).await, Err(NetError::Unreachable));
+        let waiting = one.call(TWO, Lane::Lease, &Echo(noise(1)));
+        sleep(ms(1234)).await;
+        network.heal();
+        let healed = Instant::now();
+        assert_eq!(waiting.await, Ok(noise(1)));
+        assert!(healed.elapsed() < ms(150));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_pause_only_delays_and_a_long_one_breaks() {
+    let (network, one, _two) = memory_pair(4);
+    ping(&one, TWO).await.unwrap();
+    network.pause(TWO);
+    let waiting = one.call(TWO, Lane::Lease, &Echo(noise(1)));
+    sleep(ms(8000)).await;
+    network.resume(TWO);
+    assert_eq!(waiting.await, Ok(noise(1)));
+    network.pause(TWO);
+    assert_eq!(ping(&one, TWO).await, Err(NetError::Broken));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_reply_never_answers_a_call_on_the_next_connection() {
+    let (network, one, two) = memory_pair(5);
+    let (held, mut responders) = mpsc::unbounded_channel();
+    two.serve::<Echo>(move |_, _, responder| held.send(responder).unwrap());
+    let first = one.call(TWO, Lane::Commit, &Echo(noise(1)));
+    let stale = responders.recv().await.unwrap();
+    network.break_connection(ONE, TWO);
+    assert_eq!(first.await, Err(NetError::Broken));
+
+    let second = one.call(TWO, Lane::Commit, &Echo(noise(2)));
+    let fresh = responders.recv().await.unwrap();
+    assert!(!stale.is_connected() && fresh.is_connected());
+    stale.reply(&noise(1));
+    drop(fresh);
+    assert_eq!(second.await, Err(NetError::Dropped));
+    assert_eq!(one.call(TWO, Lane::Commit, &Numbered(0, noise(0))).await, Err(NetError::NotServed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stuck_consumer_holds_little_and_stalls_nobody_else() {
+    let (_network, one, two) = memory_pair(6);
+    let (mut sender, stuck) = pipe(&one, &two).await;
+    let sent = Arc::new(AtomicUsize::new(0));
+    let count = sent.clone();
+    let producer = tokio::spawn(async move {
+        while sender.send(noise(10_000)).await.is_ok() {
+            count.fetch_add(10_000, Relaxed);
+        }
+        sender.closed().await
+    });
+    carries_every_size(&one, &two).await;
+    sleep(ms(30_000)).await;
+    assert_eq!(sent.load(Relaxed), 40_000);
+    drop(stuck);
+    assert_eq!(producer.await.unwrap(), NetError::Dropped);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_never_ends_cleanly_unless_its_sender_finished() {
+    let (network, one, two) = memory_pair(7);
+    let (sender, mut receiver) = pipe(&one, &two).await;
+    drop(sender);
+    assert_eq!(receiver.recv().await, Err(NetError::Dropped));
+
+    let (mut sender, mut receiver) = pipe(&one, &two).await;
+    let error = lg_types::Error::internal("out of luck");
+    sender.send(noise(1 << 20)).await.unwrap();
+    sender.abort(error.clone());
+    assert_eq!(receiver.recv().await, Err(NetError::Aborted(Box::new(error))));
+
+    let (mut sender, mut receiver) = pipe(&one, &two).await;
+    sender.send(noise(1 << 20)).await.unwrap();
+    sender.finish();
+    sleep(ms(10)).await;
+    network.crash(ONE);
+    assert_eq!(receiver.recv().await, Err(NetError::Broken));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seed| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        runtime.unwrap().block_on(async {
+            let ((_network, one, two), start) = (memory_pair(seed), Instant::now());
+            carries_every_size(&one, &two).await;
+            start.elapsed()
+        })
+    };
+    assert_eq!(run(8), run(8));
+    assert_ne!(run(8), run(9));
+}
