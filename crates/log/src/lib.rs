@@ -1,21 +1,38 @@
 //! A tablet's coded log, as its owner writes and recovers it.
-#![allow(unused_variables)]
+//!
+//! Each epoch of each tablet has one log, on a group of six to eight stores. A record is coded 4+2,
+//! and is saved once its six shards are durable on six stores and every earlier record is saved. The
+//! other stores are spares, which take over the position of one that is late.
+//!
+//! Two quorums overlap. An owner has authority when three stores say that its log is unsealed, or six
+//! take an append; a successor seals all but two. So once a successor has read the log, its
+//! predecessor can neither save nor confirm, however long it was paused and whatever its clock says.
+//!
+//! - `tail` is one log's unsaved records and who holds them; `health` is whether it can go on.
+//! - `channel` judges one store, and `writer` batches all of a node's logs per store. None does I/O.
+//! - `handle` is the interface, and the one task that drives the writer.
+//! - `quorum` decides where a sealed log ends, from what `recover` has gathered.
 
-use std::sync::Arc;
+mod channel;
+mod handle;
+mod health;
+mod quorum;
+mod record;
+mod recover;
+mod tail;
+mod writer;
 
 use bytes::Bytes;
-use lg_types::cluster::{LogRef, TabletInfo};
-use lg_types::{NodeId, TabletId};
-
+pub use handle::{Log, Logs};
 pub use lg_shard::{Fence, Floor};
+use lg_types::NodeId;
+use serde::{Deserialize, Serialize};
 
 /// A payload's place in its log. They rise, not always by one; the default lies before the first.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lsn(pub u64);
 
-/// Names a request for authority. They never fall; the default lies before the first.
+/// Names a request for authority. They rise; the default lies before the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
@@ -43,7 +60,7 @@ pub enum Health {
 }
 
 /// What a sealed log held.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Recovered {
     /// In order, from some point at or before the last [`Log::trim`]: every saved payload, and perhaps
     /// some after those. Another attempt may keep more or fewer of the unsaved ones.
@@ -54,91 +71,23 @@ pub struct Recovered {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Delay {
     Awaiting(Vec<NodeId>),
-    /// More than two stores lost their shards.
+    /// More than two stores lost their shards. These are the ones known to have.
     Lost(Vec<NodeId>),
 }
 
 impl std::fmt::Display for Delay {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{self:?}")
+        let (Delay::Awaiting(nodes) | Delay::Lost(nodes)) = self;
+        let nodes = nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+        match self {
+            Delay::Awaiting(_) => {
+                write!(f, "its log cannot be read until more of these nodes answer: {nodes}")
+            }
+            Delay::Lost(_) => write!(f, "more than two nodes lost shards of its log (known: [{nodes}])"),
+        }
     }
 }
 
 /// A newer log has replaced the one to recover, or its tablet is gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Superseded;
-
-/// All the logs that one node writes. Cheap to clone.
-/// Made by `Logs::start(host, net, control: Arc<dyn Control>, store: lg_shard::Store)`.
-#[derive(Clone)]
-pub struct Logs;
-
-impl Logs {
-    /// Starts the log of `info.epoch` on `info.group`, for `info.id` or for a new half of that tablet.
-    /// Call it at most once for each id and epoch. Save a payload before putting the log in the map.
-    ///
-    /// `observer` is told of each change, in order, from one task that holds no lock of the log's. It is
-    /// never called from inside a method of [`Log`], and may call them all.
-    pub fn create(
-        &self,
-        info: &TabletInfo,
-        id: TabletId,
-        observer: impl Fn(&Progress) + Send + Sync + 'static,
-    ) -> Log {
-        let _ = Arc::new(observer);
-        todo!()
-    }
-
-    /// Seals `info.log` and reads it; without one there is nothing to read. It keeps trying until it is
-    /// dropped, and tells `delayed` why.
-    pub async fn recover(
-        &self,
-        info: &TabletInfo,
-        delayed: impl Fn(Delay) + Send + Sync,
-    ) -> Result<Recovered, Superseded> {
-        todo!()
-    }
-}
-
-/// One epoch of one tablet's log. No method waits. Dropping it stops the writing and the observer.
-pub struct Log;
-
-impl Log {
-    pub fn reference(&self) -> &LogRef {
-        todo!()
-    }
-
-    /// Queues a payload of any size, which is recovered whole or not at all.
-    ///
-    /// Stores check and raise `fences`. Use a higher token for a key only once the payloads with its
-    /// lower ones, and the end of its last explicit lease, are saved.
-    pub fn append(&self, payload: Bytes, fences: &[Fence]) -> Lsn {
-        todo!()
-    }
-
-    /// Appends a payload, such as a checkpoint, that lets stores forget the fences under `floor`.
-    /// The floor must not pass the saved clock ceiling.
-    pub fn append_with_floor(&self, payload: Bytes, floor: Floor) -> Lsn {
-        todo!()
-    }
-
-    /// Asks for authority. All tickets that wait, of all this node's logs, share one round.
-    pub fn confirm(&self) -> Ticket {
-        todo!()
-    }
-
-    /// Lets stores drop the payloads up to and including `through`, which a saved one has made needless.
-    pub fn trim(&self, through: Lsn) {
-        todo!()
-    }
-
-    /// Payload bytes that are not yet saved. The caller bounds them.
-    pub fn unsaved_bytes(&self) -> usize {
-        todo!()
-    }
-
-    /// Tells stores to drop a log that never was and never will be in the map, as after a failed split.
-    pub fn discard(self) {
-        todo!()
-    }
-}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -177,13 +178,15 @@ impl Disk for MemoryDisk {
     }
 
     async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
-        self.read_blocking(name, offset, len)
-    }
-
-    fn read_blocking(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
         let contents = self.state.lock().file(name)?.contents();
         let rest = contents.get(offset as usize..).unwrap_or_default();
         Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
+    }
+
+    fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+        let contents = self.state.lock().file(name)?.contents();
+        let parts = ranges.iter().map(|range| contents.get(range.start as usize..range.end as usize));
+        Ok(parts.collect::<Option<Vec<_>>>().ok_or(ErrorKind::UnexpectedEof)?.concat())
     }
 
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {

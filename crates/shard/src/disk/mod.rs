@@ -7,6 +7,7 @@ mod memory;
 mod real;
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 pub use memory::{Image, MemoryDisk};
@@ -30,8 +31,8 @@ pub trait Disk: Send + Sync + 'static {
     /// Up to `len` bytes; fewer only at the file's end. `usize::MAX` reads to the end.
     async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
 
-    /// [`Disk::read`] for code that is already inside `Host::blocking` or `Host::background`.
-    fn read_blocking(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// The ranges end to end, or `UnexpectedEof`. Call it inside `Host::blocking` or `Host::background`.
+    fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>>;
 
     /// Creates the file and its directory if need be. A full disk fails with `StorageFull`, harmlessly.
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()>;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -80,9 +81,9 @@ impl Disk for RealDisk {
         self.run(name, move |_, path| read(path, offset, len)).await
     }
 
-    fn read_blocking(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
+    fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
         let path = self.0.dir.join(name);
-        read(&path, offset, len).map_err(|error| naming(&path, error))
+        read_ranges(&path, ranges).map_err(|error| naming(&path, error))
     }
 
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
@@ -124,6 +125,18 @@ fn read(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
     let mut data = vec![0; file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize];
     file.read_exact_at(&mut data, offset)?;
     Ok(data.into())
+}
+
+fn read_ranges(path: &Path, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+    let (file, mut data) = (File::open(path)?, Vec::new());
+    let len = |range: &Range<u64>| range.end.saturating_sub(range.start) as usize;
+    data.try_reserve_exact(ranges.iter().map(len).fold(0, usize::saturating_add))?;
+    for range in ranges {
+        let start = data.len();
+        data.resize(start + len(range), 0);
+        file.read_exact_at(&mut data[start..], range.start)?;
+    }
+    Ok(data)
 }
 
 /// Like `create_dir_all`, but durable.

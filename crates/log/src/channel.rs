@@ -1,0 +1,165 @@
+//! The requests of one kind in flight to one store, and whether that store is keeping up.
+//!
+//! A wrong guess here is cheap: a late store's acknowledgements still count, so calling in a spare
+//! only starts a race between the two.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::tail::Sent;
+
+/// Requests in flight to one store. What queues meanwhile shares the next.
+const WINDOW: usize = 2;
+const MIN_PATIENCE: Duration = Duration::from_millis(4);
+const FIRST_RETRY: Duration = Duration::from_millis(10);
+const LAST_RETRY: Duration = Duration::from_millis(500);
+
+/// Each has its own channel, since a store with a stalled or full disk still confirms.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    Append,
+    Confirm,
+}
+
+impl Kind {
+    pub const ALL: [Kind; 2] = [Kind::Append, Kind::Confirm];
+}
+
+/// How long to wait for a store, judged by how long all stores have lately taken. Load slows them all,
+/// and so raises no alarm.
+#[derive(Default)]
+pub(crate) struct Patience {
+    usual: Duration,
+}
+
+impl Patience {
+    pub fn limit(&self) -> Duration {
+        MIN_PATIENCE.max(3 * self.usual)
+    }
+
+    /// One very late answer says little of the next, so it counts as only somewhat late.
+    fn observe(&mut self, took: Duration) {
+        self.usual = (self.usual * 31 + took.min(2 * self.limit())) / 32;
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Condition {
+    Prompt,
+    Late,
+    /// Only empty probes are sent, until one succeeds.
+    Failed {
+        why: String,
+        pause: Duration,
+        probe_at: Instant,
+    },
+}
+
+pub(crate) struct Channel {
+    condition: Condition,
+    troubled_at: Option<Instant>,
+    flights: VecDeque<Flight>,
+    /// The logs that have something to send, each with the store's seat in it.
+    pub queue: VecDeque<(u64, usize)>,
+}
+
+struct Flight {
+    id: u64,
+    sent_at: Instant,
+    parts: Vec<Part>,
+}
+
+/// What one request carries for one log.
+pub(crate) struct Part {
+    pub log: u64,
+    pub seat: usize,
+    pub sent: Sent,
+}
+
+/// Lower is better: prompt stores first, and among them those in trouble longest ago.
+pub(crate) type Rank = (bool, Option<Instant>);
+
+impl Channel {
+    pub fn new() -> Channel {
+        Channel {
+            condition: Condition::Prompt,
+            troubled_at: None,
+            flights: VecDeque::new(),
+            queue: VecDeque::new(),
+        }
+    }
+
+    pub fn is_prompt(&self) -> bool {
+        self.condition == Condition::Prompt
+    }
+
+    pub fn rank(&self) -> Rank {
+        (!self.is_prompt(), self.troubled_at)
+    }
+
+    pub fn trouble(&self) -> Option<&str> {
+        match &self.condition {
+            Condition::Prompt => None,
+            Condition::Late => Some("it is not answering"),
+            Condition::Failed { why, .. } => Some(why),
+        }
+    }
+
+    pub fn wants_batch(&self) -> bool {
+        !self.queue.is_empty()
+            && self.flights.len() < WINDOW
+            && !matches!(self.condition, Condition::Failed { .. })
+    }
+
+    pub fn wants_probe(&self, now: Instant) -> bool {
+        self.flights.is_empty()
+            && matches!(self.condition, Condition::Failed { probe_at, .. } if probe_at <= now)
+    }
+
+    /// When it next needs attention.
+    pub fn deadline(&self, patience: &Patience) -> Option<Instant> {
+        match (&self.condition, self.flights.front()) {
+            (Condition::Prompt, Some(oldest)) => Some(oldest.sent_at + patience.limit()),
+            (Condition::Failed { probe_at, .. }, None) => Some(*probe_at),
+            _ => None,
+        }
+    }
+
+    /// Whether the store has just become late.
+    pub fn check_clock(&mut self, now: Instant, patience: &Patience) -> bool {
+        let late = self.is_prompt() && self.deadline(patience).is_some_and(|deadline| deadline <= now);
+        if late {
+            (self.condition, self.troubled_at) = (Condition::Late, Some(now));
+        }
+        late
+    }
+
+    pub fn sent(&mut self, id: u64, parts: Vec<Part>, now: Instant) {
+        self.flights.push_back(Flight { id, sent_at: now, parts });
+    }
+
+    pub fn awaits(&self, id: u64) -> bool {
+        self.flights.iter().any(|flight| flight.id == id)
+    }
+
+    /// The parts of request `id`, unless an earlier request is unanswered and so may have left a gap.
+    pub fn answered(&mut self, id: u64, now: Instant, patience: &mut Patience) -> Option<Vec<Part>> {
+        let flight = self.flights.pop_front_if(|flight| flight.id == id)?;
+        patience.observe(now - flight.sent_at);
+        self.condition = Condition::Prompt;
+        Some(flight.parts)
+    }
+
+    /// Gives up on every request in flight, and returns their parts.
+    pub fn fail(&mut self, why: String, now: Instant) -> Vec<Part> {
+        let pause = match self.condition {
+            Condition::Failed { pause, .. } => (pause * 2).clamp(FIRST_RETRY, LAST_RETRY),
+            _ => Duration::ZERO,
+        };
+        (self.condition, self.troubled_at) =
+            (Condition::Failed { why, pause, probe_at: now + pause }, Some(now));
+        self.flights.drain(..).flat_map(|flight| flight.parts).collect()
+    }
+}

@@ -1,0 +1,189 @@
+//! The interface for tablet owners, and the one task that carries out what the writer decides.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lg_mux::{Call, Lane, Net};
+use lg_shard::protocol::{LogId, Origin, Verdict};
+use lg_shard::{Fence, Floor};
+use lg_types::cluster::{ClusterMap, LogRef, Member, TabletInfo};
+use lg_types::{Host, NodeId, TabletId};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until};
+
+use crate::tail::Tail;
+use crate::writer::{Actions, RequestId, Writer};
+use crate::{Delay, Lsn, Progress, Recovered, Superseded, Ticket};
+
+/// All the logs that one node writes. Cheap to clone.
+#[derive(Clone)]
+pub struct Logs(Arc<Shared>);
+
+struct Shared {
+    host: Arc<Host>,
+    net: Net,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    writer: Mutex<Writer>,
+    work: Notify,
+}
+
+impl Logs {
+    pub fn start(host: Arc<Host>, net: Net, map: watch::Receiver<Arc<ClusterMap>>) -> Logs {
+        let writer = Mutex::new(Writer::new(host.node));
+        let shared = Arc::new(Shared { host, net, map, writer, work: Notify::new() });
+        tokio::spawn(shared.clone().drive());
+        tokio::spawn(shared.clone().follow_map());
+        Logs(shared)
+    }
+
+    /// Starts the log of `info.epoch` on `info.group`, for `info.id` or for a new half of that tablet.
+    /// Call it at most once for each id and epoch. Save a payload before putting the log in the map.
+    ///
+    /// `observer` is told of each change, in order, from one task that holds no lock of the log's. It is
+    /// never called from inside a method of [`Log`], and may call them all.
+    pub fn create(
+        &self,
+        info: &TabletInfo,
+        id: TabletId,
+        observer: impl Fn(&Progress) + Send + Sync + 'static,
+    ) -> Log {
+        // Locked first, so that no later map can reach the writer before this log does.
+        let mut writer = self.0.writer.lock();
+        let map = self.0.map.borrow().clone();
+        let member = |&node| Some(Member { node, boot: map.nodes.get(&node)?.boot });
+        let reference = LogRef { epoch: info.epoch, members: info.group.iter().filter_map(member).collect() };
+        let parent = (id != info.id).then_some(LogId { tablet: info.id, epoch: info.epoch });
+        let (log, origin) =
+            (LogId { tablet: id, epoch: info.epoch }, Origin { parent, ..origin(info, &map) });
+        let key = writer.create(log, origin, &reference.members, &map, Arc::new(observer));
+        self.0.work.notify_one();
+        Log { shared: self.0.clone(), key, reference }
+    }
+
+    /// Seals `info.log` and reads it; without one there is nothing to read. It keeps trying until it is
+    /// dropped, and tells `delayed` why.
+    pub async fn recover(
+        &self,
+        info: &TabletInfo,
+        delayed: impl Fn(Delay) + Send + Sync,
+    ) -> Result<Recovered, Superseded> {
+        let Some(log) = &info.log else { return Ok(Recovered::default()) };
+        let Shared { host, net, map, .. } = &*self.0;
+        let (id, origin) = (LogId { tablet: info.id, epoch: log.epoch }, origin(info, &map.borrow()));
+        crate::recover::Recovery { host, net, map, id, origin, members: &log.members }.run(delayed).await
+    }
+}
+
+fn origin(info: &TabletInfo, map: &ClusterMap) -> Origin {
+    Origin { table: info.table, start: info.range.start.clone(), map_version: map.version, parent: None }
+}
+
+impl Shared {
+    async fn drive(self: Arc<Self>) {
+        let (mut actions, mut timer, mut armed) =
+            (Actions::default(), pin!(sleep_until(Instant::now())), false);
+        loop {
+            let deadline = self.writer.lock().poll(Instant::now(), &mut actions);
+            actions.confirms.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Lease, id, &request));
+            actions.appends.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Commit, id, &request));
+            actions.reports.drain(..).for_each(|(observer, progress)| observer(&progress));
+            // Deadlines move later with every reply. Waking early now and then is cheaper than following them.
+            if let Some(deadline) = deadline.filter(|&deadline| !armed || deadline < timer.deadline()) {
+                timer.as_mut().reset(deadline);
+                armed = true;
+            }
+            tokio::select! {
+                biased;
+                () = &mut timer, if armed => armed = false,
+                () = self.work.notified() => {}
+            }
+        }
+    }
+
+    fn send(self: &Arc<Self>, to: NodeId, lane: Lane, id: RequestId, request: &impl Call<Reply = Verdict>) {
+        let shared = self.clone();
+        self.net.call_then(to, lane, request, move |reply| {
+            let answer = reply.map_err(|error| error.to_string());
+            let answer = answer.and_then(|verdict| verdict.map_err(|unable| unable.to_string()));
+            shared.writer.lock().on_answer(id, answer, Instant::now());
+            shared.work.notify_one();
+        });
+    }
+
+    async fn follow_map(self: Arc<Self>) {
+        let mut changes = self.map.clone();
+        while changes.changed().await.is_ok() {
+            let mut writer = self.writer.lock();
+            writer.on_map(&changes.borrow_and_update());
+            self.work.notify_one();
+        }
+    }
+}
+
+/// One epoch of one tablet's log. No method waits. Dropping it stops the writing and the observer.
+pub struct Log {
+    shared: Arc<Shared>,
+    key: u64,
+    reference: LogRef,
+}
+
+impl Log {
+    pub fn reference(&self) -> &LogRef {
+        &self.reference
+    }
+
+    /// Queues a payload of any size, which is recovered whole or not at all.
+    ///
+    /// Stores check and raise `fences`. Use a higher token for a key only once the payloads with its
+    /// lower ones, and the end of its last explicit lease, are saved.
+    pub fn append(&self, payload: Bytes, fences: &[Fence]) -> Lsn {
+        self.change(|tail| tail.append(payload, fences))
+    }
+
+    /// Appends a payload, such as a checkpoint, after which stores may forget the fences under `floor`.
+    /// Its exceptions are the older leases that are live as of this payload. It must not pass the
+    /// saved clock ceiling.
+    pub fn append_with_floor(&self, payload: Bytes, floor: Floor) -> Lsn {
+        self.change(|tail| {
+            let lsn = tail.append(payload, &[]);
+            tail.propose_floor(&floor);
+            lsn
+        })
+    }
+
+    /// Asks for authority. All tickets that wait, of all this node's logs, share one round.
+    pub fn confirm(&self) -> Ticket {
+        self.change(Tail::confirm)
+    }
+
+    /// Lets stores drop the payloads up to and including `through`, which a saved one has made needless.
+    pub fn trim(&self, through: Lsn) {
+        self.change(|tail| tail.trim(through));
+    }
+
+    /// Payload bytes that are not yet saved. The caller bounds them.
+    pub fn unsaved_bytes(&self) -> usize {
+        self.shared.writer.lock().tail(self.key).unsaved_bytes()
+    }
+
+    /// Tells stores to drop a log that never was and never will be in the map, as after a failed split.
+    pub fn discard(self) {
+        let farewells = self.shared.writer.lock().discard(self.key);
+        farewells.iter().for_each(|(to, request)| self.shared.net.notify(*to, Lane::Commit, request));
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Tail) -> T) -> T {
+        let result = change(self.shared.writer.lock().touch(self.key));
+        self.shared.work.notify_one();
+        result
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        let observer = self.shared.writer.lock().remove(self.key);
+        drop(observer);
+    }
+}

@@ -1,0 +1,85 @@
+//! Whether a log can go on, judged from the map, from refusals and from its progress.
+
+use lg_shard::coding::SHARDS;
+use lg_types::NodeId;
+use lg_types::cluster::{ClusterMap, Member, NodeState};
+
+use crate::Health;
+
+/// Counted in scans, not time, so that a node which was itself paused does not blame its stores.
+const STUCK_AFTER_SCANS: u32 = 5;
+
+pub(crate) struct Monitor {
+    members: Vec<Member>,
+    /// The members that were already draining when the log began. A new epoch would not shed them.
+    draining: Vec<NodeId>,
+    /// For saving and for confirming: how far it was at the last scan, and for how many it has waited there.
+    waits: [(u64, u32); 2],
+    worn: Option<String>,
+    stuck: Option<String>,
+    ended: Option<String>,
+}
+
+impl Monitor {
+    pub fn new(members: &[Member], map: &ClusterMap) -> Monitor {
+        let is_draining =
+            |node: &NodeId| map.nodes.get(node).is_some_and(|info| info.state == NodeState::Draining);
+        let draining = members.iter().map(|member| member.node).filter(is_draining).collect();
+        Monitor {
+            members: members.to_vec(),
+            draining,
+            waits: [(0, 0); 2],
+            worn: None,
+            stuck: None,
+            ended: None,
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        match (&self.ended, &self.stuck, &self.worn) {
+            (Some(why), ..) => Health::Ended(why.clone()),
+            (_, Some(why), _) => Health::Stuck(why.clone()),
+            (.., Some(why)) => Health::Worn(why.clone()),
+            _ => Health::Sound,
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.is_some()
+    }
+
+    pub fn end(&mut self, why: String) {
+        self.ended.get_or_insert(why);
+    }
+
+    /// Only the map can wear a log. A store's word that it restarted comes sooner, but an epoch opened
+    /// before the map shows that would name the old run again.
+    pub fn consult(&mut self, map: &ClusterMap) {
+        let mut left = self.members.len();
+        for &Member { node, boot } in &self.members {
+            let (change, is_gone) = match map.nodes.get(&node).map(|info| (info.state, info.boot)) {
+                None | Some((NodeState::Removed, _)) => ("was removed", true),
+                Some((_, current)) if current != boot => ("restarted", true),
+                Some((NodeState::Draining, _)) if !self.draining.contains(&node) => ("is draining", false),
+                Some(_) => continue,
+            };
+            left -= usize::from(is_gone);
+            self.worn.get_or_insert_with(|| format!("node {node}, which holds its log, {change}"));
+        }
+        if left < SHARDS {
+            self.end(format!("its log needs {SHARDS} stores, and has {left}"));
+        }
+    }
+
+    /// Takes how far one kind of work has come, or `None` if none is waiting. Returns whether it is stuck.
+    pub fn scan(&mut self, kind: usize, waiting_at: Option<u64>) -> bool {
+        let (reached, scans) = &mut self.waits[kind];
+        *scans = if waiting_at == Some(*reached) { scans.saturating_add(1) } else { 0 };
+        *reached = waiting_at.unwrap_or(u64::MAX);
+        *scans >= STUCK_AFTER_SCANS
+    }
+
+    pub fn set_stuck(&mut self, why: Option<String>) {
+        self.stuck = why;
+    }
+}

@@ -1,0 +1,147 @@
+//! Where a sealed log ends.
+//!
+//! A record with four distinct shards is kept. One with fewer ends the log only if it cannot have been
+//! saved, which takes six: so we add every store whose lack of a shard proves nothing, and if that
+//! still makes fewer than six, nobody was ever told that the record was saved.
+
+use bytes::Bytes;
+use lg_shard::coding::{self, SHARDS};
+use lg_shard::protocol::{Shard, Standing, unpack};
+use lg_types::NodeId;
+
+use crate::{Delay, Lsn, Recovered};
+
+/// The losses that the code survives, and so the most old disks that we allow for.
+const TOLERATED: usize = coding::PARITY;
+
+/// All that one sealed store holds of the log.
+#[derive(Clone)]
+pub(crate) struct Holding {
+    pub standing: Standing,
+    pub saved: u64,
+    pub trimmed: u64,
+    pub pages: Vec<Bytes>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Witness {
+    Sealed(Holding),
+    Silent,
+    /// Silent, and declared lost for good.
+    Removed,
+}
+
+pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay> {
+    let nodes = |which: fn(&Witness) -> bool| -> Vec<NodeId> {
+        witnesses.iter().filter(|(_, witness)| which(witness)).map(|(node, _)| *node).collect()
+    };
+    let silent = nodes(|witness| matches!(witness, Witness::Silent));
+    let lost = nodes(|witness| {
+        matches!(witness, Witness::Removed | Witness::Sealed(Holding { standing: Standing::Lost, .. }))
+    });
+    let restarted =
+        nodes(|witness| matches!(witness, Witness::Sealed(Holding { standing: Standing::Restarted, .. })));
+    let unsure = silent.len() + lost.len() + restarted.len().min(TOLERATED.saturating_sub(lost.len()));
+    let delay = if silent.is_empty() { Delay::Lost(lost) } else { Delay::Awaiting(silent) };
+
+    let sealed = witnesses.iter().filter_map(|(_, witness)| match witness {
+        Witness::Sealed(holding) => Some(holding),
+        _ => None,
+    });
+    let holdings: Vec<&Holding> = sealed.collect();
+    // A removed node may still be running, so it does not count as sealed.
+    if holdings.len() + TOLERATED < witnesses.len() {
+        return Err(delay);
+    }
+    let trimmed = holdings.iter().map(|holding| holding.trimmed).max().unwrap_or(0);
+    // A log enters the map only after its first record is saved.
+    let saved = holdings.iter().map(|holding| holding.saved).fold(1, u64::max);
+    let pages = holdings.iter().flat_map(|holding| &holding.pages);
+    let mut shards: Vec<Shard> = pages.flat_map(|page| unpack(page).flatten()).collect();
+    shards.retain(|shard| shard.record > trimmed && usize::from(shard.position) < SHARDS);
+    shards.sort_by_key(|shard| shard.record);
+
+    let (mut recovered, mut payload) = (Recovered::default(), Vec::new());
+    let mut records = shards.chunk_by(|a, b| a.record == b.record);
+    for record in trimmed + 1.. {
+        let found = records.next().filter(|found| found[0].record == record).unwrap_or_default();
+        let mut distinct = [None; SHARDS];
+        found.iter().for_each(|shard| distinct[usize::from(shard.position)] = Some(shard.bytes));
+        let count = distinct.iter().flatten().count();
+        if count < coding::DATA || coding::decode(distinct, found[0].len as usize, &mut payload).is_err() {
+            if record <= saved || count + unsure >= SHARDS {
+                return Err(delay);
+            }
+            break;
+        }
+        if !found[0].continues {
+            recovered.payloads.push((Lsn(record), std::mem::take(&mut payload).into()));
+        }
+    }
+    Ok(recovered)
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_shard::protocol::pack;
+
+    use super::*;
+
+    /// Eight stores, of which the first six hold record 1. Each word is one store: `?` silent, `x` removed,
+    /// or its standing (`i`, `r`, `l`), followed by the position of record 2 that it holds, if any.
+    fn recover(stores: &str) -> Result<usize, Delay> {
+        let coded = coding::encode(b"12345678");
+        let witness = |(index, word): (usize, &str)| {
+            let mut page = Vec::new();
+            let held = [(1, (index < SHARDS).then_some(index)), (2, word[1..].parse().ok())];
+            for (record, position) in
+                held.into_iter().filter_map(|(record, position)| Some((record, position?)))
+            {
+                let bytes = &coded[2 * position..][..2];
+                pack(&Shard { record, position: position as u8, continues: false, len: 8, bytes }, &mut page);
+            }
+            let sealed = |standing| {
+                Witness::Sealed(Holding { standing, saved: 0, trimmed: 0, pages: vec![page.into()] })
+            };
+            let witness = match &word[..1] {
+                "?" => Witness::Silent,
+                "x" => Witness::Removed,
+                "i" => sealed(Standing::Intact),
+                "r" => sealed(Standing::Restarted),
+                _ => sealed(Standing::Lost),
+            };
+            (NodeId(index as u16), witness)
+        };
+        let payloads = decide(&stores.split(' ').enumerate().map(witness).collect::<Vec<_>>())?.payloads;
+        assert!(payloads.iter().all(|(_, payload)| payload == "12345678"));
+        Ok(payloads.len())
+    }
+
+    fn nodes<const N: usize>(ids: [u16; N]) -> Vec<NodeId> {
+        ids.map(NodeId).into()
+    }
+
+    #[test]
+    fn four_distinct_shards_keep_a_record() {
+        assert_eq!(recover("? ? i2 i3 i4 i5 i i"), Ok(2));
+        assert_eq!(recover("i0 i1 i2 i i i i2 i1"), Ok(1));
+    }
+
+    #[test]
+    fn two_silent_stores_never_delay_and_three_always_do() {
+        assert_eq!(recover("? ? i2 i3 i4 i i i"), Ok(1));
+        assert_eq!(recover("i0 i1 i2 i3 i4 ? ? ?"), Err(Delay::Awaiting(nodes([5, 6, 7]))));
+    }
+
+    #[test]
+    fn restarted_stores_may_have_forgotten_but_only_two() {
+        assert_eq!(recover("r0 r1 r2 r r r r r"), Ok(1));
+        assert_eq!(recover("r0 r1 r2 r r ? r r"), Err(Delay::Awaiting(nodes([5]))));
+        assert_eq!(recover("r0 r1 r2 r r x r r"), Ok(1));
+    }
+
+    #[test]
+    fn past_two_losses_it_does_not_guess() {
+        assert_eq!(recover("i0 i1 i2 l l l i i"), Err(Delay::Lost(nodes([3, 4, 5]))));
+    }
+}

@@ -1,0 +1,98 @@
+//! Seals a log's stores and gathers their shards, all at once, until the answers decide its end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use lg_mux::{Lane, Net};
+use lg_shard::protocol::{LogId, Origin, Page, Seal};
+use lg_types::Host;
+use lg_types::cluster::{ClusterMap, Member, NodeState};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::quorum::{self, Holding, Witness};
+use crate::{Delay, Recovered, Superseded};
+
+const FIRST_RETRY: Duration = Duration::from_millis(10);
+const LAST_RETRY: Duration = Duration::from_millis(250);
+/// A recovery that has taken this long reports why, and then again at this pace.
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+pub(crate) struct Recovery<'a> {
+    pub host: &'a Host,
+    pub net: &'a Net,
+    pub map: &'a watch::Receiver<Arc<ClusterMap>>,
+    pub id: LogId,
+    pub origin: Origin,
+    pub members: &'a [Member],
+}
+
+impl Recovery<'_> {
+    pub async fn run(&self, delayed: impl Fn(Delay)) -> Result<Recovered, Superseded> {
+        let fetch = |(seat, &member)| async move { (seat, self.fetch(member).await) };
+        let mut fetches: FuturesUnordered<_> = self.members.iter().enumerate().map(fetch).collect();
+        let mut holdings = vec![None; self.members.len()];
+        let mut report_at = Instant::now() + REPORT_EVERY;
+        loop {
+            let is_report_due = tokio::select! {
+                biased;
+                Some((seat, holding)) = fetches.next() => {
+                    holdings[seat] = Some(holding?);
+                    false
+                }
+                () = sleep_until(report_at) => true,
+            };
+            let map = self.map.borrow().clone();
+            if self.origin.is_superseded(self.id, &map) {
+                return Err(Superseded);
+            }
+            if !is_report_due && fetches.len() > lg_shard::coding::PARITY {
+                continue;
+            }
+            let witnesses = self.witnesses(&holdings, &map);
+            match self.host.blocking(move || quorum::decide(&witnesses)).await {
+                Ok(recovered) => return Ok(recovered),
+                Err(delay) if is_report_due => {
+                    // An operator may yet bring back the right disk.
+                    if fetches.is_empty() {
+                        fetches.extend(self.members.iter().enumerate().map(fetch));
+                    }
+                    report_at = Instant::now() + REPORT_EVERY;
+                    delayed(delay);
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn witnesses(&self, holdings: &[Option<Holding>], map: &ClusterMap) -> Vec<(lg_types::NodeId, Witness)> {
+        let witness = |(member, holding): (&Member, &Option<Holding>)| {
+            let is_removed = map.nodes.get(&member.node).is_none_or(|node| node.state == NodeState::Removed);
+            let absent = if is_removed { Witness::Removed } else { Witness::Silent };
+            (member.node, holding.clone().map_or(absent, Witness::Sealed))
+        };
+        self.members.iter().zip(holdings).map(witness).collect()
+    }
+
+    /// Asks until one run of the store has given every page.
+    async fn fetch(&self, member: Member) -> Result<Holding, Superseded> {
+        let mut seal = Seal { log: self.id, origin: self.origin.clone(), boot: member.boot, page: 0 };
+        let (mut pages, mut answering, mut pause) = (Vec::new(), None, FIRST_RETRY);
+        loop {
+            let Ok(page) = self.net.call(member.node, Lane::Commit, &seal).await else {
+                sleep(pause).await;
+                pause = LAST_RETRY.min(pause * 2);
+                continue;
+            };
+            let Page { boot, standing, saved, trimmed, shards, next } = page.ok_or(Superseded)?;
+            if answering.replace(boot) != Some(boot) && seal.page != 0 {
+                (seal.page, pages) = (0, Vec::new());
+                continue;
+            }
+            pages.push(shards);
+            let Some(next) = next else { return Ok(Holding { standing, saved, trimmed, pages }) };
+            seal.page = next;
+        }
+    }
+}

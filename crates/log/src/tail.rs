@@ -1,0 +1,301 @@
+//! One log at its owner: the records that are not yet saved, and which store holds which shard of them.
+//!
+//! A store has one position at a time, and counts only for that one. So when all six positions are
+//! acknowledged, six distinct stores hold six distinct shards.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use lg_shard::coding::SHARDS;
+use lg_shard::protocol::{Append, LogId, pack};
+use lg_shard::{Fence, Floor};
+use smallvec::SmallVec;
+
+use crate::channel::{Kind, Rank};
+use crate::record::Record;
+use crate::{Lsn, Ticket};
+
+/// A successor seals all but two stores, so any three include a sealed one.
+pub(crate) const CONFIRMATIONS: usize = 3;
+
+pub(crate) struct Tail {
+    id: LogId,
+    /// Packed.
+    origin: Vec<u8>,
+    pub seats: Vec<Seat>,
+    /// The seat that each position is being sent to.
+    senders: [usize; SHARDS],
+    saved: u64,
+    unsaved: VecDeque<Record>,
+    unsaved_bytes: usize,
+    wanted: Ticket,
+    confirmed: Ticket,
+    notice: Notice,
+    /// A packed floor, and the record that must be saved before stores may have it.
+    next_floor: Option<(u64, Vec<u8>)>,
+}
+
+/// What every member is told, spares too. The first one introduces the log.
+#[derive(Default)]
+struct Notice {
+    version: u64,
+    trimmed: u64,
+    floor: Vec<u8>,
+    floor_version: u64,
+}
+
+/// One member of the group.
+#[derive(Default)]
+pub(crate) struct Seat {
+    pub link: usize,
+    /// Whether it is in each of the link's two queues.
+    pub queued: [bool; 2],
+    /// It stays after a spare takes over, so that whichever of the two answers first counts.
+    position: Option<u8>,
+    /// Counts changes of position, to tell which one an acknowledgement is for.
+    term: u32,
+    sent: u64,
+    /// It holds its position of every unsaved record up to here.
+    durable: u64,
+    notice_sent: u64,
+    notice_heard: u64,
+    asked: Ticket,
+    confirmed: Ticket,
+}
+
+/// What one request carried for one seat.
+pub(crate) enum Sent {
+    Append { term: u32, through: u64, notice: u64 },
+    Confirm(Ticket),
+}
+
+/// Buffers that outlive a request, so that building one allocates little.
+#[derive(Default)]
+pub(crate) struct Scratch {
+    fences: Vec<u8>,
+    shards: Vec<u8>,
+}
+
+impl Tail {
+    pub fn new(id: LogId, origin: Vec<u8>, links: impl Iterator<Item = usize>) -> Tail {
+        let seat = |(index, link)| Seat {
+            link,
+            position: (index < SHARDS).then_some(index as u8),
+            ..Seat::default()
+        };
+        Tail {
+            id,
+            origin,
+            seats: links.enumerate().map(seat).collect(),
+            senders: std::array::from_fn(|position| position),
+            saved: 0,
+            unsaved: VecDeque::new(),
+            unsaved_bytes: 0,
+            wanted: Ticket::default(),
+            confirmed: Ticket::default(),
+            notice: Notice { version: 1, ..Notice::default() },
+            next_floor: None,
+        }
+    }
+
+    pub fn id(&self) -> LogId {
+        self.id
+    }
+
+    pub fn reached(&self) -> (Lsn, Ticket) {
+        (Lsn(self.saved), self.confirmed)
+    }
+
+    pub fn unsaved_bytes(&self) -> usize {
+        self.unsaved_bytes
+    }
+
+    pub fn awaits(&self, kind: Kind) -> bool {
+        match kind {
+            Kind::Append => !self.unsaved.is_empty(),
+            Kind::Confirm => self.confirmed < self.wanted,
+        }
+    }
+
+    fn last(&self) -> u64 {
+        self.saved + self.unsaved.len() as u64
+    }
+
+    pub fn append(&mut self, payload: Bytes, fences: &[Fence]) -> Lsn {
+        self.unsaved_bytes += payload.len();
+        self.unsaved.extend(Record::cut(payload, fences));
+        Lsn(self.last())
+    }
+
+    /// Sets a floor that waits for the records appended so far. Sent earlier, it could fence a lease
+    /// whose end is then lost in a takeover, and which the successor would think live.
+    pub fn propose_floor(&mut self, floor: &Floor) {
+        let mut packed = Vec::new();
+        pack(floor, &mut packed);
+        self.next_floor = Some((self.last(), packed));
+    }
+
+    pub fn publish_floor(&mut self) {
+        if let Some((_, floor)) = self.next_floor.take_if(|(after, _)| *after <= self.saved) {
+            let version = self.notice.version + 1;
+            self.notice = Notice { version, floor, floor_version: version, ..self.notice };
+        }
+    }
+
+    pub fn trim(&mut self, through: Lsn) {
+        assert!(through.0 <= self.saved, "only saved records can be trimmed");
+        if through.0 > self.notice.trimmed {
+            self.notice.trimmed = through.0;
+            self.notice.version += 1;
+        }
+    }
+
+    /// Trims everything, saved or not.
+    pub fn discard(&mut self) {
+        (self.saved, self.unsaved, self.next_floor) = (self.last(), VecDeque::new(), None);
+        self.trim(Lsn(self.saved));
+    }
+
+    pub fn confirm(&mut self) -> Ticket {
+        self.wanted.0 += 1;
+        self.wanted
+    }
+
+    /// Hands the positions of late stores to prompt spares. If that cannot cover them all, it would save
+    /// nothing sooner, and most likely this node is the slow one.
+    pub fn call_in_spares(&mut self, rank: impl Fn(&Seat) -> Rank) {
+        let is_late = |seat: &Seat| rank(seat).0;
+        if self.seats.iter().filter(|seat| !is_late(seat)).count() >= SHARDS {
+            self.replace_senders(&rank, |sender, _| sender.0);
+        }
+    }
+
+    /// Moves to the six best stores, which is free while nothing is unsaved. All of a node's logs then
+    /// choose alike, and share their messages.
+    pub fn choose_best(&mut self, rank: impl Fn(&Seat) -> Rank) {
+        self.replace_senders(&rank, |sender, spare| spare < sender);
+    }
+
+    fn replace_senders(&mut self, rank: &impl Fn(&Seat) -> Rank, should: impl Fn(Rank, Rank) -> bool) {
+        let ranked = |seats: &[Seat], seat: usize| (rank(&seats[seat]), seat);
+        while let Some(position) =
+            (0..SHARDS).max_by_key(|&position| ranked(&self.seats, self.senders[position]))
+            && let spares = (0..self.seats.len()).filter(|seat| !self.senders.contains(seat))
+            && let Some((spare_rank, spare)) = spares.map(|seat| ranked(&self.seats, seat)).min()
+            && should(rank(&self.seats[self.senders[position]]), spare_rank)
+        {
+            self.senders[position] = spare;
+            let seat = &mut self.seats[spare];
+            if seat.position != Some(position as u8) {
+                (seat.position, seat.sent, seat.durable) = (Some(position as u8), 0, 0);
+                seat.term = seat.term.wrapping_add(1);
+            }
+        }
+    }
+
+    pub fn has_more_for(&self, seat: usize, kind: Kind) -> bool {
+        let Seat { sent, notice_sent, asked, .. } = self.seats[seat];
+        let has_records = || sent.max(self.saved) < self.last() && self.senders.contains(&seat);
+        match kind {
+            Kind::Append => notice_sent < self.notice.version || has_records(),
+            Kind::Confirm => asked.max(self.confirmed) < self.wanted,
+        }
+    }
+
+    /// Adds what `seat` has not been sent to a request, stopping once that has `limit` bytes.
+    pub fn pack_news(
+        &mut self,
+        seat: usize,
+        limit: usize,
+        scratch: &mut Scratch,
+        request: &mut Vec<u8>,
+    ) -> Sent {
+        let (last, position) = (self.last(), self.senders.iter().position(|&sender| sender == seat));
+        let (seat, Scratch { fences, shards }) = (&mut self.seats[seat], scratch);
+        fences.clear();
+        shards.clear();
+        seat.sent = seat.sent.max(self.saved);
+        while let Some(position) = position
+            && seat.sent < last
+            && request.len() + fences.len() + shards.len() < limit
+        {
+            let record = &mut self.unsaved[(seat.sent - self.saved) as usize];
+            seat.sent += 1;
+            fences.extend_from_slice(&record.fences);
+            pack(&record.shard(seat.sent, position as u8), shards);
+        }
+        let Notice { version, trimmed, ref floor, floor_version } = self.notice;
+        let floor = if seat.notice_sent < floor_version { &floor[..] } else { &[] };
+        pack(
+            &Append { log: self.id, origin: &self.origin, saved: self.saved, trimmed, floor, fences, shards },
+            request,
+        );
+        seat.notice_sent = version;
+        Sent::Append { term: seat.term, through: seat.sent, notice: version }
+    }
+
+    pub fn succeeded(&mut self, seat: usize, sent: Sent) {
+        let seat = &mut self.seats[seat];
+        match sent {
+            Sent::Append { term, through, notice } => {
+                seat.notice_heard = notice;
+                if seat.term == term {
+                    seat.durable = through;
+                }
+                self.advance_saved();
+            }
+            Sent::Confirm(ticket) => {
+                seat.confirmed = ticket;
+                self.advance_confirmed();
+            }
+        }
+    }
+
+    pub fn failed(&mut self, seat: usize, kind: Kind) {
+        let seat = &mut self.seats[seat];
+        match kind {
+            Kind::Append => (seat.sent, seat.notice_sent) = (seat.durable, seat.notice_heard),
+            Kind::Confirm => seat.asked = seat.confirmed,
+        }
+    }
+
+    fn advance_saved(&mut self) {
+        let mut durable = [self.saved; SHARDS];
+        for (position, through) in self.seats.iter().filter_map(|seat| Some((seat.position?, seat.durable))) {
+            durable[usize::from(position)] = through.max(durable[usize::from(position)]);
+        }
+        let saved = durable.into_iter().fold(u64::MAX, u64::min);
+        let newly_saved = self.unsaved.drain(..(saved - self.saved) as usize);
+        self.unsaved_bytes -= newly_saved.map(|record| record.bytes()).sum::<usize>();
+        self.saved = saved;
+    }
+
+    /// The seats to ask for confirmation: the three best, or all if fewer than three are prompt.
+    /// Only a store that knows the log can vouch for it.
+    pub fn confirmers(&self, rank: impl Fn(&Seat) -> Rank) -> SmallVec<[usize; 8]> {
+        if !self.awaits(Kind::Confirm) {
+            return SmallVec::new();
+        }
+        let introduced = (0..self.seats.len()).filter(|&seat| self.seats[seat].notice_heard > 0);
+        let mut seats: SmallVec<[usize; 8]> = introduced.collect();
+        seats.sort_by_key(|&seat| rank(&self.seats[seat]));
+        if seats.get(CONFIRMATIONS - 1).is_some_and(|&third| !rank(&self.seats[third]).0) {
+            seats.truncate(CONFIRMATIONS);
+        }
+        seats
+    }
+
+    /// A request that leaves now answers every ticket taken so far.
+    pub fn ask(&mut self, seat: usize) -> Sent {
+        self.seats[seat].asked = self.wanted;
+        Sent::Confirm(self.wanted)
+    }
+
+    fn advance_confirmed(&mut self) {
+        let has_quorum = |&ticket: &Ticket| {
+            self.seats.iter().filter(|seat| seat.confirmed >= ticket).count() >= CONFIRMATIONS
+        };
+        let fresh = self.seats.iter().map(|seat| seat.confirmed).filter(|&ticket| ticket > self.confirmed);
+        self.confirmed = fresh.filter(has_quorum).max().unwrap_or(self.confirmed);
+    }
+}

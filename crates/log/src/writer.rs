@@ -1,0 +1,379 @@
+//! All of one node's logs, batched per store: one request and one disk write serve many tablets.
+//!
+//! Calls and replies only mark a log as touched. [`Writer::poll`] then decides, once for everything
+//! that happened in a turn of the event loop, what to send and whom to tell.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, pack};
+use lg_types::cluster::{ClusterMap, Member};
+use lg_types::{HashMap, NodeId};
+use slab::Slab;
+use tokio::time::Instant;
+
+use crate::Progress;
+use crate::channel::{Channel, Kind, Part, Patience, Rank};
+use crate::health::Monitor;
+use crate::tail::{Scratch, Tail};
+
+/// With two in flight to each of five stores, a large payload queues for 5 ms on a 1 Gbit/s link.
+const REQUEST_BYTES: usize = 64 << 10;
+/// How often logs are checked for being stuck, while any has work waiting.
+const SCAN_EVERY: Duration = Duration::from_millis(100);
+
+pub(crate) type Observer = Arc<dyn Fn(&Progress) + Send + Sync>;
+
+/// A store's refusals, or why it did nothing.
+pub(crate) type Answer = Result<Vec<(u32, Refusal)>, String>;
+
+#[derive(Clone, Copy)]
+pub(crate) struct RequestId {
+    link: usize,
+    kind: Kind,
+    serial: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Actions {
+    pub appends: Vec<(NodeId, RequestId, Appends)>,
+    pub confirms: Vec<(NodeId, RequestId, Confirm)>,
+    pub reports: Vec<(Observer, Progress)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Writer {
+    node: NodeId,
+    logs: HashMap<u64, OwnedLog>,
+    links: Slab<Link>,
+    /// Numbers logs and requests, so that a reply is never taken for a later one's.
+    serial: u64,
+    touched: Vec<u64>,
+    /// Rises when any store turns late or prompt.
+    ranking: u64,
+    ranking_applied: u64,
+    patience: [Patience; 2],
+    next_scan: Option<Instant>,
+    scratch: Scratch,
+}
+
+/// One run of one store.
+struct Link {
+    member: Member,
+    is_local: bool,
+    logs: usize,
+    channels: [Channel; 2],
+}
+
+struct OwnedLog {
+    tail: Tail,
+    monitor: Monitor,
+    origin: Origin,
+    /// It is in the map. Until then another recovery may replace its state, so its floor must wait.
+    is_open: bool,
+    observer: Observer,
+    reported: Progress,
+    touched: bool,
+    /// The ranking that it last chose its stores by.
+    ranking: u64,
+}
+
+impl Writer {
+    pub fn new(node: NodeId) -> Writer {
+        Writer { node, ..Writer::default() }
+    }
+
+    pub fn create(
+        &mut self,
+        id: LogId,
+        origin: Origin,
+        members: &[Member],
+        map: &ClusterMap,
+        observer: Observer,
+    ) -> u64 {
+        let mut packed = Vec::new();
+        pack(&origin, &mut packed);
+        let tail = Tail::new(id, packed, members.iter().map(|&member| self.join(member)));
+        let (monitor, reported) = (Monitor::new(members, map), Progress::default());
+        let mut log = OwnedLog {
+            tail,
+            monitor,
+            origin,
+            is_open: false,
+            observer,
+            reported,
+            touched: false,
+            ranking: 0,
+        };
+        self.serial += 1;
+        log.consult(map);
+        log.touch(self.serial, &mut self.touched);
+        self.logs.insert(self.serial, log);
+        self.serial
+    }
+
+    fn join(&mut self, member: Member) -> usize {
+        let known = self.links.iter().find(|(_, link)| link.member == member).map(|(key, _)| key);
+        let is_local = member.node == self.node;
+        let new = || Link { member, is_local, logs: 0, channels: [Channel::new(), Channel::new()] };
+        let key = known.unwrap_or_else(|| self.links.insert(new()));
+        self.links[key].logs += 1;
+        key
+    }
+
+    /// Returns the observer, which may own anything, so that the caller drops it outside its lock.
+    pub fn remove(&mut self, key: u64) -> Option<Observer> {
+        let log = self.logs.remove(&key)?;
+        for seat in &log.tail.seats {
+            self.links[seat.link].logs -= 1;
+            if self.links[seat.link].logs == 0 {
+                self.links.remove(seat.link);
+            }
+        }
+        Some(log.observer)
+    }
+
+    pub fn tail(&self, key: u64) -> &Tail {
+        &self.logs[&key].tail
+    }
+
+    /// The log, for a change that the next poll acts on.
+    pub fn touch(&mut self, key: u64) -> &mut Tail {
+        let log = self.logs.get_mut(&key).expect("a log lives as long as its handle");
+        log.touch(key, &mut self.touched);
+        if log.ranking != self.ranking && !log.tail.awaits(Kind::Append) && !log.monitor.has_ended() {
+            log.ranking = self.ranking;
+            log.tail.choose_best(|seat| self.links[seat.link].rank(Kind::Append));
+        }
+        &mut log.tail
+    }
+
+    /// A last request for each member. One that misses it drops the log when the map moves on.
+    pub fn discard(&mut self, key: u64) -> Vec<(NodeId, Appends)> {
+        let log = self.logs.get_mut(&key).expect("a log lives as long as its handle");
+        log.monitor.end("it was discarded".to_owned());
+        log.tail.discard();
+        let (seats, tail) = (0..log.tail.seats.len(), &mut log.tail);
+        let farewell = |seat: usize| {
+            let (Member { node, boot }, mut appends) = (self.links[tail.seats[seat].link].member, Vec::new());
+            tail.pack_news(seat, 0, &mut self.scratch, &mut appends);
+            (node, Appends { boot, appends: appends.into() })
+        };
+        seats.map(farewell).collect()
+    }
+
+    pub fn on_map(&mut self, map: &ClusterMap) {
+        for (&key, log) in &mut self.logs {
+            log.consult(map);
+            log.touch(key, &mut self.touched);
+        }
+    }
+
+    pub fn on_answer(&mut self, request: RequestId, answer: Answer, now: Instant) {
+        let RequestId { link, kind, serial } = request;
+        let Some(link) = self.links.get_mut(link) else { return };
+        let (node, channel) = (link.member.node, &mut link.channels[kind as usize]);
+        if !channel.awaits(serial) {
+            return;
+        }
+        let was_prompt = channel.is_prompt();
+        let answered = answer.and_then(|refusals| {
+            let parts = channel.answered(serial, now, &mut self.patience[kind as usize]);
+            Ok((parts.ok_or("it lost a request")?, refusals))
+        });
+        let (parts, refusals) = match answered {
+            Ok((parts, refusals)) => (parts, Some(refusals)),
+            Err(why) => (channel.fail(why, now), None),
+        };
+        self.ranking += u64::from(was_prompt != channel.is_prompt());
+        for (index, part) in (0..).zip(parts) {
+            let Some(log) = self.logs.get_mut(&part.log) else { continue };
+            log.touch(part.log, &mut self.touched);
+            match refusals.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == index)) {
+                None => log.tail.failed(part.seat, kind),
+                Some(None) => log.tail.succeeded(part.seat, part.sent),
+                Some(Some((_, refusal))) => {
+                    if let Refusal::Fenced(_) = refusal {
+                        tracing::error!(tablet = %log.tail.id().tablet, "node {node} refused a write: {refusal}");
+                    }
+                    log.monitor.end(format!("node {node} refused its log: {refusal}"));
+                }
+            }
+        }
+    }
+
+    /// Fills `actions`, and returns when to poll again if nothing happens before.
+    pub fn poll(&mut self, now: Instant, actions: &mut Actions) -> Option<Instant> {
+        for (_, link) in &mut self.links {
+            for (channel, patience) in link.channels.iter_mut().zip(&self.patience) {
+                self.ranking += u64::from(channel.check_clock(now, patience));
+            }
+        }
+        if std::mem::replace(&mut self.ranking_applied, self.ranking) != self.ranking {
+            let waiting = self.logs.iter_mut().filter(|(_, log)| log.is_waiting());
+            waiting.for_each(|(&key, log)| log.touch(key, &mut self.touched));
+        }
+        if self.next_scan.take_if(|at| *at <= now).is_some() {
+            for (&key, log) in &mut self.logs {
+                if log.scan(&self.links) {
+                    log.touch(key, &mut self.touched);
+                }
+            }
+        }
+        for key in self.touched.drain(..) {
+            let Some(log) = self.logs.get_mut(&key) else { continue };
+            log.touched = false;
+            log.plan(key, &mut self.links);
+            actions.reports.extend(log.report());
+            if log.is_waiting() {
+                self.next_scan.get_or_insert(now + SCAN_EVERY);
+            }
+        }
+        let mut deadline = self.next_scan;
+        for (key, link) in &mut self.links {
+            for kind in Kind::ALL {
+                let channel = &mut link.channels[kind as usize];
+                while channel.wants_batch() || channel.wants_probe(now) {
+                    self.serial += 1;
+                    let request = RequestId { link: key, kind, serial: self.serial };
+                    let batch = Batch { to: link.member, request, now };
+                    batch.build(channel, &mut self.logs, &mut self.scratch, actions);
+                }
+                deadline = deadline.into_iter().chain(channel.deadline(&self.patience[kind as usize])).min();
+            }
+        }
+        deadline
+    }
+}
+
+struct Batch {
+    to: Member,
+    request: RequestId,
+    now: Instant,
+}
+
+impl Batch {
+    /// Takes the channel's logs in turn, so that a large payload delays no other log by more than a request.
+    fn build(
+        self,
+        channel: &mut Channel,
+        logs: &mut HashMap<u64, OwnedLog>,
+        scratch: &mut Scratch,
+        actions: &mut Actions,
+    ) {
+        let (kind, is_probe) = (self.request.kind, channel.wants_probe(self.now));
+        let (mut parts, mut appends, mut confirms) = (Vec::new(), Vec::new(), Vec::new());
+        while !is_probe
+            && appends.len() < REQUEST_BYTES
+            && let Some((key, seat)) = channel.queue.pop_front()
+        {
+            let Some(OwnedLog { tail, monitor, .. }) = logs.get_mut(&key) else { continue };
+            if !monitor.has_ended() && tail.has_more_for(seat, kind) {
+                let sent = match kind {
+                    Kind::Append => {
+                        appends.reserve(512);
+                        tail.pack_news(seat, REQUEST_BYTES, scratch, &mut appends)
+                    }
+                    Kind::Confirm => {
+                        confirms.push(tail.id());
+                        tail.ask(seat)
+                    }
+                };
+                parts.push(Part { log: key, seat, sent });
+                if tail.has_more_for(seat, kind) {
+                    channel.queue.push_back((key, seat));
+                    continue;
+                }
+            }
+            tail.seats[seat].queued[kind as usize] = false;
+        }
+        if parts.is_empty() && !is_probe {
+            return;
+        }
+        channel.sent(self.request.serial, parts, self.now);
+        let Member { node, boot } = self.to;
+        match kind {
+            Kind::Append => {
+                actions.appends.push((node, self.request, Appends { boot, appends: appends.into() }))
+            }
+            Kind::Confirm => actions.confirms.push((node, self.request, Confirm { boot, logs: confirms })),
+        }
+    }
+}
+
+impl Link {
+    fn rank(&self, kind: Kind) -> Rank {
+        let (is_late, troubled_at) = self.channels[kind as usize].rank();
+        // This node's own store confirms without a message, so its past is not held against it.
+        (is_late, troubled_at.filter(|_| !(self.is_local && kind == Kind::Confirm)))
+    }
+}
+
+impl OwnedLog {
+    fn touch(&mut self, key: u64, touched: &mut Vec<u64>) {
+        if !std::mem::replace(&mut self.touched, true) {
+            touched.push(key);
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.monitor.has_ended() && Kind::ALL.iter().any(|&kind| self.tail.awaits(kind))
+    }
+
+    fn consult(&mut self, map: &ClusterMap) {
+        self.monitor.consult(map);
+        let LogId { tablet, epoch } = self.tail.id();
+        let open_epoch = || Some(self.origin.find(tablet, map)?.log.as_ref()?.epoch);
+        self.is_open = self.is_open || open_epoch() == Some(epoch);
+    }
+
+    /// Queues the log with each store that it has something for.
+    fn plan(&mut self, key: u64, links: &mut Slab<Link>) {
+        if self.monitor.has_ended() {
+            return;
+        }
+        if self.is_open {
+            self.tail.publish_floor();
+        }
+        if self.tail.awaits(Kind::Append) {
+            self.tail.call_in_spares(|seat| links[seat.link].rank(Kind::Append));
+        }
+        let confirmers = self.tail.confirmers(|seat| links[seat.link].rank(Kind::Confirm));
+        let appends = (0..self.tail.seats.len()).map(|seat| (seat, Kind::Append));
+        for (seat, kind) in appends.chain(confirmers.into_iter().map(|seat| (seat, Kind::Confirm))) {
+            if self.tail.has_more_for(seat, kind)
+                && !std::mem::replace(&mut self.tail.seats[seat].queued[kind as usize], true)
+            {
+                links[self.tail.seats[seat].link].channels[kind as usize].queue.push_back((key, seat));
+            }
+        }
+    }
+
+    /// Returns whether it needs a poll.
+    fn scan(&mut self, links: &Slab<Link>) -> bool {
+        let (saved, confirmed) = self.tail.reached();
+        let mut stuck = None;
+        for (kind, reached) in [(Kind::Confirm, confirmed.0), (Kind::Append, saved.0)] {
+            if self.monitor.scan(kind as usize, self.tail.awaits(kind).then_some(reached)) {
+                let troubles = self.tail.seats.iter().map(|seat| &links[seat.link]).filter_map(|link| {
+                    Some(format!("; node {}: {}", link.member.node, link.channels[kind as usize].trouble()?))
+                });
+                stuck = Some(format!("too few stores take its log{}", troubles.collect::<String>()));
+            }
+        }
+        self.monitor.set_stuck(stuck);
+        self.is_waiting()
+    }
+
+    fn report(&mut self) -> Option<(Observer, Progress)> {
+        let (saved, confirmed) = self.tail.reached();
+        if !self.is_waiting() || saved > self.reported.saved {
+            self.monitor.set_stuck(None);
+        }
+        let progress = Progress { saved, confirmed, health: self.monitor.health() };
+        (progress != self.reported).then(|| {
+            self.reported = progress.clone();
+            (self.observer.clone(), progress)
+        })
+    }
+}

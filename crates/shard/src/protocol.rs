@@ -1,0 +1,208 @@
+//! What tablet owners ask of stores.
+//!
+//! Lists on the hot path travel packed: postcard values end to end in one byte string, which a store
+//! reads in place and copies to its journal unchanged.
+
+use bytes::Bytes;
+use lg_mux::Call;
+use lg_types::cluster::{ClusterMap, TabletInfo};
+use lg_types::{BootId, Epoch, Key, KeyRange, TableId, TabletId, Token};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogId {
+    pub tablet: TabletId,
+    pub epoch: Epoch,
+}
+
+/// How to find a tablet in the map, which tells a store when to let go of its logs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    pub table: TableId,
+    /// The tablet starts at or after this key.
+    pub start: Key,
+    /// An older map says nothing about it.
+    pub map_version: u64,
+    /// The log of the tablet that is being split to make this one.
+    pub parent: Option<LogId>,
+}
+
+impl Origin {
+    pub fn find<'a>(&self, tablet: TabletId, map: &'a ClusterMap) -> Option<&'a TabletInfo> {
+        let onwards = KeyRange { start: self.start.clone(), end: None };
+        map.tables
+            .get(&self.table)?
+            .range::<_, Key>(&onwards)
+            .map(|(_, info)| &**info)
+            .find(|info| info.id == tablet)
+    }
+
+    /// Whether the tablet is not in the map, and never will be.
+    pub fn is_gone(&self, tablet: TabletId, map: &ClusterMap) -> bool {
+        let holder =
+            map.tablet_at(self.table, &self.start).map(|info| LogId { tablet: info.id, epoch: info.epoch });
+        let may_yet_split = holder.is_some() && holder == self.parent;
+        map.version >= self.map_version && !may_yet_split && self.find(tablet, map).is_none()
+    }
+
+    /// Whether the log is not its tablet's state, and never will be. Later maps agree.
+    pub fn is_superseded(&self, log: LogId, map: &ClusterMap) -> bool {
+        match self.find(log.tablet, map) {
+            Some(info) => {
+                info.epoch > log.epoch && info.log.as_ref().is_none_or(|open| open.epoch != log.epoch)
+            }
+            None => self.is_gone(log.tablet, map),
+        }
+    }
+}
+
+/// One store's part of one record.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shard<'a> {
+    /// Records count from 1 in each log.
+    pub record: u64,
+    pub position: u8,
+    /// The payload goes on in the next record.
+    pub continues: bool,
+    /// The record's length before coding.
+    pub len: u32,
+    #[serde(serialize_with = "as_bytes")]
+    pub bytes: &'a [u8],
+}
+
+/// News of one log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Append<'a> {
+    pub log: LogId,
+    /// A packed [`Origin`].
+    #[serde(serialize_with = "as_bytes")]
+    pub origin: &'a [u8],
+    /// Records up to here are saved, so a recovery that cannot find them must not go on.
+    pub saved: u64,
+    /// Records up to here are needless.
+    pub trimmed: u64,
+    /// A packed [`crate::Floor`], or nothing.
+    #[serde(serialize_with = "as_bytes")]
+    pub floor: &'a [u8],
+    /// Packed [`crate::Fence`]s, for all of `shards`.
+    #[serde(serialize_with = "as_bytes")]
+    pub fences: &'a [u8],
+    /// Packed [`Shard`]s.
+    #[serde(serialize_with = "as_bytes")]
+    pub shards: &'a [u8],
+}
+
+/// Answered, in order, once all that it added is durable.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Appends {
+    /// The run of the store that the logs' epochs name.
+    pub boot: BootId,
+    /// Packed [`Append`]s.
+    pub appends: Bytes,
+}
+
+/// Asks whether these logs are still unsealed. Answered from memory.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Confirm {
+    pub boot: BootId,
+    pub logs: Vec<LogId>,
+}
+
+/// The parts of a request that were refused, by their place in it. All others succeeded.
+pub type Verdict = Result<Vec<(u32, Refusal)>, Unable>;
+
+/// Why one log can go no further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("a later epoch has sealed it")]
+    Sealed,
+    #[error("token {0} is lower than one already seen for its key")]
+    Fenced(Token),
+}
+
+/// Why a store does nothing for a whole request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Unable {
+    #[error("it has restarted")]
+    Restarted,
+    #[error("its disk is full")]
+    DiskFull,
+    #[error("the logs it holds have filled their memory")]
+    MemoryFull,
+    #[error("its disk failed a write")]
+    Stopped,
+    #[error("it could not decode a request")]
+    Malformed,
+}
+
+/// Ends a log's appends and confirmations at this store, and reads one page of its shards.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Seal {
+    pub log: LogId,
+    pub origin: Origin,
+    /// The run of the store that the epoch names.
+    pub boot: BootId,
+    /// Zero, or an earlier reply's `next`.
+    pub page: u32,
+}
+
+/// Together, the pages hold every shard that the store has acknowledged or ever will.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// The run that answers. Pages of different runs do not add up.
+    pub boot: BootId,
+    pub standing: Standing,
+    pub saved: u64,
+    pub trimmed: u64,
+    /// Packed [`Shard`]s, in any order, perhaps repeated.
+    pub shards: Bytes,
+    pub next: Option<u32>,
+}
+
+/// What it means when a store lacks a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It never had it.
+    Intact,
+    /// It never had it, unless the store came back with an old disk, which nobody can tell.
+    Restarted,
+    /// Nothing: the disk was wiped or damaged.
+    Lost,
+}
+
+impl Call for Appends {
+    const METHOD: u16 = 0x100;
+    type Reply = Verdict;
+}
+
+impl Call for Confirm {
+    const METHOD: u16 = 0x101;
+    type Reply = Verdict;
+}
+
+impl Call for Seal {
+    const METHOD: u16 = 0x102;
+    /// `None` if the log is superseded.
+    type Reply = Option<Page>;
+}
+
+/// Adds a value to a packed list.
+pub fn pack(value: &impl Serialize, list: &mut Vec<u8>) {
+    postcard::to_io(value, list).expect("plain data fits in memory");
+}
+
+/// The values of a packed list. It ends after the first error.
+pub fn unpack<'a, T: Deserialize<'a>>(mut list: &'a [u8]) -> impl Iterator<Item = Result<T, Unable>> {
+    std::iter::from_fn(move || {
+        let rest = Some(std::mem::take(&mut list)).filter(|rest| !rest.is_empty())?;
+        Some(postcard::take_from_bytes(rest).or(Err(Unable::Malformed)).map(|(value, rest)| {
+            list = rest;
+            value
+        }))
+    })
+}
+
+/// Left to itself, serde would walk a slice one byte at a time.
+fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}

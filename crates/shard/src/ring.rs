@@ -1,0 +1,201 @@
+//! The journal's files. Each is filled with zeros ahead of time and then reused, so that a commit
+//! overwrites blocks and never waits for the file system's own journal.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lg_types::Host;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::Disk;
+use crate::disk::BLOCK;
+use crate::journal::Frame;
+
+const DIR: &str = "journal";
+const FULL_RETRY: Duration = Duration::from_millis(250);
+/// Free files beyond this many are deleted, slowly, since tails grow and shrink all the time.
+const KEPT_SPARES: usize = 4;
+const SHRINK_PAUSE: Duration = Duration::from_millis(250);
+
+pub(crate) struct Ring {
+    disk: Arc<dyn Disk>,
+    file_bytes: usize,
+    /// Oldest first. The last is being written.
+    used: VecDeque<UsedFile>,
+    /// Where the next frame goes.
+    offset: usize,
+    spares: watch::Sender<Spares>,
+}
+
+struct UsedFile {
+    name: String,
+    last_frame: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Spares {
+    names: Vec<String>,
+    next_number: u64,
+    no_space: bool,
+}
+
+impl Spares {
+    /// The journal has no file to go on to, and cannot make one.
+    pub fn is_full(&self) -> bool {
+        self.no_space && self.names.is_empty()
+    }
+}
+
+/// What an earlier run left.
+pub(crate) struct Found {
+    /// The needed frames, in order.
+    pub frames: Vec<Frame>,
+    /// A frame is missing before the last. A torn write can only cost the last one.
+    pub damaged: bool,
+}
+
+impl Ring {
+    pub async fn open(host: &Host, disk: Arc<dyn Disk>, file_bytes: usize) -> io::Result<(Ring, Found)> {
+        let (mut files, mut spares) = (Vec::new(), Spares::default());
+        for file in disk.list(DIR).await? {
+            let Ok(number) = file.name.parse::<u64>() else { continue };
+            spares.next_number = spares.next_number.max(number + 1);
+            let name = format!("{DIR}/{}", file.name);
+            let data = disk.read(&name, 0, usize::MAX).await?;
+            files.push((name, file.len as usize, host.blocking(move || scan(&data)).await?));
+        }
+        let all = || files.iter().flat_map(|(_, _, frames)| frames);
+        // The first block of a file is never inside another frame, so its salt is the true one.
+        let salt = all().min_by_key(|(offset, _)| *offset).map(|(_, frame)| frame.salt);
+        let genuine = || all().map(|(_, frame)| frame).filter(|frame| Some(frame.salt) == salt);
+        let (oldest, last) =
+            genuine().max_by_key(|frame| frame.number).map_or((1, 0), |last| (last.oldest, last.number));
+        let is_needed = |frame: &Frame| Some(frame.salt) == salt && frame.number >= oldest;
+
+        let (mut used, mut frames) = (Vec::new(), Vec::new());
+        for (name, len, found) in &files {
+            let needed: Vec<Frame> = found.iter().map(|(_, frame)| frame.clone()).filter(is_needed).collect();
+            // A killed process may have left a file that was never synced.
+            disk.sync(name).await?;
+            match needed.iter().map(|frame| frame.number).max() {
+                Some(last_frame) => used.push(UsedFile { name: name.clone(), last_frame }),
+                None if *len >= file_bytes => spares.names.push(name.clone()),
+                None => disk.remove(name).await?,
+            }
+            frames.extend(needed);
+        }
+        used.sort_by_key(|file| file.last_frame);
+        frames.sort_by_key(|frame| frame.number);
+        let damaged = !frames.iter().map(|frame| frame.number).eq(oldest..=last);
+        let ring = Ring {
+            disk,
+            file_bytes,
+            used: used.into(),
+            offset: file_bytes,
+            spares: watch::Sender::new(spares),
+        };
+        Ok((ring, Found { frames, damaged }))
+    }
+
+    pub fn spares(&self) -> watch::Receiver<Spares> {
+        self.spares.subscribe()
+    }
+
+    /// If the files are much larger than what is needed of them, the last frame of the oldest.
+    /// At three to one, at most a third of what is written is a copy.
+    pub fn frame_to_release(&self, needed_bytes: usize) -> Option<u64> {
+        (self.used.len() > 4 + 3 * needed_bytes / self.file_bytes).then(|| self.used[0].last_frame)
+    }
+
+    /// Returns once the frame is durable. On a full disk it waits.
+    pub async fn write(&mut self, frame: Frame) -> io::Result<()> {
+        if self.offset + frame.blocks.len() > self.file_bytes {
+            let _ = self.spares.subscribe().wait_for(|spares| !spares.names.is_empty()).await;
+            let Some(name) = take_spare(&self.spares) else { return Box::pin(self.write(frame)).await };
+            self.used.push_back(UsedFile { name, last_frame: 0 });
+            self.offset = 0;
+        }
+        let file = self.used.back_mut().expect("a file is being written");
+        let (offset, len) = (self.offset as u64, frame.blocks.len());
+        if len <= self.file_bytes {
+            self.disk.overwrite(&file.name, offset, frame.blocks).await?;
+        } else {
+            while !has_room(self.disk.write(&file.name, offset, frame.blocks.clone()).await)? {
+                sleep(FULL_RETRY).await;
+            }
+            self.disk.sync(&file.name).await?;
+        }
+        (file.last_frame, self.offset) = (frame.number, self.offset + len);
+        while let Some(file) = self.used.pop_front_if(|file| file.last_frame < frame.oldest) {
+            self.spares.send_modify(|spares| spares.names.push(file.name));
+        }
+        Ok(())
+    }
+
+    /// Keeps a file ready for [`Ring::write`], and deletes a surplus. It ends only if the disk fails.
+    pub fn keep_spares(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        let (disk, file_bytes, spares) = (self.disk.clone(), self.file_bytes, self.spares.clone());
+        async move {
+            loop {
+                let _ = spares
+                    .subscribe()
+                    .wait_for(|spares| !(1..=KEPT_SPARES).contains(&spares.names.len()))
+                    .await;
+                if spares.borrow().names.is_empty() {
+                    create_spare(&*disk, file_bytes, &spares).await?;
+                    continue;
+                }
+                sleep(SHRINK_PAUSE).await;
+                let surplus = spares.borrow().names.len() > KEPT_SPARES;
+                if let Some(name) = surplus.then(|| take_spare(&spares)).flatten() {
+                    disk.remove(&name).await?;
+                }
+            }
+        }
+    }
+}
+
+async fn create_spare(disk: &dyn Disk, file_bytes: usize, spares: &watch::Sender<Spares>) -> io::Result<()> {
+    let name = format!("{DIR}/{:06}", spares.borrow().next_number);
+    if has_room(disk.write(&name, 0, vec![0; file_bytes].into()).await)? {
+        disk.sync(&name).await?;
+        spares.send_modify(|spares| {
+            spares.names.push(name);
+            spares.next_number += 1;
+            spares.no_space = false;
+        });
+    } else {
+        spares.send_modify(|spares| spares.no_space = true);
+        sleep(FULL_RETRY).await;
+    }
+    Ok(())
+}
+
+fn take_spare(spares: &watch::Sender<Spares>) -> Option<String> {
+    let mut name = None;
+    spares.send_modify(|spares| name = spares.names.pop());
+    name
+}
+
+fn has_room(written: io::Result<()>) -> io::Result<bool> {
+    match written {
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(false),
+        other => other.map(|()| true),
+    }
+}
+
+/// Every whole frame in a file, with its offset: also those after a bad one, and those of earlier laps.
+fn scan(data: &Bytes) -> io::Result<Vec<(usize, Frame)>> {
+    let (mut frames, mut offset) = (Vec::new(), 0);
+    while offset < data.len() {
+        let frame = Frame::parse(&data.slice(offset..))?;
+        let size = frame.as_ref().map_or(BLOCK, |frame| frame.blocks.len());
+        frames.extend(frame.map(|frame| (offset, frame)));
+        offset += size;
+    }
+    Ok(frames)
+}

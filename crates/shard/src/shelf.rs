@@ -1,0 +1,300 @@
+//! What a store holds, and the rules for adding to it.
+//!
+//! Every change is also pushed to the journal's queue, and each piece of state remembers the frame
+//! that holds it. To free an old file, the shelf pushes again what still depends on it.
+//!
+//! Seals need no journal. An epoch names this run of the store, so a restart seals every log.
+
+use lg_types::cluster::ClusterMap;
+use lg_types::{BootId, Epoch, HashMap, TabletId};
+use serde::{Deserialize, Serialize};
+
+use crate::fence::Fences;
+use crate::journal::{Frame, Queue};
+use crate::protocol::{Append, LogId, Origin, Page, Refusal, Seal, Shard, Standing, Unable, pack, unpack};
+use crate::tail::Tail;
+use crate::{Fence, Floor};
+
+/// Recovery shares its lane with commits, which wait behind one page at most.
+const PAGE_BYTES: usize = 256 << 10;
+/// A log that has outlived this many restarts of a store treats that store as lost.
+const BOOTS_KEPT: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+enum Entry<'a> {
+    /// The runs whose writes this journal holds in full.
+    Boots(Vec<BootId>),
+    /// Its floor is left out, and follows as `Fences`.
+    #[serde(borrow)]
+    Append(Append<'a>),
+    Fences {
+        tablet: TabletId,
+        origin: Origin,
+        floor: Floor,
+        raised: Vec<Fence>,
+    },
+}
+
+pub(crate) struct Shelf {
+    pub queue: Queue,
+    boot: BootId,
+    boots: Vec<BootId>,
+    boots_frame: u64,
+    tablets: HashMap<TabletId, Tablet>,
+    bytes: usize,
+}
+
+/// Stays as long as the tablet is in the map, so fences outlive its logs.
+struct Tablet {
+    origin: Origin,
+    fences: Fences,
+    fences_frame: u64,
+    logs: Vec<Log>,
+}
+
+struct Log {
+    epoch: Epoch,
+    sealed: bool,
+    saved: u64,
+    trimmed: u64,
+    /// The frame that holds `saved` and `trimmed`, or `u64::MAX`.
+    frame: u64,
+    tail: Tail,
+}
+
+impl Shelf {
+    pub fn replay(boot: BootId, frames: &[Frame], damaged: bool, queue: Queue) -> Result<Shelf, Unable> {
+        let mut shelf =
+            Shelf { queue, boot, boots: Vec::new(), boots_frame: 0, tablets: HashMap::default(), bytes: 0 };
+        for frame in frames {
+            unpack(frame.entries()).try_for_each(|entry| shelf.replay_entry(entry?, frame.number))?;
+        }
+        for log in shelf.tablets.values_mut().flat_map(|tablet| &mut tablet.logs) {
+            log.sealed = true;
+            log.tail.tidy(log.trimmed);
+        }
+        shelf.bytes = shelf.tablets.values().map(Tablet::bytes).sum();
+        shelf.boots.insert(0, boot);
+        shelf.boots.truncate(if damaged { 1 } else { BOOTS_KEPT });
+        shelf.boots_frame = shelf.queue.push(&Entry::Boots(shelf.boots.clone()));
+        Ok(shelf)
+    }
+
+    fn replay_entry(&mut self, entry: Entry, frame: u64) -> Result<(), Unable> {
+        match entry {
+            Entry::Boots(boots) => self.boots = boots,
+            Entry::Append(append) => {
+                let origin = decode(append.origin)?;
+                let tablet = self.tablets.entry(append.log.tablet).or_insert_with(|| Tablet::new(origin));
+                unpack(append.fences).try_for_each(|fence| fence.map(|fence| tablet.fences.raise(fence)))?;
+                tablet.hold(&append, last_record(append.shards)?, frame);
+            }
+            Entry::Fences { tablet, origin, floor, raised } => {
+                let tablet = self.tablets.entry(tablet).or_insert_with(|| Tablet::new(origin));
+                tablet.fences.rest_on(floor);
+                raised.into_iter().for_each(|fence| tablet.fences.raise(fence));
+                tablet.fences_frame = frame;
+            }
+        }
+        Ok(())
+    }
+
+    /// About how much is held, both in memory and in the journal.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn confirms(&self, id: LogId) -> bool {
+        let tablet = self.tablets.get(&id.tablet);
+        tablet.and_then(|tablet| tablet.log(id.epoch)).is_some_and(|log| !log.sealed)
+    }
+
+    /// The caller acknowledges once the queue's last frame is durable.
+    pub fn append(&mut self, append: &Append, map: &ClusterMap) -> Result<Option<Refusal>, Unable> {
+        let id = append.log;
+        // A log that is not here may be new, or may have been sealed and dropped. The map tells which.
+        if !self.confirms(id) && self.admit(id, &decode(append.origin)?, map).is_none_or(|log| log.sealed) {
+            return Ok(Some(Refusal::Sealed));
+        }
+        let tablet = self.tablets.get_mut(&id.tablet).expect("the log was admitted");
+        self.bytes -= tablet.bytes();
+        let outcome = tablet.append(append, &mut self.queue);
+        self.bytes += tablet.bytes();
+        outcome
+    }
+
+    pub fn seal(&mut self, seal: &Seal, map: &ClusterMap) -> Option<Page> {
+        let (boot, standing) = match self.boots.iter().position(|&boot| boot == seal.boot) {
+            Some(0) => (self.boot, Standing::Intact),
+            Some(_) => (self.boot, Standing::Restarted),
+            None => (self.boot, Standing::Lost),
+        };
+        let log = self.admit(seal.log, &seal.origin, map)?;
+        log.sealed = true;
+        let (shards, next) = log.tail.page(seal.page as usize, PAGE_BYTES);
+        let next = next.map(|chunk| chunk as u32);
+        Some(Page { boot, standing, saved: log.saved, trimmed: log.trimmed, shards: shards.into(), next })
+    }
+
+    /// Finds or adds a log, unless it is superseded.
+    fn admit(&mut self, id: LogId, origin: &Origin, map: &ClusterMap) -> Option<&mut Log> {
+        if origin.is_superseded(id, map) {
+            return None;
+        }
+        let held = self.tablets.get(&id.tablet).map_or(0, Tablet::bytes);
+        let tablet = self.tablets.entry(id.tablet).or_insert_with(|| Tablet::new(origin.clone()));
+        tablet.log_or_new(id.epoch);
+        self.bytes += tablet.bytes() - held;
+        Some(tablet.log_or_new(id.epoch))
+    }
+
+    /// Drops the logs and tablets that the map has left behind.
+    pub fn sweep(&mut self, map: &ClusterMap) {
+        self.tablets.retain(|&id, Tablet { origin, logs, .. }| {
+            logs.retain(|log| !origin.is_superseded(LogId { tablet: id, epoch: log.epoch }, map));
+            !logs.is_empty() || !origin.is_gone(id, map)
+        });
+        self.bytes = self.tablets.values().map(Tablet::bytes).sum();
+    }
+
+    /// Pushes again about `budget` bytes that depend on frames up to `through`. Once none are left, it
+    /// releases those frames.
+    pub fn relocate(&mut self, through: u64, mut budget: usize) {
+        let queue = &mut self.queue;
+        if self.boots_frame <= through {
+            self.boots_frame = queue.push(&Entry::Boots(self.boots.clone()));
+        }
+        for (&id, tablet) in &mut self.tablets {
+            if tablet.fences_frame <= through {
+                tablet.push_fences(id, queue);
+                budget = budget.saturating_sub(tablet.fences.bytes());
+            }
+            for log in &mut tablet.logs {
+                log.relocate(id, &tablet.origin, through, &mut budget, queue);
+            }
+            if budget == 0 {
+                return;
+            }
+        }
+        queue.release_through(through);
+    }
+}
+
+impl Tablet {
+    fn new(origin: Origin) -> Tablet {
+        Tablet { origin, fences: Fences::default(), fences_frame: u64::MAX, logs: Vec::new() }
+    }
+
+    fn bytes(&self) -> usize {
+        let overhead = 100 + self.origin.start.len();
+        self.logs.iter().map(|log| overhead + log.tail.bytes()).sum::<usize>()
+            + overhead
+            + self.fences.bytes()
+    }
+
+    fn log(&self, epoch: Epoch) -> Option<&Log> {
+        self.logs.iter().find(|log| log.epoch == epoch)
+    }
+
+    fn log_or_new(&mut self, epoch: Epoch) -> &mut Log {
+        let index = self.logs.iter().position(|log| log.epoch == epoch).unwrap_or_else(|| {
+            self.logs.push(Log {
+                epoch,
+                sealed: false,
+                saved: 0,
+                trimmed: 0,
+                frame: u64::MAX,
+                tail: Tail::default(),
+            });
+            self.logs.len() - 1
+        });
+        &mut self.logs[index]
+    }
+
+    fn append(&mut self, append: &Append, queue: &mut Queue) -> Result<Option<Refusal>, Unable> {
+        let last_record = last_record(append.shards)?;
+        if !append.floor.is_empty() {
+            self.fences.lift(decode(append.floor)?);
+            self.push_fences(append.log.tablet, queue);
+        }
+        for fence in unpack::<Fence>(append.fences) {
+            let fence = fence?;
+            if !self.fences.allows(&fence) {
+                return Ok(Some(Refusal::Fenced(fence.token)));
+            }
+            self.fences.raise(fence);
+        }
+        let frame = queue.push(&Entry::Append(Append { floor: &[], ..*append }));
+        self.hold(append, last_record, frame);
+        Ok(None)
+    }
+
+    fn hold(&mut self, append: &Append, last_record: u64, frame: u64) {
+        if !append.fences.is_empty() {
+            self.fences_frame = self.fences_frame.min(frame);
+        }
+        let log = self.log_or_new(append.log.epoch);
+        // An append that came late carries older figures, and must not stand in for the newer ones.
+        if append.saved >= log.saved && append.trimmed >= log.trimmed {
+            log.frame = frame;
+        }
+        log.saved = log.saved.max(append.saved);
+        if append.trimmed > log.trimmed {
+            log.trimmed = append.trimmed;
+            log.tail.trim(log.trimmed);
+        }
+        if last_record > log.trimmed {
+            log.tail.add(append.shards, last_record, frame);
+        }
+    }
+
+    fn push_fences(&mut self, tablet: TabletId, queue: &mut Queue) {
+        let (floor, raised) = (self.fences.floor().clone(), self.fences.raised().collect());
+        self.fences_frame = queue.push(&Entry::Fences { tablet, origin: self.origin.clone(), floor, raised });
+    }
+}
+
+impl Log {
+    fn relocate(
+        &mut self,
+        tablet: TabletId,
+        origin: &Origin,
+        through: u64,
+        budget: &mut usize,
+        queue: &mut Queue,
+    ) {
+        let (log, saved, trimmed) = (LogId { tablet, epoch: self.epoch }, self.saved, self.trimmed);
+        let mut push = |shards: &[u8]| {
+            let mut packed = Vec::new();
+            pack(origin, &mut packed);
+            queue.push(&Entry::Append(Append {
+                log,
+                origin: &packed,
+                saved,
+                trimmed,
+                floor: &[],
+                fences: &[],
+                shards,
+            }))
+        };
+        for chunk in self.tail.chunks_mut().filter(|chunk| chunk.frame <= through) {
+            if *budget == 0 {
+                return;
+            }
+            chunk.frame = push(&chunk.shards);
+            self.frame = chunk.frame;
+            *budget = budget.saturating_sub(chunk.shards.len());
+        }
+        if self.frame <= through {
+            self.frame = push(&[]);
+        }
+    }
+}
+
+fn last_record(shards: &[u8]) -> Result<u64, Unable> {
+    unpack::<Shard>(shards).try_fold(0, |last, shard| Ok(shard?.record.max(last)))
+}
+
+fn decode<'a, T: Deserialize<'a>>(packed: &'a [u8]) -> Result<T, Unable> {
+    postcard::from_bytes(packed).or(Err(Unable::Malformed))
+}

@@ -1,0 +1,223 @@
+//! Joins the shelf to the network and the disk. Whatever arrives during one write shares the next.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_mux::{Net, Responder};
+use lg_types::cluster::ClusterMap;
+use lg_types::{BootId, Host};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+
+use crate::Disk;
+use crate::journal::Queue;
+use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, unpack};
+use crate::ring::{Ring, Spares};
+use crate::shelf::Shelf;
+
+/// A write that takes this long is worth an operator's notice.
+const STALLED: Duration = Duration::from_secs(2);
+/// The map can change hundreds of times a second, and a sweep visits every log.
+const SWEEP_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The size of each journal file, in whole blocks. An idle store keeps two, a busy one at least six.
+    pub file_bytes: usize,
+    /// Shards are refused once the untrimmed logs hold this much. Owners normally keep them far smaller.
+    pub max_held_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config { file_bytes: 1 << 20, max_held_bytes: 2 << 30 }
+    }
+}
+
+/// A handle on this node's store. Cheap to clone.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    boot: BootId,
+    config: Config,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    spares: watch::Receiver<Spares>,
+    state: Mutex<State>,
+    work: Notify,
+    failure: watch::Sender<Option<String>>,
+}
+
+struct State {
+    shelf: Shelf,
+    durable_frame: u64,
+    writing_since: Option<Instant>,
+    /// Replies, each with the frame that must be durable first.
+    waiting: VecDeque<(u64, Verdict, Responder<Verdict>)>,
+}
+
+impl Store {
+    /// Reads the journal and starts serving.
+    pub async fn start(
+        host: Arc<Host>,
+        net: Net,
+        disk: Arc<dyn Disk>,
+        map: watch::Receiver<Arc<ClusterMap>>,
+        config: Config,
+    ) -> io::Result<Store> {
+        let (ring, found) = Ring::open(&host, disk, config.file_bytes).await?;
+        if found.damaged {
+            tracing::warn!("the journal is damaged; other stores will stand in for what it lost");
+        }
+        let last = found.frames.last().map(|frame| (frame.salt, frame.number, frame.oldest));
+        let (salt, durable_frame, oldest) = last.unwrap_or_else(|| (host.random(), 0, 1));
+        let (boot, queue) = (host.boot, Queue::new(salt, durable_frame, oldest, config.file_bytes / 4));
+        let shelf = host.blocking(move || Shelf::replay(boot, &found.frames, found.damaged, queue)).await;
+        let shelf =
+            shelf.map_err(|_| io::Error::other("the journal holds an entry that cannot be decoded"))?;
+        let state = Mutex::new(State { shelf, durable_frame, writing_since: None, waiting: VecDeque::new() });
+        let (work, failure) = (Notify::new(), watch::Sender::new(None));
+        let shared = Arc::new(Shared { boot, config, map, spares: ring.spares(), state, work, failure });
+
+        let store = shared.clone();
+        net.serve::<Appends>(move |_, request, responder| store.append(&request, responder));
+        let store = shared.clone();
+        net.serve::<Confirm>(move |_, request, responder| responder.reply(&store.confirm(&request)));
+        let store = shared.clone();
+        net.serve::<Seal>(move |_, seal, responder| {
+            let page = store.state.lock().shelf.seal(&seal, &store.map.borrow());
+            responder.reply(&page);
+        });
+        tokio::spawn(shared.clone().sweep());
+        tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
+        tokio::spawn(shared.clone().stop_after(shared.clone().commit(ring)));
+        Ok(Store(shared))
+    }
+
+    /// Why it takes no appends, in words for an operator.
+    pub fn trouble(&self) -> Option<String> {
+        let state = self.0.state.lock();
+        let stalled = state.writing_since.is_some_and(|since| since.elapsed() >= STALLED);
+        let unable = self.0.check_disk().and_then(|()| self.0.check_memory(&state)).err();
+        unable.map(|unable| unable.to_string()).or(stalled.then(|| "its disk has stalled".to_owned()))
+    }
+
+    /// Waits until the disk fails a write, and gives the cause. Only a restart makes the store write again.
+    pub async fn stopped(&self) -> String {
+        let mut failure = self.0.failure.subscribe();
+        let cause = failure.wait_for(Option::is_some).await.expect("the sender is in self");
+        cause.clone().unwrap_or_default()
+    }
+
+    /// The size of the untrimmed logs and their fences.
+    pub fn held_bytes(&self) -> usize {
+        self.0.state.lock().shelf.bytes()
+    }
+}
+
+impl Shared {
+    fn append(&self, request: &Appends, responder: Responder<Verdict>) {
+        let state = &mut *self.state.lock();
+        let verdict = self.judge(request, state);
+        let frame = state.shelf.queue.last();
+        if verdict.is_err() || frame == state.durable_frame {
+            responder.reply(&verdict);
+        } else {
+            state.waiting.push_back((frame, verdict, responder));
+        }
+        if state.writing_since.is_none() {
+            self.work.notify_one();
+        }
+    }
+
+    fn judge(&self, request: &Appends, state: &mut State) -> Verdict {
+        self.check_boot(request.boot)?;
+        self.check_disk()?;
+        let (map, mut refused) = (self.map.borrow(), Vec::new());
+        for (index, append) in (0..).zip(unpack::<Append>(&request.appends)) {
+            let append = append?;
+            if !append.shards.is_empty() {
+                self.check_memory(state)?;
+            }
+            refused.extend(state.shelf.append(&append, &map)?.map(|refusal| (index, refusal)));
+        }
+        Ok(refused)
+    }
+
+    fn confirm(&self, request: &Confirm) -> Verdict {
+        self.check_boot(request.boot)?;
+        let shelf = &self.state.lock().shelf;
+        let sealed = (0..).zip(&request.logs).filter(|&(_, &log)| !shelf.confirms(log));
+        Ok(sealed.map(|(index, _)| (index, Refusal::Sealed)).collect())
+    }
+
+    /// This run may have an old disk, and has forgotten its seals, so it acts for no earlier one.
+    fn check_boot(&self, named: BootId) -> Result<(), Unable> {
+        if named == self.boot { Ok(()) } else { Err(Unable::Restarted) }
+    }
+
+    fn check_disk(&self) -> Result<(), Unable> {
+        match (self.failure.borrow().is_some(), self.spares.borrow().is_full()) {
+            (true, _) => Err(Unable::Stopped),
+            (false, true) => Err(Unable::DiskFull),
+            (false, false) => Ok(()),
+        }
+    }
+
+    fn check_memory(&self, state: &State) -> Result<(), Unable> {
+        if state.shelf.bytes() < self.config.max_held_bytes { Ok(()) } else { Err(Unable::MemoryFull) }
+    }
+
+    async fn commit(self: Arc<Self>, mut ring: Ring) -> io::Result<()> {
+        loop {
+            let frame = {
+                let State { shelf, writing_since, .. } = &mut *self.state.lock();
+                if let Some(frame) =
+                    ring.frame_to_release(shelf.bytes()).filter(|&frame| frame >= shelf.queue.oldest())
+                {
+                    shelf.relocate(frame, self.config.file_bytes / 8);
+                }
+                let frame = shelf.queue.pop();
+                *writing_since = frame.as_ref().map(|_| Instant::now());
+                frame
+            };
+            let Some(frame) = frame else {
+                self.work.notified().await;
+                continue;
+            };
+            let number = frame.number;
+            ring.write(frame).await?;
+            let state = &mut *self.state.lock();
+            state.durable_frame = number;
+            while let Some((_, verdict, responder)) =
+                state.waiting.pop_front_if(|(frame, ..)| *frame <= number)
+            {
+                responder.reply(&verdict);
+            }
+        }
+    }
+
+    async fn stop_after(self: Arc<Self>, disk_work: impl Future<Output = io::Result<()>>) {
+        let Err(error) = disk_work.await else { return };
+        tracing::error!("the shard store has stopped: {error}");
+        let state = &mut *self.state.lock();
+        self.failure.send_replace(Some(error.to_string()));
+        state.waiting.drain(..).for_each(|(_, _, responder)| responder.reply(&Err(Unable::Stopped)));
+    }
+
+    async fn sweep(self: Arc<Self>) {
+        let mut changes = self.map.clone();
+        loop {
+            let map = changes.borrow_and_update().clone();
+            self.state.lock().shelf.sweep(&map);
+            self.work.notify_one();
+            sleep(SWEEP_PAUSE).await;
+            if changes.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The shards that a store holds of one log.
+//!
+//! They stay in memory, since tails are short and a takeover wants them at once. They are packed into
+//! chunks, so that an append seldom allocates, and so that trimming and copying take few steps.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::protocol::{Shard, pack, unpack};
+
+const CHUNK_BYTES: usize = 32 << 10;
+
+#[derive(Default)]
+pub(crate) struct Tail {
+    chunks: VecDeque<Chunk>,
+    bytes: usize,
+}
+
+pub(crate) struct Chunk {
+    /// The journal holds all of the chunk in this frame and later ones.
+    pub frame: u64,
+    pub shards: Vec<u8>,
+    last_record: u64,
+}
+
+impl Tail {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn chunks_mut(&mut self) -> impl Iterator<Item = &mut Chunk> {
+        self.chunks.iter_mut()
+    }
+
+    /// Takes packed shards, of which the highest is of `last_record`.
+    pub fn add(&mut self, shards: &[u8], last_record: u64, frame: u64) {
+        self.bytes += shards.len();
+        match self.chunks.back_mut() {
+            Some(chunk) if chunk.shards.len() + shards.len() <= CHUNK_BYTES => {
+                chunk.shards.extend_from_slice(shards);
+                chunk.last_record = chunk.last_record.max(last_record);
+                chunk.frame = chunk.frame.min(frame);
+            }
+            _ => self.chunks.push_back(Chunk { frame, shards: shards.to_vec(), last_record }),
+        }
+    }
+
+    pub fn trim(&mut self, through: u64) {
+        self.chunks.retain(|chunk| chunk.last_record > through);
+        if let Some(first) = self.chunks.front_mut() {
+            let all = std::mem::take(&mut first.shards);
+            let kept = unpack::<Shard>(&all).flatten().filter(|shard| shard.record > through);
+            kept.for_each(|shard| pack(&shard, &mut first.shards));
+        }
+        self.bytes = self.chunks.iter().map(|chunk| chunk.shards.len()).sum();
+    }
+
+    /// Keeps the newest copy of each shard after `trimmed`. The journal may hold several.
+    pub fn tidy(&mut self, trimmed: u64) {
+        let chunks = std::mem::take(self).chunks;
+        let mut newest = BTreeMap::new();
+        for chunk in &chunks {
+            for shard in unpack::<Shard>(&chunk.shards).flatten().filter(|shard| shard.record > trimmed) {
+                newest.insert((shard.record, shard.position), (shard, chunk.frame));
+            }
+        }
+        let mut packed = Vec::new();
+        for (shard, frame) in newest.into_values() {
+            packed.clear();
+            pack(&shard, &mut packed);
+            self.add(&packed, shard.record, frame);
+        }
+    }
+
+    /// About `bytes` of shards from chunk `first` on, and the chunk to go on from.
+    pub fn page(&self, first: usize, bytes: usize) -> (Vec<u8>, Option<usize>) {
+        let mut page = Vec::new();
+        for (index, chunk) in self.chunks.iter().enumerate().skip(first) {
+            if page.len() >= bytes {
+                return (page, Some(index));
+            }
+            page.extend_from_slice(&chunk.shards);
+        }
+        (page, None)
+    }
+}
