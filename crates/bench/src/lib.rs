@@ -1,1 +1,24 @@
-//! Load generators and their answer checkers.
+//! Load generators and their answer checkers. They use only SQL, as any client would.
+
+pub mod main_job;
+
+use clap::Subcommand;
+
+#[derive(Debug, Subcommand)]
+pub enum Workload {
+    /// Leased updates under analyst load, with every answer checked.
+    MainJob(main_job::Options),
+}
+
+impl Workload {
+    /// Prints the report, and fails if any answer was wrong or a healthy lease was lost.
+    pub async fn run(self) -> anyhow::Result<()> {
+        let Workload::MainJob(options) = self;
+        let report = main_job::run(&options).await?;
+        match options.json {
+            true => println!("{}", serde_json::to_string(&report)?),
+            false => print!("{report}"),
+        }
+        report.verdict()
+    }
+}

@@ -111,6 +111,7 @@ impl Committing<'_> {
         let prepares = participants.iter().map(|(table, range)| async {
             let footprint = self.footprint(*table);
             let prepare = |leg: &Leg<Span>| {
+                self.holder.visit(&leg.tablet);
                 let Commit { once, txn, writes } = self.commit_at(footprint, &leg.tablet);
                 Prepare { once, txn, writes, participants: participants.clone() }
             };
@@ -125,7 +126,13 @@ impl Committing<'_> {
         if !outcome.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             let commit = outcome.as_ref().ok().copied();
             self.gateway.host.clock.observe(commit.unwrap_or_default());
-            tokio::spawn(decide(self.gateway.clone(), self.identity, self.holder, participants, commit));
+            self.gateway.runtime.spawn(decide(
+                self.gateway.clone(),
+                self.identity,
+                self.holder,
+                participants,
+                commit,
+            ));
         }
         outcome.map(drop)
     }

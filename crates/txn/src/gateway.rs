@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::Net;
+use lg_tablet::protocol::Retire;
 use lg_types::cluster::{Command, Control, ControlUnavailable};
-use lg_types::{Host, Result, TableId, error};
+use lg_types::{Host, KeyRange, Result, SqlState, TableId, error};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
+use crate::Table;
 use crate::holder::Holders;
 use crate::once::Unsettled;
 use crate::snapshot::Snapshots;
@@ -17,6 +20,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(250);
 
 pub struct Gateway {
     pub host: Arc<Host>,
+    pub(crate) runtime: Handle,
     pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
     pub(crate) holders: Holders,
@@ -30,6 +34,7 @@ impl Gateway {
     pub fn start(host: Arc<Host>, net: Net, control: Arc<dyn Control>) -> Arc<Gateway> {
         let gateway = Arc::new(Gateway {
             host,
+            runtime: Handle::current(),
             net,
             control,
             holders: Holders::default(),
@@ -66,6 +71,11 @@ impl Gateway {
 
     /// Destroys storage that no committed catalog row names.
     pub async fn drop_table(&self, table: TableId) -> Result<()> {
+        // A transaction that prepared here must be decided while its votes can still be asked for.
+        match self.ask_each(Table::system(table), &KeyRange::default(), |_| Retire).await {
+            Err(dropped) if dropped.state == SqlState::STALE_PLAN => return Ok(()),
+            retired => retired?,
+        };
         self.propose(Command::DropTable { table }).await
     }
 

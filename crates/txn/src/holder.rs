@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lg_mux::Lane;
-use lg_tablet::protocol::{KeepAlive, Unlock};
+use lg_tablet::protocol::{KeepAlive, TRANSACTION_TERM, Unlock};
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, Result, TabletId, TxnId, error};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::Gateway;
 use crate::gateway::TICK;
+use crate::{Gateway, Table};
 
 #[derive(Default)]
 pub(crate) struct Holders(pub Mutex<HashMap<TxnId, Holding>>);
@@ -90,13 +90,9 @@ impl Holder {
 
     /// Fails this transaction's queued requests.
     pub fn leave_queues(&self) {
-        self.unlock(&self.with(|holding| holding.tablets.clone()), true);
-    }
-
-    fn unlock(&self, tablets: &BTreeMap<TabletId, Arc<TabletInfo>>, keep_leases: bool) {
-        for tablet in tablets.values() {
+        for tablet in self.with(|holding| holding.tablets.clone()).values() {
             // On the lane of the requests that it undoes, so that it cannot overtake them.
-            self.gateway.tell(tablet, Lane::Commit, &Unlock { txn: self.id, keep_leases });
+            self.gateway.tell(tablet, Lane::Commit, &Unlock { txn: self.id, keep_leases: true });
         }
     }
 }
@@ -118,7 +114,18 @@ impl Drop for Queued<'_> {
 impl Drop for Holder {
     fn drop(&mut self) {
         let holding = self.gateway.holders.0.lock().remove(&self.id);
-        self.unlock(&holding.expect("registered until dropped").tablets, false);
+        for tablet in holding.expect("registered until dropped").tablets.into_values() {
+            let (gateway, txn) = (self.gateway.clone(), self.id);
+            // Asked, not told: leases follow a tablet that moves, and would block others for a whole term.
+            self.gateway.runtime.spawn(async move {
+                let unlock = |_: &_| Unlock { txn, keep_leases: false };
+                timeout(
+                    TRANSACTION_TERM,
+                    gateway.ask_each(Table::system(tablet.table), &tablet.range, unlock),
+                )
+                .await
+            });
+        }
     }
 }
 

@@ -1,0 +1,315 @@
+//! Offers orders at their planned times, whether or not earlier ones have been answered.
+//!
+//! Each thread has its own arrivals and its own pool of connections. Latency runs from the planned
+//! arrival to the acknowledgement, so time in the queue and in retries counts.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use fastrand::Rng;
+use futures::future::try_join_all;
+use lg_client::Client;
+use lg_types::SqlState;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::{JoinHandle, LocalSet, spawn_local};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::Shared;
+use super::orders::{Attempt, saved_nothing};
+use super::report::Timings;
+use super::traffic::{Order, REQUESTS_PER_UPDATE};
+
+/// An order that is unanswered this long after its arrival has failed.
+const DEADLINE: Duration = Duration::from_secs(10);
+/// An insert keeps trying for longer, since later traffic relies on its row.
+const INSERT_DEADLINE: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy)]
+pub enum Pace {
+    /// Leased updates a second, in a Poisson stream.
+    Open(f64),
+    /// Each connection takes a new order as soon as it is free.
+    Closed,
+}
+
+/// What came of the orders that arrived while measuring.
+#[derive(Default)]
+pub struct Outcomes {
+    pub elapsed: Duration,
+    pub updates: Timings,
+    pub reads: Timings,
+    pub other_writes: Timings,
+    /// Leased updates, by the second of their arrival.
+    pub by_second: Vec<Timings>,
+    /// Acknowledged before measuring stopped, whenever they arrived.
+    pub updates_in_time: u64,
+    /// By SQLSTATE, retried or not.
+    pub errors: BTreeMap<String, u64>,
+}
+
+impl Outcomes {
+    fn add(&mut self, other: Outcomes) {
+        self.updates.add(&other.updates);
+        self.reads.add(&other.reads);
+        self.other_writes.add(&other.other_writes);
+        self.updates_in_time += other.updates_in_time;
+        self.by_second.resize_with(self.by_second.len().max(other.by_second.len()), Timings::default);
+        self.by_second.iter_mut().zip(&other.by_second).for_each(|(own, other)| own.add(other));
+        other.errors.into_iter().for_each(|(state, count)| *self.errors.entry(state).or_default() += count);
+    }
+}
+
+#[derive(Default)]
+struct Signals {
+    measuring_since: OnceLock<Instant>,
+    stopped: AtomicBool,
+}
+
+pub struct Traffic {
+    signals: Arc<Signals>,
+    threads: Vec<JoinHandle<Result<Outcomes>>>,
+}
+
+/// Returns once every connection is open.
+pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
+    let cores = std::thread::available_parallelism()?.get() as u32;
+    let connections = job.options.connections;
+    let threads = job.options.threads.unwrap_or(cores.div_ceil(4)).min(connections);
+    let pace = match pace {
+        Pace::Open(updates) => Pace::Open(updates / f64::from(threads)),
+        Pace::Closed => Pace::Closed,
+    };
+    let mut traffic = Traffic { signals: Arc::default(), threads: Vec::new() };
+    let mut connected = Vec::new();
+    for thread in 0..threads {
+        let share = connections * thread / threads..connections * (thread + 1) / threads;
+        let (job, signals, (ready, is_ready)) = (job.clone(), traffic.signals.clone(), oneshot::channel());
+        connected.push(is_ready);
+        traffic.threads.push(tokio::task::spawn_blocking(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            LocalSet::new().block_on(&runtime, async {
+                let connect =
+                    async |mut node: usize| job.connect(&mut node).await.map(|client| (node, client));
+                let mut clients = Vec::new();
+                for node in share {
+                    clients.push(connect(node as usize).await?);
+                }
+                let (go, wait) = oneshot::channel();
+                let _ = ready.send(go);
+                wait.await?;
+                Pool::new(job, signals, thread).run(clients, pace).await
+            })
+        }));
+    }
+    // If a thread could not connect, the others are let go of, and `stop` has its error.
+    match try_join_all(connected).await {
+        Ok(starts) => starts.into_iter().for_each(|go| go.send(()).unwrap_or(())),
+        Err(_) => return Err(traffic.first_error().await),
+    }
+    Ok(traffic)
+}
+
+impl Traffic {
+    pub fn start_measuring(&self) {
+        self.signals.measuring_since.get_or_init(Instant::now);
+    }
+
+    /// Ends the arrivals, and waits for the orders that are under way.
+    pub async fn stop(mut self) -> Result<Outcomes> {
+        self.signals.stopped.store(true, Relaxed);
+        let elapsed = self.signals.measuring_since.get().map_or(Duration::ZERO, Instant::elapsed);
+        let mut all = Outcomes { elapsed, ..Outcomes::default() };
+        for thread in self.threads.drain(..) {
+            all.add(thread.await??);
+        }
+        Ok(all)
+    }
+
+    async fn first_error(mut self) -> anyhow::Error {
+        let mut errors = Vec::new();
+        for thread in self.threads.drain(..) {
+            errors.extend(thread.await.map_or_else(|panic| Some(panic.into()), Result::err));
+        }
+        errors.sort_by_key(|error| error.is::<oneshot::error::RecvError>());
+        errors.remove(0)
+    }
+}
+
+impl Drop for Traffic {
+    fn drop(&mut self) {
+        self.signals.stopped.store(true, Relaxed);
+    }
+}
+
+/// One thread's queue and connections.
+struct Pool {
+    job: Arc<Shared>,
+    signals: Arc<Signals>,
+    rng: RefCell<Rng>,
+    queue: RefCell<VecDeque<(Instant, Order)>>,
+    /// One permit for each queued order. It is fair, so all connections take turns.
+    queued: Semaphore,
+    outcomes: RefCell<Outcomes>,
+}
+
+impl Pool {
+    fn new(job: Arc<Shared>, signals: Arc<Signals>, thread: u32) -> Rc<Pool> {
+        // Each trial draws new keys.
+        let rng =
+            Rng::with_seed(job.data.seed ^ job.ledger.versions.low() << 20 ^ u64::from(thread) << 52).into();
+        let (queue, outcomes) = Default::default();
+        Rc::new(Pool { job, signals, rng, queue, queued: Semaphore::new(0), outcomes })
+    }
+
+    async fn run(self: Rc<Self>, clients: Vec<(usize, Client)>, pace: Pace) -> Result<Outcomes> {
+        let serve = |(node, client)| spawn_local(self.clone().serve(node, client, pace));
+        let connections: Vec<_> = clients.into_iter().map(serve).collect();
+        if let Pace::Open(updates) = pace {
+            self.offer(updates * REQUESTS_PER_UPDATE).await;
+            self.queued.add_permits(connections.len());
+        }
+        try_join_all(connections).await?;
+        Ok(self.outcomes.take())
+    }
+
+    fn draw(&self) -> Order {
+        Order::draw(&mut self.rng.borrow_mut(), self.job.ledger.newest())
+    }
+
+    async fn offer(&self, per_second: f64) {
+        let mut arrival = Instant::now();
+        while !self.signals.stopped.load(Relaxed) {
+            sleep_until(arrival).await;
+            let (now, mut due) = (Instant::now(), 0);
+            while arrival <= now {
+                self.queue.borrow_mut().push_back((arrival, self.draw()));
+                due += 1;
+                arrival += Duration::from_secs_f64(-(1.0 - self.rng.borrow_mut().f64()).ln() / per_second);
+            }
+            self.queued.add_permits(due);
+        }
+    }
+
+    async fn next(&self, pace: Pace) -> Option<(Instant, Order)> {
+        match pace {
+            Pace::Closed => (!self.signals.stopped.load(Relaxed)).then(|| (Instant::now(), self.draw())),
+            Pace::Open(_) => {
+                self.queued.acquire().await.ok()?.forget();
+                self.queue.borrow_mut().pop_front()
+            }
+        }
+    }
+
+    async fn serve(self: Rc<Self>, node: usize, client: Client, pace: Pace) {
+        let mut connection = Connection { node, client: Some(client) };
+        while let Some((arrival, mut order)) = self.next(pace).await {
+            let mut deadline = arrival + DEADLINE;
+            if Instant::now() >= deadline {
+                self.record(arrival, order, false);
+                continue;
+            }
+            if let Order::Insert { id } = &mut order {
+                (*id, deadline) = (self.job.ledger.start_insert(), arrival + INSERT_DEADLINE);
+            }
+            let mut acknowledged = false;
+            let on_acknowledged = || {
+                acknowledged = true;
+                self.record(arrival, order, true);
+            };
+            if timeout_at(deadline, self.fulfil(&mut connection, order, on_acknowledged)).await.is_err() {
+                self.count_error("timeout");
+                connection.abandon();
+            }
+            if !acknowledged {
+                self.record(arrival, order, false);
+            }
+        }
+    }
+
+    /// Tries again for as long as that cannot apply the order twice.
+    async fn fulfil(&self, connection: &mut Connection, order: Order, mut on_acknowledged: impl FnMut()) {
+        let mut repeated = false;
+        loop {
+            let client = connection.open(&self.job).await;
+            let mut attempt = Attempt { job: &self.job, client, token: None, saving: false, repeated };
+            let result = attempt.run(order).await;
+            if result.is_ok() {
+                on_acknowledged();
+            }
+            let unknown = attempt.saving && result.as_ref().is_err_and(|error| !saved_nothing(error));
+            if attempt.clean_up(result.is_err()).await.is_err() {
+                connection.abandon();
+            }
+            let Err(error) = result else { return };
+            self.count_error(error.state.as_str());
+            let passing = saved_nothing(&error) || PASSING.contains(&error.state);
+            self.job.ledger.check(passing, || format!("{order:?} failed with {error}"));
+            if !passing || unknown && !matches!(order, Order::Insert { .. }) {
+                return;
+            }
+            repeated |= unknown;
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    fn count_error(&self, state: &str) {
+        *self.outcomes.borrow_mut().errors.entry(state.into()).or_default() += 1;
+    }
+
+    fn record(&self, arrival: Instant, order: Order, acknowledged: bool) {
+        let Some(&since) = self.signals.measuring_since.get() else { return };
+        let outcomes = &mut *self.outcomes.borrow_mut();
+        let in_time = acknowledged && order.is_leased_update() && !self.signals.stopped.load(Relaxed);
+        outcomes.updates_in_time += u64::from(in_time);
+        let Some(offset) = arrival.checked_duration_since(since) else { return };
+        let latency = acknowledged.then(|| arrival.elapsed());
+        match order {
+            Order::Update { .. } | Order::Transfer { .. } => {
+                let second = offset.as_secs() as usize;
+                outcomes.by_second.resize_with(outcomes.by_second.len().max(second + 1), Timings::default);
+                outcomes.by_second[second].record(latency);
+                outcomes.updates.record(latency);
+            }
+            Order::Track { .. } => outcomes.reads.record(latency),
+            Order::Insert { .. } | Order::CountScan { .. } => outcomes.other_writes.record(latency),
+        }
+    }
+}
+
+/// Errors that a failing node may cause, besides those that promise that nothing was saved.
+pub const PASSING: [SqlState; 6] = [
+    SqlState::CONNECTION_FAILURE,
+    SqlState::CANNOT_CONNECT_NOW,
+    SqlState(*b"57P01"),
+    SqlState::OUTCOME_UNKNOWN,
+    SqlState::SYSTEM_ERROR,
+    SqlState::SNAPSHOT_TOO_OLD,
+];
+
+struct Connection {
+    node: usize,
+    client: Option<Client>,
+}
+
+impl Connection {
+    async fn open(&mut self, job: &Shared) -> &mut Client {
+        while self.client.is_none() {
+            self.client = job.connect(&mut self.node).await.ok();
+            if self.client.is_none() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+        self.client.as_mut().expect("just connected")
+    }
+
+    /// The next connection goes to a node chosen at random, so that no survivor takes them all.
+    fn abandon(&mut self) {
+        (self.client, self.node) = (None, fastrand::usize(..u32::MAX as usize));
+    }
+}

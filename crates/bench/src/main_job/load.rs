@@ -1,0 +1,81 @@
+//! Loads fresh tables with `COPY`, through all nodes at once.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use indicatif::ProgressBar;
+use lg_client::{Client, Url};
+use lg_types::SqlState;
+
+use super::data::{HUBS, SCHEMA, TABLES, Tidewater};
+use super::progress_bar;
+
+const LOADERS: u64 = 16;
+const BATCH: u64 = 5_000;
+
+type WriteRows = fn(&Tidewater, u64, &mut String);
+
+pub async fn load(urls: &[Url], data: Tidewater) -> Result<()> {
+    let mut client = Client::connect(&urls[0]).await?;
+    for (table, create) in TABLES.iter().zip(SCHEMA) {
+        client.run(&format!("DROP TABLE IF EXISTS {table}")).await?;
+        client.run(create).await?;
+    }
+    let tables: [(&str, u64, WriteRows); 4] = [
+        ("bench_shipments", data.shipments, Tidewater::write_shipment),
+        ("bench_events", data.shipments, Tidewater::write_events),
+        ("bench_customers", data.customers(), Tidewater::write_customer),
+        ("bench_hubs", HUBS, Tidewater::write_hub),
+    ];
+    let progress = progress_bar("loading", tables.iter().map(|(_, ids, _)| ids).sum());
+    let loaders = tables.iter().flat_map(|&(table, ids, write)| {
+        let share = ids.div_ceil(LOADERS).max(BATCH);
+        (1..=ids).step_by(share as usize).map(move |first| (table, first..=ids.min(first + share - 1), write))
+    });
+    let loaders = loaders.zip(urls.iter().cycle()).map(|((table, ids, write), url)| {
+        let loader = tokio::spawn(copy(url.clone(), data, table, ids, write, progress.clone()));
+        async move { loader.await?.with_context(|| format!("loading {table}")) }
+    });
+    try_join_all(loaders).await?;
+    client.run("VACUUM ANALYZE").await?;
+    client.run(&format!("INSERT INTO bench_setup VALUES ({}, {})", data.seed as i64, data.shipments)).await?;
+    progress.finish_and_clear();
+    Ok(())
+}
+
+async fn copy(
+    url: Url,
+    data: Tidewater,
+    table: &str,
+    ids: RangeInclusive<u64>,
+    write: WriteRows,
+    progress: ProgressBar,
+) -> Result<()> {
+    let mut client = Client::connect(&url).await?;
+    for first in ids.clone().step_by(BATCH as usize) {
+        let batch = first..=*ids.end().min(&(first + BATCH - 1));
+        let count = batch.end() - first + 1;
+        let text = tokio::task::spawn_blocking(move || {
+            let mut text = String::new();
+            batch.for_each(|id| write(&data, id, &mut text));
+            bytes::Bytes::from(text)
+        });
+        let (text, statement) = (text.await?, format!("COPY {table} FROM STDIN"));
+        while let Err(error) = client.copy_in(&statement, [Ok(text.clone())]).await {
+            if error.state != SqlState::SERIALIZATION_FAILURE {
+                return Err(error.into());
+            }
+        }
+        progress.inc(count);
+    }
+    Ok(())
+}
+
+/// What an earlier run loaded.
+pub async fn describe(client: &mut Client) -> Result<Tidewater> {
+    let context = "--reuse needs the tables of an earlier run";
+    let setup = client.run("SELECT seed, shipments FROM bench_setup").await.context(context)?;
+    let setup = setup.only_row().context(context)?;
+    Ok(Tidewater { seed: setup.get::<i64>(0)? as u64, shipments: setup.get(1)? })
+}

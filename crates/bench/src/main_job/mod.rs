@@ -1,0 +1,215 @@
+//! The main job: leased updates, timed in an open loop, beside the rest of a freight company's day.
+//!
+//! Results are compared across versions, so the data (`data`), the mix (`traffic`), the statements
+//! (`orders`, `analyst`) and the long leases (`holders`) must not change.
+
+mod analyst;
+mod data;
+mod driver;
+mod holders;
+mod ledger;
+mod load;
+mod orders;
+mod report;
+mod traffic;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressStyle};
+use lg_client::{Client, Url};
+use lg_types::SqlState;
+use tokio::time::{Instant, sleep};
+
+use analyst::Analysts;
+use data::Tidewater;
+use driver::Pace;
+use holders::LongLeases;
+use ledger::Ledger;
+pub use report::{JoinsAlone, Latency, Report, Trial};
+
+/// The headline is the highest rate whose p99 stays under this.
+pub const P99_LIMIT_MS: f64 = 50.0;
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Options {
+    /// The nodes to connect to.
+    #[arg(long, required = true, value_delimiter = ',', env = "LEASEGRID_URL", hide_env_values = true)]
+    pub url: Vec<Url>,
+    /// Leased updates to offer each second. Without it, search for the highest rate with p99 under 50 ms.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: Option<u32>,
+    /// How long to measure each rate.
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    pub seconds: u32,
+    /// Seconds of unmeasured traffic before each measurement.
+    #[arg(long, default_value_t = 5)]
+    pub warmup: u32,
+    #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(10_000..=1 << 32))]
+    pub shipments: u64,
+    /// Decides the data and the traffic. Random by default.
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Keep the tables of an earlier run, with their size and seed, instead of loading fresh ones.
+    #[arg(long)]
+    pub reuse: bool,
+    /// Connections of the order service.
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
+    pub connections: u32,
+    /// Threads that generate the load. By default one for every four cores.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub threads: Option<u32>,
+    /// Analysts who each run joins back to back.
+    #[arg(long, default_value_t = 1)]
+    pub analysts: u32,
+    /// Workers of each join.
+    #[arg(long, default_value_t = 64)]
+    pub workers: u32,
+    /// Leases that are held throughout, and renewed every second.
+    #[arg(long, default_value_t = 10_000)]
+    pub long_leases: u32,
+    /// Print the report as JSON.
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Options {
+    pub fn new(urls: Vec<Url>) -> Options {
+        Options { url: urls, ..clap::Parser::parse_from(["main-job", "--url", "postgresql://user@host"]) }
+    }
+}
+
+/// Loads, measures and checks.
+pub async fn run(options: &Options) -> Result<Report> {
+    let job = MainJob::prepare(options).await?;
+    let joins_alone = job.joins_alone().await?;
+    let trials = match options.rate {
+        Some(rate) => vec![job.trial(Some(rate)).await?],
+        None => job.search().await?,
+    };
+    job.finish(joins_alone, trials).await
+}
+
+/// Loaded tables, and the record of what has been done to them.
+#[derive(Clone)]
+pub struct MainJob(Arc<Shared>);
+
+struct Shared {
+    options: Options,
+    data: Tidewater,
+    ledger: Ledger,
+    scans_by_region: [u64; data::REGIONS as usize],
+    /// False on PostgreSQL, where every update uses `FOR UPDATE`.
+    has_leases: bool,
+    load_time: Option<Duration>,
+}
+
+impl MainJob {
+    pub async fn prepare(options: &Options) -> Result<MainJob> {
+        let mut client = Client::connect(&options.url[0]).await?;
+        let has_leases = match client.run("SELECT lease_renew()").await {
+            Err(error) if error.state == SqlState::UNDEFINED_FUNCTION => false,
+            renewed => renewed.map(|_| true)?,
+        };
+        let started = Instant::now();
+        let data = if options.reuse {
+            load::describe(&mut client).await?
+        } else {
+            let data = Tidewater {
+                seed: options.seed.unwrap_or_else(|| fastrand::u64(..1 << 32)),
+                shipments: options.shipments,
+            };
+            load::load(&options.url, data).await?;
+            data
+        };
+        let load_time = (!options.reuse).then(|| started.elapsed());
+        let ledger = Ledger::open(&mut client).await?;
+        Ok(MainJob(Arc::new(Shared {
+            options: options.clone(),
+            data,
+            ledger,
+            scans_by_region: analyst::scans_by_region(data),
+            has_leases,
+            load_time,
+        })))
+    }
+
+    /// The joins' speed with nothing else running.
+    pub async fn joins_alone(&self) -> Result<Option<JoinsAlone>> {
+        match self.0.options.analysts {
+            0 => Ok(None),
+            _ => analyst::alone(&self.0).await.map(Some),
+        }
+    }
+
+    /// Offers `rate` leased updates a second; or, with `None`, keeps every connection busy.
+    pub async fn trial(&self, rate: Option<u32>) -> Result<Trial> {
+        let Options { warmup, seconds, .. } = self.0.options;
+        let (pace, what) = match rate {
+            Some(rate) => (Pace::Open(rate.into()), format!("{rate} updates a second")),
+            None => (Pace::Closed, "at full speed".into()),
+        };
+        let progress = progress_bar(what, (warmup + seconds).into());
+        let holders = LongLeases::acquire(&self.0).await?;
+        let traffic = driver::start(&self.0, pace).await?;
+        let analysts = Analysts::start(&self.0);
+        let mut cpu = report::CpuMeter::start();
+        for second in 0..warmup + seconds {
+            if second == warmup {
+                traffic.start_measuring();
+                holders.start_measuring();
+                cpu = report::CpuMeter::start();
+            }
+            sleep(Duration::from_secs(1)).await;
+            progress.inc(1);
+        }
+        // A join that takes longer than the trial must still run under load from start to end.
+        analysts.first_result().await;
+        let cpu = cpu.stop();
+        let (orders, joins, renewals) = tokio::join!(traffic.stop(), analysts.stop(), holders.stop());
+        progress.finish_and_clear();
+        Ok(Trial::new(rate, &orders?, &joins, &renewals, cpu))
+    }
+
+    /// Finds the peak, then steps down from it until the tail is short enough.
+    async fn search(&self) -> Result<Vec<Trial>> {
+        let mut trials = vec![self.trial(None).await?];
+        let mut rate = trials[0].updates_per_second * 0.9;
+        while rate >= 1.0 && trials.len() < 10 && !trials.last().is_some_and(Trial::meets_limit) {
+            trials.push(self.trial(Some(rate as u32)).await?);
+            rate *= 0.8;
+        }
+        Ok(trials)
+    }
+
+    /// Checks the tables against everything that was acknowledged.
+    pub async fn finish(&self, joins_alone: Option<JoinsAlone>, trials: Vec<Trial>) -> Result<Report> {
+        let Shared { data, ledger, load_time, .. } = &*self.0;
+        let mut client = self.0.connect(&mut 0).await?;
+        ledger.audit(&mut client).await?;
+        analyst::join(&self.0, &mut client).await?;
+        let load_seconds = load_time.map(|time| time.as_secs_f64());
+        Ok(Report::new(*data, load_seconds, joins_alone, trials, ledger.wrong_answers()))
+    }
+}
+
+impl Shared {
+    /// Connects to node `next` or, if that fails, to the first after it that answers.
+    async fn connect(&self, next: &mut usize) -> lg_types::Result<Client> {
+        let urls = &self.options.url;
+        for _ in 1..urls.len() {
+            match Client::connect(&urls[*next % urls.len()]).await {
+                Ok(client) => return Ok(client),
+                Err(_) => *next += 1,
+            }
+        }
+        Client::connect(&urls[*next % urls.len()]).await
+    }
+}
+
+/// Drawn only on a terminal.
+fn progress_bar(what: impl Into<String>, steps: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg:28} {wide_bar} {elapsed}").expect("a valid template");
+    ProgressBar::new(steps).with_style(style).with_message(what.into())
+}
