@@ -1,3 +1,111 @@
-//! A database cluster with fenced leases and erasure-coded shards.
+//! The `leasegrid` program: a node, and the commands that run and look after a cluster.
 
-fn main() {}
+mod admin;
+mod http;
+mod local;
+mod node;
+mod secrets;
+mod status;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::local::{ClusterDir, LocalCluster};
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// A database cluster with fenced leases and erasure-coded shards.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start or restart a local cluster; on a live one, start the nodes that are down
+    Up(local::UpArgs),
+    /// Stop a local cluster. Its data stays
+    Down(ClusterDir),
+    /// Print a connection URL for each node of a local cluster, password included
+    Urls(ClusterDir),
+    /// Report the cluster's health. Exits with 0 only if all data is writable at full redundancy
+    Status(status::StatusArgs),
+    /// Write the secrets for a new cluster on real machines
+    Init {
+        /// Where to write them. Copy this directory to every machine
+        #[arg(long, default_value = "leasegrid-secrets")]
+        dir: PathBuf,
+        /// The names and addresses by which SQL clients will reach the nodes, for the TLS certificate
+        #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+        hosts: Vec<String>,
+    },
+    /// Run one node in the foreground
+    Node(Box<node::NodeArgs>),
+    /// Move a node's tablets and shards to other nodes
+    Drain(admin::DrainArgs),
+    /// Declare a node lost for good, so that nothing waits for it
+    Remove(admin::NodeTarget),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    run(Cli::parse().command).unwrap_or_else(|error| {
+        // A reader such as `head` that has seen enough is no failure.
+        if error
+            .downcast_ref::<std::io::Error>()
+            .is_some_and(|io| io.kind() == std::io::ErrorKind::BrokenPipe)
+        {
+            return ExitCode::SUCCESS;
+        }
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    raise_file_limit()?;
+    match command {
+        Command::Up(args) => local::up(&args)?,
+        Command::Down(at) => println!("Stopped {} nodes.", LocalCluster::open(&at.dir)?.stop()?),
+        Command::Urls(at) => {
+            writeln!(std::io::stdout(), "{}", LocalCluster::open(&at.dir)?.urls().join("\n"))?
+        }
+        Command::Status(args) => return status::show(&args),
+        Command::Init { dir, hosts } => {
+            secrets::Secrets::create(&dir, hosts)?;
+            println!(
+                "Wrote the cluster's secrets to {}. Copy them to each machine, and keep them private.",
+                dir.display()
+            );
+        }
+        Command::Node(args) => return node::run(*args),
+        Command::Drain(args) => admin::drain(&args)?,
+        Command::Remove(target) => admin::remove(&target)?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "leasegrid", &mut script);
+            std::io::stdout().write_all(&script)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The usual soft limit of 1,024 is far below a node's connections.
+fn raise_file_limit() -> Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+/// Runs a command's few asynchronous steps.
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}

@@ -71,7 +71,8 @@ impl Host {
 async fn join<T>(task: JoinHandle<T>) -> T {
     match task.await.map_err(|error| error.try_into_panic()) {
         Ok(value) => value,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // A new panic, since resuming the old one would bypass the hook that ends the process.
+        Err(Ok(_reported)) => panic!("work on another thread panicked"),
         // The runtime is shutting down, and will drop this task too.
         Err(Err(_cancelled)) => std::future::pending().await,
     }

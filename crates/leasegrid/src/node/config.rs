@@ -1,0 +1,145 @@
+//! A node's settings. Flags override the environment, which overrides the file.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lg_types::NodeId;
+use serde::Deserialize;
+
+const SQL_PORT: u16 = 5433;
+const HTTP_PORT: u16 = 5435;
+
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct NodeArgs {
+    /// A TOML file whose keys are the names of these flags
+    #[arg(long, env = "LEASEGRID_CONFIG", value_name = "FILE")]
+    #[serde(skip)]
+    config: Option<PathBuf>,
+    /// This node's number, from 1 to 4095. Each node needs its own
+    #[arg(long, env = "LEASEGRID_ID")]
+    id: Option<u16>,
+    /// Where this node keeps its data
+    #[arg(long, env = "LEASEGRID_DIR")]
+    dir: Option<PathBuf>,
+    /// The directory that `leasegrid init` wrote [default: leasegrid-secrets]
+    #[arg(long, env = "LEASEGRID_SECRETS", value_name = "DIR")]
+    secrets: Option<PathBuf>,
+    /// Nodes to look for the cluster at. To found one, give six or more, the same on each of them
+    #[arg(long, env = "LEASEGRID_PEERS", value_delimiter = ',', value_name = "ID=HOST:PORT,...")]
+    peers: Option<Vec<String>>,
+    /// Where other nodes reach this one [default: its own entry in --peers]
+    #[arg(long, env = "LEASEGRID_PEER_ADDR", value_name = "HOST:PORT")]
+    peer_addr: Option<String>,
+    /// Where SQL clients reach it [default: port 5433 of the peer address's host]
+    #[arg(long, env = "LEASEGRID_SQL_ADDR", value_name = "HOST:PORT")]
+    sql_addr: Option<String>,
+    /// Where it serves metrics, health checks and the console [default: port 5435 of that host]
+    #[arg(long, env = "LEASEGRID_HTTP_ADDR", value_name = "HOST:PORT")]
+    http_addr: Option<String>,
+    /// Listen on this address, such as 0.0.0.0, instead of the hosts above
+    #[arg(long, env = "LEASEGRID_LISTEN", value_name = "IP")]
+    listen: Option<std::net::IpAddr>,
+    /// Its failure domain: shards of one record go to different machines [default: the host name]
+    #[arg(long, env = "LEASEGRID_MACHINE", value_name = "NAME")]
+    machine: Option<String>,
+    /// Threads for leases, writes and SQL sessions. Queries have their own [default: 1]
+    #[arg(long, env = "LEASEGRID_THREADS")]
+    threads: Option<usize>,
+    /// Memory for queries, in MiB. Past it they spill to disk or queue [default: 2048]
+    #[arg(long, env = "LEASEGRID_QUERY_MEMORY_MIB", value_name = "MIB")]
+    query_memory_mib: Option<usize>,
+    /// Remove a node that has been down for this long, if eight others are up [default: 3600]
+    #[arg(long, env = "LEASEGRID_REMOVE_AFTER_SECS", value_name = "SECONDS")]
+    remove_after_secs: Option<u64>,
+}
+
+pub struct Config {
+    pub id: NodeId,
+    pub dir: PathBuf,
+    pub secrets: PathBuf,
+    pub listen: Option<std::net::IpAddr>,
+    pub threads: usize,
+    pub query_memory_bytes: usize,
+    pub control: lg_control::Config,
+}
+
+impl NodeArgs {
+    pub fn resolve(self) -> Result<Config> {
+        let file: NodeArgs = match &self.config {
+            Some(path) => {
+                let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+                read().with_context(|| format!("cannot use {}", path.display()))?
+            }
+            None => NodeArgs::default(),
+        };
+        let id = node_id(self.id.or(file.id).context("--id is required")?)?;
+        let mut seeds = BTreeMap::new();
+        for peer in self.peers.or(file.peers).context("--peers is required")? {
+            let (id, address) =
+                parse_peer(&peer).with_context(|| format!("bad entry {peer:?} in --peers"))?;
+            ensure!(seeds.insert(id, address).is_none(), "--peers lists node {id} twice");
+        }
+        let peer_addr = self.peer_addr.or(file.peer_addr).or_else(|| seeds.get(&id).cloned());
+        let peer_addr =
+            peer_addr.with_context(|| format!("give --peer-addr, or list node {id} in --peers"))?;
+        let (host, _) = split_address(&peer_addr).context("bad --peer-addr")?;
+        let sql_addr = self.sql_addr.or(file.sql_addr).unwrap_or_else(|| format!("{host}:{SQL_PORT}"));
+        let http_addr = self.http_addr.or(file.http_addr).unwrap_or_else(|| format!("{host}:{HTTP_PORT}"));
+        split_address(&sql_addr).context("bad --sql-addr")?;
+        split_address(&http_addr).context("bad --http-addr")?;
+        ensure!(
+            !matches!(host, "0.0.0.0" | "[::]"),
+            "other nodes cannot dial {peer_addr}; give a real address, and use --listen"
+        );
+        ensure!(
+            seeds.keys().any(|seed| *seed != id),
+            "--peers lists no other node, and a cluster needs six or more"
+        );
+
+        let threads = self.threads.or(file.threads).unwrap_or(1);
+        ensure!((1..=256).contains(&threads), "--threads must be from 1 to 256");
+        let query_memory_mib = self.query_memory_mib.or(file.query_memory_mib).unwrap_or(2048);
+        ensure!((16..=1 << 24).contains(&query_memory_mib), "--query-memory-mib must be from 16 to 16777216");
+
+        let machine = self.machine.or(file.machine).unwrap_or_else(host_name);
+        ensure!((1..=255).contains(&machine.len()), "--machine must be from 1 to 255 bytes long");
+        let remove_after =
+            Duration::from_secs(self.remove_after_secs.or(file.remove_after_secs).unwrap_or(3600));
+        Ok(Config {
+            id,
+            dir: self.dir.or(file.dir).context("--dir is required")?,
+            secrets: std::path::absolute(
+                self.secrets.or(file.secrets).unwrap_or("leasegrid-secrets".into()),
+            )?,
+            listen: self.listen.or(file.listen),
+            threads,
+            query_memory_bytes: query_memory_mib << 20,
+            control: lg_control::Config { machine, peer_addr, sql_addr, http_addr, seeds, remove_after },
+        })
+    }
+}
+
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+fn node_id(id: u16) -> Result<NodeId> {
+    ensure!((1..=NodeId::MAX.0).contains(&id), "a node's id must be from 1 to {}, not {id}", NodeId::MAX);
+    Ok(NodeId(id))
+}
+
+fn parse_peer(peer: &str) -> Result<(NodeId, String)> {
+    let (id, address) = peer.trim().split_once('=').context("expected ID=HOST:PORT")?;
+    split_address(address)?;
+    Ok((node_id(id.parse().context("the id is not a number")?)?, address.into()))
+}
+
+pub fn split_address(address: &str) -> Result<(&str, u16)> {
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    parts
+        .filter(|(host, port)| !host.is_empty() && *port != 0)
+        .with_context(|| format!("{address:?} is not HOST:PORT"))
+}

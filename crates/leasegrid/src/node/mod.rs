@@ -1,0 +1,137 @@
+//! One node as a process: its sockets, threads and signals, around the services of the other crates.
+//!
+//! Nothing depends on a clean stop. SIGTERM only hands tablets over first, so that nobody has to wait
+//! for a takeover; SIGINT stops at once.
+
+mod config;
+pub mod directory;
+
+use std::io::IsTerminal;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lg_control::Plane;
+use lg_mux::{Credentials, Net};
+use lg_shard::RealDisk;
+use lg_types::Host;
+use lg_types::cluster::{Control, NodeState};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use self::config::Config;
+pub use self::config::{NodeArgs, host_name};
+use crate::http;
+use crate::secrets::Secrets;
+
+/// The exit code of a node that the cluster will not take back. Restarting it is useless.
+pub const REMOVED: u8 = 3;
+/// Deeply nested SQL is planned on these threads.
+const STACK_BYTES: usize = 32 << 20;
+/// Each waits on the disk. More would only lengthen its queue.
+const BLOCKING_THREADS: usize = 64;
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub fn run(args: NodeArgs) -> Result<ExitCode> {
+    let config = args.resolve()?;
+    let filter = std::env::var("LEASEGRID_LOG").unwrap_or("info".into());
+    let filter = EnvFilter::try_new(format!("openraft=off,{filter}")).context("bad LEASEGRID_LOG")?;
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
+    abort_on_panic();
+
+    let mut builder = match config.threads {
+        1 => tokio::runtime::Builder::new_current_thread(),
+        _ => tokio::runtime::Builder::new_multi_thread(),
+    };
+    builder.worker_threads(config.threads).max_blocking_threads(BLOCKING_THREADS);
+    let runtime = builder.thread_name("worker").thread_stack_size(STACK_BYTES).enable_all().build()?;
+    let core = std::thread::Builder::new().name("core".into()).stack_size(STACK_BYTES).spawn(move || {
+        let result = runtime.block_on(serve(config));
+        // Dropping it would wait for a disk that may have hung.
+        std::mem::forget(runtime);
+        result
+    })?;
+    core.join().expect("a panic aborts")
+}
+
+/// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a
+/// background thread fails only its query, or reaches here again through `Host::background`.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if std::thread::current().name() != Some("background") {
+            std::process::abort();
+        }
+    }));
+}
+
+async fn serve(config: Config) -> Result<ExitCode> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let secrets = Arc::new(Secrets::load(&config.secrets)?);
+    let credentials =
+        Credentials::from_pem(&secrets.cluster_pem).context("the cluster's secrets are damaged")?;
+    let _claim = directory::claim(&config, &secrets)?;
+    let peer_listener = listen("other nodes", &config.control.peer_addr, config.listen)?;
+    let _sql_listener = listen("SQL", &config.control.sql_addr, config.listen)?;
+    let http_listener = listen("HTTP", &config.control.http_addr, config.listen)?;
+
+    let host = Host::real(config.id);
+    tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, env!("CARGO_PKG_VERSION"), host.boot);
+    let net = Net::listen(config.id, peer_listener, &credentials);
+    let disk = RealDisk::open(&config.dir)?;
+    let plane = Plane::start(host.clone(), net.clone(), disk, config.control.clone()).await?;
+    http::serve(http_listener, http::Node { host, plane: plane.clone(), secrets });
+
+    let run = async {
+        if let Err(reason) = plane.join().await {
+            return reason;
+        }
+        tracing::info!(
+            "joined; SQL at {}, console at http://{}",
+            config.control.sql_addr,
+            config.control.http_addr
+        );
+        plane.failed().await
+    };
+    let stop = async {
+        terminate.recv().await;
+        if plane.map().version > 0 {
+            tracing::info!("asked to stop; handing tablets over");
+            let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, plane.hand_over()).await;
+        }
+    };
+    tokio::select! {
+        reason = run => {
+            tracing::error!("stopping: {reason}");
+            let removed = plane.map().nodes.get(&config.id).is_some_and(|me| me.state == NodeState::Removed);
+            return Ok(if removed { REMOVED.into() } else { ExitCode::FAILURE });
+        }
+        () = stop => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopped");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn listen(purpose: &str, address: &str, instead: Option<IpAddr>) -> Result<TcpListener> {
+    let listen = || {
+        let address = match instead {
+            Some(ip) => SocketAddr::new(ip, config::split_address(address)?.1),
+            None => address.to_socket_addrs()?.next().context("the host has no address")?,
+        };
+        let socket =
+            socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        // A whole pool, or a whole cluster, may connect at once.
+        socket.listen(4096)?;
+        anyhow::Ok(TcpListener::from_std(socket.into())?)
+    };
+    listen().with_context(|| format!("cannot listen for {purpose} on {address}"))
+}

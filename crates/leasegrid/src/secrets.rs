@@ -1,0 +1,100 @@
+//! What every node of a cluster shares, and nobody else may read.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use lg_mux::Credentials;
+use ring::rand::{SystemRandom, generate};
+
+/// Proves to other nodes that this one belongs to the cluster.
+const CLUSTER: &str = "cluster.pem";
+/// The administrator's password.
+const PASSWORD: &str = "password";
+/// What SQL clients and browsers are shown. An operator may replace these two.
+const CERTIFICATE: &str = "server.crt";
+const KEY: &str = "server.key";
+
+pub struct Secrets {
+    pub cluster_pem: String,
+    pub password: String,
+    pub certificate_pem: String,
+    pub key_pem: String,
+}
+
+impl Secrets {
+    /// Never overwrites: nodes with new secrets could not join their old cluster.
+    pub fn create(dir: &Path, mut hosts: Vec<String>) -> Result<Secrets> {
+        ensure!(!dir.join(CLUSTER).exists(), "{} already holds a cluster's secrets", dir.display());
+        hosts.extend(["localhost".into(), "127.0.0.1".into()]);
+        let server = rcgen::generate_simple_self_signed(hosts).context("a host name is not valid")?;
+        create_private_dir(dir)?;
+        write_private(&dir.join(PASSWORD), &format!("{}\n", random_text()?))?;
+        write_private(&dir.join(CERTIFICATE), &server.cert.pem())?;
+        write_private(&dir.join(KEY), &server.signing_key.serialize_pem())?;
+        write_private(&dir.join(CLUSTER), &Credentials::generate_pem())?;
+        Secrets::load(dir)
+    }
+
+    pub fn load(dir: &Path) -> Result<Secrets> {
+        let read = |name: &str| {
+            let path = dir.join(name);
+            let text = fs::read_to_string(&path)
+                .with_context(|| format!("cannot read {} (`leasegrid init` writes it)", path.display()))?;
+            let private = name == CERTIFICATE || fs::metadata(&path)?.permissions().mode() & 0o077 == 0;
+            ensure!(private, "other users can read {0}; run `chmod 600 {0}`", path.display());
+            ensure!(!text.trim().is_empty(), "{} is empty", path.display());
+            Ok(text.trim().to_owned())
+        };
+        Ok(Secrets {
+            cluster_pem: read(CLUSTER)?,
+            password: read(PASSWORD)?,
+            certificate_pem: read(CERTIFICATE)?,
+            key_pem: read(KEY)?,
+        })
+    }
+
+    /// Names the cluster without revealing anything.
+    pub fn fingerprint(&self) -> String {
+        hex::encode(&digest(&self.cluster_pem).as_ref()[..8])
+    }
+
+    /// Compares digests, so that the time taken says nothing about the password.
+    pub fn is_password(&self, guess: &str) -> bool {
+        digest(guess).as_ref() == digest(&self.password).as_ref()
+    }
+}
+
+fn digest(text: &str) -> ring::digest::Digest {
+    ring::digest::digest(&ring::digest::SHA256, text.as_bytes())
+}
+
+/// 128 random bits, safe to put in a URL.
+pub fn random_text() -> Result<String> {
+    let random =
+        generate::<[u8; 16]>(&SystemRandom::new()).map_err(|_| anyhow!("the system has no randomness"))?;
+    Ok(hex::encode(random.expose()))
+}
+
+pub fn create_private_dir(dir: &Path) -> Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(dir)
+        .with_context(|| format!("cannot create {}", dir.display()))
+}
+
+/// Atomic and durable.
+pub fn write_private(path: &Path, text: &str) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        fs::File::open(path.with_file_name("."))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

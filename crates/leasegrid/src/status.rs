@@ -1,0 +1,178 @@
+//! The cluster's health, for people and for scripts.
+
+use std::collections::BTreeMap;
+use std::fmt::Write as _;
+use std::io::Write as _;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lg_control::Plane;
+use lg_types::cluster::Control;
+use serde::{Deserialize, Serialize};
+
+use crate::admin::Contact;
+use crate::local::{ClusterDir, LocalCluster};
+use crate::node::directory::Identity;
+
+/// Past this many nodes, the text lists only those that are not up.
+const LIST_ALL_UP_TO: usize = 32;
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    at: ClusterDir,
+    /// Ask over SQL, at a postgresql:// URL
+    #[arg(long, conflicts_with = "dir")]
+    url: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Status {
+    /// All data is writable and at full redundancy.
+    pub healthy: bool,
+    pub problems: Vec<String>,
+    pub notes: Vec<String>,
+    pub nodes: Vec<NodeStatus>,
+    /// These three are unknown when asked over SQL.
+    pub leader: Option<u16>,
+    pub tablets: Option<usize>,
+    pub tablets_opening: Option<usize>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: u16,
+    pub state: String,
+    pub machine: String,
+    pub sql_addr: String,
+    pub peer_addr: String,
+    pub http_addr: String,
+    pub voter: bool,
+    pub tablets: Option<usize>,
+    pub pid: Option<i32>,
+    pub dir: Option<PathBuf>,
+}
+
+impl Status {
+    /// Runs on a node.
+    pub async fn gather(plane: &Plane) -> Status {
+        let health = if plane.map().version == 0 { None } else { plane.health().await.ok() };
+        let (map, mut owned) = (plane.map(), BTreeMap::<_, usize>::new());
+        map.tablets().for_each(|tablet| *owned.entry(tablet.owner.node).or_default() += 1);
+        let nodes = map.nodes.values().map(|node| NodeStatus {
+            id: node.id.0,
+            state: node.state.as_str().into(),
+            machine: node.machine.clone(),
+            sql_addr: node.sql_addr.clone(),
+            peer_addr: node.peer_addr.clone(),
+            http_addr: node.http_addr.clone(),
+            voter: map.voters.contains(&node.id),
+            tablets: Some(owned.get(&node.id).copied().unwrap_or(0)),
+            ..NodeStatus::default()
+        });
+        let leader = health.as_ref().map(|health| health.leader.0);
+        let (problems, notes) =
+            health.map_or_else(|| (vec![plane.obstacle()], vec![]), |h| (h.problems, h.notes));
+        Status {
+            healthy: problems.is_empty(),
+            problems,
+            notes,
+            nodes: nodes.collect(),
+            leader,
+            tablets: Some(owned.values().sum()),
+            tablets_opening: Some(map.tablets().filter(|tablet| !tablet.is_open()).count()),
+        }
+    }
+
+    pub fn unknown(cause: anyhow::Error) -> Status {
+        Status { problems: vec![format!("{cause:#}")], ..Status::default() }
+    }
+
+    async fn over_sql(config: tokio_postgres::Config) -> Result<Status> {
+        let (client, connection) = config.connect(tokio_postgres::NoTls).await?;
+        tokio::spawn(connection);
+        let mut status = Status::default();
+        for row in client.query("SELECT kind, message FROM leasegrid.health", &[]).await? {
+            let list =
+                if row.try_get::<_, &str>(0)? == "note" { &mut status.notes } else { &mut status.problems };
+            list.push(row.try_get(1)?);
+        }
+        status.healthy = status.problems.is_empty();
+        let nodes = "SELECT id::int, state, machine, sql_addr, peer_addr, http_addr, voter FROM leasegrid.nodes ORDER BY id";
+        for row in client.query(nodes, &[]).await? {
+            status.nodes.push(NodeStatus {
+                id: row.try_get::<_, i32>(0)?.try_into()?,
+                state: row.try_get(1)?,
+                machine: row.try_get(2)?,
+                sql_addr: row.try_get(3)?,
+                peer_addr: row.try_get(4)?,
+                http_addr: row.try_get(5)?,
+                voter: row.try_get(6)?,
+                ..NodeStatus::default()
+            });
+        }
+        Ok(status)
+    }
+
+    fn in_words(&self) -> Result<String> {
+        let mut text = String::from(match self.healthy {
+            true => "Healthy: all data is writable and at full redundancy.\n",
+            false => "Not healthy:\n",
+        });
+        self.problems.iter().try_for_each(|problem| writeln!(text, "  - {problem}"))?;
+        self.notes.iter().try_for_each(|note| writeln!(text, "Note: {note}."))?;
+        let up = self.nodes.iter().filter(|node| node.state == "up").count();
+        let members = self.nodes.iter().filter(|node| node.state != "removed").count();
+        if members > 0 {
+            writeln!(text, "\n{up} of {members} nodes are up.")?;
+        }
+        let listed =
+            self.nodes.iter().filter(|node| members <= LIST_ALL_UP_TO || node.state != "up" || node.voter);
+        for (index, node) in listed.enumerate() {
+            if index == 0 {
+                writeln!(
+                    text,
+                    "{:>4}  {:<9} {:<7} {:>7}  {:<21} MACHINE",
+                    "ID", "STATE", "CONTROL", "TABLETS", "SQL"
+                )?;
+            }
+            let role = if self.leader == Some(node.id) {
+                "leader"
+            } else if node.voter {
+                "voter"
+            } else {
+                ""
+            };
+            let tablets = node.tablets.map(|count| count.to_string()).unwrap_or_default();
+            let NodeStatus { id, state, sql_addr, machine, .. } = node;
+            writeln!(
+                text,
+                "{id:>4}  {state:<9} {role:<7} {tablets:>7}  {sql_addr:<21} {}",
+                machine.escape_debug()
+            )?;
+        }
+        Ok(text)
+    }
+}
+
+pub fn show(args: &StatusArgs) -> Result<ExitCode> {
+    let dir = &args.at.dir;
+    let status = if let Some(url) = &args.url {
+        let asking = Status::over_sql(url.parse().context("--url is not a postgresql:// URL")?);
+        let in_time = async { tokio::time::timeout(Duration::from_secs(15), asking).await? };
+        crate::block_on(in_time).context("cannot ask the cluster").unwrap_or_else(Status::unknown)
+    } else if Identity::read(dir)?.is_some() {
+        Contact::find(dir, None)?.status().unwrap_or_else(Status::unknown)
+    } else {
+        LocalCluster::open(dir)?.status()?
+    };
+    let text = if args.json { serde_json::to_string_pretty(&status)? + "\n" } else { status.in_words()? };
+    // The exit code is the answer, whether or not anybody reads the text.
+    let _ = std::io::stdout().write_all(text.as_bytes());
+    Ok(if status.healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,4 @@
+//! End-to-end tests on real processes. They are modules of one binary, which is linked once.
+
+mod common;
+mod lifecycle;
