@@ -16,7 +16,7 @@ use lg_types::{HashMap, HashSet, NodeId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, UNACKNOWLEDGED_TIMEOUT, Wire};
 use crate::{Net, node};
@@ -26,6 +26,7 @@ use crate::{Net, node};
 pub struct MemoryNetwork(Arc<Mutex<World>>);
 
 struct World {
+    clock: Box<dyn Fn() -> Duration + Send>,
     rng: fastrand::Rng,
     delay: (Duration, Duration),
     nodes: HashMap<NodeId, Running>,
@@ -46,9 +47,9 @@ struct Pipe {
     from: NodeId,
     to: NodeId,
     /// Each write, with the time it arrives. An empty one is the end.
-    writes: VecDeque<(Instant, Bytes)>,
+    writes: VecDeque<(Duration, Bytes)>,
     /// Since when its sender has waited for an acknowledgement that a partition holds up.
-    unacknowledged: Option<Instant>,
+    unacknowledged: Option<Duration>,
     reset: bool,
     reader: Option<Waker>,
 }
@@ -56,7 +57,14 @@ struct Pipe {
 impl MemoryNetwork {
     /// Starts with no delay and no faults.
     pub fn new(seed: u64) -> MemoryNetwork {
+        let start = Instant::now();
+        MemoryNetwork::with_clock(seed, move || start.elapsed())
+    }
+
+    /// For nodes on separate paused runtimes, whose instants cannot be compared.
+    pub fn with_clock(seed: u64, clock: impl Fn() -> Duration + Send + 'static) -> MemoryNetwork {
         MemoryNetwork(Arc::new(Mutex::new(World {
+            clock: Box::new(clock),
             rng: fastrand::Rng::with_seed(seed),
             delay: Default::default(),
             nodes: HashMap::default(),
@@ -182,7 +190,7 @@ impl World {
 
     /// Writes from the end `id`.
     fn write(&mut self, id: u64, bytes: Bytes) {
-        let now = Instant::now();
+        let now = (self.clock)();
         let arrival = now + self.draw_delay();
         let cut = self.pipes.get(&id).is_some_and(|own| self.is_cut(own.from, own.to));
         if let Some(own) = self.pipes.get_mut(&id).filter(|own| cut && own.unacknowledged.is_none()) {
@@ -238,7 +246,8 @@ struct End {
 impl AsyncRead for End {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        let (world, now) = (&mut *this.network.0.lock(), Instant::now());
+        let world = &mut *this.network.0.lock();
+        let now = (world.clock)();
         let pipe = world.pipes.get_mut(&this.id).expect("a pipe lives as long as its reader");
         let gives_up = pipe.unacknowledged.map(|since| since + UNACKNOWLEDGED_TIMEOUT);
         if pipe.reset || gives_up.is_some_and(|time| time <= now) {
@@ -259,7 +268,7 @@ impl AsyncRead for End {
             return Poll::Ready(Ok(()));
         }
         pipe.reader = Some(cx.waker().clone());
-        this.timer = arrival.into_iter().chain(gives_up).min().map(|time| Box::pin(sleep_until(time)));
+        this.timer = arrival.into_iter().chain(gives_up).min().map(|time| Box::pin(sleep(time - now)));
         if this.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
             cx.waker().wake_by_ref();
         }
