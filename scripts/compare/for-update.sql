@@ -1,0 +1,4 @@
+BEGIN;
+SELECT version, manifest FROM parcels WHERE id = :id FOR UPDATE;
+UPDATE parcels SET version = version + 1, manifest = repeat(lpad((version + 1)::text, 10, '0'), 28) WHERE id = :id;
+COMMIT;

@@ -1,0 +1,1 @@
+SELECT count(*) FROM parcels a JOIN parcels b ON a.id = b.next_leg WHERE a.manifest <> b.manifest;

@@ -1,0 +1,1 @@
+SELECT version, manifest FROM parcels WHERE id = :id;
