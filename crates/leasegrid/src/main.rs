@@ -1,6 +1,7 @@
 //! The `leasegrid` program: a node, and the commands that run and look after a cluster.
 
 mod admin;
+mod demo;
 mod http;
 mod local;
 mod node;
@@ -29,6 +30,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a cluster, run the main job, freeze a lease holder, check every answer, and stop
+    Demo(demo::DemoArgs),
     /// Start or restart a local cluster; on a live one, start the nodes that are down
     Up(local::UpArgs),
     /// Stop a local cluster. Its data stays
@@ -52,6 +55,9 @@ enum Command {
     Drain(admin::DrainArgs),
     /// Declare a node lost for good, so that nothing waits for it
     Remove(admin::NodeTarget),
+    /// Generate load through SQL, and check the answers
+    #[command(subcommand)]
+    Bench(lg_bench::Workload),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -73,6 +79,8 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     raise_file_limit()?;
     match command {
+        Command::Demo(args) => block_on(demo::demo(args))?,
+        Command::Bench(workload) => block_on(workload.run())?,
         Command::Up(args) => local::up(&args)?,
         Command::Down(at) => println!("Stopped {} nodes.", LocalCluster::open(&at.dir)?.stop()?),
         Command::Urls(at) => {

@@ -2,3 +2,4 @@
 
 mod common;
 mod lifecycle;
+mod main_job;

@@ -1,0 +1,64 @@
+//! The main job on a real cluster, and proof that its checker can fail.
+
+use lg_bench::main_job::{MainJob, Options};
+use lg_client::Client;
+
+use crate::common::{Cluster, PROGRAM, free_ports};
+
+async fn after_a_short_run(cluster: &Cluster) -> (MainJob, Client) {
+    let urls: Vec<_> = cluster.urls().iter().map(|url| url.parse().unwrap()).collect();
+    let client = Client::connect(&urls[0]).await.unwrap();
+    let options = Options {
+        shipments: 20_000,
+        seconds: 3,
+        warmup: 0,
+        connections: 32,
+        threads: Some(1),
+        long_leases: 500,
+        ..Options::new(urls)
+    };
+    let job = MainJob::prepare(&options).await.unwrap();
+    let trial = job.trial(None).await.unwrap();
+    assert!(trial.updates.answered > 0 && trial.joins > 0 && trial.renewals.answered > 0, "{trial:#?}");
+    job.finish(None, vec![trial]).await.unwrap().verdict().unwrap();
+    (job, client)
+}
+
+async fn complaints(job: &MainJob) -> String {
+    job.finish(None, Vec::new()).await.unwrap().first_wrong_answers.join("\n")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_checker_catches_a_lost_update() {
+    let cluster = Cluster::start();
+    let (job, mut client) = after_a_short_run(&cluster).await;
+    let updated = client.run("SELECT min(id) FROM bench_shipments WHERE version > 0").await.unwrap();
+    let id: u64 = updated.only_row().unwrap().get(0).unwrap();
+    client.run(&format!("UPDATE bench_shipments SET version = version - 1 WHERE id = {id}")).await.unwrap();
+    let complaints = complaints(&job).await;
+    assert!(complaints.contains(&format!("lost update: shipment {id} ")), "{complaints}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_checker_catches_a_duplicate_row() {
+    let cluster = Cluster::start();
+    let (job, mut client) = after_a_short_run(&cluster).await;
+    let duplicate = "INSERT INTO bench_events
+        SELECT shipment_id, 3, hub_id, parcel, scanned_at FROM bench_events WHERE shipment_id = 9 AND seq = 2";
+    assert_eq!(client.run(duplicate).await.unwrap().affected(), 1);
+    let complaints = complaints(&job).await;
+    assert!(complaints.contains("duplicate rows"), "{complaints}");
+}
+
+#[test]
+fn the_demo_refuses_a_frozen_holders_write() {
+    // Two cores keep it small, and are the least that it promises to run on.
+    let port = free_ports().to_string();
+    let demo = std::process::Command::new("taskset")
+        .args(["-c", "0,1", PROGRAM, "demo", "--port", &port])
+        .output()
+        .unwrap();
+    let (said, complained) = (String::from_utf8_lossy(&demo.stdout), String::from_utf8_lossy(&demo.stderr));
+    assert!(demo.status.success(), "{said}{complained}");
+    assert!(said.contains("Wrong answers: 0") && said.contains("55L01"), "{said}");
+}
