@@ -49,7 +49,7 @@ impl Patience {
 enum Condition {
     Prompt,
     Late,
-    /// Only empty probes are sent, until one succeeds.
+    /// Only probes are sent, until one succeeds.
     Failed {
         why: String,
         pause: Duration,

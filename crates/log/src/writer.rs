@@ -263,16 +263,18 @@ impl Batch {
     ) {
         let (kind, is_probe) = (self.request.kind, channel.wants_probe(self.now));
         let (mut parts, mut appends, mut confirms) = (Vec::new(), Vec::new(), Vec::new());
-        while !is_probe
-            && appends.len() < REQUEST_BYTES
-            && let Some((key, seat)) = channel.queue.pop_front()
-        {
+        // A probe has no records, but it does have trims, which a store that is out of memory needs.
+        let limit = if is_probe { 0 } else { REQUEST_BYTES };
+        for _ in 0..channel.queue.len() {
+            let Some((key, seat)) = channel.queue.pop_front_if(|_| appends.len() < REQUEST_BYTES) else {
+                break;
+            };
             let Some(OwnedLog { tail, monitor, .. }) = logs.get_mut(&key) else { continue };
             if !monitor.has_ended() && tail.has_more_for(seat, kind) {
                 let sent = match kind {
                     Kind::Append => {
                         appends.reserve(512);
-                        tail.pack_news(seat, REQUEST_BYTES, scratch, &mut appends)
+                        tail.pack_news(seat, limit, scratch, &mut appends)
                     }
                     Kind::Confirm => {
                         confirms.push(tail.id());

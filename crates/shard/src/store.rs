@@ -144,7 +144,8 @@ impl Shared {
             }
             refused.extend(state.shelf.append(&append, &map)?.map(|refusal| (index, refusal)));
         }
-        Ok(refused)
+        // Otherwise a probe would say that all is well.
+        self.check_memory(state).map(|()| refused)
     }
 
     fn confirm(&self, request: &Confirm) -> Verdict {

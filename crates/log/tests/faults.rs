@@ -1,0 +1,318 @@
+//! Logs under faults, on an in-memory network and disks and a paused clock.
+
+mod harness;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harness::{Map, Node, Owned, fence};
+use lg_log::{Delay, Floor, Health, Superseded};
+use lg_mux::MemoryNetwork;
+use lg_shard::disk::Image;
+use lg_shard::{Config, Disk, MemoryDisk};
+use lg_types::cluster::NodeState;
+use lg_types::{Host, NodeId, TableId, TabletId, Token};
+use tokio::time::{Instant, sleep, timeout};
+
+const CONFIG: Config = Config { file_bytes: 64 << 10, max_held_bytes: 8 << 20 };
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Cluster {
+    map: Map,
+    network: MemoryNetwork,
+    rng: fastrand::Rng,
+    nodes: Vec<(Node, Arc<MemoryDisk>)>,
+}
+
+impl Cluster {
+    async fn start(seed: u64, size: u16) -> Cluster {
+        let (network, rng) = (MemoryNetwork::new(seed), fastrand::Rng::with_seed(seed));
+        network.set_delay(Duration::ZERO, Duration::from_millis(1));
+        let mut cluster = Cluster { map: Map::new(), network, rng, nodes: Vec::new() };
+        for id in 1..=size {
+            let node = cluster.boot(id, Image::default()).await;
+            cluster.nodes.push(node);
+        }
+        cluster
+    }
+
+    async fn boot(&mut self, id: u16, image: Image) -> (Node, Arc<MemoryDisk>) {
+        let (host, disk) =
+            (Host::simulated(NodeId(id), SECOND, self.rng.u64(..)), MemoryDisk::new(self.rng.u64(..)));
+        disk.restore(image);
+        disk.set_sync_time(Duration::from_millis(2));
+        (Node::start(host, self.network.start(NodeId(id)), disk.clone(), &self.map, CONFIG).await, disk)
+    }
+
+    /// Cuts the power, and restarts on `image` or else on what the disk kept.
+    async fn restart(&mut self, id: u16, image: Option<Image>) {
+        self.disk(id).crash();
+        self.nodes[usize::from(id) - 1] = self.boot(id, image.unwrap_or(self.disk(id).image())).await;
+    }
+
+    fn node(&self, id: u16) -> &Node {
+        &self.nodes[usize::from(id) - 1].0
+    }
+
+    fn disk(&self, id: u16) -> &MemoryDisk {
+        &self.nodes[usize::from(id) - 1].1
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.nodes.iter().map(|(node, _)| node.store.held_bytes()).sum()
+    }
+
+    async fn open(&self, owner: u16) -> Owned {
+        self.map.take_over(1, self.node(owner), "first").await.0
+    }
+
+    async fn recover(&self, owner: u16) -> Vec<Bytes> {
+        let info = self.map.assign(1, self.node(owner));
+        let recovered = self.node(owner).logs.recover(&info, |_| ()).await.unwrap();
+        recovered.payloads.into_iter().map(|(_, payload)| payload).collect()
+    }
+
+    /// Why a recovery does not finish.
+    async fn delay(&self, owner: u16) -> Delay {
+        let (info, delay) = (self.map.assign(1, self.node(owner)), parking_lot::Mutex::new(None));
+        let recovery = self.node(owner).logs.recover(&info, |why| *delay.lock() = Some(why));
+        assert!(timeout(5 * SECOND, recovery).await.is_err());
+        delay.into_inner().unwrap()
+    }
+}
+
+fn noise(seed: u64, len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes.into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn spares_stand_in_for_a_paused_store_and_a_stalled_disk_within_milliseconds() {
+    let cluster = Cluster::start(1, 8).await;
+    let mut owned = cluster.open(1).await;
+    cluster.network.pause(NodeId(2));
+    cluster.disk(3).set_stalled(true);
+    let start = Instant::now();
+    owned.save("second".into(), &[]).await.unwrap();
+    owned.confirm().await.unwrap();
+    assert!(start.elapsed() < Duration::from_millis(40), "{:?}", start.elapsed());
+    cluster.network.crash(NodeId(1));
+    assert_eq!(cluster.recover(4).await, ["first", "second"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_pair_of_stores_may_lose_its_disks() {
+    for (a, b) in (1..=8).flat_map(|a| (a + 1..=8).map(move |b| (a, b))) {
+        let mut cluster = Cluster::start(u64::from(a * 8 + b), 8).await;
+        let payload = noise(1, 300_000);
+        cluster.open(1).await.save(payload.clone(), &[]).await.unwrap();
+        for id in 1..=8 {
+            cluster.restart(id, [a, b].contains(&id).then(Image::default)).await;
+        }
+        assert_eq!(cluster.recover(a).await, ["first".into(), payload]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_owner_can_neither_save_nor_confirm_through_the_stores_it_still_reaches() {
+    let mut cluster = Cluster::start(2, 8).await;
+    let mut old = cluster.open(1).await;
+    let before_the_seal = cluster.disk(3).image();
+    let [near, far] =
+        [&[1, 2][..], &[3, 4, 5, 6, 7, 8]].map(|ids| ids.iter().copied().map(NodeId).collect::<Vec<_>>());
+    cluster.network.partition(&near, &far);
+    assert_eq!(cluster.recover(4).await, ["first"]);
+
+    // Node 3 forgets that it sealed, and joins the old owner's side.
+    cluster.restart(3, Some(before_the_seal)).await;
+    cluster.network.heal();
+    cluster.network.partition(&near, &far[1..]);
+    assert!(timeout(10 * SECOND, old.confirm()).await.is_err());
+    assert!(timeout(10 * SECOND, old.save("stale".into(), &[])).await.is_err());
+    cluster.network.heal();
+    assert!(old.confirm().await.unwrap_err().contains("sealed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_names_whom_it_awaits_and_never_guesses_past_two_losses() {
+    let mut cluster = Cluster::start(3, 8).await;
+    cluster.open(1).await.save("second".into(), &[]).await.unwrap();
+    (1..=3).for_each(|id| cluster.network.crash(NodeId(id)));
+    assert_eq!(cluster.delay(8).await, Delay::Awaiting([1, 2, 3].map(NodeId).into()));
+
+    let kept = cluster.disk(3).image();
+    for id in 1..=3 {
+        cluster.restart(id, Some(Image::default())).await;
+    }
+    assert_eq!(cluster.delay(8).await, Delay::Lost([1, 2, 3].map(NodeId).into()));
+    cluster.restart(3, Some(kept)).await;
+    assert_eq!(cluster.recover(8).await, ["first", "second"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_journal_counts_as_a_loss_but_a_torn_one_does_not() {
+    let mut cluster = Cluster::start(4, 6).await;
+    let mut owned = cluster.open(1).await;
+    owned.save("second".into(), &[]).await.unwrap();
+    (1..=6).for_each(|id| cluster.disk(id).set_stalled(true));
+    owned.log.append(noise(1, 20_000), &[]);
+    sleep(SECOND).await;
+    for id in 1..=6 {
+        // Spoils the second frame, which holds the first record.
+        if id <= 3 {
+            cluster.disk(id).write("journal/000000", 4096 + 50, "!".into()).await.unwrap();
+            cluster.disk(id).set_stalled(false);
+            cluster.disk(id).sync("journal/000000").await.unwrap();
+        }
+        cluster.restart(id, None).await;
+    }
+    assert_eq!(cluster.delay(1).await, Delay::Lost([1, 2, 3].map(NodeId).into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_sync_stops_the_store_and_a_full_disk_is_named() {
+    let cluster = Cluster::start(5, 7).await;
+    let mut owned = cluster.open(1).await;
+    cluster.disk(2).set_failing(true);
+    owned.save("second".into(), &[]).await.unwrap();
+    assert!(cluster.node(2).store.stopped().await.contains("sync failed"));
+
+    cluster.disk(3).set_full(true);
+    let lsn = owned.log.append(noise(1, 2 << 20), &[]);
+    let why = owned.stuck().await;
+    assert!(
+        why.contains("node 2: its disk failed a write") && why.contains("node 3: its disk is full"),
+        "{why}"
+    );
+    assert_eq!(cluster.node(3).store.trouble().unwrap(), "its disk is full");
+    cluster.disk(3).set_full(false);
+    owned.until(|progress| progress.saved == lsn && progress.health == Health::Sound).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn logs_past_the_memory_limit_are_refused() {
+    let cluster = Cluster::start(6, 6).await;
+    let mut owned = cluster.open(1).await;
+    owned.log.append(noise(1, 5 * CONFIG.max_held_bytes), &[]);
+    while !owned.stuck().await.contains("filled their memory") {
+        sleep(SECOND).await;
+    }
+    assert!(cluster.node(2).store.held_bytes() < CONFIG.max_held_bytes + (1 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_map_wears_a_log_and_then_ends_it() {
+    let mut cluster = Cluster::start(7, 8).await;
+    let mut owned = cluster.open(1).await;
+    cluster.restart(2, None).await;
+    cluster.map.set_state(3, NodeState::Removed);
+    owned.save("second".into(), &[]).await.unwrap();
+    assert_eq!(owned.progress.borrow().health, Health::Worn("node 2, which holds its log, restarted".into()));
+    cluster.restart(4, None).await;
+    assert_eq!(owned.save("third".into(), &[]).await, Err("its log needs 6 stores, and has 5".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_and_memory_stay_bounded_while_an_idle_log_and_its_fences_survive_many_laps() {
+    let mut cluster = Cluster::start(8, 6).await;
+    let (mut idle, mut busy) =
+        (cluster.open(1).await, cluster.map.take_over(2, cluster.node(2), "busy").await.0);
+    idle.save("kept".into(), &[fence(b"k", 34)]).await.unwrap();
+    for token in 1..2000_u64 {
+        let lsn = busy.save(noise(token, 4000), &[fence(&token.to_be_bytes(), token)]).await.unwrap();
+        if token % 50 == 0 {
+            busy.log
+                .append_with_floor("checkpoint".into(), Floor { below: Token(token), except: Vec::new() });
+            busy.log.trim(lsn);
+        }
+    }
+    let files = cluster.disk(3).list("journal").await.unwrap().len();
+    assert!(files <= 12 && cluster.node(3).store.held_bytes() < 64 << 10, "{files} files");
+
+    for id in 1..=6 {
+        cluster.restart(id, None).await;
+    }
+    let (mut idle, recovered) = cluster.map.take_over(1, cluster.node(1), "again").await;
+    assert_eq!(recovered, ["first", "kept"]);
+    assert!(idle.save("stale".into(), &[fence(b"k", 33)]).await.unwrap_err().contains("token 33"));
+    let (mut busy, recovered) = cluster.map.take_over(2, cluster.node(1), "again").await;
+    assert_eq!((recovered.len(), recovered.last()), (50, Some(&noise(1999, 4000))));
+    assert!(busy.save("stale".into(), &[fence(b"new", 1949)]).await.unwrap_err().contains("token 1949"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_log_stays_sealed() {
+    let cluster = Cluster::start(9, 8).await;
+    let mut old = cluster.open(1).await;
+    old.save(noise(1, 1 << 20), &[]).await.unwrap();
+    let stale_info = cluster.map.tablet(1).unwrap();
+    let half = cluster.node(1).logs.create(&stale_info, TabletId(9), |_| ());
+    half.append(noise(2, 1 << 20), &[]);
+    sleep(SECOND).await;
+    assert!(cluster.held_bytes() > 6 * (512 << 10));
+    half.discard();
+    sleep(SECOND).await;
+    assert!(cluster.held_bytes() < 6 * (300 << 10));
+
+    let _new = cluster.open(2).await;
+    sleep(SECOND).await;
+    assert!(cluster.held_bytes() < 6 * 1000);
+    assert!(old.save("stale".into(), &[]).await.unwrap_err().contains("sealed"));
+    assert_eq!(cluster.node(3).logs.recover(&stale_info, |_| ()).await.err(), Some(Superseded));
+    cluster.map.edit(|map| drop(map.tables.remove(&TableId(1))));
+    sleep(SECOND).await;
+    assert_eq!(cluster.held_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_payload_does_not_hold_up_another_log() {
+    let cluster = Cluster::start(10, 8).await;
+    let (large, mut small) =
+        (cluster.open(1).await, cluster.map.take_over(2, cluster.node(1), "small").await.0);
+    large.log.append(noise(1, 20 << 20), &[]);
+    small.save("second".into(), &[]).await.unwrap();
+    assert!(large.log.unsaved_bytes() > 18 << 20);
+    cluster.network.crash(NodeId(1));
+    assert_eq!(cluster.recover(2).await, ["first"]);
+}
+
+/// Stores stall and connections break at random, so positions change hands again and again. Then the
+/// power is cut mid-write, and two disks come back old, damaged or empty.
+#[tokio::test(start_paused = true)]
+async fn what_was_saved_amid_churn_survives_a_power_cut_and_two_bad_disks() {
+    for seed in 0..150 {
+        let (mut cluster, mut rng) = (Cluster::start(seed, 8).await, fastrand::Rng::with_seed(!seed));
+        let (owned, mut appended) = (cluster.open(1).await, Vec::new());
+        let bad = rng.choose_multiple(1..=8, 2);
+        let mut images = bad.iter().map(|_| Image::default()).collect::<Vec<_>>();
+        for step in 0..rng.u64(1..200) {
+            let payload = noise(step, rng.usize(..3000));
+            appended.push((owned.log.append(payload.clone(), &[]), payload));
+            let node = rng.u16(1..=8);
+            match rng.u8(..20) {
+                0 => cluster.network.break_connection(NodeId(1), NodeId(node)),
+                1 => images[0] = cluster.disk(bad[0]).image(),
+                2..=4 => cluster.disk(node).set_stalled(true),
+                _ => cluster.disk(node).set_stalled(false),
+            }
+            sleep(Duration::from_millis(rng.u64(..4))).await;
+        }
+        let saved = appended.iter().filter(|(lsn, _)| *lsn <= owned.progress.borrow().saved).count();
+        (1..=8).for_each(|id| cluster.disk(id).set_stalled(true));
+        cluster.network.crash(NodeId(1));
+        if rng.bool() {
+            cluster.disk(bad[1]).corrupt("journal");
+            images[1] = cluster.disk(bad[1]).image();
+        }
+        for id in 1..=8 {
+            cluster
+                .restart(id, bad.iter().position(|&bad| bad == id).map(|index| images[index].clone()))
+                .await;
+        }
+        let recovered = cluster.recover(2).await.split_off(1);
+        assert!(recovered.len() >= saved, "seed {seed}");
+        assert!(recovered.iter().zip(&appended).all(|(got, (_, sent))| got == sent), "seed {seed}");
+    }
+}
