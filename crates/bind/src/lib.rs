@@ -2,12 +2,18 @@
 //!
 //! The binder knows operators, casts and built-in functions. A [`Scope`] supplies the rest: columns, and
 //! whatever needs a session or a plan, such as lease calls, aggregates and subqueries.
-#![allow(unused_variables)]
+
+mod call;
+mod expr;
+mod names;
 
 use lg_types::Result;
+use lg_value::Expr;
 use lg_value::typing::Typer;
-use lg_value::{Expr, Type};
 use sqlparser::ast;
+
+pub use call::arguments;
+pub use names::{column_name, data_type, function_name, identifier};
 
 /// What names mean in one clause of a statement.
 pub trait Scope {
@@ -39,25 +45,5 @@ pub struct Argument {
 
 /// The result may be untyped yet: pass it to the [`Typer`]'s `assign`, `condition`, `coerce` or `settle`.
 pub fn bind(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Expr> {
-    todo!()
-}
-
-/// The type that a cast or a column definition names. `SERIAL` is for the caller to recognise first.
-pub fn data_type(ty: &ast::DataType) -> Result<Type> {
-    todo!()
-}
-
-/// A name as the catalog holds it: in lower case unless quoted.
-pub fn identifier(ident: &ast::Ident) -> String {
-    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
-}
-
-/// A function's name, without `pg_catalog.`.
-pub fn function_name(function: &ast::Function) -> String {
-    todo!()
-}
-
-/// The heading of a result column that has no alias.
-pub fn column_name(expr: &ast::Expr) -> String {
-    todo!()
+    expr::Binder { scope, depth: 0 }.bind(expr)
 }

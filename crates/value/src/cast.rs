@@ -1,10 +1,15 @@
-//! Casts.
-#![allow(unused_variables)]
+//! Which conversions between types exist, and what each does to a value.
 
-use lg_types::Result;
+use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive};
+use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, Type, Value};
+use crate::arithmetic::{float, integer};
+use crate::json::Json;
+use crate::time::{self, DAY};
+use crate::{Context, Interval, Type, Value, numeric, text};
+
+const NAME_BYTES: usize = 63;
 
 /// How freely a type may be converted. Each allows all that the earlier ones do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,8 +22,176 @@ pub enum Coercion {
     Explicit,
 }
 
+impl Coercion {
+    pub fn allows(self, from: &Type, to: &Type) -> bool {
+        needed(from, to).is_some_and(|needed| needed <= self)
+    }
+}
+
+/// Each number converts implicitly to those of higher rank.
+pub(crate) fn rank(ty: &Type) -> Option<usize> {
+    match ty {
+        Type::Int2 => Some(0),
+        Type::Int4 => Some(1),
+        Type::Int8 => Some(2),
+        Type::Numeric(_) => Some(3),
+        Type::Float4 => Some(4),
+        Type::Float8 => Some(5),
+        _ => None,
+    }
+}
+
+fn needed(from: &Type, to: &Type) -> Option<Coercion> {
+    use Coercion::*;
+    use Type::*;
+    Some(match (from, to) {
+        (Array(from), Array(to)) => needed(from, to)?,
+        (Record(from), Record(to)) if from.len() == to.len() => {
+            from.iter().zip(to).try_fold(Implicit, |most, (from, to)| Some(most.max(needed(from, to)?)))?
+        }
+        (Record(_), Record(_)) => return None,
+        (Unknown, _) => Implicit,
+        _ if from.oid() == to.oid() => Implicit,
+        _ if from.is_number() && to.is_number() => {
+            if rank(from) < rank(to) {
+                Implicit
+            } else {
+                Assignment
+            }
+        }
+        (Name, Varchar(_) | Char(_)) => Assignment,
+        _ if from.is_string() && to.is_string() => Implicit,
+        (Int2 | Int4 | Int8, Oid) | (Byte, Text) | (Time, Interval) => Implicit,
+        (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) => Implicit,
+        (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
+        (Oid, Int4 | Int8) | (Json, Jsonb) | (Jsonb, Json) => Assignment,
+        (Text | Varchar(_) | Char(_), Byte) => Assignment,
+        _ if to.is_string() => Assignment,
+        (Int4, Bool) | (Bool, Int4) | (Jsonb, Bool) => Explicit,
+        (Jsonb, _) if to.is_number() => Explicit,
+        _ if from.is_string() => Explicit,
+        _ => return None,
+    })
+}
+
+pub(crate) fn impossible(from: &Type, to: &Type) -> Error {
+    error!(CANNOT_COERCE, "cannot cast type {} to {}", from.base(), to.base())
+}
+
+/// The result depends on the session's zone or clock, so it cannot be worked out while planning.
+pub(crate) fn needs_context(value: &Value, from: &Type, to: &Type) -> bool {
+    let (from, to) = (from.element().unwrap_or(from), to.element().unwrap_or(to));
+    let zoned = |ty: &Type| matches!(ty, Type::TimestampTz | Type::Record(_));
+    let dated = matches!(to, Type::Date | Type::Time | Type::Timestamp);
+    !value.is_null() && (zoned(from) || zoned(to) || dated && time::parse::is_relative(&value.to_string()))
+}
+
 impl Value {
     pub fn cast(self, from: &Type, to: &Type, how: Coercion, context: &Context) -> Result<Value> {
-        todo!()
+        self.convert(from, to, context)?.fit(to, how)
+    }
+
+    fn convert(self, from: &Type, to: &Type, context: &Context) -> Result<Value> {
+        let is_float = matches!(to, Type::Float4 | Type::Float8);
+        Ok(match (self, to) {
+            (Value::Null, _) => Value::Null,
+            (Value::Int(n), Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid) => integer(Some(n), to)?,
+            (Value::Array(items), Type::Array(to)) => {
+                let convert = |item: Value| item.convert(from.element().unwrap_or(from), to, context);
+                Value::Array(items.into_iter().map(convert).collect::<Result<_>>()?)
+            }
+            (Value::Array(fields), Type::Record(types)) => {
+                let Type::Record(own) = from else { return Err(impossible(from, to)) };
+                let convert = |(field, (from, to)): (Value, _)| field.convert(from, to, context);
+                Value::Array(
+                    fields.into_iter().zip(own.iter().zip(types)).map(convert).collect::<Result<_>>()?,
+                )
+            }
+            (value, _) if std::mem::discriminant(from) == std::mem::discriminant(to) => value,
+            (Value::Text(text), _) if to.is_string() => Value::Text(text),
+            (Value::Text(text), _) if *from == Type::Jsonb && *to != Type::Json => {
+                match (Json::parse(&text)?, to) {
+                    (Json::Null, _) => Value::Null,
+                    (Json::Bool(b), Type::Bool) => b.into(),
+                    (Json::Number(n), _) if to.is_number() => {
+                        Value::from(n).convert(&Type::Numeric(None), to, context)?
+                    }
+                    (json, _) => {
+                        return Err(error!(
+                            INVALID_PARAMETER_VALUE,
+                            "cannot cast jsonb {} to type {to}",
+                            json.kind()
+                        ));
+                    }
+                }
+            }
+            (Value::Text(text), _) => text::parse(&text, to, context)?,
+            (Value::Bool(b), Type::Int4) => Value::Int(b.into()),
+            (Value::Bool(b), Type::Text | Type::Varchar(_) | Type::Char(_)) => b.to_string().into(),
+            (value, _) if to.is_string() => value.to_text(from, context).into(),
+            (Value::Int(n), Type::Bool) => Value::Bool(n != 0),
+            (Value::Int(n), Type::Float4) => Value::Float((n as f32).into()),
+            (Value::Int(n), Type::Float8) => Value::Float(n as f64),
+            (Value::Int(n), Type::Numeric(_)) => BigDecimal::from(n).into(),
+            (Value::Float(x), _) if is_float => float(x, to, x.is_infinite(), x == 0.0)?,
+            (Value::Float(x), Type::Numeric(_)) => {
+                numeric::from_float(x, if *from == Type::Float4 { 6 } else { 15 })?.into()
+            }
+            (Value::Float(x), _) if to.is_integer() => integer(x.round_ties_even().to_i64(), to)?,
+            (Value::Numeric(number), _) if is_float => {
+                text::parse(&numeric::to_string(&number), to, context)?
+            }
+            (Value::Numeric(number), _) if to.is_integer() => {
+                integer(numeric::round(&number, 0, RoundingMode::HalfUp).to_i64(), to)?
+            }
+            (Value::Date(days), Type::Timestamp) => Value::Timestamp(time::midnight(days)?),
+            (Value::Date(days), Type::TimestampTz) => {
+                Value::Timestamp(context.zone.to_instant(time::midnight(days)?)?)
+            }
+            (Value::Timestamp(local), Type::TimestampTz) => Value::Timestamp(context.zone.to_instant(local)?),
+            (Value::Timestamp(instant), _) if *from == Type::TimestampTz => {
+                Value::Timestamp(context.zone.to_local(instant)).convert(&Type::Timestamp, to, context)?
+            }
+            (Value::Timestamp(local), Type::Date) => Value::Date(time::date_of(local)),
+            (Value::Timestamp(local), Type::Time) if !time::is_finite(local) => Value::Null,
+            (Value::Timestamp(micros) | Value::Interval(Interval { micros, .. }), Type::Time) => {
+                Value::Time(micros.rem_euclid(DAY))
+            }
+            (Value::Time(micros), Type::Interval) => Interval { micros, ..Interval::default() }.into(),
+            _ => return Err(impossible(from, to)),
+        })
+    }
+
+    /// Applies the type's length, or precision and scale.
+    #[inline]
+    pub(crate) fn fit(mut self, ty: &Type, how: Coercion) -> Result<Value> {
+        match (&mut self, ty) {
+            (Value::Numeric(number), Type::Numeric(Some((precision, scale)))) => {
+                numeric::fit(number, *precision, *scale)?
+            }
+            (Value::Text(text), Type::Varchar(length) | Type::Char(length)) => {
+                let length = length.map_or(usize::MAX, |length| length as usize);
+                if let Some((end, _)) =
+                    (text.len() > length).then(|| text.char_indices().nth(length)).flatten()
+                {
+                    if how != Coercion::Explicit && text[end..].bytes().any(|b| b != b' ') {
+                        return Err(error!(STRING_TOO_LONG, "value too long for type {ty}"));
+                    }
+                    text.truncate(end);
+                }
+                if matches!(ty, Type::Char(_)) {
+                    text.truncate(text.trim_end_matches(' ').len());
+                }
+            }
+            (Value::Text(text), Type::Name) => text.truncate(text.floor_char_boundary(NAME_BYTES)),
+            (Value::Text(text), Type::Byte) => text.truncate(text.floor_char_boundary(1)),
+            (Value::Array(items), Type::Array(element)) => {
+                for item in items {
+                    *item = std::mem::take(item).fit(element, how)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(self)
     }
 }

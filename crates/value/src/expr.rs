@@ -2,10 +2,11 @@
 
 use std::cmp::Ordering;
 
-use lg_types::{Error, Result};
+use lg_types::{Error, Result, SqlState, error};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{Coercion, Context, Function, Type, Value};
+use crate::{Arithmetic, Coercion, Context, Function, Type, Value};
 
 /// Built by [`typing`](crate::typing), which inserts every cast that the operands need.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,15 +50,6 @@ pub enum Kind {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Arithmetic {
-    Add,
-    Subtract,
-    Multiply,
-    Divide,
-    Modulo,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Comparison {
     Eq,
     Ne,
@@ -68,6 +60,20 @@ pub enum Comparison {
 }
 
 impl Comparison {
+    pub fn from_symbol(symbol: &str) -> Option<Comparison> {
+        use Comparison::*;
+        [Eq, Ne, Lt, Le, Gt, Ge].into_iter().find(|op| op.symbol() == symbol)
+    }
+
+    pub fn symbol(self) -> &'static str {
+        ["=", "<>", "<", "<=", ">", ">="][self as usize]
+    }
+
+    /// `None` if either is NULL.
+    pub fn test(self, left: &Value, right: &Value) -> Option<bool> {
+        (!left.is_null() && !right.is_null()).then(|| self.holds(left.compare(right)))
+    }
+
     pub fn holds(self, order: Ordering) -> bool {
         match self {
             Comparison::Eq => order.is_eq(),
@@ -173,7 +179,77 @@ impl Expr {
         Ok(self.eval(env)? == Value::Bool(true))
     }
 
-    pub fn eval(&self, _env: &dyn Env) -> Result<Value> {
-        todo!()
+    /// A copy, for syntax that uses an operand twice. Nesting such syntax would double the size each time.
+    pub fn copy(&self) -> Result<Expr> {
+        const MAX_NODES: usize = 2000;
+        let mut nodes = 0..MAX_NODES;
+        match self.any(&mut |_| nodes.next().is_none()) {
+            true => Err(error!(STATEMENT_TOO_COMPLEX, "a repeated operand has more than {MAX_NODES} parts")),
+            false => Ok(self.clone()),
+        }
     }
+
+    pub fn eval(&self, env: &dyn Env) -> Result<Value> {
+        Ok(match (&self.kind, &self.args[..]) {
+            (Kind::Const(value), _) => value.clone(),
+            (Kind::Column(position), _) => env.column(*position)?,
+            (Kind::Param(index), _) => env.params().get(*index).cloned().ok_or_else(|| {
+                Error::new(SqlState(*b"42P02"), format!("there is no parameter ${}", index + 1))
+            })?,
+            (Kind::External(id), args) => env.external(*id, args)?,
+            (Kind::Cast(how), [arg]) => arg.eval(env)?.cast(&arg.ty, &self.ty, *how, env.context())?,
+            (Kind::Arithmetic(op), [left, right]) => op.apply(left.eval(env)?, right.eval(env)?, &self.ty)?,
+            (Kind::Compare(op), [left, right]) => op.test(&left.eval(env)?, &right.eval(env)?).into(),
+            (Kind::Quantified { op, any }, [left, array]) => {
+                let left = left.eval(env)?;
+                match &array.kind {
+                    Kind::List => {
+                        decide(*any, array.args.iter().map(|item| Ok(op.test(&left, &item.eval(env)?))))?
+                    }
+                    _ => match array.eval(env)?.as_array() {
+                        Some(items) => decide(*any, items.iter().map(|item| Ok(op.test(&left, item))))?,
+                        None => Value::Null,
+                    },
+                }
+            }
+            (Kind::Distinct, [left, right]) => left.eval(env)?.compare(&right.eval(env)?).is_ne().into(),
+            (Kind::And | Kind::Or, args) => {
+                decide(self.kind == Kind::Or, args.iter().map(|arg| Ok(arg.eval(env)?.as_bool())))?
+            }
+            (Kind::Not, [arg]) => arg.eval(env)?.as_bool().map(|b| !b).into(),
+            (Kind::IsNull, [arg]) => arg.eval(env)?.is_null().into(),
+            (Kind::Case, [branches @ .., otherwise]) => {
+                for [condition, result] in branches.as_chunks().0 {
+                    if condition.is_true(env)? {
+                        return result.eval(env);
+                    }
+                }
+                otherwise.eval(env)?
+            }
+            (Kind::Coalesce, args) => {
+                let mut values = args.iter().map(|arg| arg.eval(env));
+                values.find(|value| !matches!(value, Ok(Value::Null))).transpose()?.into()
+            }
+            (Kind::List, args) => Value::Array(args.iter().map(|arg| arg.eval(env)).collect::<Result<_>>()?),
+            (Kind::Call(function), args) => {
+                let values =
+                    args.iter().map(|arg| arg.eval(env)).collect::<Result<SmallVec<[Value; 3]>>>()?;
+                function.call(self, &values, env.context())?
+            }
+            (kind, args) => return Err(Error::internal(format!("{kind:?} has {} arguments", args.len()))),
+        })
+    }
+}
+
+/// Three-valued `OR` if `decisive` is true, else `AND`. It stops at the first decisive answer.
+fn decide(decisive: bool, answers: impl Iterator<Item = Result<Option<bool>>>) -> Result<Value> {
+    let mut result = Value::Bool(!decisive);
+    for answer in answers {
+        match answer? {
+            Some(answer) if answer == decisive => return Ok(decisive.into()),
+            Some(_) => {}
+            None => result = Value::Null,
+        }
+    }
+    Ok(result)
 }

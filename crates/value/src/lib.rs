@@ -2,12 +2,16 @@
 //!
 //! Point statements, tablet owners and distributed queries all compute with this crate, so they agree.
 
+mod arithmetic;
+mod binary;
 mod cast;
 mod change;
 mod expr;
 mod function;
+pub mod json;
 pub mod key;
 mod layout;
+mod numeric;
 mod row;
 mod text;
 mod time;
@@ -15,13 +19,15 @@ mod types;
 pub mod typing;
 mod value;
 
+pub use arithmetic::Arithmetic;
 pub use bigdecimal::BigDecimal;
 pub use cast::Coercion;
 pub use change::{Action, Change, ChangePlan, Conflict, Constraint, Outcome, Update, Write};
-pub use expr::{Arithmetic, Comparison, Env, Expr, Inputs, Kind};
-pub use function::Function;
+pub use expr::{Comparison, Env, Expr, Inputs, Kind};
+pub use function::{Function, quote_identifier, quote_literal};
 pub use layout::{Column, Layout};
 pub use row::{Field, Row, RowWriter};
+pub use text::utf8;
 pub use time::{Context, Zone};
 pub use types::Type;
 pub use value::{Interval, Value, ValueRef};

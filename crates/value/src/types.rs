@@ -175,6 +175,11 @@ impl Type {
         matches!(self, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name)
     }
 
+    /// Overloads that take these types win ties.
+    pub(crate) fn is_preferred(&self) -> bool {
+        matches!(self, Type::Float8 | Type::Text | Type::TimestampTz | Type::Interval | Type::Bool)
+    }
+
     /// Its values have an order, so it can be part of a primary key or an index.
     pub fn is_ordered(&self) -> bool {
         match self {

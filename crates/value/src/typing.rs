@@ -1,10 +1,13 @@
 //! Builds typed expressions by PostgreSQL's rules: it picks overloads, inserts casts, and gives each quoted
 //! literal and parameter the type that its use calls for.
-#![allow(unused_variables)]
 
-use lg_types::Result;
+use lg_types::{Error, Result, SqlState, error};
 
-use crate::{Coercion, Comparison, Expr, Type};
+use crate::cast::{self, rank};
+use crate::{Arithmetic, Coercion, Comparison, Context, Expr, Kind, Type, Value, function, numeric};
+
+/// The protocol counts parameters in 16 bits.
+const MAX_PARAMS: usize = u16::MAX as usize;
 
 /// The types of one statement's parameters, as declared or inferred so far. It builds that statement's
 /// expressions, since using a parameter is what types it.
@@ -14,53 +17,405 @@ pub struct Typer {
     pub params: Vec<Type>,
 }
 
+impl Expr {
+    /// A number as SQL writes it: the narrowest of integer, bigint and numeric that holds it.
+    pub fn number(text: &str) -> Result<Expr> {
+        match crate::text::parse_integer(text).and_then(|n| i64::try_from(n).ok()) {
+            Some(n) => Ok(Expr::constant(n, if i32::try_from(n).is_ok() { Type::Int4 } else { Type::Int8 })),
+            None => Ok(Expr::constant(numeric::parse(text)?, Type::Numeric(None)).tightened()),
+        }
+    }
+
+    /// `AND` or `OR` of one or more conditions.
+    pub fn joined(kind: Kind, mut conditions: Vec<Expr>) -> Expr {
+        if conditions.len() == 1 {
+            conditions.swap_remove(0)
+        } else {
+            Expr::new(kind, Type::Bool, conditions)
+        }
+    }
+
+    pub fn negated_if(self, negate: bool) -> Expr {
+        if negate { Expr::new(Kind::Not, Type::Bool, vec![self]) } else { self }
+    }
+
+    /// `ROW(..)`. Its fields may be untyped yet.
+    pub fn row(fields: Vec<Expr>) -> Expr {
+        Expr::new(Kind::List, Type::Record(fields.iter().map(|field| field.ty.clone()).collect()), fields)
+    }
+
+    pub fn is_row(&self) -> bool {
+        matches!((&self.kind, &self.ty), (Kind::List, Type::Record(_)))
+    }
+
+    /// Gives a numeric constant its own precision and scale.
+    fn tightened(mut self) -> Expr {
+        if let Kind::Const(Value::Numeric(number)) = &self.kind {
+            self.ty = numeric::type_of(number);
+        }
+        self
+    }
+}
+
 impl Typer {
     /// `$1` is 0.
     pub fn param(&mut self, index: usize) -> Result<Expr> {
-        todo!()
+        if index >= MAX_PARAMS {
+            return Err(Error::new(
+                SqlState(*b"42P02"),
+                format!("there is no parameter ${}", index.wrapping_add(1)),
+            ));
+        }
+        self.params.resize(self.params.len().max(index + 1), Type::Unknown);
+        Ok(Expr::new(Kind::Param(index), self.params[index].clone(), Vec::new()))
     }
 
     /// The parameters' types once the statement is bound. One that no use has typed is text.
     pub fn finish(self) -> Vec<Type> {
-        todo!()
+        self.params.into_iter().map(|ty| if ty == Type::Unknown { Type::Text } else { ty }).collect()
     }
 
     /// Converts to `to`, with its length or scale, or fails if `how` does not allow that.
-    pub fn coerce(&mut self, expr: Expr, to: &Type, how: Coercion) -> Result<Expr> {
-        todo!()
+    pub fn coerce(&mut self, mut expr: Expr, to: &Type, how: Coercion) -> Result<Expr> {
+        if let (Kind::Param(index), Type::Unknown) = (&expr.kind, &expr.ty) {
+            let known = self
+                .params
+                .get_mut(*index)
+                .ok_or_else(|| Error::internal("a parameter was never declared"))?;
+            if *known == Type::Unknown {
+                *known = to.base();
+            }
+            expr.ty = known.clone();
+        }
+        if expr.ty == *to {
+            return Ok(expr);
+        }
+        if !how.allows(&expr.ty, to) {
+            return Err(cast::impossible(&expr.ty, to));
+        }
+        let item_types: Option<Box<dyn Iterator<Item = &Type>>> = match (&expr.kind, to) {
+            (Kind::List, Type::Array(element)) => Some(Box::new(std::iter::repeat(&**element))),
+            (Kind::List, Type::Record(fields)) => Some(Box::new(fields.iter())),
+            _ => None,
+        };
+        if let Some(types) = item_types {
+            let items = expr.args.into_iter().zip(types).map(|(item, ty)| self.coerce(item, ty, how));
+            return Ok(Expr::new(Kind::List, to.clone(), items.collect::<Result<_>>()?));
+        }
+        if let Kind::Const(value) = &expr.kind {
+            match value.clone().cast(&expr.ty, to, how, &Context::default()) {
+                Ok(converted) if !cast::needs_context(value, &expr.ty, to) => {
+                    return Ok(Expr::constant(converted, to.clone()));
+                }
+                // A bad literal is an error even where it is never evaluated; a failing cast is not.
+                Err(error) if expr.ty == Type::Unknown => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(Expr::new(Kind::Cast(how), to.clone(), vec![self.settle(expr)?]))
     }
 
     /// Converts for storing in a column.
     pub fn assign(&mut self, expr: Expr, column: &str, to: &Type) -> Result<Expr> {
-        todo!()
+        if !Coercion::Assignment.allows(&expr.ty, to) {
+            let (to, from) = (to.base(), expr.ty.base());
+            return Err(error!(
+                DATATYPE_MISMATCH,
+                "column \"{column}\" is of type {to} but expression is of type {from}"
+            ));
+        }
+        self.coerce(expr, to, Coercion::Assignment)
     }
 
     /// Requires a boolean, for `clause` (`WHERE`, `AND`).
     pub fn condition(&mut self, expr: Expr, clause: &str) -> Result<Expr> {
-        todo!()
+        match &expr.ty {
+            Type::Bool | Type::Unknown => self.coerce(expr, &Type::Bool, Coercion::Implicit),
+            ty => Err(error!(
+                DATATYPE_MISMATCH,
+                "argument of {clause} must be type boolean, not type {}",
+                ty.base()
+            )),
+        }
     }
 
     /// Makes text of what is still untyped, as a select list does.
     pub fn settle(&mut self, expr: Expr) -> Result<Expr> {
-        todo!()
+        match (&expr.kind, &expr.ty) {
+            (&Kind::Param(index), Type::Unknown) if self.params.get(index) != Some(&Type::Unknown) => {
+                self.param(index)
+            }
+            (Kind::Const(value), Type::Unknown) => Ok(Expr::constant(value.clone(), Type::Text)),
+            (Kind::Param(_), Type::Unknown) => self.coerce(expr, &Type::Text, Coercion::Implicit),
+            _ if expr.is_row() => {
+                expr.args.into_iter().map(|field| self.settle(field)).collect::<Result<_>>().map(Expr::row)
+            }
+            _ => Ok(expr),
+        }
     }
 
     /// Converts all to their [`common_type`].
     pub fn unify(&mut self, exprs: Vec<Expr>, construct: &str) -> Result<(Vec<Expr>, Type)> {
-        todo!()
+        let typed =
+            exprs.iter().filter(|expr| expr.kind != Kind::Const(Value::Null) || expr.ty != Type::Unknown);
+        let ty = common_type(typed.map(|expr| &expr.ty), construct)?;
+        let exprs = exprs.into_iter().map(|expr| self.coerce(expr, &ty, Coercion::Implicit));
+        Ok((exprs.collect::<Result<_>>()?, ty))
     }
 
     /// A function (`lower`) or an operator (`+`, `=`, `||`, `~~`; prefix `-` has one argument).
     pub fn call(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
-        todo!()
+        let args = match <[Expr; 2]>::try_from(args) {
+            Ok([left, right]) => match (Comparison::from_symbol(name), Arithmetic::from_symbol(name)) {
+                (Some(op), _) => return self.compare(op, left, right),
+                (_, Some(op)) if are_numbers(&left.ty, &right.ty) => return self.arithmetic(op, left, right),
+                _ if name == "nullif" => return self.null_if(left, right),
+                _ => vec![left, right],
+            },
+            Err(args) => args,
+        };
+        if matches!(name, "greatest" | "least") {
+            let args = self.unify(args, &name.to_uppercase())?.0;
+            return self.resolved(name, args);
+        }
+        match name.strip_prefix('!') {
+            Some(positive) if positive.starts_with('~') => {
+                Ok(self.resolved(positive, args)?.negated_if(true))
+            }
+            _ => self.resolved(name, args),
+        }
+    }
+
+    fn resolved(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        let found = function::resolve(name, &args.iter().map(|arg| &arg.ty).collect::<Vec<_>>())?;
+        let args = args.into_iter().zip(&found.params).map(|(arg, ty)| self.operand(arg, ty));
+        let args: Vec<Expr> = args.collect::<Result<_>>()?;
+        let ty = if found.result == Type::Numeric(None) { numeric_result(name, &args) } else { found.result };
+        Ok(Expr::new(Kind::Call(found.function), ty, args))
+    }
+
+    /// Converts an operand, unless it is already held as `to` is. A number keeps its known scale.
+    fn operand(&mut self, expr: Expr, to: &Type) -> Result<Expr> {
+        match (&expr.ty, to) {
+            (Type::Numeric(_), Type::Numeric(None)) => Ok(expr.tightened()),
+            (Type::Char(_), Type::Char(None)) => Ok(expr),
+            (from, Type::Text) if from.is_string() => Ok(expr),
+            (from, Type::Numeric(None)) => {
+                let exact = numeric::shape(from)
+                    .map_or(Type::Numeric(None), |(whole, _)| numeric::exact_type(whole, 0));
+                Ok(self.coerce(expr, &exact, Coercion::Implicit)?.tightened())
+            }
+            _ => self.coerce(expr, to, Coercion::Implicit).and_then(|expr| self.settle(expr)),
+        }
+    }
+
+    fn arithmetic(&mut self, op: Arithmetic, left: Expr, right: Expr) -> Result<Expr> {
+        let (a, b) = operand_types(op.symbol(), &left.ty, &right.ty)?;
+        if op == Arithmetic::Modulo && matches!(a, Type::Float4 | Type::Float8) {
+            return Err(function::no_match("%", &[&left.ty, &right.ty], true, false));
+        }
+        let (left, right) = (self.operand(left, &a)?, self.operand(right, &b)?);
+        let ty = match a {
+            Type::Numeric(_) => op.numeric_type(&left.ty, &right.ty),
+            _ => std::cmp::max_by_key(a, b, rank),
+        };
+        Ok(Expr::new(Kind::Arithmetic(op), ty, vec![left, right]))
+    }
+
+    fn comparable(&mut self, symbol: &str, left: Expr, right: Expr) -> Result<Vec<Expr>> {
+        let (a, b) = operand_types(symbol, &left.ty, &right.ty)?;
+        Ok(vec![self.operand(left, &a)?, self.operand(right, &b)?])
     }
 
     pub fn compare(&mut self, op: Comparison, left: Expr, right: Expr) -> Result<Expr> {
-        todo!()
+        if left.is_row() && right.is_row() {
+            return self.compare_rows(op, left.args, right.args);
+        }
+        let args = self.comparable(op.symbol(), left, right)?;
+        match (&args[0].ty, op) {
+            (Type::Jsonb, Comparison::Eq | Comparison::Ne) => {
+                Ok(self.resolved("jsonb_eq", args)?.negated_if(op == Comparison::Ne))
+            }
+            (Type::Jsonb, _) => Err(Error::unsupported("ordering jsonb values")),
+            _ => Ok(Expr::new(Kind::Compare(op), Type::Bool, args)),
+        }
+    }
+
+    /// `(a, b) < (x, y)` is `a <= x AND (a < x OR b < y)`, whose first part a key range can use.
+    fn compare_rows(&mut self, op: Comparison, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
+        const MAX_FIELDS: usize = 32;
+        if left.len() != right.len() || left.is_empty() {
+            return Err(error!(SYNTAX_ERROR, "unequal number of entries in row expressions"));
+        }
+        let mut pairs = left.into_iter().zip(right);
+        let (weak, strict) = match op {
+            Comparison::Eq | Comparison::Ne => {
+                let parts = pairs.map(|(a, b)| self.compare(op, a, b)).collect::<Result<_>>()?;
+                return Ok(Expr::joined(if op == Comparison::Eq { Kind::And } else { Kind::Or }, parts));
+            }
+            _ if pairs.len() > MAX_FIELDS => {
+                return Err(error!(
+                    STATEMENT_TOO_COMPLEX,
+                    "cannot order rows of more than {MAX_FIELDS} fields"
+                ));
+            }
+            Comparison::Lt | Comparison::Le => (Comparison::Le, Comparison::Lt),
+            Comparison::Gt | Comparison::Ge => (Comparison::Ge, Comparison::Gt),
+        };
+        let (a, b) = pairs.next_back().ok_or_else(|| Error::internal("an empty row"))?;
+        let mut rest = self.compare(op, a, b)?;
+        for (a, b) in pairs.rev() {
+            let bound = self.compare(weak, a.copy()?, b.copy()?)?;
+            // A NULL here decides the comparison, whatever the later fields say.
+            let tied =
+                Expr::joined(Kind::And, vec![self.compare(Comparison::Eq, a.copy()?, b.copy()?)?, rest]);
+            rest = Expr::joined(
+                Kind::And,
+                vec![bound, Expr::joined(Kind::Or, vec![self.compare(strict, a, b)?, tied])],
+            );
+        }
+        Ok(rest)
+    }
+
+    /// `IS DISTINCT FROM`
+    pub fn distinct(&mut self, left: Expr, right: Expr) -> Result<Expr> {
+        Ok(Expr::new(Kind::Distinct, Type::Bool, self.comparable("=", left, right)?))
+    }
+
+    /// The result has the type that the first argument is compared as.
+    fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
+        let args = self.comparable("=", left, right)?;
+        let ty = args[0].ty.clone();
+        let args = self.unify(args, "NULLIF")?.0;
+        let call = self.resolved("nullif", args)?;
+        self.coerce(call, &ty, Coercion::Assignment)
+    }
+
+    /// `left op ANY (array)`, or `ALL`.
+    pub fn quantified(&mut self, op: Comparison, any: bool, left: Expr, array: Expr) -> Result<Expr> {
+        let element = match &array.ty {
+            Type::Array(element) => element,
+            Type::Unknown => &Type::Unknown,
+            _ => {
+                return Err(Error::new(
+                    SqlState(*b"42809"),
+                    "op ANY/ALL (array) requires array on right side",
+                ));
+            }
+        };
+        let (a, b) = operand_types(op.symbol(), &left.ty, element)?;
+        let args = vec![self.operand(left, &a)?, self.coerce(array, &b.array(), Coercion::Implicit)?];
+        Ok(Expr::new(Kind::Quantified { op, any }, Type::Bool, args))
+    }
+
+    /// `left IN (items)`
+    pub fn in_list(&mut self, left: Expr, items: Vec<Expr>) -> Result<Expr> {
+        match common_type([&left].into_iter().chain(&items).map(|expr| &expr.ty), "IN").map(|ty| ty.base()) {
+            Ok(ty)
+                if items.len() > 1 && ty.is_ordered() && !matches!(ty, Type::Record(_) | Type::Array(_)) =>
+            {
+                let items = items.into_iter().map(|item| self.coerce(item, &ty, Coercion::Implicit));
+                let list = Expr::new(Kind::List, ty.clone().array(), items.collect::<Result<_>>()?);
+                self.quantified(Comparison::Eq, true, left, list)
+            }
+            _ => {
+                let tests = items.into_iter().map(|item| self.compare(Comparison::Eq, left.copy()?, item));
+                Ok(Expr::joined(Kind::Or, tests.collect::<Result<_>>()?))
+            }
+        }
+    }
+
+    /// `ARRAY[items]`
+    pub fn array(&mut self, items: Vec<Expr>) -> Result<Expr> {
+        match self.unify(items, "ARRAY")? {
+            (_, Type::Array(_)) => Err(Error::unsupported("a multidimensional array")),
+            (items, element) => Ok(Expr::new(Kind::List, element.array(), items)),
+        }
+    }
+}
+
+fn are_numbers(a: &Type, b: &Type) -> bool {
+    (a.is_number() || b.is_number()) && [a, b].iter().all(|ty| ty.is_number() || **ty == Type::Unknown)
+}
+
+/// The types that the operands of a comparison, or of arithmetic on numbers, take.
+fn operand_types(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> {
+    use Type::*;
+    let missing = || function::no_match(symbol, &[left, right], true, false);
+    let both = match (left.base(), right.base()) {
+        (a, b) if a.is_integer() && b.is_integer() => return Ok((a, b)),
+        (Json | Void, _) | (_, Json | Void) => return Err(missing()),
+        (Unknown, Unknown | Varchar(_)) | (Varchar(_), Unknown) => Text,
+        (Unknown, known) | (known, Unknown) if !matches!(known, Record(_)) => known,
+        (Float4, Float4) => Float4,
+        (Float4, other) | (other, Float4) if other.is_number() => Float8,
+        (Char(_), Char(_) | Varchar(_)) | (Varchar(_), Char(_)) => Char(None),
+        (a, b) if [&a, &b].iter().all(|ty| ty.is_string() || **ty == Byte) => Text,
+        (Oid, other) | (other, Oid) if other.is_integer() => Int8,
+        (Time, Interval) | (Interval, Time) => Interval,
+        (a, b) => common_type([&a, &b], symbol).map_err(|_| missing())?,
+    };
+    Ok((both.clone(), both))
+}
+
+/// A numeric function's type, exact where its arguments fix the scale.
+fn numeric_result(name: &str, args: &[Expr]) -> Type {
+    let constant = |index: usize| match args.get(index).map(|arg| &arg.kind) {
+        Some(Kind::Const(value)) => value,
+        _ => &Value::Null,
+    };
+    let shape = args.first().and_then(|arg| numeric::shape(&arg.ty));
+    match (name, shape, if args.len() == 1 { Some(0) } else { constant(1).as_int() }) {
+        ("+" | "-" | "abs", ..) => args[0].ty.clone(),
+        ("round" | "trunc" | "floor" | "ceil" | "ceiling", Some((whole, _)), Some(places @ 0..)) => {
+            numeric::exact_type(whole + 1, places)
+        }
+        ("extract", ..) => match constant(0).as_str() {
+            Some("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "dow" | "doy") => {
+                numeric::exact_type(10, 0)
+            }
+            _ => Type::Numeric(None),
+        },
+        _ => Type::Numeric(None),
     }
 }
 
 /// The type that the branches of `construct` (`UNION`, `VALUES`, `CASE`) share.
 pub fn common_type<'a>(types: impl IntoIterator<Item = &'a Type>, construct: &str) -> Result<Type> {
-    todo!()
+    let types: Vec<&Type> = types.into_iter().collect();
+    let mut known = types.iter().copied().filter(|ty| **ty != Type::Unknown);
+    let Some(mut common) = known.next() else { return Ok(Type::Text) };
+    for ty in known {
+        match (Coercion::Implicit.allows(common, ty), Coercion::Implicit.allows(ty, common)) {
+            (true, false) => common = ty,
+            (_, true) => {}
+            _ => {
+                let (common, ty) = (common.base(), ty.base());
+                return Err(error!(
+                    DATATYPE_MISMATCH,
+                    "{construct} types {common} and {ty} cannot be matched"
+                ));
+            }
+        }
+    }
+    Ok(match common {
+        Type::Record(fields) => {
+            let field = |index| {
+                let same_place = types
+                    .iter()
+                    .filter_map(|ty| if let Type::Record(fields) = ty { fields.get(index) } else { None });
+                common_type(same_place, construct)
+            };
+            Type::Record((0..fields.len()).map(field).collect::<Result<_>>()?)
+        }
+        _ if types.iter().all(|ty| *ty == common) => common.clone(),
+        Type::Numeric(_) => {
+            let mut shapes = types.iter().map(|ty| numeric::shape(ty));
+            let widest = shapes.next().flatten().and_then(|first| {
+                shapes.try_fold(first, |a, b| b.filter(|b| b.1 == a.1).map(|b| (a.0.max(b.0), a.1)))
+            });
+            widest.map_or(Type::Numeric(None), |(whole, scale)| numeric::exact_type(whole, scale))
+        }
+        _ => common.base(),
+    })
 }

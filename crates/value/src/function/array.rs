@@ -1,0 +1,104 @@
+//! Functions of arrays, and those that take any one type.
+
+use lg_types::{Result, error};
+
+use super::{Call, Table, within_limit};
+use crate::Value;
+
+/// The most items that a function may put in one array.
+const MAX_ITEMS: usize = 1 << 22;
+
+pub const TABLE: Table = &[
+    ("nullif(T, T) T lax", |c| {
+        Ok(if c.args[0].compare(&c.args[1]).is_eq() { Value::Null } else { c.args[0].clone() })
+    }),
+    ("greatest(T..) T lax", |c| Ok(present(c).min_by(|a, b| b.compare(a)).cloned().into())),
+    ("least(T..) T lax", |c| Ok(present(c).min_by(|a, b| a.compare(b)).cloned().into())),
+    ("num_nonnulls(any..) int4 lax", |c| Ok((present(c).count() as i64).into())),
+    ("num_nulls(any..) int4 lax", |c| Ok(((c.args.len() - present(c).count()) as i64).into())),
+    ("pg_typeof(any) text lax", |c| Ok(c.ty(0).base().to_string().into())),
+    ("subscript(T[], int4) T", |c| {
+        let items = c.array(0)?;
+        Ok(usize::try_from(c.int(1)? - 1).ok().and_then(|index| items.get(index)).cloned().into())
+    }),
+    ("subscript(T[], int4, int4) T[]", |c| {
+        let (skip, take) = ((c.int(1)? - 1).max(0) as usize, c.int(2)?.max(0) as usize);
+        Ok(Value::Array(c.array(0)?.iter().take(take).skip(skip).cloned().collect()))
+    }),
+    ("cardinality(T[]) int4", |c| Ok((c.array(0)?.len() as i64).into())),
+    ("array_length(T[], int4) int4; array_upper(T[], int4) int4", |c| Ok(length(c)?.into())),
+    ("array_lower(T[], int4) int4; array_ndims(T[]) int4", |c| Ok(length(c)?.map(|_| 1).into())),
+    ("||(T[], T[]) T[] lax; array_cat(T[], T[]) T[] lax", |c| match c.args {
+        [Value::Null, Value::Null] => Ok(Value::Null),
+        _ => joined(items(c, 0), items(c, 1)),
+    }),
+    ("||(T[], T) T[] lax; array_append(T[], T) T[] lax", |c| joined(items(c, 0), &c.args[1..])),
+    ("||(T, T[]) T[] lax; array_prepend(T, T[]) T[] lax", |c| joined(&c.args[..1], items(c, 1))),
+    ("array_position(T[], T) int4 lax", |c| {
+        Ok(items(c, 0)
+            .iter()
+            .position(|item| item.compare(&c.args[1]).is_eq())
+            .map(|at| at as i64 + 1)
+            .into())
+    }),
+    ("array_remove(T[], T) T[] lax", |c| {
+        let others =
+            |items: &[Value]| items.iter().filter(|item| item.compare(&c.args[1]).is_ne()).cloned().collect();
+        Ok(c.args[0].as_array().map(others).map(Value::Array).into())
+    }),
+    ("@>(T[], T[]) bool", |c| Ok(items(c, 1).iter().all(|item| holds(items(c, 0), item)).into())),
+    ("<@(T[], T[]) bool", |c| Ok(items(c, 0).iter().all(|item| holds(items(c, 1), item)).into())),
+    ("&&(T[], T[]) bool", |c| Ok(items(c, 0).iter().any(|item| holds(items(c, 1), item)).into())),
+    ("array_to_string(T[], text) text; array_to_string(T[], text, text) text lax", |c| {
+        let (Some(items), Some(between)) = (c.args[0].as_array(), c.args[1].as_str()) else {
+            return Ok(Value::Null);
+        };
+        let null = c.args.get(2).and_then(Value::as_str);
+        within_limit(items.len() * (between.len() + null.map_or(0, str::len)))?;
+        let text = |item: &Value| match item {
+            Value::Null => null.map(String::from),
+            _ => c.ty(0).element().map(|ty| item.to_text(ty, c.context)),
+        };
+        Ok(items.iter().filter_map(text).collect::<Vec<_>>().join(between).into())
+    }),
+    ("string_to_array(text, text) text[] lax", |c| {
+        let parts: Vec<&str> = match (c.args[0].as_str(), c.args[1].as_str()) {
+            (None, _) => return Ok(Value::Null),
+            (Some(""), _) => Vec::new(),
+            (Some(text), Some("")) => vec![text],
+            (Some(text), Some(between)) => text.split(between).take(MAX_ITEMS + 1).collect(),
+            (Some(text), None) => text.split_inclusive(|_| true).take(MAX_ITEMS + 1).collect(),
+        };
+        few_enough(parts.len()).map(|()| Value::Array(parts.into_iter().map(Value::from).collect()))
+    }),
+];
+
+fn present<'a>(call: &Call<'a>) -> impl Iterator<Item = &'a Value> {
+    call.args.iter().filter(|arg| !arg.is_null())
+}
+
+/// A NULL array counts as empty.
+fn items<'a>(call: &Call<'a>, index: usize) -> &'a [Value] {
+    call.args[index].as_array().unwrap_or_default()
+}
+
+/// An empty array has no dimension to measure.
+fn length(call: &Call) -> Result<Option<i64>> {
+    Ok(Some(call.array(0)?.len() as i64).filter(|&length| length > 0 && call.int_or(1, 1) == 1))
+}
+
+fn holds(items: &[Value], wanted: &Value) -> bool {
+    !wanted.is_null() && items.iter().any(|item| item.compare(wanted).is_eq())
+}
+
+fn few_enough(items: usize) -> Result<()> {
+    if items > MAX_ITEMS {
+        Err(error!(LIMIT_EXCEEDED, "an array would pass {MAX_ITEMS} items"))
+    } else {
+        Ok(())
+    }
+}
+
+fn joined(first: &[Value], second: &[Value]) -> Result<Value> {
+    few_enough(first.len() + second.len()).map(|()| Value::Array([first, second].concat()))
+}

@@ -1,0 +1,187 @@
+//! Functions of `json` and `jsonb`.
+
+use lg_types::Result;
+
+use super::{Call, Table, failure};
+use crate::json::{Json, as_text, from_value, members, quote};
+use crate::{Type, Value};
+
+pub const TABLE: Table = &[
+    ("->(json, text) json; ->(json, int4) json; ->(jsonb, text) jsonb; ->(jsonb, int4) jsonb", |c| {
+        follow(c, &c.args[1..], false)
+    }),
+    ("->>(json, text) text; ->>(json, int4) text; ->>(jsonb, text) text; ->>(jsonb, int4) text", |c| {
+        follow(c, &c.args[1..], false)
+    }),
+    (
+        "#>(json, text[]) json; #>(jsonb, text[]) jsonb; #>>(json, text[]) text; #>>(jsonb, text[]) text",
+        |c| follow(c, c.array(1)?, true),
+    ),
+    (
+        "json_extract_path(json, text..) json; jsonb_extract_path(jsonb, text..) jsonb; json_extract_path_text(json, text..) text; jsonb_extract_path_text(jsonb, text..) text",
+        |c| follow(c, &c.args[1..], true),
+    ),
+    ("jsonb_eq(jsonb, jsonb) bool", |c| Ok((parsed(c, 0)? == parsed(c, 1)?).into())),
+    ("@>(jsonb, jsonb) bool", |c| Ok(contains(parsed(c, 0)?, parsed(c, 1)?).into())),
+    ("<@(jsonb, jsonb) bool", |c| Ok(contains(parsed(c, 1)?, parsed(c, 0)?).into())),
+    ("?(jsonb, text) bool; jsonb_exists(jsonb, text) bool", |c| Ok(has(&parsed(c, 0)?, c.text(1)?).into())),
+    ("?|(jsonb, text[]) bool; ?&(jsonb, text[]) bool", |c| {
+        let json = parsed(c, 0)?;
+        let mut found = c.array(1)?.iter().filter_map(Value::as_str).map(|name| has(&json, name));
+        Ok(if c.name == "?|" { found.any(|found| found) } else { found.all(|found| found) }.into())
+    }),
+    ("||(jsonb, jsonb) jsonb", |c| {
+        Ok(match (parsed(c, 0)?, parsed(c, 1)?) {
+            (Json::Object(a), Json::Object(b)) => Json::Object(a.into_iter().chain(b).collect()),
+            (a, b) => Json::Array([items(a), items(b)].concat()),
+        }
+        .into())
+    }),
+    ("-(jsonb, text) jsonb; -(jsonb, int4) jsonb; -(jsonb, text[]) jsonb", remove),
+    ("jsonb_set(jsonb, text[], jsonb) jsonb; jsonb_set(jsonb, text[], jsonb, bool) jsonb", |c| {
+        let mut json = parsed(c, 0)?;
+        if !matches!(json, Json::Array(_) | Json::Object(_)) {
+            return failure(b"22023", "cannot set path in scalar");
+        }
+        set(&mut json, c.array(1)?, parsed(c, 2)?, c.args.get(3) != Some(&Value::Bool(false)))?;
+        Ok(json.into())
+    }),
+    ("json_typeof(json) text; jsonb_typeof(jsonb) text", |c| Ok(parsed(c, 0)?.kind().into())),
+    ("json_array_length(json) int4; jsonb_array_length(jsonb) int4", |c| match parsed(c, 0)? {
+        Json::Array(items) => Ok((items.len() as i64).into()),
+        _ => failure(b"22023", "cannot get array length of a non-array"),
+    }),
+    ("to_json(any) json; to_jsonb(any) jsonb; array_to_json(T[]) json", |c| built(c, argument(c, 0))),
+    (
+        "json_build_array() json; json_build_array(any..) json lax; jsonb_build_array() jsonb; jsonb_build_array(any..) jsonb lax",
+        |c| {
+            built(
+                c,
+                format!(
+                    "[{}]",
+                    (0..c.args.len()).map(|index| argument(c, index)).collect::<Vec<_>>().join(", ")
+                ),
+            )
+        },
+    ),
+    (
+        "json_build_object() json; json_build_object(any..) json lax; jsonb_build_object() jsonb; jsonb_build_object(any..) jsonb lax",
+        |c| {
+            let member = |index: usize| match c.args.get(index + 1) {
+                None => failure(b"22023", "argument list must have even number of elements"),
+                Some(_) if c.args[index].is_null() => {
+                    failure(b"22004", "null value not allowed for object key")
+                }
+                Some(_) => Ok(format!("{} : {}", quote(&c.shown(index)), argument(c, index + 1))),
+            };
+            built(
+                c,
+                format!(
+                    "{{{}}}",
+                    (0..c.args.len()).step_by(2).map(member).collect::<Result<Vec<_>>>()?.join(", ")
+                ),
+            )
+        },
+    ),
+];
+
+fn parsed(call: &Call, index: usize) -> Result<Json> {
+    Json::parse(call.text(index)?)
+}
+
+fn argument(call: &Call, index: usize) -> String {
+    from_value(&call.args[index], call.ty(index), call.context)
+}
+
+fn built(call: &Call, text: String) -> Result<Value> {
+    if call.expr.ty == Type::Jsonb { Json::parse(&text).map(Value::from) } else { Ok(text.into()) }
+}
+
+fn items(json: Json) -> Vec<Json> {
+    match json {
+        Json::Array(items) => items,
+        other => vec![other],
+    }
+}
+
+/// Negative indexes count from the end.
+fn position(index: i64, length: usize) -> Option<usize> {
+    usize::try_from(if index < 0 { index + length as i64 } else { index }).ok().filter(|&at| at < length)
+}
+
+/// In a path, text may also be an array's index.
+fn follow(call: &Call, steps: &[Value], is_path: bool) -> Result<Value> {
+    let mut document = call.text(0)?;
+    for step in steps {
+        let members = members(document)?;
+        let found = match members.first() {
+            Some((Some(_), _)) => members.iter().rfind(|(name, _)| name.as_deref() == step.as_str()),
+            _ => {
+                let index = step.as_int().or_else(|| step.as_str().filter(|_| is_path)?.parse().ok());
+                index.and_then(|index| position(index, members.len())).map(|at| &members[at])
+            }
+        };
+        let Some(&(_, member)) = found else { return Ok(Value::Null) };
+        document = member;
+    }
+    if call.expr.ty == Type::Text { as_text(document) } else { Ok(document.into()) }
+}
+
+/// At the top only, an array also contains a bare scalar.
+fn contains(outer: Json, inner: Json) -> bool {
+    match (&outer, &inner) {
+        (Json::Array(_), Json::Object(_)) => false,
+        (Json::Array(_), _) => outer.contains(&Json::Array(items(inner))),
+        _ => outer.contains(&inner),
+    }
+}
+
+fn has(json: &Json, name: &str) -> bool {
+    let is_name = |item: &Json| matches!(item, Json::String(text) if text == name);
+    match json {
+        Json::Object(members) => members.contains_key(&name.to_string().into()),
+        Json::Array(items) => items.iter().any(is_name),
+        scalar => is_name(scalar),
+    }
+}
+
+fn remove(call: &Call) -> Result<Value> {
+    let names = call.args[1].as_array().unwrap_or(&call.args[1..]);
+    let listed = |name: &str| names.iter().any(|listed| listed.as_str() == Some(name));
+    let mut json = parsed(call, 0)?;
+    match (&mut json, call.args[1].as_int()) {
+        (Json::Object(members), None) => members.retain(|name, _| !listed(&name.1)),
+        (Json::Array(items), None) => {
+            items.retain(|item| !matches!(item, Json::String(text) if listed(text)))
+        }
+        (Json::Array(items), Some(index)) => drop(position(index, items.len()).map(|at| items.remove(at))),
+        (other, _) => return failure(b"22023", format!("cannot delete that from a jsonb {}", other.kind())),
+    }
+    Ok(json.into())
+}
+
+fn set(json: &mut Json, path: &[Value], new: Json, create: bool) -> Result<()> {
+    let Some((step, rest)) = path.split_first() else { return Ok(()) };
+    let Some(step) = step.as_str() else { return failure(b"22004", "a path element is null") };
+    let adds = create && rest.is_empty();
+    let child = match json {
+        Json::Object(members) if adds => Some(members.entry(step.to_string().into()).or_insert(Json::Null)),
+        Json::Object(members) => members.get_mut(&step.to_string().into()),
+        Json::Array(items) => {
+            let Ok(index) = step.parse::<i32>() else {
+                return failure(b"22P02", format!("path element \"{step}\" is not an integer"));
+            };
+            match position(index.into(), items.len()) {
+                None if adds => Some(items.insert_mut(if index < 0 { 0 } else { items.len() }, Json::Null)),
+                at => at.map(|at| &mut items[at]),
+            }
+        }
+        _ => None,
+    };
+    match child {
+        Some(child) if rest.is_empty() => *child = new,
+        Some(child) => set(child, rest, new, create)?,
+        None => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,265 @@
+//! Functions of text and bytes. Letters are those of the C locale, so only ASCII has case.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use lg_types::{Error, Result, error};
+use md5::{Digest, Md5};
+use ring::rand::{SecureRandom, SystemRandom};
+
+use super::{Call, Table, failure, within_limit};
+use crate::text::{parse_hex, utf8};
+use crate::{Coercion, Type, Value};
+
+pub const TABLE: Table = &[
+    ("||(text, text) text", |c| Ok([c.text(0)?, c.text(1)?].concat().into())),
+    ("||(text, any) text; ||(any, text) text", |c| {
+        let text = |i: usize| c.args[i].clone().cast(c.ty(i), &Type::Text, Coercion::Explicit, c.context);
+        Ok(format!("{}{}", text(0)?, text(1)?).into())
+    }),
+    ("||(bytea, bytea) bytea", |c| {
+        within_limit(c.bytes(0)?.len() + c.bytes(1)?.len())?;
+        Ok(Value::Bytes([c.bytes(0)?, c.bytes(1)?].concat()))
+    }),
+    ("concat(any..) text lax", |c| join(c, 0, "")),
+    ("concat_ws(text, any..) text lax", |c| {
+        c.args[0].as_str().map_or(Ok(Value::Null), |between| join(c, 1, between))
+    }),
+    ("format(text) text lax; format(text, any..) text lax", format),
+    ("length(text) int4; char_length(text) int4; character_length(text) int4", |c| {
+        Ok(count(c.text(0)?).into())
+    }),
+    ("length(bytea) int4; octet_length(bytea) int4", |c| Ok((c.bytes(0)?.len() as i64).into())),
+    ("octet_length(text) int4", |c| Ok((c.shown(0).len() as i64).into())),
+    ("lower(text) text", |c| Ok(c.text(0)?.to_ascii_lowercase().into())),
+    ("upper(text) text", |c| Ok(c.text(0)?.to_ascii_uppercase().into())),
+    ("initcap(text) text", |c| {
+        let mut text = c.text(0)?.to_ascii_lowercase().into_bytes();
+        text.split_mut(|b| !b.is_ascii_alphanumeric())
+            .flat_map(<[u8]>::first_mut)
+            .for_each(u8::make_ascii_uppercase);
+        Ok(utf8(&text)?.into())
+    }),
+    (
+        "substring(text, int4) text; substring(text, int4, int4) text; substr(text, int4) text; substr(text, int4, int4) text",
+        |c| {
+            let (skip, take) = window(c)?;
+            Ok(prefix(suffix(c.text(0)?, skip), take).into())
+        },
+    ),
+    (
+        "substring(bytea, int4) bytea; substring(bytea, int4, int4) bytea; substr(bytea, int4) bytea; substr(bytea, int4, int4) bytea",
+        |c| {
+            let (skip, take) = window(c)?;
+            Ok(Value::Bytes(c.bytes(0)?.iter().skip(skip as usize).take(take as usize).copied().collect()))
+        },
+    ),
+    ("left(text, int4) text", |c| {
+        let (text, n) = (c.text(0)?, c.int(1)?);
+        Ok(prefix(text, if n < 0 { count(text) + n } else { n }).into())
+    }),
+    ("right(text, int4) text", |c| {
+        let (text, n) = (c.text(0)?, c.int(1)?);
+        Ok(suffix(text, if n < 0 { -n } else { count(text) - n }).into())
+    }),
+    ("overlay(text, text, int4) text; overlay(text, text, int4, int4) text", |c| {
+        let (text, new, start) = (c.text(0)?, c.text(1)?, c.int(2)? - 1);
+        if start < 0 {
+            return negative_length();
+        }
+        Ok([prefix(text, start), new, suffix(text, start + c.int_or(3, count(new)))].concat().into())
+    }),
+    ("strpos(text, text) int4; position(text, text) int4", |c| {
+        let text = c.text(0)?;
+        Ok(text.find(c.text(1)?).map_or(0, |at| count(&text[..at]) + 1).into())
+    }),
+    ("starts_with(text, text) bool; ^@(text, text) bool", |c| Ok(c.text(0)?.starts_with(c.text(1)?).into())),
+    ("btrim(text) text; btrim(text, text) text", |c| {
+        Ok(c.text(0)?.trim_matches(|x| c.text_or(1, " ").contains(x)).into())
+    }),
+    ("ltrim(text) text; ltrim(text, text) text", |c| {
+        Ok(c.text(0)?.trim_start_matches(|x| c.text_or(1, " ").contains(x)).into())
+    }),
+    ("rtrim(text) text; rtrim(text, text) text", |c| {
+        Ok(c.text(0)?.trim_end_matches(|x| c.text_or(1, " ").contains(x)).into())
+    }),
+    (
+        "lpad(text, int4) text; lpad(text, int4, text) text; rpad(text, int4) text; rpad(text, int4, text) text",
+        |c| {
+            let text = prefix(c.text(0)?, c.int(1)?);
+            let missing = (c.int(1)? - count(text)).max(0) as usize;
+            within_limit(missing)?;
+            let fill: String = c.text_or(2, " ").chars().cycle().take(missing).collect();
+            Ok(if c.name == "lpad" { [&fill, text] } else { [text, &fill] }.concat().into())
+        },
+    ),
+    ("repeat(text, int4) text", |c| {
+        let times = c.int(1)?.max(0) as usize;
+        within_limit(c.text(0)?.len() * times)?;
+        Ok(c.text(0)?.repeat(times).into())
+    }),
+    ("replace(text, text, text) text", |c| match (c.text(0)?, c.text(1)?, c.text(2)?) {
+        (text, "", _) => Ok(text.into()),
+        (text, from, to) => {
+            within_limit(text.matches(from).count() * to.len()).map(|()| text.replace(from, to).into())
+        }
+    }),
+    ("translate(text, text, text) text", |c| {
+        let (from, to) = (c.text(1)?, c.text(2)?);
+        let translate =
+            |x| from.chars().position(|known| known == x).map_or(Some(x), |at| to.chars().nth(at));
+        Ok(c.text(0)?.chars().filter_map(translate).collect::<String>().into())
+    }),
+    ("reverse(text) text", |c| Ok(c.text(0)?.chars().rev().collect::<String>().into())),
+    ("split_part(text, text, int4) text", |c| {
+        let parts: Vec<&str> =
+            if c.text(1)?.is_empty() { vec![c.text(0)?] } else { c.text(0)?.split(c.text(1)?).collect() };
+        let index = match c.int(2)? {
+            0 => return failure(b"22023", "field position must not be zero"),
+            n @ 1.. => n - 1,
+            n => parts.len() as i64 + n,
+        };
+        Ok(usize::try_from(index).ok().and_then(|index| parts.get(index)).copied().unwrap_or("").into())
+    }),
+    ("ascii(text) int4", |c| Ok(c.text(0)?.chars().next().map_or(0, u32::from).into())),
+    ("chr(int4) text", |c| match c.int(0)? {
+        ..0 => failure(b"22023", "character number must be positive"),
+        code => match char::from_u32(code as u32).filter(|&x| x != '\0') {
+            Some(x) => Ok(x.to_string().into()),
+            None => failure(b"54000", format!("requested character is not valid for encoding: {code}")),
+        },
+    }),
+    ("to_hex(int4) text", |c| Ok(format!("{:x}", c.int(0)? as i32).into())),
+    ("to_hex(int8) text", |c| Ok(format!("{:x}", c.int(0)?).into())),
+    ("quote_ident(text) text", |c| Ok(quote_identifier(c.text(0)?).into())),
+    ("quote_literal(any) text", |c| Ok(quote_literal(&c.shown(0)).into())),
+    ("quote_nullable(any) text lax", |c| Ok(nullable(c, 0).into())),
+    ("md5(text) text", |c| Ok(hex::encode(Md5::digest(c.text(0)?)).into())),
+    ("md5(bytea) text", |c| Ok(hex::encode(Md5::digest(c.bytes(0)?)).into())),
+    ("sha256(bytea) bytea", |c| {
+        Ok(Value::Bytes(ring::digest::digest(&ring::digest::SHA256, c.bytes(0)?).as_ref().to_vec()))
+    }),
+    ("encode(bytea, text) text", |c| match c.text(1)? {
+        "hex" => Ok(hex::encode(c.bytes(0)?).into()),
+        "base64" => Ok(c
+            .bytes(0)?
+            .chunks(57)
+            .map(|line| BASE64_STANDARD.encode(line))
+            .collect::<Vec<_>>()
+            .join("\n")
+            .into()),
+        other => unknown_encoding(other),
+    }),
+    ("decode(text, text) bytea", |c| match c.text(1)? {
+        "hex" => parse_hex(c.text(0)?).map(Value::Bytes),
+        "base64" => BASE64_STANDARD
+            .decode(c.text(0)?.split_ascii_whitespace().collect::<String>())
+            .map(Value::Bytes)
+            .map_err(|cause| error!(INVALID_PARAMETER_VALUE, "invalid base64: {cause}")),
+        other => unknown_encoding(other),
+    }),
+    ("convert_to(text, name) bytea", |c| is_utf8(c.text(1)?).and(Ok(Value::Bytes(c.text(0)?.into())))),
+    ("convert_from(bytea, name) text", |c| is_utf8(c.text(1)?).and(Ok(utf8(c.bytes(0)?)?.into()))),
+    ("gen_random_uuid() uuid volatile; uuidv4() uuid volatile", |_| {
+        let mut bytes = [0; 16];
+        SystemRandom::new().fill(&mut bytes).map_err(Error::internal)?;
+        Ok(Value::Uuid(uuid::Builder::from_random_bytes(bytes).into_uuid().into_bytes()))
+    }),
+];
+
+/// Words that cannot name a column without quotes.
+const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
+    boolean both case cast char character check coalesce collate collation column concurrently constraint create \
+    cross current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
+    decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze \
+    from full grant greatest group grouping having ilike in initially inner inout int integer intersect interval \
+    into is isnull join json lateral leading least left like limit localtime localtimestamp national natural nchar \
+    none not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position \
+    precision primary real references returning right row select session_user setof similar smallint some substring \
+    symmetric table tablesample then time timestamp to trailing treat trim true union unique user using values \
+    varchar variadic verbose when where window with";
+
+/// A name as SQL must spell it.
+pub fn quote_identifier(name: &str) -> String {
+    let plain = name.starts_with(|c: char| !c.is_ascii_digit())
+        && name.bytes().all(|b| matches!(b, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !RESERVED.split(' ').any(|word| word == name);
+    if plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+/// A string as SQL must spell it.
+pub fn quote_literal(text: &str) -> String {
+    format!(
+        "{}'{}'",
+        if text.contains('\\') { "E" } else { "" },
+        text.replace('\'', "''").replace('\\', "\\\\")
+    )
+}
+
+fn nullable(call: &Call, index: usize) -> String {
+    if call.args[index].is_null() { "NULL".into() } else { quote_literal(&call.shown(index)) }
+}
+
+fn count(text: &str) -> i64 {
+    text.chars().count() as i64
+}
+
+/// The first `n` characters.
+fn prefix(text: &str, n: i64) -> &str {
+    text.char_indices().nth(n.max(0) as usize).map_or(text, |(end, _)| &text[..end])
+}
+
+/// All but the first `n` characters.
+fn suffix(text: &str, n: i64) -> &str {
+    &text[prefix(text, n).len()..]
+}
+
+/// How much `substring` skips, and how much it then takes.
+fn window(call: &Call) -> Result<(i64, i64)> {
+    match (call.int(1)? - 1, call.int_or(2, 1 << 40)) {
+        (_, ..0) => negative_length(),
+        (start, length) => Ok((start.max(0), (length + start.min(0)).max(0))),
+    }
+}
+
+fn negative_length<T>() -> Result<T> {
+    failure(b"22011", "negative substring length not allowed")
+}
+
+fn unknown_encoding<T>(name: &str) -> Result<T> {
+    Err(Error::unsupported(format!("the encoding \"{name}\"")))
+}
+
+fn is_utf8(name: &str) -> Result<()> {
+    if name.replace('-', "").eq_ignore_ascii_case("utf8") { Ok(()) } else { unknown_encoding(name) }
+}
+
+fn join(call: &Call, first: usize, between: &str) -> Result<Value> {
+    within_limit(call.args.len() * between.len())?;
+    let present = (first..call.args.len()).filter(|&index| !call.args[index].is_null());
+    Ok(present.map(|index| call.shown(index)).collect::<Vec<_>>().join(between).into())
+}
+
+fn format(call: &Call) -> Result<Value> {
+    let Some(template) = call.args[0].as_str() else { return Ok(Value::Null) };
+    let (mut chars, mut unused, mut out) = (template.chars(), 1..call.args.len(), String::new());
+    while let Some(c) = chars.next() {
+        let mut next =
+            || unused.next().ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "too few arguments for format()"));
+        match (c == '%').then(|| chars.next()) {
+            None | Some(Some('%')) => out.push(c),
+            Some(Some('s')) => out.push_str(&call.shown(next()?)),
+            Some(Some('L')) => out.push_str(&nullable(call, next()?)),
+            Some(Some('I')) => match next()? {
+                index if call.args[index].is_null() => {
+                    return failure(b"22004", "null cannot be formatted as an identifier");
+                }
+                index => out.push_str(&quote_identifier(&call.shown(index))),
+            },
+            Some(Some('0'..='9' | '-' | '*')) => {
+                return Err(Error::unsupported("a position or width in format()"));
+            }
+            Some(_) => return failure(b"22023", "unrecognized format() type specifier"),
+        }
+    }
+    Ok(out.into())
+}

@@ -1,0 +1,300 @@
+//! JSON documents. `json` keeps its text, and `jsonb` is held as the text of its normal form.
+//!
+//! The parser is ours because numbers must stay exact, and members of a `json` must keep their spelling.
+
+use std::collections::BTreeMap;
+
+use bigdecimal::BigDecimal;
+use lg_types::{Error, Result, SqlState, error};
+
+use crate::time::format;
+use crate::{Context, Type, Value, numeric};
+
+/// Bounds the parser's stack.
+const MAX_DEPTH: u32 = 256;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Json {
+    Null,
+    Bool(bool),
+    Number(BigDecimal),
+    String(String),
+    Array(Vec<Json>),
+    Object(BTreeMap<Name, Json>),
+}
+
+/// An object's key. Shorter ones sort first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name(usize, pub String);
+
+impl From<String> for Name {
+    fn from(name: String) -> Name {
+        Name(name.len(), name)
+    }
+}
+
+impl Json {
+    pub fn parse(text: &str) -> Result<Json> {
+        let mut parser = Parser::new(text);
+        let json = parser.value()?;
+        if parser.peek().is_none() { Ok(json) } else { Err(parser.unexpected()) }
+    }
+
+    /// `@>`
+    pub fn contains(&self, other: &Json) -> bool {
+        match (self, other) {
+            (Json::Object(own), Json::Object(wanted)) => {
+                wanted.iter().all(|(name, value)| own.get(name).is_some_and(|own| own.contains(value)))
+            }
+            (Json::Array(own), Json::Array(wanted)) => {
+                wanted.iter().all(|item| own.iter().any(|own| own.contains(item)))
+            }
+            _ => self == other,
+        }
+    }
+
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Json::Null => "null",
+            Json::Bool(_) => "boolean",
+            Json::Number(_) => "number",
+            Json::String(_) => "string",
+            Json::Array(_) => "array",
+            Json::Object(_) => "object",
+        }
+    }
+
+    fn write(&self, out: &mut String) {
+        match self {
+            Json::Null => out.push_str("null"),
+            Json::Bool(b) => out.push_str(if *b { "true" } else { "false" }),
+            Json::Number(number) => out.push_str(&numeric::to_string(number)),
+            Json::String(text) => out.push_str(&quote(text)),
+            Json::Array(items) => {
+                out.push('[');
+                for (index, item) in items.iter().enumerate() {
+                    out.push_str(if index == 0 { "" } else { ", " });
+                    item.write(out);
+                }
+                out.push(']');
+            }
+            Json::Object(members) => {
+                out.push('{');
+                for (index, (name, value)) in members.iter().enumerate() {
+                    out.extend([if index == 0 { "" } else { ", " }, &quote(&name.1), ": "]);
+                    value.write(out);
+                }
+                out.push('}');
+            }
+        }
+    }
+}
+
+impl From<Json> for Value {
+    fn from(json: Json) -> Value {
+        let mut text = String::new();
+        json.write(&mut text);
+        Value::Text(text)
+    }
+}
+
+pub fn quote(text: &str) -> String {
+    let mut out = String::from('"');
+    for c in text.chars() {
+        match "\"\\\u{8}\u{c}\n\r\t".find(c) {
+            Some(escape) => out.extend(['\\', char::from(b"\"\\bfnrt"[escape])]),
+            None if c < ' ' => out.push_str(&format!("\\u{:04x}", u32::from(c))),
+            None => out.push(c),
+        }
+    }
+    out + "\""
+}
+
+/// `to_json`
+pub fn from_value(value: &Value, ty: &Type, context: &Context) -> String {
+    match (value, ty) {
+        (Value::Null, _) => "null".into(),
+        (Value::Bool(b), _) => b.to_string(),
+        (Value::Text(text), Type::Json | Type::Jsonb) => text.clone(),
+        (Value::Float(x), _) if !x.is_finite() => quote(&value.to_text(ty, context)),
+        _ if ty.is_number() => value.to_text(ty, context),
+        (Value::Array(items), Type::Array(element)) => {
+            let items: Vec<_> = items.iter().map(|item| from_value(item, element, context)).collect();
+            format!("[{}]", items.join(","))
+        }
+        (Value::Array(items), Type::Record(types)) => {
+            let member = |(n, (item, ty))| format!("\"f{n}\":{}", from_value(item, ty, context));
+            format!("{{{}}}", (1..).zip(items.iter().zip(types)).map(member).collect::<Vec<_>>().join(","))
+        }
+        (Value::Timestamp(micros), _) => {
+            let mut out = Vec::new();
+            format::timestamp(*micros, (*ty == Type::TimestampTz).then_some(context.zone), true, &mut out);
+            quote(&String::from_utf8_lossy(&out))
+        }
+        _ => quote(&value.to_text(ty, context)),
+    }
+}
+
+/// The text of each item of an array, or each member of an object with its name. A scalar has none.
+pub fn members(document: &str) -> Result<Vec<(Option<String>, &str)>> {
+    let mut parser = Parser::new(document);
+    let mut members = Vec::new();
+    if matches!(parser.peek(), Some(b'[' | b'{')) {
+        parser.each_member(|parser, name| {
+            parser.peek();
+            let start = parser.at;
+            parser.value()?;
+            members.push((name, &document[start..parser.at]));
+            Ok(())
+        })?;
+    }
+    Ok(members)
+}
+
+/// As `->>` gives it: a string without its quotes, and NULL for `null`.
+pub fn as_text(document: &str) -> Result<Value> {
+    Ok(match document.trim_ascii() {
+        "null" => Value::Null,
+        quoted if quoted.starts_with('"') => Parser::new(quoted).string()?.into(),
+        other => other.into(),
+    })
+}
+
+struct Parser<'a> {
+    text: &'a str,
+    at: usize,
+    depth: u32,
+}
+
+impl Parser<'_> {
+    fn new(text: &str) -> Parser<'_> {
+        Parser { text, at: 0, depth: 0 }
+    }
+
+    fn unexpected(&self) -> Error {
+        error!(INVALID_TEXT, "invalid input syntax for type json").with_detail(
+            match self.text[self.at..].chars().next() {
+                Some(c) => format!("Character {c:?} at byte {} is unexpected.", self.at + 1),
+                None => "The input string ended unexpectedly.".into(),
+            },
+        )
+    }
+
+    /// The next byte that is not white space.
+    fn peek(&mut self) -> Option<u8> {
+        self.at += self.text[self.at..].bytes().take_while(|b| b" \t\r\n".contains(b)).count();
+        self.text.as_bytes().get(self.at).copied()
+    }
+
+    fn eat(&mut self, token: &str) -> bool {
+        let found = self.text[self.at..].starts_with(token);
+        self.at += if found { token.len() } else { 0 };
+        found
+    }
+
+    fn expect(&mut self, token: &str) -> Result<()> {
+        self.peek();
+        if self.eat(token) { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    fn value(&mut self) -> Result<Json> {
+        match self.peek() {
+            Some(b'"') => self.string().map(Json::String),
+            Some(b'-' | b'0'..=b'9') => self.number(),
+            Some(open @ (b'[' | b'{')) => {
+                let (mut items, mut members) = (Vec::new(), BTreeMap::new());
+                self.each_member(|parser, name| {
+                    match name {
+                        Some(name) => drop(members.insert(name.into(), parser.value()?)),
+                        None => items.push(parser.value()?),
+                    }
+                    Ok(())
+                })?;
+                Ok(if open == b'[' { Json::Array(items) } else { Json::Object(members) })
+            }
+            _ if self.eat("true") => Ok(Json::Bool(true)),
+            _ if self.eat("false") => Ok(Json::Bool(false)),
+            _ => self.expect("null").map(|()| Json::Null),
+        }
+    }
+
+    /// At an opening bracket. `read` must consume one value each time.
+    fn each_member(&mut self, mut read: impl FnMut(&mut Self, Option<String>) -> Result<()>) -> Result<()> {
+        let close = if self.peek() == Some(b'[') { b']' } else { b'}' };
+        (self.at, self.depth) = (self.at + 1, self.depth + 1);
+        if self.depth > MAX_DEPTH {
+            return Err(error!(STATEMENT_TOO_COMPLEX, "JSON is nested more than {MAX_DEPTH} deep"));
+        }
+        let mut first = true;
+        while self.peek() != Some(close) {
+            if !std::mem::take(&mut first) {
+                self.expect(",")?;
+            }
+            let name =
+                (close == b'}').then(|| self.string().and_then(|name| self.expect(":").map(|()| name)));
+            read(self, name.transpose()?)?;
+        }
+        (self.at, self.depth) = (self.at + 1, self.depth - 1);
+        Ok(())
+    }
+
+    fn digits(&mut self) -> Result<()> {
+        let count = self.text[self.at..].bytes().take_while(u8::is_ascii_digit).count();
+        self.at += count;
+        if count > 0 { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    fn number(&mut self) -> Result<Json> {
+        let start = self.at;
+        self.eat("-");
+        if !self.eat("0") {
+            self.digits()?;
+        }
+        if self.eat(".") {
+            self.digits()?;
+        }
+        if self.eat("e") || self.eat("E") {
+            let _signed = self.eat("+") || self.eat("-");
+            self.digits()?;
+        }
+        numeric::parse(&self.text[start..self.at]).map(Json::Number)
+    }
+
+    fn string(&mut self) -> Result<String> {
+        self.expect("\"")?;
+        let mut out = String::new();
+        loop {
+            let plain =
+                self.text[self.at..].bytes().take_while(|&b| b >= b' ' && b != b'"' && b != b'\\').count();
+            out.push_str(&self.text[self.at..self.at + plain]);
+            self.at += plain;
+            if self.eat("\"") {
+                return Ok(out);
+            }
+            let escapes = ["\\\"", "\\\\", "\\/", "\\b", "\\f", "\\n", "\\r", "\\t"];
+            out.push(match escapes.iter().position(|escape| self.eat(escape)) {
+                Some(escape) => char::from(b"\"\\/\x08\x0c\n\r\t"[escape]),
+                None => self.code_point()?,
+            });
+        }
+    }
+
+    fn code_point(&mut self) -> Result<char> {
+        let mut units = vec![self.code_unit()?];
+        match units[0] {
+            0 => return Err(Error::new(SqlState(*b"22P05"), "\\u0000 cannot be converted to text")),
+            0xd800..0xdc00 => units.push(self.code_unit()?),
+            _ => {}
+        }
+        char::decode_utf16(units).next().and_then(Result::ok).ok_or_else(|| self.unexpected())
+    }
+
+    fn code_unit(&mut self) -> Result<u16> {
+        let digits = self.text[self.at..].strip_prefix("\\u").and_then(|rest| rest.get(..4));
+        let unit =
+            digits.filter(|digits| !digits.starts_with('+')).and_then(|d| u16::from_str_radix(d, 16).ok());
+        let unit = unit.ok_or_else(|| self.unexpected())?;
+        self.at += 6;
+        Ok(unit)
+    }
+}
