@@ -157,9 +157,10 @@ impl LockTable {
         deadlines.filter(|&(_, deadline)| deadline <= now).map(|(holder, _)| holder).collect()
     }
 
-    /// The token under which `holder` holds all of `span`, in at least this mode.
-    pub fn token(&self, holder: Holder, span: &Span, mode: Mode) -> Option<Token> {
-        self.claims[self.covering(*self.live.get(&holder)?, span, mode)?].token
+    /// The span and token of the claim by which `holder` holds all of `span`, in at least this mode.
+    pub fn claim_on(&self, holder: Holder, span: &Span, mode: Mode) -> Option<(&Span, Token)> {
+        let claim = &self.claims[self.covering(*self.live.get(&holder)?, span, mode)?];
+        Some((&claim.span, claim.token?))
     }
 
     /// What a holder holds, leaving out any grant that it has not collected.

@@ -48,6 +48,10 @@ impl Story {
         self.table.take_granted()
     }
 
+    fn token(&self, n: u64, key: u64) -> Option<Token> {
+        self.table.claim_on(txn(n), &row(key), Exclusive).map(|(_, token)| token)
+    }
+
     fn pass(&mut self, millis: u64) -> Vec<Holder> {
         self.now += Duration::from_millis(millis);
         self.table.expired(self.now)
@@ -87,7 +91,7 @@ fn an_upgrade_passes_the_waiters_and_takes_a_new_token() {
     assert_eq!(s.table.blockers(txn(1)), [txn(2)]);
     assert_eq!(s.end(2), [txn(1)]);
     assert!(s.lock(1, row(7), Exclusive));
-    assert_eq!(s.table.token(txn(1), &row(7), Exclusive), Some(Token(5)));
+    assert_eq!(s.token(1, 7), Some(Token(5)));
 }
 
 #[test]
@@ -123,7 +127,7 @@ fn the_eight_second_pause() {
     let mut s = Story::default();
     assert!((1..=10_000).all(|n| s.lock(0, row(n), Exclusive)));
     let (since, _) = s.table.status(txn(0)).unwrap();
-    let stale = s.table.token(txn(0), &row(10_000), Exclusive).unwrap();
+    let stale = s.token(0, 10_000).unwrap();
     for _ in 0..2 {
         assert_eq!(s.pass(1000), []);
         assert!((1..=10_000).all(|n| !s.lock(n, row(n), Exclusive)));
@@ -139,10 +143,10 @@ fn the_eight_second_pause() {
         assert!((1..=10_000).all(|n| s.lock(n, row(n), Exclusive)));
         assert_eq!(s.pass(1000), []);
     }
-    assert!((1..=10_000).all(|n| s.table.token(txn(n), &row(n), Exclusive).unwrap() > stale));
+    assert!((1..=10_000).all(|n| s.token(n, n).unwrap() > stale));
 
     // It wakes with nothing, goes to the back of the line, and cannot pass for its old self.
-    assert_eq!(s.table.token(txn(0), &row(1), Exclusive), None);
+    assert_eq!(s.token(0, 1), None);
     assert!(!s.lock(0, row(1), Exclusive));
     assert!(s.table.status(txn(0)).unwrap().0 > since);
 }

@@ -1,0 +1,358 @@
+//! Runs requests without a task or timer each.
+//!
+//! A request is a *job* that takes *steps*. A step never waits: it finishes, fails, or names what it needs
+//! and is parked. When that may have changed, the step runs again from the top and so rechecks everything.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use lg_lease::Holder;
+use lg_log::{Fence, Ticket};
+use lg_rows::{Fetch, Fetched};
+use lg_types::{Error, HashMap, Key, Timestamp, Token, TxnId, error};
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use crate::ledger::Outcome;
+use crate::protocol::{Once, Refusal};
+use crate::record::Entry;
+use crate::saving::Effect;
+use crate::tablet::Tablet;
+
+/// Ten times the largest stampede planned for. Each costs a few hundred bytes besides its request.
+const MAX_PARKED: usize = 100_000;
+
+/// In order of arrival.
+pub type JobId = u64;
+
+pub type Step<T> = Result<T, Stop>;
+
+pub enum Stop {
+    Fail(Error),
+    Wait(Need),
+}
+
+pub enum Need {
+    /// For this holder to get its turn, or to end.
+    Holder(Holder),
+    Rows(Fetch),
+    /// For something about the whole tablet: its ceiling, room in its log, or its last open prepare.
+    Change,
+    /// To let others run.
+    Turn,
+}
+
+/// What an answer waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum After {
+    Nothing,
+    /// The epoch's confirmation. The answer shows only what is saved.
+    Confirmed,
+    /// The record that the step added to, whose saving is also its authority.
+    Saved,
+    /// The whole log so far, and a confirmation.
+    Settled,
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Stop {
+        Stop::Fail(error)
+    }
+}
+
+impl From<Need> for Stop {
+    fn from(need: Need) -> Stop {
+        Stop::Wait(need)
+    }
+}
+
+/// What a job keeps between steps.
+#[derive(Default)]
+pub struct Progress {
+    pub ticket: Option<Ticket>,
+    /// Which run of its transaction it began under.
+    pub since: Option<Token>,
+    /// How many spans or rows it is done with.
+    pub cursor: usize,
+    /// When it stops waiting for a lease.
+    pub deadline: Option<Instant>,
+    pub throttled_since: Option<Instant>,
+    /// Writes admitted after this are not its concern.
+    pub arrived: Option<Timestamp>,
+    pub skipped: Vec<u32>,
+    pub fences: Vec<Fence>,
+    pub fetched: Option<Fetched>,
+    /// Set from outside: the next step fails with this.
+    pub failure: Option<Error>,
+}
+
+/// One kind of request, as the owner runs it.
+pub trait Serve: Send + 'static {
+    type Answer: Send;
+    /// Whether a failure ends its transaction's leases here.
+    const ENDS_TXN: bool = false;
+    /// Whether it can share the record of the same kind of job ahead of it in line.
+    const RIDES: bool = false;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Self::Answer, After)>;
+
+    /// Set if its outcome is remembered.
+    fn once(&self) -> Option<Once> {
+        None
+    }
+
+    /// Its answer, given what an earlier copy achieved.
+    fn recall(&self, _: Outcome) -> Option<Self::Answer> {
+        None
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        None
+    }
+
+    /// Where its load falls.
+    fn key(&self) -> Option<&Key> {
+        None
+    }
+}
+
+/// A request and the way back to its sender. Dropping it answers [`Refusal::Moved`].
+pub trait Job: Send {
+    fn step(&mut self, tablet: &mut Tablet) -> Result<After, Need>;
+    fn progress(&mut self) -> &mut Progress;
+    fn op(&self) -> Traits<'_>;
+    /// Sends what the last step decided.
+    fn answer(self: Box<Self>);
+}
+
+pub struct Traits<'a> {
+    pub txn: Option<TxnId>,
+    pub key: Option<&'a Key>,
+    pub saves: bool,
+    pub rides: bool,
+}
+
+struct Call<O: Serve, R: FnOnce(Result<O::Answer, Refusal>)> {
+    op: O,
+    layout: Option<u32>,
+    progress: Progress,
+    result: Option<Result<O::Answer, Error>>,
+    reply: Option<R>,
+}
+
+pub fn new<O: Serve>(
+    op: O,
+    layout: Option<u32>,
+    reply: impl FnOnce(Result<O::Answer, Refusal>) + Send + 'static,
+) -> Box<dyn Job> {
+    Box::new(Call { op, layout, progress: Progress::default(), result: None, reply: Some(reply) })
+}
+
+impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Call<O, R> {
+    fn attempt(&mut self, tablet: &mut Tablet) -> Step<(O::Answer, After)> {
+        if let Some(error) = self.progress.failure.take() {
+            return Err(error.into());
+        }
+        tablet.check_layout(self.layout)?;
+        self.op.step(tablet, &mut self.progress)
+    }
+
+    fn give_up(&self, tablet: &mut Tablet) {
+        match self.op.txn() {
+            Some(txn) if O::ENDS_TXN => tablet.end_unless_pinned(txn),
+            Some(txn) => tablet.stop_waiting(txn),
+            None => {}
+        }
+    }
+}
+
+impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> {
+    fn step(&mut self, tablet: &mut Tablet) -> Result<After, Need> {
+        let once = self.op.once();
+        if let Some(outcome) = once.and_then(|once| tablet.ledger.recall(once, tablet.uptime.now())) {
+            let reused = || error!(OUTCOME_UNKNOWN, "one identity was given to two different requests");
+            self.result = Some(match outcome {
+                Outcome::Failed(error) => Err(*error),
+                outcome => self.op.recall(outcome).ok_or_else(reused),
+            });
+            self.give_up(tablet);
+            return Ok(After::Settled);
+        }
+        let (result, after) = match self.attempt(tablet) {
+            Ok((answer, after)) => (Ok(answer), after),
+            Err(Stop::Wait(need)) => return Err(need),
+            Err(Stop::Fail(error)) => {
+                self.give_up(tablet);
+                // Saved, so that no copy that is still on its way can succeed.
+                if let Some(once) = once {
+                    tablet.log(Entry::Outcome(once.id, Outcome::Failed(Box::new(error.clone()))));
+                }
+                (Err(error), if once.is_some() { After::Saved } else { After::Settled })
+            }
+        };
+        self.result = Some(result);
+        Ok(after)
+    }
+
+    fn progress(&mut self) -> &mut Progress {
+        &mut self.progress
+    }
+
+    fn op(&self) -> Traits<'_> {
+        Traits { txn: self.op.txn(), key: self.op.key(), saves: self.op.once().is_some(), rides: O::RIDES }
+    }
+
+    fn answer(mut self: Box<Self>) {
+        if let Some((reply, result)) = self.reply.take().zip(self.result.take()) {
+            reply(result.map_err(Refusal::Failed));
+        }
+    }
+}
+
+impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>)> Drop for Call<O, R> {
+    fn drop(&mut self) {
+        if let Some(reply) = self.reply.take() {
+            reply(Err(Refusal::Moved));
+        }
+    }
+}
+
+/// The jobs that wait. The lists may name jobs that have moved on; waking one needlessly is harmless.
+#[derive(Default)]
+pub struct Parked {
+    last_id: JobId,
+    jobs: BTreeMap<JobId, Box<dyn Job>>,
+    on_holder: HashMap<Holder, SmallVec<[JobId; 1]>>,
+    on_change: Vec<JobId>,
+    on_turn: Vec<JobId>,
+    deadlines: BTreeSet<(Instant, JobId)>,
+    woken: VecDeque<JobId>,
+    /// For the shell to run, and hand back to [`Tablet::fetched`].
+    pub fetches: Vec<(JobId, Fetch)>,
+}
+
+impl Parked {
+    /// Unless a save is what woke them, their confirmations are stale: an owner that was deposed while they
+    /// waited could otherwise expire a lease or hear a verdict, and answer on the strength of it.
+    pub fn wake_for(&mut self, holder: Holder, by_save: bool) {
+        for id in self.on_holder.remove(&holder).unwrap_or_default() {
+            if let Some(job) = self.jobs.get_mut(&id) {
+                job.progress().ticket.take_if(|_| !by_save);
+                self.woken.push_back(id);
+            }
+        }
+    }
+
+    /// Fails the jobs with which `txn` waits in line.
+    pub fn fail(&mut self, txn: TxnId, error: impl Fn() -> Error) {
+        for id in self.on_holder.get(&Holder::Txn(txn)).into_iter().flatten() {
+            if let Some(job) = self.jobs.get_mut(id).filter(|job| job.op().txn == Some(txn)) {
+                job.progress().failure = Some(error());
+                self.woken.push_back(*id);
+            }
+        }
+    }
+
+    /// A job with which `holder` waits in line, and which can share another's record.
+    pub fn rider(&self, holder: Holder) -> Option<JobId> {
+        let rides = |id: &JobId| {
+            self.jobs
+                .get(id)
+                .map(|job| job.op())
+                .is_some_and(|op| op.rides && op.txn.map(Holder::Txn) == Some(holder))
+        };
+        self.on_holder.get(&holder)?.iter().copied().find(rides)
+    }
+
+    pub fn wake_on_change(&mut self) {
+        self.woken.extend(self.on_change.drain(..));
+    }
+
+    pub fn wake_due(&mut self, now: Instant) {
+        self.woken.extend(self.on_turn.drain(..));
+        while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
+            self.deadlines.pop_first();
+            self.woken.push_back(id);
+        }
+    }
+
+    pub fn wants_turn(&self) -> bool {
+        !self.on_turn.is_empty() || !self.woken.is_empty()
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    fn park(&mut self, id: JobId, mut job: Box<dyn Job>, need: Need) {
+        match need {
+            Need::Holder(holder) => {
+                let waiting = self.on_holder.entry(holder).or_default();
+                if waiting.last() != Some(&id) {
+                    waiting.push(id);
+                }
+                self.deadlines.extend(job.progress().deadline.map(|deadline| (deadline, id)));
+            }
+            Need::Rows(fetch) => self.fetches.push((id, fetch)),
+            Need::Change => self.on_change.push(id),
+            Need::Turn => self.on_turn.push(id),
+        }
+        self.jobs.insert(id, job);
+    }
+}
+
+impl Tablet {
+    pub fn submit(&mut self, mut job: Box<dyn Job>) {
+        if let Some(key) = job.op().key {
+            self.load.count(key);
+            // Renewals and releases have no key, and are what lets a long line shorten.
+            if self.parked.jobs.len() >= MAX_PARKED {
+                let error =
+                    error!(INSUFFICIENT_RESOURCES, "{MAX_PARKED} requests already wait for these rows");
+                job.progress().failure = Some(error);
+            }
+        }
+        self.parked.last_id += 1;
+        self.run(self.parked.last_id, job);
+    }
+
+    pub fn fetched(&mut self, id: JobId, fetched: Result<Fetched, Error>) {
+        let Some(job) = self.parked.jobs.get_mut(&id) else { return };
+        match fetched {
+            Ok(fetched) => job.progress().fetched = Some(fetched),
+            Err(error) => job.progress().failure = Some(error),
+        }
+        self.resume(id);
+    }
+
+    /// Runs the next job whose wait may be over. Returns whether there was one.
+    pub fn resume_next(&mut self) -> bool {
+        self.parked.woken.pop_front().map(|id| self.resume(id)).is_some()
+    }
+
+    pub fn resume(&mut self, id: JobId) {
+        let Some(mut job) = self.parked.jobs.remove(&id) else { return };
+        if let Some(deadline) = job.progress().deadline {
+            self.parked.deadlines.remove(&(deadline, id));
+        }
+        self.run(id, job);
+    }
+
+    fn run(&mut self, id: JobId, mut job: Box<dyn Job>) {
+        let next = job.step(self);
+        let needs_ticket = match next {
+            Ok(after) => matches!(after, After::Confirmed | After::Settled),
+            // Asked for now, so that the round trip overlaps the wait.
+            Err(_) => !job.op().saves,
+        };
+        if needs_ticket {
+            job.progress().ticket.get_or_insert_with(|| self.saving.confirm());
+        }
+        match next {
+            Ok(After::Nothing) => job.answer(),
+            Ok(After::Confirmed) => self.saving.answer_when_confirmed(job),
+            Ok(After::Saved) => self.saving.then(Effect::Answer(job)),
+            Ok(After::Settled) => self.saving.then(Effect::Confirm(job)),
+            Err(need) => self.parked.park(id, job, need),
+        }
+    }
+}

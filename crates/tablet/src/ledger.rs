@@ -1,0 +1,200 @@
+//! Everything but rows that outlives an owner: explicit leases, prepares, outcomes and the clock's ceiling.
+//!
+//! The owner applies an entry as it appends it, and a successor applies the same entries as it replays them.
+//! So the ledger runs ahead of what is saved, and an answer drawn from it waits for the log's tail.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_lease::Grant;
+use lg_types::{
+    Error, HashMap, Key, KeyRange, Mode, NodeId, RequestId, Span, TableId, Timestamp, Token, TxnId, error,
+};
+use lg_value::{Layout, Row};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::{Applied, Once};
+use crate::record::Entry;
+
+/// A gateway that has been silent for this long is taken to have given up on all its requests.
+const SILENCE: Duration = Duration::from_secs(600);
+
+pub type Participants = Vec<(TableId, KeyRange)>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// No token was issued here, and no snapshot read, above this.
+    pub ceiling: Timestamp,
+    pub layout: Option<Arc<Layout>>,
+    pub leases: HashMap<Token, Lease>,
+    pub prepared: BTreeMap<RequestId, Prepared>,
+    /// Prepares that committed here, which another participant may yet ask about.
+    pub committed: BTreeMap<RequestId, (Timestamp, Participants)>,
+    gateways: BTreeMap<NodeId, Gateway>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Lease {
+    /// As it was acquired. It may reach into other tablets.
+    pub span: Span,
+    pub mode: Mode,
+    pub ttl: Duration,
+    pub role: Arc<str>,
+    pub name: Option<Arc<str>>,
+    pub user: RequestId,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prepared {
+    pub txn: TxnId,
+    pub batch: Batch,
+    /// Its leases, apart from those on single rows that it writes.
+    pub grants: Vec<Grant>,
+    pub participants: Participants,
+    /// When to stop waiting for the gateway, in [`crate::time::Uptime`].
+    #[serde(skip)]
+    pub resolve_at: Duration,
+}
+
+/// One transaction's writes to one tablet.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Batch {
+    pub at: Timestamp,
+    pub rows: Vec<(Key, Option<Row>)>,
+    pub layout: Option<Arc<Layout>>,
+}
+
+/// What came of a request that saves something. Lists are keyed, so that they still answer after a split.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Outcome {
+    Failed(Box<Error>),
+    Prepared(Timestamp),
+    Committed(Timestamp),
+    Applied(Applied),
+    Leases(Vec<(Token, Span)>),
+    Used(Span, Mode),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Gateway {
+    settled_below: RequestId,
+    outcomes: BTreeMap<RequestId, Outcome>,
+    #[serde(skip)]
+    heard: Duration,
+}
+
+impl Outcome {
+    pub fn aborted() -> Outcome {
+        let error =
+            error!(SERIALIZATION_FAILURE, "the transaction was aborted before all its parts were saved");
+        Outcome::Failed(Box::new(error))
+    }
+}
+
+impl Gateway {
+    fn settle(&mut self, below: RequestId) {
+        self.settled_below = self.settled_below.max(below);
+        while let Some(oldest) = self.outcomes.first_entry().filter(|old| *old.key() < self.settled_below) {
+            oldest.remove();
+        }
+    }
+}
+
+impl Ledger {
+    /// Returns the writes that `entry` commits, if any.
+    pub fn apply(&mut self, entry: Entry) -> Option<Batch> {
+        match entry {
+            Entry::Checkpoint { ledger, .. } => *self = ledger.into_owned(),
+            Entry::Segments { .. } => {}
+            Entry::Ceiling(ceiling) | Entry::Handover { ceiling, .. } => self.ceiling = ceiling,
+            Entry::Outcome(id, outcome) => self.remember(id, outcome),
+            Entry::Write(batch) => return Some(self.commit(batch)),
+            Entry::Prepare(id, prepared) => drop(self.prepared.insert(id, prepared)),
+            Entry::Decide(id, commit) => {
+                let Prepared { batch, participants, .. } = self.prepared.remove(&id)?;
+                let Some(at) = commit else {
+                    self.remember(id, Outcome::aborted());
+                    return None;
+                };
+                self.committed.insert(id, (at, participants));
+                return Some(self.commit(Batch { at, ..batch }));
+            }
+            Entry::Grant(token, lease) => drop(self.leases.insert(token, lease)),
+            Entry::Use(token, user) => self.leases.get_mut(&token)?.user = user,
+            Entry::End(token) => drop(self.leases.remove(&token)),
+        }
+        None
+    }
+
+    pub fn outcome(&self, id: RequestId) -> Option<Outcome> {
+        let prepared = || Some(Outcome::Prepared(self.prepared.get(&id)?.batch.at));
+        let committed = || Some(Outcome::Committed(self.committed.get(&id)?.0));
+        let other = || self.gateways.get(&id.0.issuer())?.outcomes.get(&id).cloned();
+        prepared().or_else(committed).or_else(other)
+    }
+
+    /// What to answer a request that has been here before.
+    pub fn recall(&mut self, once: Once, now: Duration) -> Option<Outcome> {
+        let gateway = self.gateways.entry(once.id.0.issuer()).or_default();
+        gateway.heard = now;
+        gateway.settle(once.settled_below);
+        let settled = once.id < gateway.settled_below;
+        let forgotten =
+            || Box::new(error!(OUTCOME_UNKNOWN, "the request is too old for its outcome to be known"));
+        self.outcome(once.id).or_else(|| settled.then(|| Outcome::Failed(forgotten())))
+    }
+
+    pub fn hear(&mut self, gateway: NodeId, now: Duration) {
+        self.gateways.entry(gateway).or_default().heard = now;
+    }
+
+    /// Every participant has saved the decision, so only the gateway can still ask.
+    pub fn all_decided(&mut self, id: RequestId) {
+        if let Some((at, _)) = self.committed.remove(&id) {
+            self.remember(id, Outcome::Committed(at));
+        }
+    }
+
+    pub fn forget_silent_gateways(&mut self, now: Duration) {
+        for gateway in self.gateways.values_mut().filter(|gateway| gateway.heard + SILENCE < now) {
+            if let Some((&RequestId(last), _)) = gateway.outcomes.last_key_value() {
+                gateway.settle(RequestId(Timestamp(last.0 + 1)));
+            }
+        }
+    }
+
+    /// The ledger of one half of a split. Both halves remember every outcome.
+    pub fn half(&self, table: TableId, range: &KeyRange) -> Ledger {
+        let mut half = self.clone();
+        half.gateways.values_mut().for_each(|gateway| gateway.heard = Duration::ZERO);
+        half.leases.retain(|_, lease| lease.span.clip(range).is_some());
+        half.prepared.retain(|_, prepared| {
+            prepared.batch.rows.retain(|(key, _)| range.contains(key));
+            prepared.grants = clip(&prepared.grants, range);
+            prepared.participants.iter().any(|(other, keys)| *other == table && keys.overlaps(range))
+        });
+        half
+    }
+
+    fn remember(&mut self, id: RequestId, outcome: Outcome) {
+        let gateway = self.gateways.entry(id.0.issuer()).or_default();
+        if id >= gateway.settled_below {
+            gateway.outcomes.insert(id, outcome);
+        }
+    }
+
+    fn commit(&mut self, batch: Batch) -> Batch {
+        // A prepared transaction may commit at another participant's time.
+        self.ceiling = self.ceiling.max(batch.at);
+        if let Some(layout) = &batch.layout {
+            self.layout = Some(layout.clone());
+        }
+        batch
+    }
+}
+
+/// The parts of `grants` that lie in `range`.
+pub fn clip(grants: &[Grant], range: &KeyRange) -> Vec<Grant> {
+    grants.iter().filter_map(|grant| Some(Grant { span: grant.span.clip(range)?, ..*grant })).collect()
+}

@@ -1,0 +1,93 @@
+//! How busy a tablet is, and where a split would share that out.
+//!
+//! A cut is chosen from one window's requests and must also divide the next window's. One hot key fails that
+//! test, and so do rising keys, which would only pile onto the new last tablet.
+
+use std::time::Duration;
+
+use lg_types::Key;
+use tokio::time::Instant;
+
+const WINDOW: Duration = Duration::from_millis(250);
+const SAMPLES: usize = 64;
+/// One request in this many is sampled.
+const STRIDE: usize = 3;
+
+pub struct Load {
+    pub per_second: f32,
+    /// A key that divided the last two windows' requests.
+    pub cut: Option<Key>,
+    candidate: Option<Key>,
+    requests: usize,
+    /// The window's latest keys.
+    samples: Vec<Key>,
+    since: Instant,
+}
+
+impl Load {
+    pub fn new(per_second: f32) -> Load {
+        Load {
+            per_second,
+            cut: None,
+            candidate: None,
+            requests: 0,
+            samples: Vec::new(),
+            since: Instant::now(),
+        }
+    }
+
+    pub fn count(&mut self, key: &Key) {
+        if self.requests.is_multiple_of(STRIDE) {
+            match self.samples.get_mut(self.requests / STRIDE % SAMPLES) {
+                Some(oldest) => oldest.clone_from(key),
+                None => self.samples.push(key.clone()),
+            }
+        }
+        self.requests += 1;
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        let elapsed = now - self.since;
+        if elapsed < WINDOW {
+            return;
+        }
+        let rate = std::mem::take(&mut self.requests) as f32 / elapsed.as_secs_f32();
+        self.per_second =
+            if rate == 0.0 && self.per_second < 1.0 { 0.0 } else { (self.per_second + rate) / 2.0 };
+        self.since = now;
+        let mut samples = std::mem::take(&mut self.samples);
+        samples.sort_unstable();
+        let smaller_side = |cut: &Key| {
+            let below = samples.partition_point(|key| key < cut);
+            below.min(samples.len() - below)
+        };
+        let enough = samples.len() >= SAMPLES / 2;
+        self.cut = self.candidate.take().filter(|cut| enough && 4 * smaller_side(cut) >= samples.len());
+        self.candidate = samples.iter().max_by_key(|cut| smaller_side(cut)).cloned();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cut_for(mut key: impl FnMut(u32) -> u32) -> Option<u32> {
+        let mut load = Load::new(0.0);
+        let start = load.since;
+        for n in 1..=3000 {
+            load.count(&key(n).to_be_bytes()[..].into());
+            if n % 1000 == 0 {
+                load.tick(start + WINDOW * (n / 1000));
+            }
+        }
+        load.cut.map(|cut| u32::from_be_bytes(cut[..].try_into().unwrap()))
+    }
+
+    #[test]
+    fn only_a_cut_that_would_share_the_load_is_offered() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        assert!(cut_for(|_| rng.u32(9900..10_000)).is_some_and(|cut| (9925..9975).contains(&cut)));
+        assert_eq!(cut_for(|_| if rng.u8(..10) == 0 { rng.u32(..10_000) } else { 5000 }), None);
+        assert_eq!(cut_for(|n| n), None);
+    }
+}

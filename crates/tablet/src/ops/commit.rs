@@ -1,0 +1,259 @@
+//! Commits, prepares, and what participants tell each other about them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_lease::{Grant, Holder, Term};
+use lg_log::Fence;
+use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, Timestamp, TxnId};
+
+use super::{lost_txn_lease, not_exclusive};
+use crate::job::{After, Need, Progress, Serve, Step};
+use crate::ledger::{Batch, Outcome, Prepared};
+use crate::protocol::{Commit, Decide, Hold, Inquire, Once, OpenPrepares, Prepare, Retire, Vote, Writes};
+use crate::record::Entry;
+use crate::saving::Effect;
+use crate::tablet::{SLICE, Tablet};
+
+/// How long a prepare waits for word from its gateway. Asking the others may abort a slow transaction, so
+/// this is longer than the gap between a healthy gateway's renewals.
+pub const GATEWAY_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Writes {
+    fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.layout.is_none()
+    }
+
+    fn first_key(&self) -> Option<&Key> {
+        self.holds.first().map(|hold| hold.span.start())
+    }
+}
+
+impl Tablet {
+    /// Checks a transaction's leases and pins them. From here on its writes cannot be refused.
+    fn admit(
+        &mut self,
+        txn: TxnId,
+        writes: &mut Writes,
+        prepared: bool,
+        progress: &mut Progress,
+    ) -> Step<Batch> {
+        let holder = Holder::Txn(txn);
+        let at = self.issue()?;
+        let since = self.enter(txn, progress, at)?;
+        let last_slice = writes.rows.len() - progress.cursor <= SLICE;
+        if last_slice && !writes.is_empty() {
+            self.await_room(progress)?;
+        }
+        if progress.cursor == 0 || last_slice {
+            for hold in &writes.holds {
+                match hold.user {
+                    Some(_) => self.act_under(txn, hold)?,
+                    None if hold.token < since => return Err(lost_txn_lease().into()),
+                    None => {}
+                }
+            }
+        }
+        let end = writes.rows.len().min(progress.cursor + SLICE);
+        self.fence_rows(holder, &writes.rows[progress.cursor..end], &mut progress.fences)?;
+        progress.cursor = end;
+        if !last_slice {
+            return Err(Need::Turn.into());
+        }
+        if writes.layout.is_some() {
+            let whole = Span::Range(self.range.clone());
+            self.locks.claim_on(holder, &whole, Mode::Exclusive).ok_or_else(not_exclusive)?;
+        } else if !writes.rows.is_empty() {
+            let explicit = |fence: &Fence| self.ledger.leases.contains_key(&fence.token);
+            self.check_writable(progress.fences.iter().all(explicit))?;
+        }
+        self.locks.set_term(holder, Term::Pinned { at, prepared });
+        self.saving.fences.append(&mut progress.fences);
+        Ok(Batch { at, rows: std::mem::take(&mut writes.rows), layout: writes.layout.take().map(Arc::new) })
+    }
+
+    /// Gives `txn` a claim of its own inside an explicit lease, so that the keys stay locked until its writes
+    /// settle even if the lease ends first.
+    pub(super) fn act_under(&mut self, txn: TxnId, hold: &Hold) -> Step<()> {
+        let (holder, mode) = (Holder::Txn(txn), self.check_hold(hold)?);
+        let Some(span) = hold.span.clip(&self.range) else { return Ok(()) };
+        self.await_writes(&span, |_, _| true)?;
+        if self.locks.claim_on(holder, &span, mode).is_none() {
+            self.locks.restore(holder, Grant { span, mode, token: hold.token });
+        }
+        Ok(())
+    }
+
+    /// Finds the exclusive lease behind each row. Rows under one range share a fence.
+    fn fence_rows<T>(&self, holder: Holder, rows: &[(Key, T)], fences: &mut Vec<Fence>) -> Step<()> {
+        if !rows.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(Error::internal("a transaction's rows are out of order").into());
+        }
+        let mut rest = rows;
+        while let Some((first, _)) = rest.first() {
+            let mut span = Span::Key(first.clone());
+            let (claim, token) =
+                self.locks.claim_on(holder, &span, Mode::Exclusive).ok_or_else(not_exclusive)?;
+            let run = rest.iter().take_while(|(key, _)| claim.contains(key)).count();
+            if run > 1 {
+                span = Span::Range(KeyRange { start: first.clone(), end: Some(rest[run - 1].0.next()) });
+            }
+            fences.push(Fence { span, token });
+            rest = &rest[run..];
+        }
+        Ok(())
+    }
+
+    /// Logs a write, to become visible and free its writer's keys once it is saved.
+    pub(super) fn write(&mut self, holder: Holder, entry: Entry) {
+        let Batch { at, rows, .. } = self.log(entry).expect("the entry commits a batch");
+        self.saving.then(Effect::Write { holder, at, rows: rows.into_iter() });
+    }
+
+    /// Returns whether the prepare was open. `at_once` need not wait for the log, as every vote is saved.
+    pub fn decide(&mut self, id: RequestId, commit: Option<Timestamp>, at_once: bool) -> bool {
+        let Some(prepared) = self.ledger.prepared.get(&id) else { return false };
+        let (holder, small) = (Holder::Txn(prepared.txn), prepared.batch.rows.len() <= SLICE);
+        let entry = Entry::Decide(id, commit);
+        let Some(at) = commit else {
+            // An abort can overtake the saving of its prepare, whose tokens must reach the stores first.
+            self.log(entry);
+            self.saving.then(Effect::Free(holder));
+            return true;
+        };
+        self.host.clock.observe(at);
+        if at_once && small {
+            let batch = self.log(entry).expect("the entry commits a batch");
+            self.put(at, batch.rows.into_iter());
+            self.free(holder, false);
+        } else {
+            self.write(holder, entry);
+        }
+        true
+    }
+
+    /// Makes sure that `id` never prepares here, unless it already has.
+    fn refuse(&mut self, id: RequestId) -> Outcome {
+        self.ledger.outcome(id).unwrap_or_else(|| {
+            self.log(Entry::Outcome(id, Outcome::aborted()));
+            Outcome::aborted()
+        })
+    }
+}
+
+impl Outcome {
+    fn vote(self) -> Option<Vote> {
+        match self {
+            Outcome::Prepared(at) => Some(Vote::Prepared(at)),
+            Outcome::Committed(at) => Some(Vote::Committed(at)),
+            _ => None,
+        }
+    }
+}
+
+impl Serve for Commit {
+    type Answer = Timestamp;
+    const ENDS_TXN: bool = true;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Timestamp, After)> {
+        let only_confirms = self.writes.is_empty();
+        let batch = tablet.admit(self.txn, &mut self.writes, false, progress)?;
+        let (holder, at) = (Holder::Txn(self.txn), batch.at);
+        if only_confirms {
+            tablet.free(holder, false);
+            progress.ticket = None;
+            return Ok((at, After::Confirmed));
+        }
+        tablet.write(holder, Entry::Write(batch));
+        tablet.log(Entry::Outcome(self.once.id, Outcome::Committed(at)));
+        Ok((at, After::Saved))
+    }
+
+    fn once(&self) -> Option<Once> {
+        (!self.writes.is_empty()).then_some(self.once)
+    }
+
+    fn recall(&self, outcome: Outcome) -> Option<Timestamp> {
+        if let Outcome::Committed(at) = outcome { Some(at) } else { None }
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        Some(self.txn)
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.writes.first_key()
+    }
+}
+
+impl Serve for Prepare {
+    type Answer = Vote;
+    const ENDS_TXN: bool = true;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Vote, After)> {
+        let (txn, batch) = (self.txn, tablet.admit(self.txn, &mut self.writes, true, progress)?);
+        let written = |span: &Span| matches!(span, Span::Key(key) if batch.rows.binary_search_by(|(row, _)| row.cmp(key)).is_ok());
+        let grants = tablet.locks.grants(Holder::Txn(txn)).filter(|grant| !written(&grant.span)).collect();
+        let (vote, participants) = (Vote::Prepared(batch.at), std::mem::take(&mut self.participants));
+        let resolve_at = tablet.uptime.now() + GATEWAY_PATIENCE;
+        tablet.log(Entry::Prepare(self.once.id, Prepared { txn, batch, grants, participants, resolve_at }));
+        Ok((vote, After::Saved))
+    }
+
+    fn once(&self) -> Option<Once> {
+        Some(self.once)
+    }
+
+    fn recall(&self, outcome: Outcome) -> Option<Vote> {
+        outcome.vote()
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        Some(self.txn)
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.writes.first_key()
+    }
+}
+
+impl Serve for Decide {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        if tablet.decide(self.id, self.commit, true) {
+            return Ok(((), After::Saved));
+        }
+        if self.commit.is_none() {
+            tablet.refuse(self.id);
+        }
+        tablet.end_unless_pinned(self.txn);
+        Ok(((), After::Settled))
+    }
+}
+
+impl Serve for Inquire {
+    type Answer = Option<Vote>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Option<Vote>, After)> {
+        Ok((tablet.refuse(self.id).vote(), After::Settled))
+    }
+}
+
+impl Serve for OpenPrepares {
+    type Answer = Vec<RequestId>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<RequestId>, After)> {
+        Ok((tablet.ledger.prepared.keys().copied().collect(), After::Settled))
+    }
+}
+
+impl Serve for Retire {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
+        tablet.retiring = true;
+        progress.ticket = None;
+        if tablet.is_participant() { Err(Need::Change.into()) } else { Ok(((), After::Settled)) }
+    }
+}

@@ -1,0 +1,249 @@
+//! Explicit leases. Grants, changes of user and ends are logged; renewals are not.
+
+use std::sync::Arc;
+
+use lg_lease::{Grant, Holder, Term};
+use lg_log::Fence;
+use lg_types::{Error, HashMap, Key, Mode, Span, Token, TxnId, error};
+
+use super::{Want, check_count, lost_lease, lost_txn_lease};
+use crate::job::{After, Progress, Serve, Step};
+use crate::ledger::{Lease, Outcome};
+use crate::protocol::{Acquire, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke, Use, Used, Wait};
+use crate::record::Entry;
+use crate::saving::Effect;
+use crate::tablet::Tablet;
+
+impl Tablet {
+    /// Those of `leases` that are live, with their spans. All must be `role`'s.
+    fn own_leases(&mut self, leases: &[LeaseRef], role: &str) -> Step<Vec<(Token, Span)>> {
+        let mut live = Vec::with_capacity(leases.len());
+        for LeaseRef { key, token } in leases {
+            match self.live_lease(*token).filter(|lease| lease.span.contains(key)) {
+                Some(lease) if *lease.role == *role => live.push((*token, lease.span.clone())),
+                Some(_) => {
+                    return Err(
+                        error!(INSUFFICIENT_PRIVILEGE, "lease {token} belongs to another role").into()
+                    );
+                }
+                None => {}
+            }
+        }
+        Ok(live)
+    }
+
+    /// The live explicit leases on any key of `span`.
+    fn leases_in(&mut self, span: &Span) -> Vec<Token> {
+        let token = |holder| if let Holder::Lease(token) = holder { Some(token) } else { None };
+        let mut tokens: Vec<_> = self.locks.holding_any(span).filter_map(token).collect();
+        tokens.sort_unstable();
+        tokens.dedup();
+        tokens.retain(|&token| self.live_lease(token).is_some());
+        tokens
+    }
+}
+
+impl Acquire {
+    /// The lease that an earlier try under the same name got.
+    fn earlier(&self, tablet: &mut Tablet, span: &Span) -> Option<Token> {
+        let name = self.name.as_deref()?;
+        tablet.leases_in(span).into_iter().find(|token| {
+            let lease = &tablet.ledger.leases[token];
+            let terms = (&lease.span, lease.mode, &*lease.role, lease.name.as_deref());
+            terms == (span, self.mode, &self.role, Some(name))
+        })
+    }
+
+    fn check(&self, tablet: &Tablet) -> Step<()> {
+        check_count(self.spans.len(), MAX_ACQUIRE)?;
+        let apart =
+            |a: &Span, b: &Span| a.start() <= b.start() && (self.mode == Mode::Shared || !a.overlaps(b));
+        if !self.spans.is_sorted_by(|a, b| apart(&a.0, &b.0)) {
+            return Err(
+                error!(INVALID_PARAMETER_VALUE, "exclusive leases in one batch may not overlap").into()
+            );
+        }
+        if self.spans.iter().any(|(span, _)| span.clip(&tablet.range).is_none()) {
+            return Err(Error::internal("a lease was sent to the wrong tablet").into());
+        }
+        Ok(())
+    }
+
+    /// Holds the part of one span that lies here, unless an earlier try has it.
+    fn hold(
+        &self,
+        tablet: &mut Tablet,
+        index: usize,
+        want: Want,
+        progress: &mut Progress,
+    ) -> Step<Option<Token>> {
+        let (whole, brought) = &self.spans[index];
+        if let Some(token) = self.earlier(tablet, whole) {
+            return Ok(Some(token));
+        }
+        let span = whole.clip(&tablet.range).expect("checked on arrival");
+        let held_since =
+            || tablet.locks.claim_on(Holder::Txn(self.txn), &span, self.mode).map(|(_, since)| since);
+        match brought {
+            // Stores would refuse a token that was so long on its way that their floor has passed it.
+            Some(token) if held_since().is_some_and(|since| since < *token) && *token >= tablet.floor => {}
+            Some(_) => return Err(lost_txn_lease().into()),
+            None => drop(tablet.take(want, &span, progress)?),
+        }
+        Ok(None)
+    }
+
+    fn grant(&self, tablet: &mut Tablet, token: Token, lease: Lease) {
+        let span = lease.span.clip(&tablet.range).expect("checked on arrival");
+        if self.name.is_some() {
+            // A retry under the same name may be waiting right behind.
+            for waiter in tablet.locks.waiting_for(&span) {
+                tablet.parked.wake_for(waiter, false);
+            }
+        }
+        if self.mode == Mode::Exclusive {
+            tablet.saving.fences.push(Fence { span: span.clone(), token });
+        }
+        tablet.locks.begin(Holder::Lease(token), token, Term::Saving);
+        tablet.locks.restore(Holder::Lease(token), Grant { span, mode: self.mode, token });
+        tablet.log(Entry::Grant(token, lease));
+    }
+}
+
+impl Serve for Acquire {
+    type Answer = Vec<Token>;
+    const ENDS_TXN: bool = true;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Vec<Token>, After)> {
+        if progress.since.is_none() {
+            self.check(tablet)?;
+        }
+        let fresh = tablet.issue()?;
+        tablet.enter(self.txn, progress, fresh)?;
+        let wait = if self.wait == Wait::Skip { Wait::For(Default::default()) } else { self.wait };
+        let want = Want { txn: self.txn, mode: self.mode, wait, fresh };
+        while progress.cursor < self.spans.len() {
+            self.hold(tablet, progress.cursor, want, progress)?;
+            progress.cursor += 1;
+        }
+        tablet.await_room(progress)?;
+
+        // Nothing changes until every token is known. An earlier try's lease may have ended during a wait.
+        let mut leases = Vec::with_capacity(self.spans.len());
+        for (index, (span, brought)) in self.spans.iter().enumerate() {
+            let earlier = if self.name.is_some() { self.hold(tablet, index, want, progress)? } else { None };
+            let token = match earlier.or(*brought) {
+                Some(token) if earlier.is_none() && tablet.locks.status(Holder::Lease(token)).is_some() => {
+                    return Err(Error::internal("two leases were given one token").into());
+                }
+                Some(token) => token,
+                None => Token(tablet.issue()?.0),
+            };
+            leases.push((token, span.clone()));
+        }
+        let (role, name) = (Arc::from(self.role.as_str()), self.name.as_deref().map(Arc::from));
+        for (token, span) in &leases {
+            let (role, name, user) = (Arc::clone(&role), name.clone(), self.once.id);
+            if tablet.ledger.leases.contains_key(token) {
+                tablet.locks.set_term(Holder::Lease(*token), Term::Saving);
+                tablet.log(Entry::Use(*token, user));
+            } else {
+                self.grant(
+                    tablet,
+                    *token,
+                    Lease { span: span.clone(), mode: self.mode, ttl: self.ttl, role, name, user },
+                );
+            }
+            tablet.saving.then(Effect::StartTerm(*token));
+        }
+        tablet.free(Holder::Txn(self.txn), false);
+        let tokens = leases.iter().map(|(token, _)| *token).collect();
+        tablet.log(Entry::Outcome(self.once.id, Outcome::Leases(leases)));
+        Ok((tokens, After::Saved))
+    }
+
+    fn once(&self) -> Option<Once> {
+        Some(self.once)
+    }
+
+    fn recall(&self, outcome: Outcome) -> Option<Vec<Token>> {
+        let Outcome::Leases(leases) = outcome else { return None };
+        // Shared leases in one batch may repeat a span.
+        let mut tokens: HashMap<Span, Vec<Token>> = HashMap::default();
+        leases.into_iter().rev().for_each(|(token, span)| tokens.entry(span).or_default().push(token));
+        self.spans.iter().map(|(span, _)| tokens.get_mut(span)?.pop()).collect()
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        Some(self.txn)
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.spans.first().map(|(span, _)| span.start())
+    }
+}
+
+impl Serve for Renew {
+    type Answer = Vec<(Token, Span)>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+        let live = tablet.own_leases(&self.leases, &self.role)?;
+        for (token, _) in &live {
+            tablet.start_term(*token);
+        }
+        let after = if live.len() == self.leases.len() { After::Confirmed } else { After::Settled };
+        Ok((live, after))
+    }
+}
+
+impl Serve for Release {
+    type Answer = Vec<(Token, Span)>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+        let mut live = tablet.own_leases(&self.leases, &self.role)?;
+        live.sort_unstable_by_key(|(token, _)| *token);
+        live.dedup_by_key(|(token, _)| *token);
+        live.iter().for_each(|(token, _)| tablet.end_lease(*token));
+        tablet.log(Entry::Outcome(self.once.id, Outcome::Leases(live.clone())));
+        Ok((live, After::Saved))
+    }
+
+    fn once(&self) -> Option<Once> {
+        Some(self.once)
+    }
+
+    fn recall(&self, outcome: Outcome) -> Option<Self::Answer> {
+        if let Outcome::Leases(leases) = outcome { Some(leases) } else { None }
+    }
+}
+
+impl Serve for Use {
+    type Answer = Used;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Used, After)> {
+        let mut live = tablet.own_leases(std::slice::from_ref(&self.lease), &self.role)?;
+        let (token, span) = live.pop().ok_or_else(|| lost_lease(self.lease.token))?;
+        let mode = tablet.ledger.leases[&token].mode;
+        tablet.log(Entry::Use(token, self.once.id));
+        tablet.log(Entry::Outcome(self.once.id, Outcome::Used(span.clone(), mode)));
+        Ok((Used { span, mode }, After::Saved))
+    }
+
+    fn once(&self) -> Option<Once> {
+        Some(self.once)
+    }
+
+    fn recall(&self, outcome: Outcome) -> Option<Used> {
+        if let Outcome::Used(span, mode) = outcome { Some(Used { span, mode }) } else { None }
+    }
+}
+
+impl Serve for Revoke {
+    type Answer = u32;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(u32, After)> {
+        let tokens = tablet.leases_in(&self.span);
+        tokens.iter().for_each(|token| tablet.end_lease(*token));
+        Ok((tokens.len() as u32, After::Settled))
+    }
+}

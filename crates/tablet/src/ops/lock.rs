@@ -1,0 +1,126 @@
+//! Transaction leases, which live only in memory.
+
+use lg_lease::{ClaimView, Holder, Term};
+use lg_types::{Key, Span, Token, TxnId, error};
+
+use super::commit::GATEWAY_PATIENCE;
+use super::{Want, check_count};
+use crate::job::{After, Progress, Serve, Step};
+use crate::protocol::{
+    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Unlock, Wait,
+};
+use crate::tablet::Tablet;
+
+impl Serve for Lock {
+    type Answer = Locked;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Locked, After)> {
+        check_count(self.spans.len(), MAX_SPANS)?;
+        if progress.since.is_none() {
+            tablet.check_inside(self.spans.iter())?;
+        }
+        let fresh = tablet.issue()?;
+        tablet.enter(self.txn, progress, fresh)?;
+        let want = Want { txn: self.txn, mode: self.mode, wait: self.wait, fresh };
+        while let Some(span) = self.spans.get(progress.cursor) {
+            let taken = progress.cursor - progress.skipped.len();
+            let enough = self.wait == Wait::Skip && taken >= self.max_spans as usize;
+            if enough || !tablet.take(want, span, progress)? {
+                progress.skipped.push(progress.cursor as u32);
+            }
+            progress.cursor += 1;
+        }
+        // Every earlier writer kept these keys until its rows were visible, so there is nothing to wait for.
+        let page = if progress.skipped.is_empty() {
+            tablet.page(&self.spans, None, self.window, progress)?
+        } else {
+            let taken = (0..).zip(&self.spans).filter(|(at, _)| progress.skipped.binary_search(at).is_err());
+            let taken: Vec<_> = taken.map(|(_, span)| span.clone()).collect();
+            tablet.page(&taken, None, self.window, progress)?
+        };
+        let skipped = std::mem::take(&mut progress.skipped);
+        Ok((Locked { token: Token(fresh.0), skipped, page }, After::Confirmed))
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        Some(self.txn)
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.spans.first().map(Span::start)
+    }
+}
+
+impl Serve for Unlock {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        tablet.parked.fail(self.txn, || error!(QUERY_CANCELED, "the wait for a lease was cancelled"));
+        if self.keep_leases {
+            tablet.stop_waiting(self.txn);
+        } else {
+            tablet.end_unless_pinned(self.txn);
+        }
+        Ok(((), After::Nothing))
+    }
+}
+
+impl Serve for KeepAlive {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        let now = tablet.uptime.now();
+        self.txns.sort_unstable();
+        for &txn in &self.txns {
+            if let Some((_, Term::Until(_))) = tablet.locks.status(Holder::Txn(txn)) {
+                tablet.locks.set_term(Holder::Txn(txn), tablet.txn_term());
+            }
+        }
+        for prepared in tablet.ledger.prepared.values_mut() {
+            if self.txns.binary_search(&prepared.txn).is_ok() {
+                prepared.resolve_at = now + GATEWAY_PATIENCE;
+            }
+        }
+        if let Some(txn) = self.txns.first() {
+            tablet.ledger.hear(txn.0.issuer(), now);
+        }
+        Ok(((), After::Nothing))
+    }
+}
+
+impl Serve for Blockers {
+    type Answer = Vec<TxnId>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<TxnId>, After)> {
+        let txn = |holder| if let Holder::Txn(txn) = holder { Some(txn) } else { None };
+        let blockers = tablet.locks.blockers(Holder::Txn(self.txn));
+        Ok((blockers.into_iter().filter_map(txn).collect(), After::Confirmed))
+    }
+}
+
+impl Serve for ListLeases {
+    type Answer = Vec<LeaseInfo>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<LeaseInfo>, After)> {
+        if tablet.locks.claim_count() > self.limit as usize {
+            let limit = self.limit;
+            return Err(error!(LIMIT_EXCEEDED, "a tablet has more than {limit} leases to list").into());
+        }
+        let describe = |ClaimView { holder, term, span, mode, token }| {
+            let holder = match holder {
+                Holder::Txn(txn) => LeaseHolder::Txn(txn),
+                Holder::Lease(token) => {
+                    let lease = tablet.ledger.leases.get(&token)?;
+                    let (role, name) = (lease.role.to_string(), lease.name.as_deref().map(String::from));
+                    LeaseHolder::Explicit { role, name, ttl: lease.ttl, user: lease.user }
+                }
+            };
+            let expires_in = match term {
+                Term::Until(deadline) => Some(deadline.saturating_sub(tablet.uptime.now())),
+                Term::Saving | Term::Pinned { .. } => None,
+            };
+            Some(LeaseInfo { span: span.clone(), mode, token, holder, expires_in })
+        };
+        Ok((tablet.locks.claims().filter_map(describe).collect(), After::Settled))
+    }
+}

@@ -1,0 +1,180 @@
+//! Each request of the protocol as a step, and the checks that several share.
+
+mod apply;
+mod commit;
+mod explicit;
+mod lock;
+mod read;
+
+use std::time::Duration;
+
+use lg_lease::{Holder, Term};
+use lg_types::{Error, Mode, Span, Timestamp, Token, TxnId, error};
+
+use crate::job::{Need, Progress, Step};
+use crate::ledger::Lease;
+use crate::protocol::{Hold, Wait};
+use crate::tablet::Tablet;
+
+pub use apply::Ride;
+
+/// How long a write may wait for room in the log before it is refused.
+const MAX_THROTTLE: Duration = Duration::from_secs(10);
+
+impl Tablet {
+    pub fn check_layout(&self, version: Option<u32>) -> Step<()> {
+        if version.is_none() || version == self.ledger.layout.as_ref().map(|layout| layout.version) {
+            return Ok(());
+        }
+        // The sender may know of a change that has committed, but is not yet decided here.
+        match self.ledger.prepared.values().find(|prepared| prepared.batch.layout.is_some()) {
+            Some(prepared) => Err(Need::Holder(Holder::Txn(prepared.txn)).into()),
+            None => Err(error!(STALE_PLAN, "the table's definition has changed").into()),
+        }
+    }
+
+    /// Starts or renews `txn` on a job's first step, and on later ones checks that it has not ended since.
+    /// That is also how a waiter is found to be alive when its turn comes.
+    fn enter(&mut self, txn: TxnId, progress: &mut Progress, fresh: Timestamp) -> Step<Token> {
+        let (holder, term) = (Holder::Txn(txn), self.txn_term());
+        let since = match (self.locks.status(holder), progress.since) {
+            (Some((since, Term::Until(_))), None) => {
+                self.locks.set_term(holder, term);
+                since
+            }
+            (Some((since, Term::Until(deadline))), Some(began)) if since == began => {
+                if deadline <= self.uptime.now() {
+                    self.expire(holder);
+                    return Err(lost_txn_lease().into());
+                }
+                since
+            }
+            (None, None) => {
+                self.locks.begin(holder, Token(fresh.0), term);
+                Token(fresh.0)
+            }
+            _ => return Err(lost_txn_lease().into()),
+        };
+        progress.since = Some(since);
+        Ok(since)
+    }
+
+    /// Takes a transaction lease. `false` means that it is taken, and `wait` says to skip it.
+    fn take(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<bool> {
+        let now = self.uptime.instant();
+        let queue = match want.wait {
+            Wait::Forever => true,
+            Wait::For(limit) => progress.deadline.map_or(!limit.is_zero(), |deadline| now < deadline),
+            Wait::Skip => false,
+        };
+        if self.locks.lock(Holder::Txn(want.txn), span, want.mode, Token(want.fresh.0), queue) {
+            return Ok(true);
+        }
+        match want.wait {
+            Wait::Skip => return Ok(false),
+            _ if !queue => {
+                return Err(error!(LOCK_NOT_AVAILABLE, "could not obtain the lease in time").into());
+            }
+            Wait::For(limit) => progress.deadline = progress.deadline.or(now.checked_add(limit)),
+            Wait::Forever => {}
+        }
+        Err(Need::Holder(Holder::Txn(want.txn)).into())
+    }
+
+    /// A lease that has not ended. One that is past its term ends here, without waiting for the sweep.
+    fn live_lease(&mut self, token: Token) -> Option<&Lease> {
+        if let (_, Term::Until(deadline)) = self.locks.status(Holder::Lease(token))?
+            && deadline <= self.uptime.now()
+        {
+            self.end_lease(token);
+        }
+        self.ledger.leases.get(&token)
+    }
+
+    /// The mode of the explicit lease that `hold` rightly claims.
+    fn check_hold(&mut self, hold: &Hold) -> Step<Mode> {
+        let token = hold.token;
+        match self.live_lease(token).filter(|lease| lease.span.covers(&hold.span)) {
+            Some(lease) if Some(lease.user) == hold.user => Ok(lease.mode),
+            Some(_) => Err(error!(LEASE_LOST, "lease {token} was taken over by a later lease_use").into()),
+            None => Err(lost_lease(token).into()),
+        }
+    }
+
+    /// Waits for the admitted writes in `span` that `matters` picks by their time and whether prepared.
+    fn await_writes(&self, span: &Span, matters: impl Fn(Timestamp, bool) -> bool) -> Step<()> {
+        let mut pinned = self.locks.pinned_in(span);
+        match pinned.find(|&(holder, at, prepared)| matters(at, prepared) || self.applying == Some(holder)) {
+            Some((holder, ..)) => Err(Need::Holder(holder).into()),
+            None => Ok(()),
+        }
+    }
+
+    fn await_room(&self, progress: &mut Progress) -> Step<()> {
+        let now = self.uptime.instant();
+        if self.has_room() {
+            Ok(())
+        } else if now - *progress.throttled_since.get_or_insert(now) < MAX_THROTTLE {
+            Err(Need::Change.into())
+        } else {
+            Err(error!(INSUFFICIENT_RESOURCES, "writes are arriving faster than stores can save them").into())
+        }
+    }
+
+    /// Whether rows may be written under a lease of this kind.
+    fn check_writable(&self, explicit: bool) -> Step<()> {
+        match &self.ledger.layout {
+            None => Err(no_layout().into()),
+            Some(layout) if layout.require_lease && !explicit => {
+                Err(error!(NOT_IN_PREREQUISITE_STATE, "this table takes writes only under an explicit lease")
+                    .into())
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    fn check_inside<'a>(&self, mut spans: impl Iterator<Item = &'a Span>) -> Step<()> {
+        let inside = |span: &Span| match span {
+            Span::Key(key) => self.range.contains(key),
+            Span::Range(range) => self.range.covers(range),
+        };
+        if spans.all(inside) {
+            Ok(())
+        } else {
+            Err(Error::internal("a key was sent to the wrong tablet").into())
+        }
+    }
+}
+
+/// A transaction's terms for taking leases in one step.
+#[derive(Clone, Copy)]
+struct Want {
+    txn: TxnId,
+    mode: Mode,
+    wait: Wait,
+    /// The token for what it is granted.
+    fresh: Timestamp,
+}
+
+fn check_count(count: usize, limit: usize) -> Step<()> {
+    if count <= limit {
+        return Ok(());
+    }
+    Err(error!(LIMIT_EXCEEDED, "one request may name at most {limit} keys or ranges of a tablet").into())
+}
+
+fn no_layout() -> Error {
+    error!(STALE_PLAN, "the table has no definition yet")
+}
+
+fn lost_txn_lease() -> Error {
+    error!(SERIALIZATION_FAILURE, "the transaction lost a lease")
+}
+
+fn lost_lease(token: Token) -> Error {
+    error!(LEASE_LOST, "lease {token} has ended")
+}
+
+fn not_exclusive() -> Error {
+    error!(NOT_IN_PREREQUISITE_STATE, "a write needs an exclusive lease")
+}

@@ -1,0 +1,127 @@
+//! Reads and snapshots, which take no lease.
+
+use lg_lease::Holder;
+use lg_rows::{InUse, Limit, ScanPart};
+use lg_types::{Key, NodeId, Span, Timestamp, error};
+
+use super::check_count;
+use crate::job::{After, Need, Progress, Serve, Step};
+use crate::protocol::{MAX_SPANS, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Window};
+use crate::tablet::Tablet;
+
+impl Tablet {
+    pub(super) fn page(
+        &self,
+        spans: &[Span],
+        at: Option<Timestamp>,
+        window: Window,
+        progress: &Progress,
+    ) -> Step<Page> {
+        if window.max_rows == 0 {
+            return Ok(Page::default());
+        }
+        let limit = Limit { rows: window.max_rows as usize, bytes: PAGE_BYTES, reverse: window.reverse };
+        let page = ready(self.rows.read(spans, at, limit, progress.fetched.as_ref())?)?;
+        Ok(Page { rows: page.rows, rest: page.rest, newest: page.newest })
+    }
+
+    /// Once this succeeds, every write in `spans` at or below `at` is visible, and neither this owner nor a
+    /// successor will add one.
+    fn fix_snapshot(&mut self, at: Timestamp, spans: &[Span]) -> Step<()> {
+        if at < self.snapshots.oldest {
+            return Err(
+                error!(SNAPSHOT_TOO_OLD, "the snapshot is older than the last change of owner").into()
+            );
+        }
+        self.host.clock.observe(at);
+        self.issue()?;
+        spans.iter().try_for_each(|span| self.await_writes(span, |written, _| written <= at))
+    }
+
+    fn arrival(&self, progress: &mut Progress) -> Timestamp {
+        *progress.arrived.get_or_insert_with(|| self.host.clock.now())
+    }
+}
+
+pub fn ready<T>(read: lg_rows::Read<T>) -> Step<T> {
+    match read {
+        lg_rows::Read::Ready(value) => Ok(value),
+        lg_rows::Read::Cold(fetch) => Err(Need::Rows(fetch).into()),
+    }
+}
+
+impl Serve for Read {
+    type Answer = Page;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Page, After)> {
+        check_count(self.spans.len(), MAX_SPANS)?;
+        tablet.check_inside(self.spans.iter())?;
+        for hold in &self.under {
+            tablet.check_hold(hold)?;
+        }
+        if let Some(at) = self.at {
+            tablet.fix_snapshot(at, &self.spans)?;
+        }
+        // A prepared write may have been acknowledged already. One that is merely unsaved has not, but a
+        // lease's holder must not read a row and then see an earlier user's write land on top of it.
+        let leased = !self.under.is_empty();
+        if self.at.is_none() || leased {
+            let arrived = tablet.arrival(progress);
+            for span in &self.spans {
+                tablet.await_writes(span, |at, prepared| at <= arrived && (prepared || leased))?;
+            }
+        }
+        Ok((tablet.page(&self.spans, self.at, self.window, progress)?, After::Confirmed))
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.spans.first().map(Span::start)
+    }
+}
+
+impl Serve for PlanScan {
+    type Answer = Vec<ScanPart>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<ScanPart>, After)> {
+        check_count(self.ranges.len(), MAX_SPANS)?;
+        let spans: Vec<_> = self.ranges.iter().cloned().map(Span::Range).collect();
+        tablet.check_inside(spans.iter())?;
+        tablet.snapshots.pin(self.at, tablet.uptime.instant());
+        tablet.fix_snapshot(self.at, &spans)?;
+        let mut parts = Vec::new();
+        for range in &self.ranges {
+            parts.extend(tablet.rows.plan_scan(range, self.at)?);
+        }
+        Ok((parts, After::Confirmed))
+    }
+}
+
+impl Serve for Now {
+    type Answer = Timestamp;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Timestamp, After)> {
+        let arrived = tablet.arrival(progress);
+        match tablet.ledger.prepared.values().find(|prepared| prepared.batch.at <= arrived) {
+            Some(prepared) => Err(Need::Holder(Holder::Txn(prepared.txn)).into()),
+            None => Ok((tablet.host.clock.now(), After::Confirmed)),
+        }
+    }
+}
+
+impl Serve for Pin {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        tablet.snapshots.pin(self.at, tablet.uptime.instant());
+        Ok(((), After::Nothing))
+    }
+}
+
+/// A store's question. A deposed owner must not answer it, as its successor may have adopted the file.
+impl Serve for (NodeId, InUse) {
+    type Answer = Vec<bool>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<bool>, After)> {
+        Ok((tablet.rows.references(self.0, &self.1.shards), After::Settled))
+    }
+}

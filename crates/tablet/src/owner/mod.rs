@@ -1,0 +1,191 @@
+//! A node's tablets: follows the map, routes requests to them, and reports on them.
+
+mod lifecycle;
+mod resolve;
+mod slot;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use imbl::ordmap::DiffItem;
+use lg_log::Logs;
+use lg_mux::Net;
+use lg_rows::Storage;
+use lg_types::cluster::{ClusterMap, Control, TabletInfo};
+use lg_types::{HashMap, Host, TabletId};
+use parking_lot::Mutex;
+use tokio::task::{JoinHandle, JoinSet};
+
+use crate::Config;
+use crate::job::{self, Serve};
+use crate::protocol::{self, Op, Request, Response};
+use crate::time::BUSY_TICK;
+use slot::Slot;
+
+/// Owns the tablets that the map gives this node, until it is dropped.
+pub struct Tablets {
+    node: Arc<Node>,
+    follower: JoinHandle<()>,
+}
+
+struct Node {
+    host: Arc<Host>,
+    net: Net,
+    control: Arc<dyn Control>,
+    logs: Logs,
+    storage: Arc<Storage>,
+    config: Config,
+    slots: Mutex<HashMap<TabletId, Arc<Slot>>>,
+    /// Over all its tablets.
+    requests_per_second: AtomicU32,
+}
+
+impl Tablets {
+    pub fn start(
+        host: Arc<Host>,
+        net: Net,
+        control: Arc<dyn Control>,
+        logs: Logs,
+        storage: Arc<Storage>,
+        config: Config,
+    ) -> Tablets {
+        let (slots, requests_per_second) = Default::default();
+        let node = Arc::new(Node { host, net, control, logs, storage, config, slots, requests_per_second });
+        node.serve_all();
+        Tablets { follower: tokio::spawn(node.clone().follow()), node }
+    }
+}
+
+impl Drop for Tablets {
+    fn drop(&mut self) {
+        self.follower.abort();
+        std::mem::take(&mut *self.node.slots.lock()).values().for_each(|slot| drop(slot.close()));
+    }
+}
+
+impl Node {
+    fn serve_all(self: &Arc<Self>) {
+        macro_rules! serve {
+            ($($op:ident)*) => { $(self.serve::<protocol::$op>();)* };
+        }
+        serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
+        serve!(Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire);
+    }
+
+    fn serve<O: Op + Serve<Answer = <O as Op>::Output>>(self: &Arc<Self>) {
+        let node = Arc::downgrade(self);
+        self.net.serve::<Request<O>>(move |_, request, responder| {
+            let Some(node) = node.upgrade() else { return };
+            let host = node.host.clone();
+            host.clock.observe(request.clock);
+            let reply = move |result| responder.reply(&Response { clock: host.clock.now(), result });
+            let job = job::new(request.op, request.layout, reply);
+            if let Some(slot) = node.slot(request.tablet).filter(|slot| slot.info.epoch == request.epoch) {
+                slot.submit(job);
+            }
+        });
+    }
+
+    fn slot(&self, id: TabletId) -> Option<Arc<Slot>> {
+        self.slots.lock().get(&id).cloned()
+    }
+
+    fn add_slot(&self, info: Arc<TabletInfo>) -> Arc<Slot> {
+        let slot = Arc::new(Slot::new(info));
+        self.slots.lock().insert(slot.info.id, slot.clone());
+        slot
+    }
+
+    fn remove_slot(&self, slot: &Arc<Slot>) {
+        slot.close();
+        self.slots.lock().retain(|_, other| !Arc::ptr_eq(other, slot));
+    }
+
+    fn all_slots(&self) -> Vec<Arc<Slot>> {
+        self.slots.lock().values().cloned().collect()
+    }
+
+    /// Runs one task for each tablet that this node has in each epoch.
+    async fn follow(self: Arc<Self>) {
+        let (mut maps, mut known) = (self.control.watch(), Arc::new(ClusterMap::default()));
+        let mut tasks = JoinSet::new();
+        let mut reports = tokio::time::interval(BUSY_TICK);
+        reports.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        maps.mark_changed();
+        loop {
+            tokio::select! {
+                biased;
+                changed = maps.changed() => {
+                    if changed.is_err() {
+                        return;
+                    }
+                    let map = maps.borrow_and_update().clone();
+                    self.all_slots().iter().for_each(|slot| slot.map_changed());
+                    for info in changed_tablets(&known, &map).filter(|info| self.should_open(info)) {
+                        tasks.spawn(lifecycle::take_over(self.clone(), self.add_slot(info.clone())));
+                    }
+                    known = map;
+                }
+                Some(ended) = tasks.join_next() => match ended {
+                    Ok(halves) => {
+                        for half in halves {
+                            tasks.spawn(lifecycle::serve(self.clone(), half));
+                        }
+                    }
+                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                    Err(_) => return,
+                },
+                _ = reports.tick(), if !tasks.is_empty() => self.report(),
+            }
+            if tasks.is_empty() {
+                self.report();
+            }
+        }
+    }
+
+    fn should_open(&self, info: &TabletInfo) -> bool {
+        let mine = (info.owner.node, info.owner.boot) == (self.host.node, self.host.boot);
+        mine && !info.is_open() && self.slot(info.id).is_none_or(|slot| slot.info.epoch < info.epoch)
+    }
+
+    fn report(&self) {
+        let map = self.control.map();
+        let reports: BTreeMap<_, _> =
+            self.all_slots().iter().map(|slot| (slot.info.id, slot.report(&map))).collect();
+        let total: f32 = reports.values().map(|report| report.requests_per_second).sum();
+        self.requests_per_second.store(total as u32, Relaxed);
+        self.control.report(reports);
+    }
+
+    /// What the map now says of a tablet, unless that epoch is over.
+    fn current(&self, info: &TabletInfo) -> Option<Arc<TabletInfo>> {
+        let map = self.control.map();
+        let now = map.tablet_at(info.table, &info.range.start)?;
+        ((now.id, now.epoch) == (info.id, info.epoch)).then(|| now.clone())
+    }
+
+    /// One tablet's share of the node's log.
+    fn flush_after(&self) -> u64 {
+        let share = self.config.node_log_bytes / self.slots.lock().len().max(1) as u64;
+        share.clamp(self.config.flush_bytes / 8, self.config.flush_bytes)
+    }
+}
+
+/// Skips whatever the two maps share, so a change costs little however many tablets there are.
+fn changed_tablets<'a>(
+    old: &'a ClusterMap,
+    new: &'a ClusterMap,
+) -> impl Iterator<Item = &'a Arc<TabletInfo>> {
+    new.tables.iter().flat_map(|(table, tablets)| {
+        let changes = old.tables.get(table).map(|before| before.diff(tablets));
+        let all = changes.is_none().then(|| tablets.values());
+        let changed = changes.into_iter().flatten().filter_map(|change| match change {
+            DiffItem::Add(_, tablet) | DiffItem::Update { new: (_, tablet), .. } => Some(tablet),
+            DiffItem::Remove(..) => None,
+        });
+        changed.chain(all.into_iter().flatten())
+    })
+}

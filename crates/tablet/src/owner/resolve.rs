@@ -1,0 +1,149 @@
+//! What participants settle among themselves, so that no transaction's fate rests on its gateway.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use lg_mux::Lane;
+use lg_types::cluster::TabletInfo;
+use lg_types::{HashSet, RequestId, Timestamp};
+use tokio::time::{Instant, timeout};
+
+use super::Node;
+use super::slot::Slot;
+use crate::ledger::Participants;
+use crate::protocol::{Inquire, Op, OpenPrepares, Request, Vote};
+use crate::tablet::Tablet;
+
+/// A question that goes unanswered is asked again, of whoever owns those keys by then.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Each round costs one message to every tablet that shared a transaction with this one since the last.
+const FORGET_EVERY: Duration = Duration::from_secs(2);
+
+/// Decides the prepares whose gateway has gone quiet.
+pub async fn resolve_prepares(node: &Node, slot: &Arc<Slot>) -> Infallible {
+    let mut asking = HashSet::default();
+    let mut inquiries = FuturesUnordered::new();
+    loop {
+        let overdue = |tablet: &mut Tablet| {
+            let (now, map) = (tablet.uptime.now(), node.control.map());
+            let down =
+                |id: &RequestId| map.nodes.get(&id.0.issuer()).is_some_and(|node| !node.state.is_live());
+            let overdue =
+                tablet.ledger.prepared.iter().filter(|(id, prepared)| {
+                    (prepared.resolve_at <= now || down(id)) && !asking.contains(*id)
+                });
+            let overdue: Vec<_> =
+                overdue.map(|(id, prepared)| (*id, prepared.participants.clone())).collect();
+            (!overdue.is_empty()).then_some(overdue)
+        };
+        tokio::select! {
+            biased;
+            Some(id) = inquiries.next() => drop(asking.remove(&id)),
+            overdue = slot.until(|| slot.with(overdue).flatten()) => {
+                for (id, participants) in overdue {
+                    asking.insert(id);
+                    inquiries.push(async move {
+                        match verdict(node, id, &participants).await {
+                            // Not at once: a deposed owner may hear "refused" from those who have forgotten.
+                            Some(commit) => drop(slot.with(|tablet| tablet.decide(id, commit, false))),
+                            None => tokio::time::sleep(PATIENCE / 10).await,
+                        }
+                        id
+                    });
+                }
+            }
+        }
+    }
+}
+
+/// The commit's timestamp or `None` to abort, unless a vote that matters is still unknown.
+async fn verdict(node: &Node, id: RequestId, participants: &Participants) -> Option<Option<Timestamp>> {
+    let tablets = node.tablets_of(&[participants]).await?;
+    let votes = node.ask_all(&tablets, Inquire { id }).await;
+    let committed = |vote: &_| if let Some(Some(Vote::Committed(at))) = vote { Some(*at) } else { None };
+    if let Some(at) = votes.iter().find_map(committed) {
+        return Some(Some(at));
+    }
+    // A table is dropped only once every participant has heard of each transaction that it committed.
+    let dropped = |(table, _): &(_, _)| tablets.iter().all(|tablet| tablet.table != *table);
+    if votes.contains(&Some(None)) || participants.iter().any(dropped) {
+        return Some(None);
+    }
+    let prepared = |vote| if let Some(Some(Vote::Prepared(at))) = vote { Some(at) } else { None };
+    votes.into_iter().try_fold(Timestamp::MIN, |highest, vote| Some(highest.max(prepared(vote)?))).map(Some)
+}
+
+/// Lets go of committed prepares that no other participant still has open.
+pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
+    let mut last_round = Instant::now();
+    loop {
+        let due = |tablet: &mut Tablet| {
+            let gap = if tablet.retiring { Duration::from_millis(5) } else { FORGET_EVERY };
+            (last_round.elapsed() >= gap && !tablet.ledger.committed.is_empty())
+                .then(|| tablet.ledger.committed.clone())
+        };
+        // Chosen before asking: these were prepared everywhere by then, so not open means decided.
+        let committed = slot.until(|| slot.with(due).flatten()).await;
+        last_round = Instant::now();
+        let all: Vec<_> = committed.values().map(|(_, participants)| participants).collect();
+        let Some(tablets) = node.tablets_of(&all).await else { continue };
+        let answers = node.ask_all(&tablets, OpenPrepares).await;
+        let (mut open, mut silent) = (HashSet::default(), Vec::new());
+        for (tablet, answer) in tablets.iter().zip(answers) {
+            match answer {
+                Some(ids) => open.extend(ids),
+                None => silent.push(tablet),
+            }
+        }
+        let unheard = |participants: &Participants| {
+            let is = |tablet: &&Arc<TabletInfo>| {
+                participants
+                    .iter()
+                    .any(|(table, range)| *table == tablet.table && range.overlaps(&tablet.range))
+            };
+            silent.iter().any(is)
+        };
+        slot.with(|tablet| {
+            for (id, (_, participants)) in &committed {
+                if !open.contains(id) && !unheard(participants) {
+                    tablet.ledger.all_decided(*id);
+                }
+            }
+            tablet.parked.wake_on_change();
+        });
+    }
+}
+
+impl Node {
+    /// The tablets that hold any of these keys. A table that is left out has been dropped.
+    async fn tablets_of(&self, all: &[&Participants]) -> Option<Vec<Arc<TabletInfo>>> {
+        let (ranges, map) = (|| all.iter().copied().flatten(), self.control.map());
+        if !ranges().all(|(table, _)| map.tables.contains_key(table)) {
+            self.control.refresh().await.ok()?;
+        }
+        let map = self.control.map();
+        let mut seen = HashSet::default();
+        let tablets = ranges().flat_map(|(table, range)| map.tablets_in(*table, range));
+        Some(tablets.filter(|tablet| seen.insert(tablet.id)).cloned().collect())
+    }
+
+    async fn ask_all<O: Op + Clone>(&self, tablets: &[Arc<TabletInfo>], op: O) -> Vec<Option<O::Output>> {
+        let questions: Vec<_> = tablets.iter().map(|tablet| self.ask(tablet, op.clone())).collect();
+        join_all(questions).await
+    }
+
+    async fn ask<O: Op>(&self, tablet: &TabletInfo, op: O) -> Option<O::Output> {
+        let clock = self.host.clock.now();
+        let request =
+            Request { table: tablet.table, tablet: tablet.id, epoch: tablet.epoch, clock, layout: None, op };
+        let reply = self.net.call(tablet.owner.node, Lane::Commit, &request);
+        let response = timeout(PATIENCE, reply).await.ok()?.ok()?;
+        self.host.clock.observe(response.clock);
+        response.result.ok()
+    }
+}

@@ -1,0 +1,204 @@
+//! Where a tablet lives between events, and where requests wait while it opens, moves or splits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_log::{Health, Progress};
+use lg_types::cluster::{ClusterMap, TabletInfo, TabletReport};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use crate::job::Job;
+use crate::tablet::Tablet;
+
+/// Past this, requests for a tablet that is not serving go back to their gateways, which try again.
+const MAX_HELD: usize = 65_536;
+
+/// The log calls itself stuck after half a second, and control wants to hear of a second.
+const STALL: Duration = Duration::from_millis(500);
+
+pub struct Slot {
+    /// As of the start of its epoch.
+    pub info: Arc<TabletInfo>,
+    state: Mutex<State>,
+    /// The timer was set for too late.
+    sooner: Notify,
+    /// Something may have come up for the tasks that look after the tablet.
+    chores: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    tablet: Option<Tablet>,
+    /// `None` while serving, and after closing.
+    held: Option<Vec<Box<dyn Job>>>,
+    /// `None` while the timer is awake.
+    timer: Option<Instant>,
+    /// Why it cannot open or save, and since when.
+    trouble: Option<(String, Instant)>,
+}
+
+impl Slot {
+    pub fn new(info: Arc<TabletInfo>) -> Slot {
+        let state = Mutex::new(State { held: Some(Vec::new()), ..State::default() });
+        Slot { info, state, sooner: Notify::new(), chores: Notify::new() }
+    }
+
+    pub fn submit(self: &Arc<Self>, job: Box<dyn Job>) {
+        let mut state = self.state.lock();
+        match &mut state.held {
+            Some(held) if held.len() < MAX_HELD => held.push(job),
+            Some(_) => {}
+            None => drop(self.run(&mut state, |tablet| tablet.submit(job))),
+        }
+    }
+
+    /// `None` if the tablet is not here yet, or no longer.
+    pub fn with<T>(self: &Arc<Self>, event: impl FnOnce(&mut Tablet) -> T) -> Option<T> {
+        self.run(&mut self.state.lock(), event)
+    }
+
+    /// For the tablet's own task, which drops what it is doing when the slot closes.
+    pub async fn on<T>(self: &Arc<Self>, event: impl FnOnce(&mut Tablet) -> T) -> T {
+        match self.with(event) {
+            Some(result) => result,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Returns once all that is logged so far is saved and has taken effect.
+    pub async fn settled(self: &Arc<Self>) {
+        if self.on(Tablet::settled).await.await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Tries `check` now, at every tick, and whenever the map changes.
+    pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
+        loop {
+            let chores = self.chores.notified();
+            if let Some(found) = check() {
+                return found;
+            }
+            chores.await;
+        }
+    }
+
+    pub fn map_changed(&self) {
+        self.chores.notify_waiters();
+    }
+
+    /// Builds the tablet under the lock, so that its log's first report finds it here.
+    pub fn install(self: &Arc<Self>, build: impl FnOnce(Box<dyn Fn(&Progress) + Send + Sync>) -> Tablet) {
+        let slot = Arc::downgrade(self);
+        let mut state = self.state.lock();
+        state.trouble = None;
+        state.tablet = Some(build(Box::new(move |progress| {
+            if let Some(slot) = slot.upgrade() {
+                slot.observe(progress);
+            }
+        })));
+    }
+
+    /// Starts serving, first the requests that were held.
+    pub fn open(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        let held = state.held.take().unwrap_or_default();
+        self.run(&mut state, |tablet| {
+            tablet.open();
+            held.into_iter().for_each(|job| tablet.submit(job));
+        });
+    }
+
+    /// Stops serving, and holds new requests until the map says where to send them.
+    pub fn pause(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        state.held = Some(Vec::new());
+        self.run(&mut state, Tablet::stop);
+    }
+
+    /// Sends every request away.
+    pub fn close(&self) -> Option<Tablet> {
+        std::mem::take(&mut *self.state.lock()).tablet
+    }
+
+    pub fn set_trouble(&self, why: String) {
+        self.state.lock().set_trouble(Some(&why));
+    }
+
+    pub fn report(&self, map: &ClusterMap) -> TabletReport {
+        let state = self.state.lock();
+        let stalled = state.trouble.as_ref().is_some_and(|(_, since)| since.elapsed() >= STALL);
+        let trouble = state.trouble.as_ref().map(|(why, _)| why.clone());
+        let Some(tablet) = &state.tablet else {
+            let trouble = trouble.or_else(|| Some("it is changing owner".into()));
+            return TabletReport { trouble, stalled, ..TabletReport::default() };
+        };
+        let worn = || if let Health::Worn(why) = tablet.saving.health() { Some(why.clone()) } else { None };
+        TabletReport {
+            requests_per_second: tablet.load.per_second,
+            bytes: tablet.rows.bytes(),
+            trouble: trouble.or_else(worn).or_else(|| tablet.rows.trouble(map)),
+            stalled,
+            stores: tablet.rows.stores(),
+        }
+    }
+
+    /// The one timer for all of a tablet's leases, waits and chores.
+    pub async fn keep_time(self: &Arc<Self>) -> std::convert::Infallible {
+        loop {
+            self.state.lock().timer = None;
+            if self.with(Tablet::tick) == Some(true) {
+                self.chores.notify_waiters();
+            }
+            let next = {
+                let mut state = self.state.lock();
+                let idle = || Some(Instant::now() + crate::time::IDLE_TICK);
+                state.timer = state.tablet.as_ref().map_or_else(idle, Tablet::next_tick);
+                state.timer
+            };
+            let Some(next) = next else {
+                tokio::task::yield_now().await;
+                continue;
+            };
+            tokio::select! {
+                biased;
+                () = self.sooner.notified() => {}
+                () = sleep_until(next) => {}
+            }
+        }
+    }
+
+    fn observe(self: &Arc<Self>, progress: &Progress) {
+        let mut state = self.state.lock();
+        state.set_trouble(match &progress.health {
+            Health::Stuck(why) | Health::Ended(why) => Some(why),
+            Health::Sound | Health::Worn(_) => None,
+        });
+        self.run(&mut state, |tablet| tablet.observe(progress));
+    }
+
+    fn run<T>(self: &Arc<Self>, state: &mut State, event: impl FnOnce(&mut Tablet) -> T) -> Option<T> {
+        let tablet = state.tablet.as_mut()?;
+        let result = tablet.event(event);
+        for (job, fetch) in tablet.parked.fetches.drain(..) {
+            let slot = self.clone();
+            tokio::spawn(async move {
+                let fetched = fetch.run().await;
+                slot.with(|tablet| tablet.fetched(job, fetched));
+            });
+        }
+        if state.timer.take_if(|timer| tablet.next_tick().is_none_or(|next| next < *timer)).is_some() {
+            self.sooner.notify_one();
+        }
+        Some(result)
+    }
+}
+
+impl State {
+    fn set_trouble(&mut self, why: Option<&String>) {
+        let since = self.trouble.take().map(|(_, since)| since);
+        self.trouble = why.map(|why| (why.clone(), since.unwrap_or_else(Instant::now)));
+    }
+}

@@ -1,0 +1,124 @@
+//! What a tablet's log holds, and how a successor replays it. `docs/formats/tablet-log.md` has the format.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use lg_lease::Grant;
+use lg_log::Lsn;
+use lg_rows::Manifest;
+use lg_types::{Key, RequestId, Result, Timestamp, Token, TxnId, error};
+use lg_value::Row;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
+
+const VERSION: u8 = 1;
+
+pub type Version = (Key, Timestamp, Option<Row>);
+
+#[derive(Serialize, Deserialize)]
+pub enum Entry<'a> {
+    /// Alone in its record. The first of a log brings the latest version of each row that no segment has.
+    Checkpoint {
+        ledger: Cow<'a, Ledger>,
+        manifest: Manifest,
+        rows: Vec<Version>,
+    },
+    /// A new list of segments, which hold all rows logged up to `flushed`.
+    Segments {
+        manifest: Manifest,
+        flushed: Lsn,
+    },
+    Ceiling(Timestamp),
+    Outcome(RequestId, Outcome),
+    Write(Batch),
+    Prepare(RequestId, Prepared),
+    Decide(RequestId, Option<Timestamp>),
+    Grant(Token, Lease),
+    Use(Token, RequestId),
+    End(Token),
+    /// The owner has stopped for good, so its transaction leases and its exact clock can pass on.
+    Handover {
+        ceiling: Timestamp,
+        txns: Vec<TxnLeases>,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TxnLeases {
+    pub txn: TxnId,
+    pub since: Token,
+    pub grants: Vec<Grant>,
+}
+
+/// A record being filled.
+#[derive(Default)]
+pub struct Record(Vec<u8>);
+
+impl Record {
+    pub fn push(&mut self, entry: &Entry) {
+        if self.0.is_empty() {
+            self.0.reserve(512);
+            self.0.push(VERSION);
+        }
+        postcard::to_io(entry, &mut self.0).expect("an entry can be written to memory");
+    }
+
+    pub fn take(&mut self) -> Option<Bytes> {
+        (!self.0.is_empty()).then(|| std::mem::take(&mut self.0).into())
+    }
+}
+
+/// A tablet's state at the end of its last log.
+#[derive(Default)]
+pub struct Replayed {
+    pub ledger: Ledger,
+    pub manifest: Manifest,
+    /// In the order they were logged.
+    pub rows: Vec<Version>,
+    /// Older snapshots may need a version that an earlier owner did not pass on.
+    pub oldest_snapshot: Timestamp,
+    pub txns: Vec<TxnLeases>,
+}
+
+/// Records before the first checkpoint are leftovers of trimming: that checkpoint replaces the ledger they
+/// built, and their rows are in segments.
+pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
+    let mut state = Replayed::default();
+    let mut rows: Vec<(Lsn, Version)> = Vec::new();
+    let mut found_checkpoint = payloads.is_empty();
+    for (lsn, payload) in payloads {
+        let Some((&VERSION, mut rest)) = payload.split_first() else {
+            let version = payload.first().copied().unwrap_or_default();
+            return Err(error!(DATA_CORRUPTED, "its log has format {version}; this build reads {VERSION}"));
+        };
+        while !rest.is_empty() {
+            let mut entry: Entry;
+            (entry, rest) = postcard::take_from_bytes(rest)
+                .map_err(|cause| error!(DATA_CORRUPTED, "log record {} is malformed: {cause}", lsn.0))?;
+            match &mut entry {
+                Entry::Checkpoint { manifest, rows: brought, .. } => {
+                    found_checkpoint = true;
+                    state.manifest = manifest.clone();
+                    let times = brought.iter().map(|(_, at, _)| *at);
+                    state.oldest_snapshot = times.fold(state.oldest_snapshot, Timestamp::max);
+                    rows.extend(brought.drain(..).map(|version| (lsn, version)));
+                }
+                Entry::Segments { manifest, flushed } => {
+                    state.manifest = manifest.clone();
+                    rows.retain(|(logged, _)| logged > flushed);
+                }
+                Entry::Handover { txns, .. } => state.txns = std::mem::take(txns),
+                _ => {}
+            }
+            if let Some(Batch { at, rows: written, .. }) = state.ledger.apply(entry) {
+                rows.extend(written.into_iter().map(|(key, row)| (lsn, (key, at, row))));
+            }
+        }
+    }
+    if !found_checkpoint {
+        return Err(error!(DATA_CORRUPTED, "its log has no checkpoint"));
+    }
+    state.rows = rows.into_iter().map(|(_, version)| version).collect();
+    Ok(state)
+}

@@ -1,0 +1,139 @@
+//! The way from a decision to its consequences: entries go into the log, and effects wait until it is saved.
+
+use std::collections::VecDeque;
+
+use lg_lease::Holder;
+use lg_log::{Fence, Floor, Health, Log, Lsn, Progress, Ticket};
+use lg_types::{Key, Timestamp, Token};
+use lg_value::Row;
+use tokio::sync::oneshot;
+
+use crate::job::Job;
+use crate::record::{Entry, Record};
+
+/// Something to do once everything logged before it is saved.
+pub enum Effect {
+    /// Makes rows visible, and then frees their writer's keys.
+    Write {
+        holder: Holder,
+        at: Timestamp,
+        rows: std::vec::IntoIter<(Key, Option<Row>)>,
+    },
+    Free(Holder),
+    StartTerm(Token),
+    Ceiling(Timestamp),
+    Answer(Box<dyn Job>),
+    /// Answers once the job's ticket is confirmed too.
+    Confirm(Box<dyn Job>),
+    Signal(oneshot::Sender<()>),
+}
+
+pub struct Saving {
+    log: Log,
+    progress: Progress,
+    /// All entries of one event share a record.
+    record: Record,
+    pub fences: Vec<Fence>,
+    last: Lsn,
+    /// Bytes appended in this epoch.
+    appended: u64,
+    effects: VecDeque<(Lsn, Effect)>,
+    /// Those that wait for the open record, which has no place in the log yet.
+    unplaced: Vec<Effect>,
+    unconfirmed: VecDeque<(Ticket, Box<dyn Job>)>,
+}
+
+impl Saving {
+    pub fn new(log: Log) -> Saving {
+        Saving {
+            log,
+            progress: Progress::default(),
+            record: Record::default(),
+            fences: Vec::new(),
+            last: Lsn::default(),
+            appended: 0,
+            effects: VecDeque::new(),
+            unplaced: Vec::new(),
+            unconfirmed: VecDeque::new(),
+        }
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn into_log(self) -> Log {
+        self.log
+    }
+
+    pub fn health(&self) -> &Health {
+        &self.progress.health
+    }
+
+    pub fn appended(&self) -> u64 {
+        self.appended
+    }
+
+    pub fn push(&mut self, entry: &Entry) {
+        self.record.push(entry);
+    }
+
+    pub fn then(&mut self, effect: Effect) {
+        self.unplaced.push(effect);
+    }
+
+    /// Moves the newest effect ahead of the others of this record.
+    pub fn hoist(&mut self) {
+        self.unplaced.rotate_right(1);
+    }
+
+    /// Appends the open record, if it has entries, and returns the end of the log.
+    pub fn append(&mut self, floor: Option<Floor>) -> Lsn {
+        if let Some(payload) = self.record.take() {
+            self.appended += payload.len() as u64;
+            self.last = match floor {
+                Some(floor) => self.log.append_with_floor(payload, floor),
+                None => self.log.append(payload, &self.fences),
+            };
+            self.fences.clear();
+            self.fences.shrink_to(64);
+        }
+        self.effects.extend(self.unplaced.drain(..).map(|effect| (self.last, effect)));
+        self.last
+    }
+
+    pub fn confirm(&self) -> Ticket {
+        self.log.confirm()
+    }
+
+    pub fn answer_when_confirmed(&mut self, mut job: Box<dyn Job>) {
+        let ticket = job.progress().ticket.expect("a job takes its ticket before it finishes");
+        if ticket <= self.progress.confirmed {
+            job.answer();
+        } else {
+            let place = self.unconfirmed.partition_point(|(earlier, _)| *earlier <= ticket);
+            self.unconfirmed.insert(place, (ticket, job));
+        }
+    }
+
+    pub fn observe(&mut self, progress: &Progress) {
+        self.progress.clone_from(progress);
+        while let Some((_, job)) = self.unconfirmed.pop_front_if(|(ticket, _)| *ticket <= progress.confirmed)
+        {
+            job.answer();
+        }
+    }
+
+    pub fn has_due(&self) -> bool {
+        self.effects.front().is_some_and(|(lsn, _)| *lsn <= self.progress.saved)
+    }
+
+    pub fn next_due(&mut self) -> Option<Effect> {
+        self.effects.pop_front_if(|(lsn, _)| *lsn <= self.progress.saved).map(|(_, effect)| effect)
+    }
+
+    /// Returns an effect that is only partly done. It stays ahead of all others.
+    pub fn put_back(&mut self, effect: Effect) {
+        self.effects.push_front((Lsn::default(), effect));
+    }
+}

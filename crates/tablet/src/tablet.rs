@@ -1,0 +1,399 @@
+//! One tablet in one epoch. It takes events and never waits; [`Tablet::event`] wraps each.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_lease::{Grant, Holder, LockTable, Term};
+use lg_log::{Fence, Floor, Health, Log, Lsn, Progress};
+use lg_rows::Rows;
+use lg_types::{Host, Key, KeyRange, Mode, Span, Timestamp, Token, TxnId, error};
+use lg_value::Row;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::job::{Need, Parked, Step};
+use crate::ledger::{Batch, Ledger};
+use crate::load::Load;
+use crate::ops::Ride;
+use crate::protocol::TRANSACTION_TERM;
+use crate::record::{Entry, TxnLeases};
+use crate::saving::{Effect, Saving};
+use crate::time::{BUSY_TICK, IDLE_TICK, Snapshots, Uptime};
+
+/// Rows or jobs handled before the core thread gets a turn at other work: about a millisecond's worth.
+pub const SLICE: usize = 1024;
+
+/// How far ahead of the clock a ceiling is saved. A takeover makes the clock leap by up to this much, and a
+/// tablet left idle for longer pays one more fsync on its next grant.
+const CEILING_LEAD: Duration = Duration::from_secs(1);
+
+/// Leases younger than this need no exception from a floor, and most never get older.
+const FLOOR_LAG: Duration = Duration::from_secs(1);
+
+/// With more transaction leases than this, a checkpoint leaves the floor where it is.
+const MAX_FLOOR_EXCEPTIONS: usize = 20_000;
+
+pub struct Tablet {
+    pub host: Arc<Host>,
+    pub range: KeyRange,
+    pub ledger: Ledger,
+    pub locks: LockTable,
+    pub rows: Rows,
+    pub saving: Saving,
+    pub parked: Parked,
+    pub uptime: Uptime,
+    pub snapshots: Snapshots,
+    pub load: Load,
+    /// The hot key whose queued statements are being run as one.
+    pub ride: Option<Ride>,
+    /// The writer whose rows are only partly visible.
+    pub applying: Option<Holder>,
+    /// [`Saving::appended`] as of the last checkpoint whose rows are flushed.
+    pub flushed_bytes: u64,
+    /// A flush is due once the log has grown by this much.
+    pub flush_after: u64,
+    /// Someone waits for a chore that would otherwise keep until a later tick.
+    pub urgent: bool,
+    /// Its table is about to be dropped.
+    pub retiring: bool,
+    /// Stores may refuse a new lease with a token below this.
+    pub floor: Token,
+    saved_ceiling: Timestamp,
+    /// False until the map names this log, and again once a move or split has begun.
+    serving: bool,
+    last_tick: Instant,
+    last_written: Instant,
+}
+
+/// What a new log starts from.
+pub struct Inheritance {
+    pub range: KeyRange,
+    pub ledger: Ledger,
+    pub rows: Rows,
+    pub txns: Vec<TxnLeases>,
+    pub snapshots: Snapshots,
+    pub requests_per_second: f32,
+}
+
+impl Tablet {
+    /// Appends the first checkpoint. The tablet serves nothing until [`Tablet::open`].
+    pub fn new(host: Arc<Host>, log: Log, from: Inheritance, flush_after: u64) -> Tablet {
+        host.clock.observe(from.ledger.ceiling);
+        let mut tablet = Tablet {
+            host,
+            range: from.range,
+            saved_ceiling: from.ledger.ceiling,
+            ledger: from.ledger,
+            locks: LockTable::default(),
+            rows: from.rows,
+            saving: Saving::new(log),
+            parked: Parked::default(),
+            uptime: Uptime::start(),
+            snapshots: from.snapshots,
+            load: Load::new(from.requests_per_second),
+            ride: None,
+            applying: None,
+            flushed_bytes: 0,
+            flush_after,
+            urgent: false,
+            retiring: false,
+            floor: Token::default(),
+            serving: false,
+            last_tick: Instant::now(),
+            last_written: Instant::now(),
+        };
+        tablet.restore_leases(from.txns);
+        let (manifest, rows) = (tablet.rows.manifest(), tablet.rows.unflushed());
+        tablet.saving.push(&Entry::Checkpoint { ledger: Cow::Borrowed(&tablet.ledger), manifest, rows });
+        tablet.saving.append(None);
+        // Set after the leap above, so that the clock is under it.
+        tablet.raise_ceiling(tablet.host.clock.now());
+        tablet
+    }
+
+    /// The map now names this log. Only now may the floor rise: until then, another attempt at recovery
+    /// could find a lease live whose unsaved end this one kept.
+    pub fn open(&mut self) {
+        self.serving = true;
+        self.rows.manifest_saved(self.rows.manifest().revision);
+        self.saving.push(&Entry::Ceiling(self.ledger.ceiling));
+        self.append_with_floor();
+    }
+
+    /// Runs `event`, then all that follows from it, and appends what they logged as one record.
+    pub fn event<T>(&mut self, event: impl FnOnce(&mut Tablet) -> T) -> T {
+        self.uptime.advance(self.is_able(), !self.locks.is_empty());
+        let result = event(self);
+        let mut budget = SLICE;
+        while budget > 0 {
+            if self.resume_next() {
+                budget -= 1;
+            } else if let Some(effect) = self.saving.next_due() {
+                self.take_effect(effect, &mut budget);
+            } else {
+                break;
+            }
+        }
+        let was_short = self.log_growth() < self.flush_after;
+        self.saving.append(None);
+        self.urgent |= was_short && self.log_growth() >= self.flush_after;
+        result
+    }
+
+    pub fn observe(&mut self, progress: &Progress) {
+        self.urgent |= *self.saving.health() != progress.health;
+        self.saving.observe(progress);
+        if self.has_room() {
+            self.parked.wake_on_change();
+        }
+    }
+
+    /// When [`Tablet::tick`] next has work. `None` means now.
+    pub fn next_tick(&self) -> Option<Instant> {
+        if self.urgent || self.parked.wants_turn() || self.saving.has_due() || self.locks.is_draining() {
+            return None;
+        }
+        let sweep = self.locks.next_sweep().filter(|_| self.is_able());
+        let sweep = sweep.map(|sweep| self.uptime.instant_of(sweep));
+        let others = sweep.into_iter().chain(self.parked.next_deadline());
+        Some(others.fold(self.next_round(), Instant::min))
+    }
+
+    /// Returns whether it is time to look for chores.
+    pub fn tick(&mut self) -> bool {
+        let now = self.uptime.instant();
+        self.parked.wake_due(now);
+        self.locks.drain();
+        self.wake_granted(false);
+        for holder in self.locks.expired(self.uptime.now()) {
+            self.expire(holder);
+        }
+        if now < self.next_round() {
+            return std::mem::take(&mut self.urgent);
+        }
+        (self.last_tick, self.urgent) = (now, false);
+        self.parked.wake_on_change();
+        self.load.tick(now);
+        self.ledger.forget_silent_gateways(self.uptime.now());
+        if let Some(horizon) = self.snapshots.horizon(now, self.host.clock.now()) {
+            self.rows.set_horizon(horizon);
+        }
+        true
+    }
+
+    /// A fresh token or timestamp.
+    pub fn issue(&mut self) -> Step<Timestamp> {
+        let now = self.host.clock.now();
+        if self.ledger.ceiling < now.plus(CEILING_LEAD / 2) {
+            self.raise_ceiling(now);
+        }
+        // A token above the saved ceiling could reach a store in a record that is then dropped, and that
+        // fence would refuse the successor's tokens.
+        if now <= self.saved_ceiling { Ok(now) } else { Err(Need::Change.into()) }
+    }
+
+    /// Adds an entry to the open record, and returns the writes that it commits.
+    pub fn log(&mut self, entry: Entry) -> Option<Batch> {
+        self.saving.push(&entry);
+        let batch = self.ledger.apply(entry)?;
+        if let Some(layout) = &batch.layout {
+            self.rows.set_layout(layout.clone());
+        }
+        Some(batch)
+    }
+
+    /// Resolves once all that is logged so far is saved and has taken effect.
+    pub fn settled(&mut self) -> oneshot::Receiver<()> {
+        let (signal, settled) = oneshot::channel();
+        self.saving.then(Effect::Signal(signal));
+        settled
+    }
+
+    /// Bytes of log that a takeover would have to replay.
+    pub fn log_growth(&self) -> u64 {
+        self.saving.appended() - self.flushed_bytes
+    }
+
+    /// Whether writers may add to the log, or must wait for stores or for a flush.
+    pub fn has_room(&self) -> bool {
+        let limit = (4 * self.flush_after).max(16 << 20);
+        self.log_growth() < limit && (self.saving.log().unsaved_bytes() as u64) < limit / 4
+    }
+
+    pub fn unwritten_for(&self) -> Duration {
+        self.uptime.instant() - self.last_written
+    }
+
+    /// Appends a checkpoint. Returns the log's end before it, which can be trimmed after the next flush.
+    pub fn checkpoint(&mut self) -> Lsn {
+        let before = self.saving.append(None);
+        let (ledger, manifest) = (Cow::Borrowed(&self.ledger), self.rows.manifest());
+        self.saving.push(&Entry::Checkpoint { ledger, manifest, rows: Vec::new() });
+        self.append_with_floor();
+        before
+    }
+
+    /// Stops for good. Waiting requests are sent away in the order they came, and no lease expires.
+    pub fn stop(&mut self) {
+        self.serving = false;
+        self.parked = Parked::default();
+    }
+
+    /// The leases of transactions that are neither saving nor prepared.
+    pub fn txn_leases(&self) -> Vec<TxnLeases> {
+        let running = |(holder, since, term)| match (holder, term) {
+            (Holder::Txn(txn), Term::Until(_)) => {
+                Some(TxnLeases { txn, since, grants: self.locks.grants(holder).collect() })
+            }
+            _ => None,
+        };
+        self.locks.holders().filter_map(running).filter(|txn| !txn.grants.is_empty()).collect()
+    }
+
+    /// Whether another tablet may yet ask how this one voted.
+    pub fn is_participant(&self) -> bool {
+        !self.ledger.prepared.is_empty() || !self.ledger.committed.is_empty()
+    }
+
+    pub fn txn_term(&self) -> Term {
+        Term::Until(self.uptime.now() + TRANSACTION_TERM)
+    }
+
+    /// Frees a holder's keys. `by_save` says that a saved record is the cause.
+    pub fn free(&mut self, holder: Holder, by_save: bool) {
+        self.locks.end(holder);
+        self.parked.wake_for(holder, by_save);
+        self.wake_granted(by_save);
+    }
+
+    pub fn end_unless_pinned(&mut self, txn: TxnId) {
+        if let Some((_, Term::Until(_))) = self.locks.status(Holder::Txn(txn)) {
+            self.free(Holder::Txn(txn), false);
+        }
+    }
+
+    pub fn stop_waiting(&mut self, txn: TxnId) {
+        self.locks.stop_waiting(Holder::Txn(txn));
+        self.parked.wake_for(Holder::Txn(txn), false);
+        self.wake_granted(false);
+    }
+
+    pub fn start_term(&mut self, token: Token) {
+        if let Some(lease) = self.ledger.leases.get(&token) {
+            let deadline = self.uptime.now().saturating_add(lease.ttl);
+            self.locks.set_term(Holder::Lease(token), Term::Until(deadline));
+        }
+    }
+
+    /// Fences an explicit lease at once. Its keys move on when that is saved.
+    pub fn end_lease(&mut self, token: Token) {
+        self.log(Entry::End(token));
+        self.locks.set_term(Holder::Lease(token), Term::Saving);
+        self.saving.then(Effect::Free(Holder::Lease(token)));
+    }
+
+    pub fn expire(&mut self, holder: Holder) {
+        match holder {
+            _ if !self.serving => {}
+            Holder::Lease(token) => self.end_lease(token),
+            Holder::Txn(txn) => {
+                let silent =
+                    || error!(SERIALIZATION_FAILURE, "the transaction's leases were not renewed in time");
+                self.parked.fail(txn, silent);
+                self.free(holder, false);
+            }
+        }
+    }
+
+    pub fn put(&mut self, at: Timestamp, rows: impl Iterator<Item = (Key, Option<Row>)>) {
+        self.last_written = self.uptime.instant();
+        rows.for_each(|(key, row)| self.rows.put(key, at, row));
+    }
+
+    fn is_able(&self) -> bool {
+        self.serving && matches!(self.saving.health(), Health::Sound | Health::Worn(_))
+    }
+
+    fn next_round(&self) -> Instant {
+        if self.retiring && self.is_participant() {
+            return self.last_tick + BUSY_TICK / 25;
+        }
+        let busy = !self.locks.is_empty() || self.load.per_second > 0.0;
+        self.last_tick + if busy { BUSY_TICK } else { IDLE_TICK }
+    }
+
+    fn raise_ceiling(&mut self, now: Timestamp) {
+        self.log(Entry::Ceiling(now.plus(CEILING_LEAD)));
+        self.saving.then(Effect::Ceiling(self.ledger.ceiling));
+    }
+
+    fn wake_granted(&mut self, by_save: bool) {
+        for holder in self.locks.take_granted() {
+            self.parked.wake_for(holder, by_save);
+        }
+    }
+
+    fn take_effect(&mut self, effect: Effect, budget: &mut usize) {
+        *budget -= 1;
+        match effect {
+            Effect::Write { holder, at, mut rows } => {
+                *budget = budget.saturating_sub(rows.len());
+                self.put(at, rows.by_ref().take(SLICE));
+                self.applying = (rows.len() > 0).then_some(holder);
+                match self.applying {
+                    Some(_) => self.saving.put_back(Effect::Write { holder, at, rows }),
+                    None => self.free(holder, true),
+                }
+            }
+            Effect::Free(holder) => self.free(holder, true),
+            Effect::StartTerm(token) => self.start_term(token),
+            Effect::Ceiling(ceiling) => {
+                self.saved_ceiling = ceiling;
+                self.parked.wake_on_change();
+            }
+            Effect::Answer(job) => job.answer(),
+            Effect::Confirm(job) => self.saving.answer_when_confirmed(job),
+            Effect::Signal(signal) => drop(signal.send(())),
+        }
+    }
+
+    /// Lets stores forget all fences but those of young and live leases.
+    fn append_with_floor(&mut self) {
+        let below = Token(self.host.clock.now().minus(FLOOR_LAG).min(self.saved_ceiling).0);
+        let exclusive = self.locks.claims().filter(|claim| claim.mode == Mode::Exclusive);
+        let fences =
+            exclusive.filter_map(|claim| Some(Fence { span: claim.span.clone(), token: claim.token? }));
+        let few = self.locks.claim_count() <= self.ledger.leases.len() + MAX_FLOOR_EXCEPTIONS;
+        let floor =
+            few.then(|| Floor { below, except: fences.filter(|fence| fence.token < below).collect() });
+        self.floor = below;
+        self.saving.append(floor);
+    }
+
+    /// Everyone gets a full term.
+    fn restore_leases(&mut self, txns: Vec<TxnLeases>) {
+        let term = self.txn_term();
+        let mut restore = |holder, since, term, grants: &mut dyn Iterator<Item = Grant>| {
+            self.locks.begin(holder, since, term);
+            grants.for_each(|grant| self.locks.restore(holder, grant));
+        };
+        for TxnLeases { txn, since, grants } in txns {
+            restore(Holder::Txn(txn), since, term, &mut grants.into_iter());
+        }
+        for (&token, lease) in &self.ledger.leases {
+            let grant = lease.span.clip(&self.range).map(|span| Grant { span, mode: lease.mode, token });
+            restore(Holder::Lease(token), token, Term::Until(lease.ttl), &mut grant.into_iter());
+        }
+        for prepared in self.ledger.prepared.values_mut() {
+            // A gateway that is still there needs a moment to find the new owner.
+            prepared.resolve_at = BUSY_TICK;
+            // Its fences are on the stores already, so any token will do.
+            let (at, token) = (prepared.batch.at, Token(prepared.batch.at.0));
+            let row =
+                |(key, _): &(Key, _)| Grant { span: Span::Key(key.clone()), mode: Mode::Exclusive, token };
+            let mut grants = prepared.batch.rows.iter().map(row).chain(prepared.grants.iter().cloned());
+            restore(Holder::Txn(prepared.txn), token, Term::Pinned { at, prepared: true }, &mut grants);
+        }
+    }
+}
