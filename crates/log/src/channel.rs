@@ -10,8 +10,11 @@ use tokio::time::Instant;
 
 use crate::tail::Sent;
 
-/// Requests in flight to one store. What queues meanwhile shares the next.
-const WINDOW: usize = 2;
+/// The most requests in flight to one store.
+const WINDOW: usize = 3;
+/// A request costs far more than a record in it, so a small one waits for the last one's answer, and
+/// takes all that has queued meanwhile. Only on a long round trip does it go ahead, after this time.
+const SPACING: Duration = Duration::from_millis(2);
 const MIN_PATIENCE: Duration = Duration::from_millis(4);
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const LAST_RETRY: Duration = Duration::from_millis(500);
@@ -68,6 +71,8 @@ pub(crate) struct Channel {
 struct Flight {
     id: u64,
     sent_at: Instant,
+    /// It could not take all that was queued.
+    was_full: bool,
     parts: Vec<Part>,
 }
 
@@ -107,9 +112,11 @@ impl Channel {
         }
     }
 
-    pub fn wants_batch(&self) -> bool {
+    pub fn wants_batch(&self, now: Instant) -> bool {
+        let is_due = |last: &Flight| last.was_full || last.sent_at + SPACING <= now;
         !self.queue.is_empty()
             && self.flights.len() < WINDOW
+            && self.flights.back().is_none_or(is_due)
             && !matches!(self.condition, Condition::Failed { .. })
     }
 
@@ -137,7 +144,7 @@ impl Channel {
     }
 
     pub fn sent(&mut self, id: u64, parts: Vec<Part>, now: Instant) {
-        self.flights.push_back(Flight { id, sent_at: now, parts });
+        self.flights.push_back(Flight { id, sent_at: now, was_full: !self.queue.is_empty(), parts });
     }
 
     pub fn awaits(&self, id: u64) -> bool {

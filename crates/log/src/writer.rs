@@ -17,7 +17,7 @@ use crate::channel::{Channel, Kind, Part, Patience, Rank};
 use crate::health::Monitor;
 use crate::tail::{Scratch, Tail};
 
-/// With two in flight to each of five stores, a large payload queues for 5 ms on a 1 Gbit/s link.
+/// With three in flight to each of five stores, a large payload queues for 8 ms on a 1 Gbit/s link.
 const REQUEST_BYTES: usize = 64 << 10;
 /// How often logs are checked for being stuck, while any has work waiting.
 const SCAN_EVERY: Duration = Duration::from_millis(100);
@@ -233,7 +233,7 @@ impl Writer {
         for (key, link) in &mut self.links {
             for kind in Kind::ALL {
                 let channel = &mut link.channels[kind as usize];
-                while channel.wants_batch() || channel.wants_probe(now) {
+                while channel.wants_batch(now) || channel.wants_probe(now) {
                     self.serial += 1;
                     let request = RequestId { link: key, kind, serial: self.serial };
                     let batch = Batch { to: link.member, request, now };

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 
-use super::{BLOCK, Disk, FileInfo};
+use super::{Disk, FileInfo};
 
 #[derive(Clone)]
 pub struct RealDisk(Arc<Root>);
@@ -104,13 +104,8 @@ impl Disk for RealDisk {
 
     async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         self.change(name, move |root, path| {
-            let file = File::options().write(true).custom_flags(libc::O_DSYNC | libc::O_DIRECT).open(path)?;
-            // Direct writes need memory that is aligned like the blocks.
-            let mut buffer = vec![0; data.len() + BLOCK];
-            let start = buffer.as_ptr().align_offset(BLOCK);
-            let aligned = &mut buffer[start..][..data.len()];
-            aligned.copy_from_slice(&data);
-            root.stop_unless(file.write_all_at(aligned, offset))
+            let file = File::options().write(true).custom_flags(libc::O_DSYNC).open(path)?;
+            root.stop_unless(file.write_all_at(&data, offset))
         })
         .await
     }
