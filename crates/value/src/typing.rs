@@ -404,7 +404,7 @@ pub fn common_type<'a>(types: impl IntoIterator<Item = &'a Type>, construct: &st
                 let same_place = types
                     .iter()
                     .filter_map(|ty| if let Type::Record(fields) = ty { fields.get(index) } else { None });
-                common_type(same_place, construct)
+                common_type(same_place.collect::<Vec<_>>(), construct)
             };
             Type::Record((0..fields.len()).map(field).collect::<Result<_>>()?)
         }
