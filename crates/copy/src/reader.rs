@@ -1,0 +1,186 @@
+//! From a stream's bytes to rows of values.
+
+use lg_types::{Error, Result, error};
+use lg_value::{Context, Value};
+
+use crate::fields::Fields;
+use crate::frame::Framer;
+use crate::options::{Column, Header};
+use crate::{Format, MAX_ROW_BYTES, Options};
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// Errors say where they are: `COPY orders, line 3, column id: ..`. After one, the reader is of no more use.
+pub struct Reader {
+    options: Options,
+    table: String,
+    context: Context,
+    framer: Framer,
+    stage: Stage,
+    /// The start of a row that the last chunk did not finish.
+    pending: Vec<u8>,
+    /// Where the next row starts. The binary format counts rows.
+    line: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Start,
+    Header,
+    Rows,
+    /// Past the end marker.
+    Ended,
+}
+
+impl Reader {
+    pub fn new(options: Options, table: &str, context: Context) -> Reader {
+        let (framer, pending) = Default::default();
+        Reader { options, table: table.into(), context, framer, stage: Stage::Start, pending, line: 1 }
+    }
+
+    /// Appends the rows that `chunk` completes. Each value has its column's type.
+    pub fn feed(&mut self, chunk: &[u8], rows: &mut Vec<Vec<Value>>) -> Result<()> {
+        self.pending.extend_from_slice(chunk);
+        self.drain(false, rows)
+    }
+
+    /// Appends a last row that has no line ending, and checks that nothing was cut off.
+    pub fn finish(&mut self, rows: &mut Vec<Vec<Value>>) -> Result<()> {
+        self.drain(true, rows)?;
+        match self.pending.is_empty() && self.stage != Stage::Start {
+            true => Ok(()),
+            false => Err(self.locate(error!(BAD_COPY_FORMAT, "unexpected end of COPY data"), None)),
+        }
+    }
+
+    fn drain(&mut self, last: bool, rows: &mut Vec<Vec<Value>>) -> Result<()> {
+        let input = std::mem::take(&mut self.pending);
+        let mut used = 0;
+        while let Some(length) = self.step(&input[used..], last, rows)? {
+            used += length;
+        }
+        self.pending = input;
+        self.pending.drain(..used);
+        self.check_length(self.pending.len().max(self.framer.measured()))
+    }
+
+    fn check_length(&self, length: usize) -> Result<()> {
+        if length <= MAX_ROW_BYTES {
+            return Ok(());
+        }
+        let error = error!(LIMIT_EXCEEDED, "a row is longer than {} MiB", MAX_ROW_BYTES >> 20);
+        Err(self.locate(error.with_detail("A quote may have been left open."), None))
+    }
+
+    /// Consumes the next piece of `input` and returns its length, if it is all there.
+    fn step(&mut self, input: &[u8], last: bool, rows: &mut Vec<Vec<Value>>) -> Result<Option<usize>> {
+        let binary = self.options.format == Format::Binary;
+        let framed = match self.stage {
+            Stage::Start if binary => self.framer.signature(input),
+            Stage::Start if input.len() < BYTE_ORDER_MARK.len() && !last => Ok(None),
+            Stage::Start => return self.start_text(input).map(Some),
+            Stage::Ended if input.trim_ascii().is_empty() => {
+                return Ok(Some(input.len()).filter(|&blank| blank > 0));
+            }
+            Stage::Ended => Err(error!(BAD_COPY_FORMAT, "data follows the end-of-data marker")),
+            _ if binary => self.framer.tuple(input, self.options.columns.len()),
+            _ => self.framer.line(input, &self.options, last),
+        };
+        let Some(frame) = framed.map_err(|error| self.locate(error, None))? else { return Ok(None) };
+        self.check_length(frame.length)?;
+        let row = &input[..frame.content];
+        let starting = self.stage == Stage::Start;
+        match std::mem::replace(&mut self.stage, Stage::Rows) {
+            Stage::Start => {}
+            _ if row == if binary { &b""[..] } else { b"\\." } => self.stage = Stage::Ended,
+            Stage::Header => self.check_header(row)?,
+            // Editors and spreadsheets leave blank lines, which cannot be rows of several columns.
+            _ if row.is_empty() && self.options.columns.len() > 1 => {}
+            _ => rows.push(self.values(row)?),
+        }
+        self.line += u64::from(!starting) + frame.inner_lines;
+        Ok(Some(frame.length))
+    }
+
+    /// Skips a byte-order mark.
+    fn start_text(&mut self, input: &[u8]) -> Result<usize> {
+        if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = input {
+            return Err(self.locate(error!(INVALID_ENCODING, "the data is UTF-16: save it as UTF-8"), None));
+        }
+        self.stage = if self.options.header == Header::Absent { Stage::Rows } else { Stage::Header };
+        Ok(if input.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 })
+    }
+
+    fn check_header(&self, row: &[u8]) -> Result<()> {
+        let check = |field: Option<&[u8]>, column: &Column| match String::from_utf8_lossy(
+            field.unwrap_or_default(),
+        ) {
+            name if name == column.name => Ok(()),
+            name => Err(error!(BAD_COPY_FORMAT, "the header has \"{name}\" in this column's place")),
+        };
+        if self.options.header == Header::Match { self.each_field(row, check) } else { Ok(()) }
+    }
+
+    fn values(&self, row: &[u8]) -> Result<Vec<Value>> {
+        let binary = self.options.format == Format::Binary;
+        let mut values = Vec::with_capacity(self.options.columns.len());
+        self.each_field(row, |field, column| {
+            values
+                .push(field.map_or(Ok(Value::Null), |bytes| {
+                    Value::read(bytes, binary, &column.ty, &self.context)
+                })?);
+            Ok(())
+        })?;
+        Ok(values)
+    }
+
+    fn each_field(
+        &self,
+        row: &[u8],
+        mut take: impl FnMut(Option<&[u8]>, &Column) -> Result<()>,
+    ) -> Result<()> {
+        let mut fields = Fields::new(row, &self.options);
+        let fail = |error: Error, column| {
+            self.locate(Error { detail: self.advice(row).or(error.detail), ..error }, column)
+        };
+        for column in &self.options.columns {
+            let taken = match fields.is_done() {
+                true => Err(error!(BAD_COPY_FORMAT, "missing data for column \"{}\"", column.name)),
+                false => take(fields.next(column), column),
+            };
+            taken.map_err(|error| fail(error, Some(column)))?;
+        }
+        if fields.is_done() {
+            Ok(())
+        } else {
+            Err(fail(error!(BAD_COPY_FORMAT, "extra data after last expected column"), None))
+        }
+    }
+
+    /// The option that a bad row suggests is missing.
+    fn advice(&self, row: &[u8]) -> Option<String> {
+        let Options { format, columns, delimiter, header, .. } = &self.options;
+        let splits = |byte: &u8| memchr::memchr_iter(*byte, row).count() + 1 >= columns.len();
+        if *format == Format::Binary {
+            return None;
+        }
+        if let Some(other) = b",;\t|".iter().find(|other| splits(other) && !splits(delimiter)) {
+            return Some(format!(
+                "If {:?} separates the fields, name it with the DELIMITER option.",
+                char::from(*other)
+            ));
+        }
+        let text = String::from_utf8_lossy(row).to_lowercase();
+        let is_header = self.line == 1
+            && *header == Header::Absent
+            && columns.iter().all(|column| text.contains(&column.name));
+        is_header.then(|| "If the first line names the columns, add the HEADER option.".into())
+    }
+
+    fn locate(&self, error: Error, column: Option<&Column>) -> Error {
+        const MAX_MESSAGE_BYTES: usize = 500;
+        let column = column.map_or(String::new(), |column| format!(", column {}", column.name));
+        let cause = &error.message[..error.message.floor_char_boundary(MAX_MESSAGE_BYTES)];
+        Error { message: format!("COPY {}, line {}{column}: {cause}", self.table, self.line), ..error }
+    }
+}
