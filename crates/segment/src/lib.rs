@@ -1,1 +1,50 @@
-//! Immutable erasure-coded Parquet segments.
+//! Immutable, erasure-coded Parquet segments.
+//!
+//! A segment holds a sorted stretch of rows as four self-contained Parquet files, a quarter of the rows
+//! each, and two files of parity, on six stores. A lookup or a scan runs at the store that has the file.
+//! When that store is slow, dead or damaged, the same bytes are rebuilt from four of the others.
+//! `docs/formats/segment.md` describes the files.
+
+mod batch;
+mod cache;
+mod client;
+mod descriptor;
+mod format;
+mod placement;
+mod protocol;
+mod rebuild;
+mod store;
+mod upkeep;
+mod writer;
+
+use std::time::Duration;
+
+pub use batch::{Batch, Entry};
+pub use cache::{Cache, Weighed, cache};
+pub use client::{Projection, Segments};
+pub use descriptor::{File, Segment, SegmentId, ShardRef};
+pub use format::{Builder, ColumnBounds, Encoded, Filter, Found, Limit};
+pub use protocol::InUse;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// For files' page indexes. Lookups and scans each get this much.
+    pub index_cache_bytes: u64,
+    /// A lookup that has waited this long for its store starts a rebuild as well.
+    pub hedge_after: Duration,
+    /// How often a store asks about all its files. Owners point out most of the unused ones sooner.
+    pub sweep_every: Duration,
+    /// The shortest rest between two scrubs of a store.
+    pub scrub_rest: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            index_cache_bytes: 128 << 20,
+            hedge_after: Duration::from_millis(15),
+            sweep_every: Duration::from_secs(60),
+            scrub_rest: Duration::from_secs(60),
+        }
+    }
+}

@@ -48,7 +48,12 @@ impl Host {
         if self.simulated { work() } else { join(tokio::task::spawn_blocking(work)).await }
     }
 
-    /// Heavy work, such as compaction, on threads that give way to all others.
+    /// [`Host::blocking`] for work that delivers its own result, which saves a task and a wake-up.
+    pub fn spawn_blocking(&self, work: impl FnOnce() + Send + 'static) {
+        if self.simulated { work() } else { drop(tokio::task::spawn_blocking(work)) }
+    }
+
+    /// Heavy work, such as a query's, on threads that give way to all others.
     pub async fn background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         join(self.background_runtime().spawn(async { work() })).await
     }
@@ -63,6 +68,21 @@ impl Host {
             let mut builder = Builder::new_multi_thread();
             builder.thread_name("background").thread_stack_size(16 << 20).on_thread_start(lower_priority);
             builder.enable_all().build().expect("the background threads start")
+        };
+        RUNTIME.get_or_init(start).handle().clone()
+    }
+
+    /// For flushes, compaction and repair, started on first use. Unlike queries, these must keep up on
+    /// a busy machine, so their threads have a low share of it rather than only what is left over.
+    pub fn upkeep_runtime(&self) -> Handle {
+        static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+        if self.simulated {
+            return Handle::current();
+        }
+        let start = || {
+            let mut builder = Builder::new_multi_thread();
+            builder.thread_name("upkeep").worker_threads(4).on_thread_start(lower_share);
+            builder.enable_all().build().expect("the upkeep threads start")
         };
         RUNTIME.get_or_init(start).handle().clone()
     }
@@ -84,5 +104,14 @@ fn lower_priority() {
     // SAFETY: the call reads one valid struct and changes only the calling thread's scheduling.
     unsafe {
         libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
+    }
+}
+
+/// About a tenth of the share of a normal thread.
+fn lower_share() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the call takes no pointer, and on Linux changes only the calling thread's priority.
+    unsafe {
+        libc::nice(10);
     }
 }

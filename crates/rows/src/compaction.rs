@@ -1,0 +1,138 @@
+//! When and how runs are merged.
+//!
+//! A merge takes the newest runs, and rewrites only the segments that overlap or are small. It goes back
+//! as far as it can while what it must rewrite of the oldest run is within a small multiple of all the
+//! newer ones. So each byte is rewritten a few times, and rows that arrive in key order hardly at all.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use lg_mux::Lane;
+use lg_segment::{Projection, Segment};
+use lg_types::{KeyRange, Result};
+use lg_value::Layout;
+
+use crate::job::{Change, Output};
+use crate::manifest::{Run, Source, pieces};
+use crate::merge;
+
+/// The oldest run is rewritten once the newer ones hold a quarter as many rows, which bounds both the
+/// dead rows on disk and the extra work of a scan.
+const BASE_RATIO: u64 = 4;
+/// The same in a tablet that nobody writes.
+const QUIET_BASE_RATIO: u64 = 32;
+/// Among newer runs, and how many make a merge worthwhile.
+const DELTA_RATIO: u64 = 2;
+const LEAST_DELTAS: usize = 4;
+
+pub(crate) struct Compaction {
+    layout: Arc<Layout>,
+    replaced: Range<usize>,
+    steps: Vec<Step>,
+}
+
+/// Segments that are neighbours in key order, each with the position of its run.
+struct Step {
+    segments: Vec<(usize, Arc<Segment>)>,
+    rewrite: bool,
+}
+
+impl Compaction {
+    pub fn pick(
+        runs: &[Run],
+        range: &KeyRange,
+        layout: &Arc<Layout>,
+        segment_bytes: u64,
+        is_quiet: bool,
+    ) -> Option<Compaction> {
+        let rows = |segment: &Arc<Segment>| -> u64 {
+            segment.files.iter().filter(|file| file.overlaps(range)).map(|file| u64::from(file.rows)).sum()
+        };
+        (0..runs.len()).find_map(|from| {
+            let (ratio, least_runs) = match (from, is_quiet) {
+                (0, false) => (BASE_RATIO, 2),
+                (0, true) => (QUIET_BASE_RATIO, 1),
+                (_, false) => (DELTA_RATIO, LEAST_DELTAS),
+                (_, true) => (QUIET_BASE_RATIO, 2),
+            };
+            if runs.len() - from < least_runs {
+                return None;
+            }
+            let steps = steps(runs, from, range, segment_bytes, is_quiet);
+            let rewritten = steps.iter().filter(|step| step.rewrite).flat_map(|step| &step.segments);
+            let cost: u64 = rewritten.filter(|(run, _)| *run == from).map(|(_, segment)| rows(segment)).sum();
+            let newer: u64 = runs[from + 1..].iter().flat_map(|run| &run.0).map(rows).sum();
+            // A lone run has only leftovers to rewrite, such as a segment shared since a split.
+            let is_due =
+                if runs.len() == 1 { steps.iter().any(|step| step.rewrite) } else { cost <= ratio * newer };
+            is_due.then(|| Compaction { layout: layout.clone(), replaced: from..runs.len(), steps })
+        })
+    }
+
+    pub async fn run(self, tablet: &KeyRange, out: &mut Output<'_>) -> Result<Change> {
+        let (storage, layout) = (out.storage, &*self.layout);
+        let _turn = storage.compactions.acquire().await;
+        let columns: Vec<usize> = (0..layout.columns.len()).collect();
+        let wanted = Projection { layout, columns: &columns, keys: true, bounds: &[] };
+        for Step { mut segments, rewrite } in self.steps {
+            if !rewrite {
+                out.keep(segments.remove(0).1).await?;
+                continue;
+            }
+            segments.sort_by_key(|(run, _)| *run);
+            let sources: Vec<_> =
+                segments.iter().flat_map(|(_, segment)| Source::all_in(segment, tablet)).collect();
+            for piece in pieces(&sources, tablet, storage.file_bytes()) {
+                let layers = piece.sources.iter().map(|source| {
+                    storage.segments.scan(
+                        &source.segment,
+                        source.position,
+                        &piece.range,
+                        wanted,
+                        Lane::Background,
+                    )
+                });
+                let layers = futures::future::try_join_all(layers).await?;
+                if !layers.is_empty() {
+                    out.push(layout, &merge::ordered(&layers, self.replaced.start > 0)?).await?;
+                }
+            }
+        }
+        Ok(Change::Compacted { replaced: self.replaced, run: out.finish().await? })
+    }
+}
+
+/// How to merge `runs[from..]`, in key order.
+fn steps(runs: &[Run], from: usize, range: &KeyRange, segment_bytes: u64, is_quiet: bool) -> Vec<Step> {
+    let numbered = runs.iter().enumerate().skip(from);
+    let mut segments: Vec<_> =
+        numbered.flat_map(|(number, run)| run.0.iter().map(move |each| (number, each))).collect();
+    segments.sort_by_key(|(_, segment)| segment.first());
+
+    let has_waste = |segment: &Segment| {
+        let is_wasted =
+            |file: &lg_segment::File| from == 0 && file.deletions > 0 || is_quiet && !file.is_within(range);
+        segment.files.iter().any(is_wasted)
+    };
+    let (mut steps, mut reach) = (Vec::<Step>::new(), None);
+    let mut last_is_open = false;
+    for (nth, &(run, segment)) in segments.iter().enumerate() {
+        let next = segments.get(nth + 1).map(|(_, next)| next.first());
+        let overlaps = reach >= Some(segment.first()) || next.is_some_and(|next| next <= segment.last());
+        reach = reach.max(Some(segment.last()));
+        let must_rewrite = overlaps || has_waste(segment);
+        // A small segment is rewritten only if a neighbour can join it.
+        let is_small =
+            segment.files.iter().map(|file| u64::from(file.bytes)).sum::<u64>() < segment_bytes / 4;
+        let is_open = must_rewrite || is_small;
+        match steps.last_mut().filter(|_| is_open && last_is_open) {
+            Some(step) => {
+                step.segments.push((run, segment.clone()));
+                step.rewrite = true;
+            }
+            None => steps.push(Step { segments: vec![(run, segment.clone())], rewrite: must_rewrite }),
+        }
+        last_is_open = is_open;
+    }
+    steps
+}

@@ -1,0 +1,267 @@
+//! Background work: a tablet hands out a [`Job`], and installs the [`Edit`] that comes of it.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_segment::{Batch, Builder, Entry, Filter, Segment, SegmentId, ShardRef};
+use lg_types::cluster::ClusterMap;
+use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
+use lg_value::Layout;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::compaction::Compaction;
+use crate::manifest::Run;
+use crate::memtable::{self, Memtable};
+use crate::redundancy::{Audit, Findings, Repair};
+use crate::rows::State;
+use crate::{Rows, Storage};
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// How much of a flush is turned into columns at a time, which keeps it in the processor's cache.
+const FLUSH_STEP_BYTES: usize = 1 << 20;
+
+/// A flush, compaction, audit or repair. It moves its own computing off the core thread.
+/// Dropping it, or its [`Edit`], is safe: the work is offered again later.
+pub struct Job {
+    storage: Arc<Storage>,
+    table: TableId,
+    range: KeyRange,
+    claim: Arc<Claim>,
+    work: Work,
+}
+
+pub(crate) enum Work {
+    Flush { layout: Arc<Layout>, memtables: Vec<Arc<Memtable>>, unflushed: u64, is_first: bool },
+    Compact(Compaction),
+    Audit(Audit),
+    Repair(Repair),
+}
+
+/// What a [`Job`] did.
+pub struct Edit {
+    claim: Arc<Claim>,
+    /// From before any shard was written.
+    map: Arc<ClusterMap>,
+    filters: Vec<(ShardRef, Filter)>,
+    change: Change,
+}
+
+pub(crate) enum Change {
+    Flushed { run: Run, unflushed: u64, newest: Timestamp },
+    Compacted { replaced: std::ops::Range<usize>, run: Run },
+    Audited(Findings),
+    Repaired(Vec<(Segment, Vec<usize>)>),
+}
+
+/// The segments that a job may write. They count as in use for as long as the job or its edit lives.
+pub(crate) struct Claim(Vec<RangeInclusive<u64>>);
+
+impl Claim {
+    pub fn covers(&self, segment: SegmentId) -> bool {
+        self.0.iter().any(|ids| ids.contains(&segment.0))
+    }
+}
+
+impl Rows {
+    /// A job that writes out everything put so far. `None` if there is nothing, or a flush is under way.
+    pub fn flush(&mut self) -> Option<Job> {
+        let layout = self.layout.clone()?;
+        let is_empty = self.memtables_from(self.current().unflushed).all(|generation| generation.writes == 0);
+        if is_empty || self.flushing.strong_count() > 0 {
+            return None;
+        }
+        if self.memtables.back()?.writes > 0 {
+            self.start_memtable();
+        }
+        let (mut memtables, unflushed) = (self.unflushed_memtables(), self.memtables.back()?.number);
+        memtables.pop();
+        let is_first = self.current().manifest.runs.is_empty();
+        let job = self.job(Work::Flush { layout, memtables, unflushed, is_first });
+        self.flushing = Arc::downgrade(&job.claim);
+        Some(job)
+    }
+
+    /// The next audit, repair or compaction, if one is due.
+    /// Call it about once a second and after each install.
+    pub fn maintain(&mut self, map: &ClusterMap) -> Option<Job> {
+        let now = Instant::now();
+        let is_quiet = now - *self.quiet_since.get_or_insert(now) >= self.storage.config.tidy_after;
+        if self.maintaining.strong_count() > 0 || now < self.maintain_at {
+            return None;
+        }
+        let manifest = self.manifest();
+        let work = self.redundancy.next(&self.storage, &manifest, map, now).or_else(|| {
+            let segment_bytes = self.storage.config.segment_bytes as u64;
+            Compaction::pick(&manifest.runs, &self.range, self.layout.as_ref()?, segment_bytes, is_quiet)
+                .map(Work::Compact)
+        })?;
+        let job = self.job(work);
+        (self.maintaining, self.maintain_at) = (Arc::downgrade(&job.claim), now + RETRY_AFTER);
+        Some(job)
+    }
+
+    fn job(&self, work: Work) -> Job {
+        let claim = match &work {
+            Work::Repair(repair) => repair.segments().map(|id| id.0..=id.0).collect(),
+            _ => {
+                let first = self.storage.host.random() >> 1;
+                vec![first..=first + u64::from(u32::MAX)]
+            }
+        };
+        Job {
+            storage: self.storage.clone(),
+            table: self.table,
+            range: self.range.clone(),
+            claim: Arc::new(Claim(claim)),
+            work,
+        }
+    }
+
+    /// Returns whether the manifest changed. If so, checkpoint it and then call [`Rows::manifest_saved`].
+    /// An edit from another `Rows`, such as the one this was split from, is ignored.
+    pub fn install(&mut self, Edit { claim, map, filters, change }: Edit) -> bool {
+        if self.maintaining.as_ptr() == Arc::as_ptr(&claim) {
+            self.maintain_at = Instant::now();
+        } else if self.flushing.as_ptr() != Arc::as_ptr(&claim) {
+            return false;
+        }
+        let mut next: State = self.current().clone();
+        let runs = Arc::make_mut(&mut next.manifest.runs);
+        match change {
+            Change::Flushed { run, unflushed, newest } => {
+                self.redundancy.wrote(run.0.iter().flat_map(|segment| segment.stores), &map);
+                runs.push(run);
+                (next.unflushed, next.manifest.newest) = (unflushed, next.manifest.newest.max(newest));
+            }
+            // Flushes only add runs at the end, so the positions still hold.
+            Change::Compacted { replaced, run } => {
+                self.redundancy.wrote(run.0.iter().flat_map(|segment| segment.stores), &map);
+                runs.splice(replaced, [run]);
+            }
+            Change::Audited(findings) => {
+                self.redundancy.audited(findings);
+                return false;
+            }
+            Change::Repaired(repaired) => {
+                for (segment, positions) in repaired {
+                    self.redundancy.repaired(&segment, &positions, &map);
+                    let old = runs.iter_mut().flat_map(|run| &mut run.0).find(|old| old.id == segment.id);
+                    *old.expect("only this job could have replaced it") = Arc::new(segment);
+                }
+            }
+        }
+        runs.retain(|run| !run.0.is_empty());
+        filters.into_iter().for_each(|(shard, filter)| self.storage.filters.insert(shard, filter));
+        next.manifest.revision += 1;
+        let last = self.states.len() - 1;
+        self.states[last].replaced_at = self.storage.host.clock.now().max(next.manifest.newest);
+        self.states.push_back(next);
+        true
+    }
+}
+
+impl Job {
+    /// New shards go to the live stores of `group`, or failing those to any others.
+    pub async fn run(self, group: Vec<NodeId>) -> Result<Edit> {
+        // An audit only asks questions, and need not start the upkeep threads.
+        let runtime = match self.work {
+            Work::Audit(_) => self.storage.core.clone(),
+            _ => self.storage.host.upkeep_runtime(),
+        };
+        AbortOnDropHandle::new(runtime.spawn(self.work(group))).await.map_err(Error::internal)?
+    }
+
+    async fn work(self, group: Vec<NodeId>) -> Result<Edit> {
+        let Job { storage, table, range, claim, work } = self;
+        let map = storage.control.map();
+        let (next_id, segments, filters) = (*claim.0[0].start(), Vec::new(), Vec::new());
+        let mut out =
+            Output { storage: &storage, table, group: &group, next_id, builder: None, segments, filters };
+        let change = match work {
+            Work::Flush { layout, memtables, unflushed, is_first } => {
+                let _turn = storage.flushes.acquire().await;
+                let versions = memtable::visible(&memtables, &range, Timestamp::MAX);
+                let newest = versions.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
+                let entries = versions.into_iter().map(|(key, _, row)| (key, row));
+                // In the first run, a deletion has nothing to hide.
+                out.push_entries(&layout, entries.filter(|(_, row)| row.is_some() || !is_first).collect())
+                    .await?;
+                Change::Flushed { run: out.finish().await?, unflushed, newest }
+            }
+            Work::Compact(compaction) => compaction.run(&range, &mut out).await?,
+            Work::Audit(audit) => Change::Audited(audit.run(&storage).await),
+            Work::Repair(repair) => Change::Repaired(repair.run(&storage, &group).await?),
+        };
+        Ok(Edit { claim, map, filters: out.filters, change })
+    }
+}
+
+/// Writes sorted rows as a run of segments.
+pub(crate) struct Output<'a> {
+    pub storage: &'a Storage,
+    table: TableId,
+    group: &'a [NodeId],
+    next_id: u64,
+    builder: Option<Builder>,
+    segments: Vec<Arc<Segment>>,
+    filters: Vec<(ShardRef, Filter)>,
+}
+
+impl Output<'_> {
+    async fn push_entries(&mut self, layout: &Layout, entries: Vec<Entry>) -> Result<()> {
+        let columns: Vec<usize> = (0..layout.columns.len()).collect();
+        let mut rest = &entries[..];
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let fits = |(key, row): &&Entry| {
+                let before = bytes;
+                bytes += key.len() + row.as_ref().map_or(0, |row| row.0.len());
+                before < FLUSH_STEP_BYTES
+            };
+            let step;
+            (step, rest) = rest.split_at(rest.iter().take_while(fits).count());
+            self.push(layout, &Batch::from_entries(layout, &columns, step)?).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn push(&mut self, layout: &Layout, batch: &Batch) -> Result<()> {
+        let mut pushed = 0;
+        while pushed < batch.len() {
+            let builder =
+                self.builder.get_or_insert_with(|| Builder::new(layout, self.storage.config.segment_bytes));
+            pushed = builder.push(batch, pushed);
+            if builder.is_full() {
+                self.write().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a segment into the run as it is.
+    pub async fn keep(&mut self, segment: Arc<Segment>) -> Result<()> {
+        self.write().await?;
+        self.segments.push(segment);
+        Ok(())
+    }
+
+    pub async fn finish(&mut self) -> Result<Run> {
+        self.write().await?;
+        Ok(Run(std::mem::take(&mut self.segments)))
+    }
+
+    async fn write(&mut self) -> Result<()> {
+        let Some(encoded) = self.builder.take().map(Builder::finish) else { return Ok(()) };
+        let id = SegmentId(self.next_id);
+        self.next_id += 1;
+        let segment = self.storage.segments.write(self.table, id, &encoded, self.group).await?;
+        self.filters.extend(
+            encoded.filters.into_iter().enumerate().map(|(file, filter)| (segment.shard(file), filter)),
+        );
+        self.segments.push(Arc::new(segment));
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! Which segments hold a tablet's flushed rows, and how to cut them into pieces of bounded size.
+
+use std::sync::Arc;
+
+use lg_segment::{File, Segment};
+use lg_types::{Key, KeyRange, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// What a checkpoint records: the segments that hold every flushed write.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Rises with every change.
+    pub revision: u64,
+    /// The newest write in any segment. Older snapshots cannot be read from these runs.
+    pub newest: Timestamp,
+    /// Oldest first. A key's version in a later run hides those in earlier ones.
+    pub(crate) runs: Arc<Vec<Run>>,
+}
+
+/// Segments in key order that do not overlap. After a split, the outer ones may reach past the tablet.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Run(pub Vec<Arc<Segment>>);
+
+/// One data file of a segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Source {
+    pub segment: Arc<Segment>,
+    pub position: usize,
+}
+
+/// A key range, and the files that overlap it, oldest first.
+pub(crate) struct Piece {
+    pub range: KeyRange,
+    pub sources: Vec<Source>,
+}
+
+impl Manifest {
+    pub(crate) fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.runs.iter().flat_map(|run| &run.0)
+    }
+
+    /// What its shards take on disk, parity included.
+    pub fn stored_bytes(&self) -> u64 {
+        self.segments().map(|segment| segment.stored_bytes()).sum()
+    }
+
+    pub(crate) fn clip(&self, range: &KeyRange) -> Manifest {
+        let clip = |run: &Run| Run(run.segments_in(range).to_vec());
+        let runs = self.runs.iter().map(clip).filter(|run| !run.0.is_empty()).collect();
+        Manifest { runs: Arc::new(runs), ..*self }
+    }
+}
+
+impl Run {
+    fn segments_in(&self, range: &KeyRange) -> &[Arc<Segment>] {
+        let from_start = &self.0[self.0.partition_point(|segment| *segment.last() < range.start)..];
+        &from_start[..from_start.partition_point(|segment| range.ends_after(segment.first()))]
+    }
+
+    /// The files that overlap `range`, in key order.
+    pub fn sources_in(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = Source> {
+        self.segments_in(range).iter().flat_map(move |segment| Source::all_in(segment, range))
+    }
+
+    /// The one file that could hold `key`.
+    pub fn file_at(&self, key: &Key) -> Option<(&Arc<Segment>, usize)> {
+        let segment = self.0.get(self.0.partition_point(|segment| segment.last() < key))?;
+        Some((segment, segment.files.iter().position(|file| (&file.first..=&file.last).contains(&key))?))
+    }
+}
+
+impl Source {
+    pub fn all_in(segment: &Arc<Segment>, range: &KeyRange) -> impl DoubleEndedIterator<Item = Source> {
+        let positions = (0..segment.files.len()).filter(|&position| segment.files[position].overlaps(range));
+        positions.map(|position| Source { segment: segment.clone(), position })
+    }
+
+    pub fn file(&self) -> &File {
+        &self.segment.files[self.position]
+    }
+}
+
+/// Cuts `range` where large files begin, so that a piece has about one file's worth of each run at most.
+pub(crate) fn pieces(sources: &[Source], range: &KeyRange, file_bytes: u64) -> Vec<Piece> {
+    let mut files: Vec<&File> = sources.iter().map(Source::file).collect();
+    files.sort_by_key(|file| &file.first);
+    let (mut starts, mut gathered) = (vec![&range.start], 0);
+    for file in files {
+        let bytes = u64::from(file.bytes);
+        let is_due = gathered >= file_bytes / 2 || gathered > 0 && bytes >= file_bytes / 8;
+        if is_due && starts.last().is_some_and(|&start| *start < file.first) {
+            starts.push(&file.first);
+            gathered = 0;
+        }
+        gathered += bytes;
+    }
+    let ends = starts[1..].iter().map(|&next| Some(next.clone())).chain([range.end.clone()]);
+    let piece = |(&start, end): (&&Key, _)| {
+        let range = KeyRange { start: start.clone(), end };
+        Piece {
+            sources: sources.iter().filter(|source| source.file().overlaps(&range)).cloned().collect(),
+            range,
+        }
+    };
+    starts.iter().zip(ends).map(piece).collect()
+}

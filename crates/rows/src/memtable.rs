@@ -1,0 +1,147 @@
+//! Recent writes, with every version, and the way that scans on other nodes read them.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use lg_mux::{Call, Net};
+use lg_segment::Entry;
+use lg_types::{Error, HashMap, Host, Key, KeyRange, Result, Timestamp, error};
+use lg_value::Row;
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// What a version costs in memory beside its row.
+const VERSION_BYTES: u64 = 128;
+
+/// A reader on another thread lets the writer in after this many keys.
+const KEYS_PER_LOCK: usize = 128;
+
+pub(crate) struct Memtable {
+    /// Random, so that a scan planned before a restart finds nothing.
+    pub id: u64,
+    pub keys: RwLock<BTreeMap<Key, Versions>>,
+    bytes: AtomicU64,
+    all: Arc<Memtables>,
+}
+
+/// Oldest first, and never empty.
+#[derive(Default)]
+pub(crate) struct Versions(SmallVec<[(Timestamp, Option<Row>); 1]>);
+
+impl Versions {
+    pub fn latest(&self) -> &(Timestamp, Option<Row>) {
+        &self.0[self.0.len() - 1]
+    }
+
+    pub fn at(&self, at: Timestamp) -> Option<&(Timestamp, Option<Row>)> {
+        self.0[..self.0.partition_point(|(written, _)| *written <= at)].last()
+    }
+}
+
+impl Memtable {
+    pub fn put(&self, key: Key, at: Timestamp, row: Option<Row>) {
+        let bytes = VERSION_BYTES + row.as_ref().map_or(0, |row| row.0.len() as u64);
+        self.bytes.fetch_add(bytes, Relaxed);
+        self.all.bytes.fetch_add(bytes, Relaxed);
+        let mut keys = self.keys.write();
+        let Versions(versions) = keys.entry(key).or_default();
+        if versions.last().is_some_and(|(last, _)| *last == at) {
+            versions.pop();
+        }
+        versions.push((at, row));
+    }
+
+    fn copy(&self, range: &KeyRange, at: Timestamp, out: &mut Vec<Written>) {
+        let mut range = range.clone();
+        loop {
+            let keys = self.keys.read();
+            let mut unread = keys.range(&range);
+            for (key, versions) in unread.by_ref().take(KEYS_PER_LOCK) {
+                out.extend(versions.at(at).map(|(written, row)| (key.clone(), *written, row.clone())));
+            }
+            match unread.next() {
+                Some((next, _)) => range.start = next.clone(),
+                None => return,
+            }
+        }
+    }
+}
+
+impl Drop for Memtable {
+    fn drop(&mut self) {
+        self.all.bytes.fetch_sub(*self.bytes.get_mut(), Relaxed);
+    }
+}
+
+pub(crate) type Written = (Key, Timestamp, Option<Row>);
+
+/// Each key's last version at or below `at`, in key order. The memtables come oldest first.
+pub(crate) fn visible(memtables: &[Arc<Memtable>], range: &KeyRange, at: Timestamp) -> Vec<Written> {
+    let mut versions = Vec::new();
+    memtables.iter().rev().for_each(|memtable| memtable.copy(range, at, &mut versions));
+    // The sort is stable, and merges stretches that are already in order.
+    versions.sort_by(|a, b| a.0.cmp(&b.0));
+    versions.dedup_by(|a, b| a.0 == b.0);
+    versions
+}
+
+/// Every memtable on this node.
+#[derive(Default)]
+pub(crate) struct Memtables {
+    by_id: Mutex<HashMap<u64, Weak<Memtable>>>,
+    bytes: AtomicU64,
+}
+
+/// Asks a tablet's owner for the unflushed rows of a scan that it planned.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Recent {
+    pub memtables: Vec<u64>,
+    pub range: KeyRange,
+    pub at: Timestamp,
+}
+
+impl Call for Recent {
+    const METHOD: u16 = 0x310;
+    type Reply = Result<Vec<Entry>>;
+}
+
+impl Memtables {
+    pub fn serve(host: Arc<Host>, net: &Net) -> Arc<Memtables> {
+        let all = Arc::new(Memtables::default());
+        let served = all.clone();
+        net.serve(move |_, recent: Recent, responder| {
+            let by_id = served.by_id.lock();
+            let found: Option<Vec<_>> = recent.memtables.iter().map(|id| by_id.get(id)?.upgrade()).collect();
+            let Some(memtables) = found else { return responder.reply(&Err(too_old())) };
+            host.spawn_blocking(move || {
+                let versions = visible(&memtables, &recent.range, recent.at);
+                responder.reply(&Ok(versions.into_iter().map(|(key, _, row)| (key, row)).collect()));
+            });
+        });
+        all
+    }
+
+    pub fn create(self: &Arc<Self>, host: &Host) -> Arc<Memtable> {
+        let memtable =
+            Memtable { id: host.random(), keys: RwLock::default(), bytes: 0.into(), all: self.clone() };
+        let memtable = Arc::new(memtable);
+        let mut by_id = self.by_id.lock();
+        if by_id.len() == by_id.capacity() {
+            by_id.retain(|_, memtable| memtable.strong_count() > 0);
+        }
+        by_id.insert(memtable.id, Arc::downgrade(&memtable));
+        memtable
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+}
+
+pub(crate) fn too_old() -> Error {
+    error!(SNAPSHOT_TOO_OLD, "snapshot too old")
+        .with_detail("The row versions that it needs are no longer kept.")
+}

@@ -1,0 +1,202 @@
+//! Point and range reads, from what is in memory and what a [`Fetch`] has brought.
+
+use lg_segment::{Entry, Filter, Limit};
+use lg_types::{Key, KeyRange, Result, Span, Timestamp};
+use lg_value::Row;
+
+use crate::manifest::Run;
+use crate::rows::State;
+use crate::{Fetch, Fetched, Rows};
+
+/// Bounds the time that one read holds the tablet, however many of the keys are deleted.
+const MAX_KEYS: usize = 2048;
+
+pub enum Read<T> {
+    Ready(T),
+    /// Run this outside the tablet's lock, then ask again with its result.
+    Cold(Fetch),
+}
+
+#[derive(Clone, Debug)]
+pub struct Version {
+    pub row: Option<Row>,
+    /// As [`Page::newest`].
+    pub newest: Timestamp,
+}
+
+#[derive(Debug, Default)]
+pub struct Page {
+    pub rows: Vec<(Key, Row)>,
+    /// The page was cut short, maybe before its first row: ask again for the spans' keys in this range.
+    pub rest: Option<KeyRange>,
+    /// At or above the last write or delete among the keys covered, and exact if that is above the horizon.
+    pub newest: Timestamp,
+}
+
+/// The tablet at one snapshot.
+struct View<'a> {
+    rows: &'a Rows,
+    state: &'a State,
+    at: Timestamp,
+    fetched: Option<&'a Fetched>,
+}
+
+/// A page that is being filled.
+struct Filling {
+    page: Page,
+    limit: Limit,
+    bytes: usize,
+    keys: usize,
+}
+
+impl Rows {
+    /// One key, at a snapshot or (`None`) the latest.
+    pub fn get(&self, key: &Key, at: Option<Timestamp>, fetched: Option<&Fetched>) -> Result<Read<Version>> {
+        let view = self.view(at, fetched)?;
+        let limit = Limit { rows: 1, bytes: usize::MAX, reverse: false };
+        let cold = || Read::Cold(Fetch::new(self, view.state, vec![Span::Key(key.clone())], limit));
+        Ok(view.get(key).map_or_else(cold, Read::Ready))
+    }
+
+    /// The rows of sorted, disjoint spans. One fetch serves many cold keys.
+    pub fn read(
+        &self,
+        spans: &[Span],
+        at: Option<Timestamp>,
+        limit: Limit,
+        fetched: Option<&Fetched>,
+    ) -> Result<Read<Page>> {
+        let view = self.view(at, fetched)?;
+        let mut filling = Filling { page: Page::default(), limit, bytes: 0, keys: 0 };
+        let mut spans = limit.walk(spans.iter()).enumerate();
+        while let Some((nth, span)) = spans.next().filter(|_| filling.page.rest.is_none()) {
+            if filling.is_full() || nth == MAX_KEYS {
+                filling.cut_before(span);
+            } else if view.read_span(span, &mut filling) {
+                continue;
+            } else if nth > 0 && view.fetched.is_some() {
+                // Giving back what the last fetch brought ensures progress, whatever the cache evicts.
+                filling.cut_before(span);
+            } else {
+                let is_cold = |span: &&Span| !matches!(span, Span::Key(key) if view.get(key).is_some());
+                let later = spans.map(|(_, span)| span).take(limit.rows.clamp(16, MAX_KEYS)).filter(is_cold);
+                let mut cold: Vec<Span> = [span].into_iter().chain(later).cloned().collect();
+                cold.sort_by(|a, b| a.start().cmp(b.start()));
+                return Ok(Read::Cold(Fetch::new(self, view.state, cold, limit)));
+            }
+        }
+        Ok(Read::Ready(filling.page))
+    }
+
+    fn view<'a>(&'a self, at: Option<Timestamp>, fetched: Option<&'a Fetched>) -> Result<View<'a>> {
+        let at = at.unwrap_or(Timestamp::MAX);
+        Ok(View {
+            rows: self,
+            state: self.state_at(at)?,
+            at,
+            fetched: fetched.filter(|fetched| fetched.suits(self, at)),
+        })
+    }
+}
+
+impl View<'_> {
+    /// `None` if only a segment can tell.
+    fn get(&self, key: &Key) -> Option<Version> {
+        let Rows { storage, lineage, memtables, .. } = self.rows;
+        let slot = (*lineage, key.clone());
+        if let Some(cached) = storage.rows.get(&slot).filter(|cached| cached.newest <= self.at) {
+            return Some(cached);
+        }
+        let mut newest = None;
+        for generation in memtables.iter().rev() {
+            if let Some(versions) = generation.memtable.keys.read().get(key) {
+                let newest = *newest.get_or_insert(versions.latest().0);
+                if let Some((_, row)) = versions.at(self.at) {
+                    return Some(Version { row: row.clone(), newest });
+                }
+            }
+        }
+        let version = |row| Version { row, newest: newest.unwrap_or_else(|| self.rows.newest_forgotten()) };
+        if let Some(row) = self.fetched.and_then(|fetched| fetched.get(key)) {
+            if newest.is_none() {
+                storage.rows.insert(slot, version(row.clone()));
+            }
+            return Some(version(row));
+        }
+        let hash = Filter::hash(key);
+        let lacks_key = |run: &Run| storage.file_for(run, key, hash).is_none();
+        self.state.manifest.runs.iter().all(lacks_key).then(|| version(None))
+    }
+
+    /// Returns false, having added nothing, if the span's first rows must be fetched.
+    fn read_span(&self, span: &Span, filling: &mut Filling) -> bool {
+        match span {
+            Span::Key(key) => self.get(key).map(|version| filling.add(key, version)).is_some(),
+            Span::Range(range) => self.read_range(range, filling),
+        }
+    }
+
+    fn read_range(&self, range: &KeyRange, filling: &mut Filling) -> bool {
+        let Some(range) = range.intersect(&self.rows.range) else { return true };
+        let is_stored = self.state.manifest.runs.iter().any(|run| run.sources_in(&range).next().is_some());
+        let (known, stored, rest) =
+            match self.fetched.and_then(|fetched| fetched.range(&range, filling.limit.reverse)) {
+                Some(fetched) => fetched,
+                None if is_stored => return false,
+                None => (range, &[][..], None),
+            };
+        filling.page.newest = filling.page.newest.max(self.rows.newest_forgotten());
+        self.merge(&known, stored, filling);
+        filling.page.rest = filling.page.rest.take().or(rest);
+        true
+    }
+
+    fn merge(&self, range: &KeyRange, stored: &[Entry], filling: &mut Filling) {
+        let limit = filling.limit;
+        let memtables: Vec<_> = self.rows.memtables.iter().map(|each| each.memtable.keys.read()).collect();
+        let mut layers: Vec<_> =
+            memtables.iter().map(|keys| limit.walk(keys.range(range)).peekable()).collect();
+        let mut stored = limit.walk(stored.iter()).peekable();
+        loop {
+            let heads = layers.iter_mut().filter_map(|layer| layer.peek().map(|(key, _)| *key));
+            let heads = heads.chain(stored.peek().map(|(key, _)| key));
+            let Some(key) = (if limit.reverse { heads.max() } else { heads.min() }) else { return };
+            if filling.is_full() {
+                filling.page.rest = Some(limit.rest_from(key));
+                return;
+            }
+            let mut row = stored.next_if(|(own, _)| own == key).map_or(&None, |(_, row)| row);
+            let mut newest = Timestamp::MIN;
+            for (_, versions) in layers.iter_mut().filter_map(|layer| layer.next_if(|(own, _)| *own == key)) {
+                row = versions.at(self.at).map_or(row, |(_, row)| row);
+                newest = versions.latest().0;
+            }
+            filling.add(key, Version { row: row.clone(), newest });
+        }
+    }
+}
+
+impl Filling {
+    /// Never before it has looked at one key.
+    fn is_full(&self) -> bool {
+        let Limit { rows, bytes, .. } = self.limit;
+        self.keys > 0 && (self.page.rows.len() >= rows || self.bytes > bytes || self.keys >= MAX_KEYS)
+    }
+
+    fn add(&mut self, key: &Key, Version { row, newest }: Version) {
+        self.keys += 1;
+        self.page.newest = self.page.newest.max(newest);
+        if let Some(row) = row {
+            self.bytes += key.len() + row.0.len();
+            self.page.rows.push((key.clone(), row));
+        }
+    }
+
+    fn cut_before(&mut self, span: &Span) {
+        let KeyRange { start, end } = span.to_range();
+        self.page.rest = Some(match self.limit.reverse {
+            false => KeyRange { start, end: None },
+            true => KeyRange { start: Key::default(), end },
+        });
+    }
+}

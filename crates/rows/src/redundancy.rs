@@ -1,0 +1,237 @@
+//! Keeping every segment at six shards: finding what is lost, and replacing the most endangered first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_segment::{Segment, SegmentId, ShardRef};
+use lg_shard::coding::{PARITY, SHARDS};
+use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::{BootId, NodeId, Result};
+use tokio::time::Instant;
+
+use crate::job::Work;
+use crate::{Manifest, Rows, Storage};
+
+/// A job's progress is saved only when it ends, and others wait for their turn meanwhile.
+const SEGMENTS_PER_REPAIR: usize = 4;
+
+const AUDIT_PAUSE: Duration = Duration::from_secs(1);
+
+/// What a tablet knows about the stores of its segments.
+#[derive(Clone, Default)]
+pub(crate) struct Redundancy {
+    /// The run of each store that is known to have its shards, but for `lost`.
+    /// After a restart it may have an old or empty disk.
+    vouched: BTreeMap<NodeId, Option<BootId>>,
+    lost: BTreeSet<ShardRef>,
+    down_since: BTreeMap<NodeId, Instant>,
+    damage_reports: u64,
+    audited_at: Option<Instant>,
+}
+
+/// Asks these runs of stores for their shards.
+pub(crate) struct Audit {
+    shards: BTreeMap<(NodeId, BootId), Vec<ShardRef>>,
+    damage_reports: u64,
+}
+
+pub(crate) struct Findings {
+    audit: Audit,
+    /// For each store that was asked, in order: what it has lost, if it answered.
+    answers: Vec<Option<Vec<ShardRef>>>,
+}
+
+pub(crate) struct Repair {
+    segments: Vec<(Arc<Segment>, Vec<usize>)>,
+    is_urgent: bool,
+}
+
+fn live_boot(map: &ClusterMap, store: NodeId) -> Option<BootId> {
+    map.nodes.get(&store).filter(|node| node.state.is_live()).map(|node| node.boot)
+}
+
+impl Redundancy {
+    pub fn unaudited(manifest: &Manifest) -> Redundancy {
+        let vouched =
+            manifest.segments().flat_map(|segment| segment.stores).map(|store| (store, None)).collect();
+        Redundancy { vouched, ..Redundancy::default() }
+    }
+
+    /// These stores took shards, at some time after `map`.
+    pub fn wrote(&mut self, stores: impl Iterator<Item = NodeId>, map: &ClusterMap) {
+        for store in stores {
+            let boot = live_boot(map, store);
+            let vouched = self.vouched.entry(store).or_insert(boot);
+            *vouched = vouched.filter(|&vouched| Some(vouched) == boot);
+        }
+    }
+
+    pub fn repaired(&mut self, segment: &Segment, positions: &[usize], map: &ClusterMap) {
+        self.wrote(positions.iter().map(|&position| segment.stores[position]), map);
+        positions.iter().for_each(|&position| _ = self.lost.remove(&segment.shard(position)));
+    }
+
+    pub fn audited(&mut self, Findings { audit, answers }: Findings) {
+        (self.damage_reports, self.audited_at) = (audit.damage_reports, Some(Instant::now()));
+        for (((store, boot), asked), answer) in audit.shards.into_iter().zip(answers) {
+            self.vouched.insert(store, answer.is_some().then_some(boot));
+            if let Some(lost) = answer {
+                asked.iter().for_each(|shard| _ = self.lost.remove(shard));
+                self.lost.extend(lost);
+            }
+        }
+    }
+
+    /// The live stores of `manifest` that may have lost something unnoticed.
+    fn doubtful(&self, storage: &Storage, manifest: &Manifest, map: &ClusterMap) -> BTreeSet<NodeId> {
+        let has_news = storage.segments.damage_reports() != self.damage_reports;
+        let stores: BTreeSet<_> = manifest.segments().flat_map(|segment| segment.stores).collect();
+        let is_doubtful = |store: &NodeId| {
+            live_boot(map, *store)
+                .is_some_and(|boot| has_news || self.vouched.get(store) != Some(&Some(boot)))
+        };
+        stores.into_iter().filter(is_doubtful).collect()
+    }
+
+    fn missing(&self, segment: &Segment, map: &ClusterMap) -> Vec<usize> {
+        let is_missing = |&position: &usize| {
+            live_boot(map, segment.stores[position]).is_none() || self.lost.contains(&segment.shard(position))
+        };
+        (0..SHARDS).filter(is_missing).collect()
+    }
+
+    pub fn next(
+        &mut self,
+        storage: &Storage,
+        manifest: &Manifest,
+        map: &ClusterMap,
+        now: Instant,
+    ) -> Option<Work> {
+        self.down_since.retain(|&store, _| live_boot(map, store).is_none());
+        for &store in self.vouched.keys().filter(|&&store| live_boot(map, store).is_none()) {
+            self.down_since.entry(store).or_insert(now);
+        }
+        if !self.lost.is_empty() {
+            let current: BTreeSet<_> = manifest.segments().map(|segment| segment.id).collect();
+            self.lost.retain(|shard| current.contains(&shard.segment));
+        }
+        let audit = self.audit(storage, manifest, map, now).map(Work::Audit);
+        audit.or_else(|| self.repair(storage, manifest, map, now).map(Work::Repair))
+    }
+
+    /// Audits are spaced out, so that a store that never answers cannot hold up repair and compaction.
+    fn audit(&self, storage: &Storage, manifest: &Manifest, map: &ClusterMap, now: Instant) -> Option<Audit> {
+        let (every, since) = (storage.config.audit_every, self.audited_at.map(|audited| now - audited));
+        let is_due = since.is_none_or(|since| {
+            since >= every || since >= AUDIT_PAUSE && !self.doubtful(storage, manifest, map).is_empty()
+        });
+        if !is_due {
+            return None;
+        }
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for segment in manifest.segments() {
+            for (position, store) in segment.stores.into_iter().enumerate() {
+                if let Some(boot) = live_boot(map, store) {
+                    shards.entry((store, boot)).or_default().push(segment.shard(position));
+                }
+            }
+        }
+        if shards.is_empty() {
+            return None;
+        }
+        Some(Audit { shards, damage_reports: storage.segments.damage_reports() })
+    }
+
+    fn repair(
+        &self,
+        storage: &Storage,
+        manifest: &Manifest,
+        map: &ClusterMap,
+        now: Instant,
+    ) -> Option<Repair> {
+        let state = |store: NodeId| map.nodes.get(&store).map_or(NodeState::Removed, |node| node.state);
+        let mut needy = Vec::new();
+        for segment in manifest.segments() {
+            let missing = self.missing(segment, map);
+            let wait = storage.config.rebuild_after / if missing.len() < PARITY { 1 } else { 4 };
+            let must_move = |store| match state(store) {
+                NodeState::Removed | NodeState::Draining => true,
+                _ => self.down_since.get(&store).is_some_and(|&since| now - since >= wait),
+            };
+            let mut moving: Vec<usize> =
+                (0..SHARDS).filter(|&position| must_move(segment.stores[position])).collect();
+            if !moving.is_empty() {
+                let is_spare =
+                    |node: &&NodeId| state(**node) == NodeState::Up && !segment.stores.contains(node);
+                moving.sort_by_key(|position| !missing.contains(position));
+                moving.truncate(map.nodes.keys().filter(is_spare).take(SHARDS).count());
+            }
+            // A live store that has lost a shard can take it again itself.
+            let in_place =
+                |position: &&usize| state(segment.stores[**position]).is_live() && !moving.contains(position);
+            let positions: Vec<usize> = missing.iter().filter(in_place).chain(&moving).copied().collect();
+            if !positions.is_empty() && missing.len() <= PARITY {
+                needy.push((missing.len(), segment, positions));
+            }
+        }
+        let worst = needy.iter().map(|(missing, ..)| *missing).max()?;
+        let first = needy.into_iter().filter(|(missing, ..)| *missing == worst).take(SEGMENTS_PER_REPAIR);
+        let segments = first.map(|(_, segment, positions)| (segment.clone(), positions)).collect();
+        Some(Repair { segments, is_urgent: worst == PARITY })
+    }
+}
+
+impl Audit {
+    pub async fn run(self, storage: &Storage) -> Findings {
+        let ask = |(&(store, _), shards): (&(NodeId, BootId), &Vec<_>)| {
+            storage.segments.lost(store, shards.clone())
+        };
+        let answers = futures::future::join_all(self.shards.iter().map(ask)).await;
+        Findings { audit: self, answers }
+    }
+}
+
+impl Repair {
+    pub fn segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.segments.iter().map(|(segment, _)| segment.id)
+    }
+
+    /// Fails only if no segment could be repaired.
+    pub async fn run(self, storage: &Storage, group: &[NodeId]) -> Result<Vec<(Segment, Vec<usize>)>> {
+        let _turn = if self.is_urgent { &storage.urgent_repairs } else { &storage.repairs }.acquire().await;
+        let (mut repaired, mut failure) = (Vec::new(), None);
+        for (segment, positions) in self.segments {
+            match storage.segments.repair(&segment, &positions, group).await {
+                Ok(segment) => repaired.push((segment, positions)),
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.filter(|_| repaired.is_empty()).map_or(Ok(repaired), Err)
+    }
+}
+
+impl Rows {
+    /// Why its segments are not known to be at full redundancy.
+    pub fn trouble(&self, map: &ClusterMap) -> Option<String> {
+        let manifest = &self.current().manifest;
+        let (mut short, mut worst, mut stores) = (0, 0, BTreeSet::new());
+        for segment in manifest.segments() {
+            let missing = self.redundancy.missing(segment, map);
+            (short, worst) = (short + usize::from(!missing.is_empty()), worst.max(missing.len()));
+            stores.extend(missing.into_iter().map(|position| segment.stores[position]));
+        }
+        let list =
+            |stores: BTreeSet<NodeId>| stores.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+        let doubtful = self.redundancy.doubtful(&self.storage, manifest, map);
+        let outlook = match worst {
+            0 if doubtful.is_empty() => return None,
+            0 => return Some(format!("its shards on nodes {} have yet to be checked", list(doubtful))),
+            1 => "one more loss can be borne",
+            2 => "no more losses can be borne",
+            _ => "some rows cannot be read",
+        };
+        let all = manifest.segments().count();
+        Some(format!("{short} of its {all} segments lack shards on nodes {}; {outlook}", list(stores)))
+    }
+}

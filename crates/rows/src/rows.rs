@@ -1,0 +1,267 @@
+//! One tablet's memtables and manifests, now and in the recent past.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use lg_segment::ShardRef;
+use lg_types::{Key, KeyRange, NodeId, Result, TableId, Timestamp};
+use lg_value::{Layout, Row};
+use tokio::time::Instant;
+
+use crate::job::Claim;
+use crate::manifest::Source;
+use crate::memtable::{self, Memtable, too_old};
+use crate::redundancy::Redundancy;
+use crate::{Manifest, Storage, Version};
+
+/// How long a tablet's memtables outlive it, for the scans that it planned before it split or moved.
+const SCAN_GRACE: Duration = Duration::from_secs(60);
+
+/// One tablet's saved rows. No method blocks or does I/O.
+pub struct Rows {
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) table: TableId,
+    pub(crate) range: KeyRange,
+    pub(crate) layout: Option<Arc<Layout>>,
+    /// Names this tablet's entries in the row cache. Its halves inherit it; a later opening does not.
+    pub(crate) lineage: u64,
+    /// Oldest first. The last takes the writes; the first few may be flushed already.
+    pub(crate) memtables: VecDeque<Generation>,
+    /// Oldest first. The last is current.
+    pub(crate) states: VecDeque<State>,
+    saved_revision: u64,
+    pub(crate) flushing: Weak<Claim>,
+    pub(crate) maintaining: Weak<Claim>,
+    /// Holds back the retry of a job that failed.
+    pub(crate) maintain_at: Instant,
+    /// Since when nothing has been put; noticed by [`Rows::maintain`], to keep clocks off the write path.
+    pub(crate) quiet_since: Option<Instant>,
+    pub(crate) last_scan: Option<Instant>,
+    pub(crate) redundancy: Redundancy,
+}
+
+/// A memtable, and this tablet's share of it.
+#[derive(Clone)]
+pub(crate) struct Generation {
+    pub number: u64,
+    pub memtable: Arc<Memtable>,
+    pub writes: u64,
+    pub bytes: u64,
+    pub has_deletions: bool,
+}
+
+/// A manifest, which with the memtables from `unflushed` on gives every snapshot since its newest write.
+#[derive(Clone)]
+pub(crate) struct State {
+    pub manifest: Manifest,
+    pub unflushed: u64,
+    /// No scan that was planned from it has a later snapshot.
+    pub replaced_at: Timestamp,
+}
+
+impl Rows {
+    /// Snapshots older than the newest write in `manifest` fail with `SNAPSHOT_TOO_OLD`.
+    pub fn open(storage: Arc<Storage>, table: TableId, range: KeyRange, manifest: Manifest) -> Rows {
+        let manifest = manifest.clip(&range);
+        let mut rows = Rows {
+            table,
+            range,
+            layout: None,
+            lineage: storage.host.random(),
+            memtables: VecDeque::new(),
+            saved_revision: manifest.revision,
+            flushing: Weak::new(),
+            maintaining: Weak::new(),
+            maintain_at: Instant::now(),
+            quiet_since: None,
+            last_scan: None,
+            redundancy: Redundancy::unaudited(&manifest),
+            states: [State { manifest, unflushed: 0, replaced_at: Timestamp::MAX }].into(),
+            storage,
+        };
+        rows.start_memtable();
+        rows
+    }
+
+    /// Needed before the first flush.
+    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        self.layout = Some(layout);
+    }
+
+    /// Applies a saved write. Each key's timestamps must not fall; an equal one replaces the row.
+    pub fn put(&mut self, key: Key, at: Timestamp, row: Option<Row>) {
+        let active = self.memtables.back_mut().expect("one memtable takes the writes");
+        active.writes += 1;
+        active.bytes += (key.len() + row.as_ref().map_or(0, |row| row.0.len())) as u64;
+        active.has_deletions |= row.is_none();
+        self.storage.rows.insert((self.lineage, key.clone()), Version { row: row.clone(), newest: at });
+        active.memtable.put(key, at, row);
+        self.quiet_since = None;
+    }
+
+    pub(crate) fn start_memtable(&mut self) {
+        let number = self.memtables.back().map_or(0, |last| last.number + 1);
+        let memtable = self.storage.memtables.create(&self.storage.host);
+        self.memtables.push_back(Generation { number, memtable, writes: 0, bytes: 0, has_deletions: false });
+    }
+
+    pub(crate) fn current(&self) -> &State {
+        self.states.back().expect("one state is current")
+    }
+
+    pub(crate) fn memtables_from(&self, number: u64) -> impl Iterator<Item = &Generation> {
+        self.memtables.iter().filter(move |generation| generation.number >= number)
+    }
+
+    /// Those whose memtables are all still here.
+    fn readable_states(&self) -> impl DoubleEndedIterator<Item = &State> {
+        self.states.iter().filter(|state| state.unflushed >= self.memtables[0].number)
+    }
+
+    pub(crate) fn state_at(&self, at: Timestamp) -> Result<&State> {
+        self.readable_states().rfind(|state| state.manifest.newest <= at).ok_or_else(too_old)
+    }
+
+    /// At or above the last write of every key that is in none of the memtables.
+    pub(crate) fn newest_forgotten(&self) -> Timestamp {
+        self.readable_states().next().unwrap_or(self.current()).manifest.newest
+    }
+
+    /// Nobody will read below `horizon`: the lower of the oldest pin and a few seconds ago.
+    /// Call it about once a second.
+    pub fn set_horizon(&mut self, horizon: Timestamp) {
+        let mut expired = Vec::new();
+        while self.states[0].replaced_at < horizon && self.states[1].manifest.revision <= self.saved_revision
+        {
+            expired.extend(self.states.pop_front());
+        }
+        if !expired.is_empty() {
+            let place = |segment: &Arc<lg_segment::Segment>| (segment.id, segment.stores);
+            let mut seen: BTreeSet<_> = self.states[0].manifest.segments().map(place).collect();
+            let all = expired.iter().flat_map(|state| state.manifest.segments());
+            self.storage.segments.release(all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref));
+        }
+
+        let is_short = self.storage.memtables.bytes() > self.storage.config.memtable_bytes;
+        let needed_from = if is_short { self.current().unflushed } else { self.states[0].unflushed };
+        let unneeded = self.memtables.partition_point(|generation| generation.number < needed_from);
+        if unneeded > 0 {
+            self.storage.discard(self.memtables.drain(..unneeded).collect::<Vec<_>>(), Duration::ZERO);
+        }
+    }
+
+    /// The latest version of each key that [`Rows::manifest`] lacks, for a new log's first record.
+    pub fn unflushed(&self) -> Vec<(Key, Timestamp, Option<Row>)> {
+        memtable::visible(&self.unflushed_memtables(), &self.range, Timestamp::MAX)
+    }
+
+    pub(crate) fn unflushed_memtables(&self) -> Vec<Arc<Memtable>> {
+        self.memtables_from(self.current().unflushed).map(|generation| generation.memtable.clone()).collect()
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.memtables_from(self.current().unflushed).map(|generation| generation.bytes).sum()
+    }
+
+    pub fn manifest(&self) -> Manifest {
+        self.current().manifest.clone()
+    }
+
+    /// A checkpoint with this revision is saved, so segments that only older ones name may go.
+    pub fn manifest_saved(&mut self, revision: u64) {
+        self.saved_revision = self.saved_revision.max(revision);
+    }
+
+    /// For each shard on `store`: does a manifest, snapshot or running job need it?
+    pub fn references(&self, store: NodeId, shards: &[ShardRef]) -> Vec<bool> {
+        let segments = self.states.iter().flat_map(|state| state.manifest.segments());
+        let named: BTreeSet<_> = segments.filter_map(|segment| segment.shard_on(store)).collect();
+        let claims = [self.flushing.upgrade(), self.maintaining.upgrade()];
+        let is_claimed = |shard: &ShardRef| claims.iter().flatten().any(|claim| claim.covers(shard.segment));
+        shards.iter().map(|shard| named.contains(shard) || is_claimed(shard)).collect()
+    }
+
+    /// The stores that hold shards that it needs, for older snapshots too.
+    pub fn stores(&self) -> Vec<NodeId> {
+        let segments = self.states.iter().flat_map(|state| state.manifest.segments());
+        segments.flat_map(|segment| segment.stores).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    fn sources(&self) -> impl Iterator<Item = Source> {
+        self.current().manifest.runs.iter().flat_map(|run| run.sources_in(&self.range))
+    }
+
+    /// About how much it holds, uncompressed.
+    pub fn bytes(&self) -> u64 {
+        self.sources().map(|source| u64::from(source.file().bytes)).sum::<u64>() + self.unflushed_bytes()
+    }
+
+    /// A key strictly inside the range that halves it by size.
+    pub fn split_key(&self) -> Option<Key> {
+        let mut weights: Vec<(Key, u64)> =
+            self.sources().map(|source| (source.file().first.clone(), source.file().bytes.into())).collect();
+        // Walking the memtables takes a while, and tells little once files hold most of the rows.
+        if self.unflushed_bytes() * 4 >= self.bytes() || weights.len() < 8 {
+            for generation in self.memtables_from(self.current().unflushed) {
+                let keys = generation.memtable.keys.read();
+                let step = keys.len().div_ceil(64).max(1);
+                let weight = generation.bytes * step as u64 / generation.writes.max(1);
+                weights.extend(keys.range(&self.range).step_by(step).map(|(key, _)| (key.clone(), weight)));
+            }
+        }
+        weights.sort();
+        let (half, mut before) = (weights.iter().map(|(_, weight)| weight).sum::<u64>() / 2, 0);
+        let candidates = weights.into_iter().filter_map(|(key, weight)| {
+            before += weight;
+            (before > weight && key > self.range.start).then(|| ((before - weight).abs_diff(half), key))
+        });
+        candidates.min().map(|(_, key)| key)
+    }
+
+    /// The halves before and from `at`, which share this one's memtables and segments, old versions too.
+    /// Their logs must start from the current manifest, and running jobs' edits do not apply to them.
+    /// `self` stays usable in case the split fails.
+    pub fn split(&mut self, at: &Key) -> (Rows, Rows) {
+        let left = self.half(KeyRange { start: self.range.start.clone(), end: Some(at.clone()) });
+        let right = self.half(KeyRange { start: at.clone(), end: self.range.end.clone() });
+        self.start_memtable();
+        (left, right)
+    }
+
+    fn half(&self, range: KeyRange) -> Rows {
+        let share = |whole: &Generation| {
+            let is_used = whole.memtable.keys.read().range(&range).next().is_some();
+            let halve = |amount: u64| if is_used { amount.div_ceil(2) } else { 0 };
+            Generation { writes: halve(whole.writes), bytes: halve(whole.bytes), ..whole.clone() }
+        };
+        let clip = |state: &State| State { manifest: state.manifest.clip(&range), ..*state };
+        let mut half = Rows {
+            storage: self.storage.clone(),
+            layout: self.layout.clone(),
+            memtables: self.memtables.iter().map(share).collect(),
+            states: self.states.iter().map(clip).collect(),
+            saved_revision: self.current().manifest.revision,
+            flushing: Weak::new(),
+            maintaining: Weak::new(),
+            redundancy: self.redundancy.clone(),
+            range,
+            ..*self
+        };
+        half.start_memtable();
+        half
+    }
+}
+
+impl Drop for Rows {
+    fn drop(&mut self) {
+        // If the table was dropped, this is how the stores hear of it soon.
+        if !self.storage.control.map().tables.contains_key(&self.table) {
+            let segments = self.states.iter().flat_map(|state| state.manifest.segments());
+            self.storage.segments.release(segments.map(Arc::as_ref));
+        }
+        let grace =
+            self.last_scan.map_or(Duration::ZERO, |planned| SCAN_GRACE.saturating_sub(planned.elapsed()));
+        self.storage.discard(std::mem::take(&mut self.memtables), grace);
+    }
+}

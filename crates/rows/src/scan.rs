@@ -1,0 +1,181 @@
+//! Scans: the owner plans small, self-contained parts, and any node runs one.
+//!
+//! A part names about one large file, and is best run where that file is. The newer runs' pages for its
+//! keys, and the owner's unflushed rows, are brought to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use lg_mux::Lane;
+use lg_segment::{Batch, ColumnBounds, Entry, File, Projection};
+use lg_types::{Error, HashMap, KeyRange, NodeId, Result, Timestamp, error};
+use lg_value::Layout;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use crate::manifest::{Piece, Source, pieces};
+use crate::memtable::Recent;
+use crate::{Rows, Storage, merge};
+
+const BATCH_ROWS: usize = 8192;
+const OWNER_PATIENCE: Duration = Duration::from_secs(30);
+
+/// Planning counts up to this many of a memtable's keys in each part, and estimates beyond.
+const COUNTED_KEYS: usize = 32;
+
+/// A self-contained piece of a scan at one snapshot. It stays runnable while that snapshot is pinned.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanPart {
+    /// The parts of one plan cover the range that was asked for, in order and without gaps.
+    pub range: KeyRange,
+    /// Where most of its bytes are.
+    pub node: NodeId,
+    /// An estimate.
+    pub rows: u64,
+    /// An estimate, for all columns, uncompressed.
+    pub bytes: u64,
+    /// Oldest first.
+    sources: Vec<Source>,
+    recent: Option<(NodeId, Recent)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanOptions {
+    pub layout: Layout,
+    /// Positions in the layout.
+    pub columns: Vec<usize>,
+    /// Rows outside any of these may be left out. The caller still filters.
+    pub bounds: Vec<ColumnBounds>,
+    /// A transaction's own unsaved writes, sorted by key. `None` deletes. Each part uses those in its range.
+    pub overlay: Vec<Entry>,
+    /// Return each part's rows in key order, which is slower.
+    pub ordered: bool,
+}
+
+impl Rows {
+    /// Every write at or below `at` must have been applied, and no more may come.
+    pub fn plan_scan(&mut self, range: &KeyRange, at: Timestamp) -> Result<Vec<ScanPart>> {
+        let Some(range) = range.intersect(&self.range) else { return Ok(Vec::new()) };
+        self.last_scan = Some(Instant::now());
+        self.storage.host.clock.observe(at);
+        let state = self.state_at(at)?;
+        let sources: Vec<_> = state.manifest.runs.iter().flat_map(|run| run.sources_in(&range)).collect();
+        let pieces = pieces(&sources, &range, self.storage.file_bytes());
+        let mut sharers = HashMap::<_, u64>::default();
+        for source in pieces.iter().flat_map(|piece| &piece.sources) {
+            *sharers.entry(source.segment.shard(source.position)).or_default() += 1;
+        }
+
+        let (owner, map, parts) = (self.storage.host.node, self.storage.control.map(), pieces.len() as u64);
+        let plan = |Piece { range, sources }| {
+            let mut part = ScanPart { range, node: owner, rows: 0, bytes: 0, sources, recent: None };
+            let mut memtables = Vec::new();
+            for generation in self.memtables_from(state.unflushed) {
+                let keys = generation.memtable.keys.read();
+                let rows = match keys.range(&part.range).take(COUNTED_KEYS).count() {
+                    0 => continue,
+                    COUNTED_KEYS => (keys.len() as u64 / parts).max(COUNTED_KEYS as u64),
+                    counted => counted as u64,
+                };
+                part.rows += rows;
+                part.bytes += rows * generation.bytes / generation.writes.max(1);
+                memtables.push(generation.memtable.id);
+            }
+            part.recent =
+                (!memtables.is_empty()).then(|| (owner, Recent { memtables, range: part.range.clone(), at }));
+
+            let mut most = part.bytes;
+            for source in &part.sources {
+                let sharers = sharers[&source.segment.shard(source.position)];
+                let bytes = u64::from(source.file().bytes) / sharers;
+                part.rows += u64::from(source.file().rows) / sharers;
+                part.bytes += bytes;
+                // Should its store be down, another of the segment's has a quarter of what a rebuild needs.
+                let stores = source.segment.stores.iter().cycle().skip(source.position).take(3);
+                let mut live =
+                    stores.filter(|store| map.nodes.get(*store).is_some_and(|node| node.state.is_live()));
+                if let Some(&store) = live.next().filter(|_| bytes > most) {
+                    (part.node, most) = (store, bytes);
+                }
+            }
+            part
+        };
+        Ok(pieces.into_iter().map(plan).collect())
+    }
+}
+
+impl Storage {
+    /// Runs one part of a scan, on any node. It blocks and computes, so poll it on the background runtime.
+    /// Batches have the columns of `options.columns`, in that order (maybe none, but a row count).
+    pub fn scan(
+        self: &Arc<Self>,
+        part: ScanPart,
+        options: Arc<ScanOptions>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        let storage = self.clone();
+        let batches = async move {
+            let mut slices = Vec::new();
+            for batch in storage.read_part(&part, &options).await? {
+                let (rows, batch) = (batch.len(), to_arrow(batch, &options.columns)?);
+                let slice = |start| Ok(batch.slice(start, BATCH_ROWS.min(rows - start)));
+                slices.extend((0..rows).step_by(BATCH_ROWS).map(slice));
+            }
+            Ok::<_, Error>(stream::iter(slices))
+        };
+        stream::once(batches).try_flatten().boxed()
+    }
+
+    async fn read_part(&self, part: &ScanPart, options: &ScanOptions) -> Result<Vec<Batch>> {
+        let ScanOptions { layout, columns, overlay, ordered, .. } = options;
+        let overlay = &overlay[overlay.partition_point(|(key, _)| *key < part.range.start)..];
+        let overlay = &overlay[..overlay.partition_point(|(key, _)| part.range.ends_after(key))];
+        let files: Vec<&File> = part.sources.iter().map(Source::file).collect();
+        let meets = |a: &File, b: &File| a.first <= b.last && b.first <= a.last;
+        let hides_older = |nth: usize| files[..nth].iter().any(|older| meets(older, files[nth]));
+        let needs_merge = part.recent.is_some()
+            || !overlay.is_empty()
+            || (1..files.len()).any(|nth| *ordered || hides_older(nth));
+
+        let stored = part.sources.iter().enumerate().map(|(nth, source)| {
+            // A row that is passed over could not hide the older version of itself.
+            let bounds = if hides_older(nth) { &[][..] } else { &options.bounds };
+            let wanted = Projection { layout, columns, keys: needs_merge, bounds };
+            self.segments.scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
+        });
+        // The large, local file comes last, so that the other requests are under way while it is decoded.
+        let stored = futures::future::try_join_all(stored.rev());
+        let (recent, mut layers) = futures::future::try_join(self.recent(part), stored).await?;
+        layers.reverse();
+        for entries in [&recent[..], overlay].into_iter().filter(|entries| !entries.is_empty()) {
+            layers.push(Batch::from_entries(layout, columns, entries)?);
+        }
+        layers.retain(|layer| !layer.is_empty());
+        if layers.len() < 2 || !needs_merge {
+            layers.iter().map(merge::live).collect()
+        } else if *ordered {
+            Ok(vec![merge::ordered(&layers, false)?])
+        } else {
+            merge::unordered(&layers)
+        }
+    }
+
+    async fn recent(&self, part: &ScanPart) -> Result<Vec<Entry>> {
+        let Some((owner, recent)) = &part.recent else { return Ok(Vec::new()) };
+        let reply = timeout(OWNER_PATIENCE, self.net.call(*owner, Lane::Exchange, recent)).await;
+        let lost = || error!(SYSTEM_ERROR, "node {owner} did not send its latest rows");
+        reply.map_err(|_| lost())?.map_err(|cause| lost().with_detail(cause.to_string()))?
+    }
+}
+
+fn to_arrow(batch: Batch, positions: &[usize]) -> Result<RecordBatch> {
+    let field = |(position, array): (_, &arrow::array::ArrayRef)| {
+        Field::new(format!("c{position}"), array.data_type().clone(), true)
+    };
+    let schema = Schema::new(positions.iter().zip(&batch.columns).map(field).collect::<Vec<_>>());
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.len()));
+    RecordBatch::try_new_with_options(Arc::new(schema), batch.columns, &options).map_err(Error::internal)
+}

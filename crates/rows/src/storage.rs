@@ -1,0 +1,136 @@
+//! What a node's tablets and queries share: caches, limits, and the way to every segment.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_mux::Net;
+use lg_segment::{Cache, Filter, Segments, ShardRef, Weighed};
+use lg_shard::Disk;
+use lg_types::cluster::Control;
+use lg_types::{Host, Key, Result};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use crate::Version;
+use crate::memtable::Memtables;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub row_cache_bytes: u64,
+    pub filter_cache_bytes: u64,
+    /// Past this, flushed memtables are dropped even if a snapshot needs them, which then fails.
+    pub memtable_bytes: u64,
+    /// The values in a full segment, before encoding. A scan works on a quarter of one at a time.
+    pub segment_bytes: usize,
+    /// After this long without a write, a tablet compacts even for a small gain.
+    pub tidy_after: Duration,
+    /// How long a store may be down before its shards are rebuilt elsewhere.
+    /// A segment that lacks two waits a quarter as long.
+    pub rebuild_after: Duration,
+    /// How often stores are asked whether they still have a tablet's shards, if nothing prompts it.
+    pub audit_every: Duration,
+    pub segments: lg_segment::Config,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            row_cache_bytes: 256 << 20,
+            filter_cache_bytes: 256 << 20,
+            memtable_bytes: 1 << 30,
+            segment_bytes: 32 << 20,
+            tidy_after: Duration::from_secs(10),
+            rebuild_after: Duration::from_secs(20),
+            audit_every: Duration::from_secs(60),
+            segments: lg_segment::Config::default(),
+        }
+    }
+}
+
+impl Config {
+    /// Sizes and times at which a few hundred rows reach every path, for tests and simulation.
+    pub fn tiny() -> Config {
+        let second = Duration::from_secs(1);
+        Config {
+            row_cache_bytes: 32 << 10,
+            segment_bytes: 4 << 10,
+            tidy_after: 2 * second,
+            rebuild_after: 4 * second,
+            audit_every: 5 * second,
+            segments: lg_segment::Config {
+                sweep_every: 3 * second,
+                scrub_rest: 3 * second,
+                ..Default::default()
+            },
+            ..Config::default()
+        }
+    }
+}
+
+pub struct Storage {
+    pub(crate) host: Arc<Host>,
+    pub(crate) net: Net,
+    pub(crate) control: Arc<dyn Control>,
+    pub(crate) config: Config,
+    pub(crate) core: Handle,
+    pub(crate) segments: Segments,
+    /// Each key's latest version, by its tablet's lineage. Every write goes through it.
+    pub(crate) rows: Cache<(u64, Key), Version>,
+    pub(crate) filters: Cache<ShardRef, Filter>,
+    pub(crate) memtables: Arc<Memtables>,
+    // Each kind of job has turns of its own, so that none waits behind a less urgent kind.
+    pub(crate) flushes: Semaphore,
+    pub(crate) compactions: Semaphore,
+    pub(crate) repairs: Semaphore,
+    pub(crate) urgent_repairs: Semaphore,
+}
+
+impl Storage {
+    /// Call it on the core runtime. It also serves the shards on `disk`.
+    pub async fn start(
+        host: Arc<Host>,
+        net: Net,
+        disk: Arc<dyn Disk>,
+        control: Arc<dyn Control>,
+        config: Config,
+    ) -> Result<Arc<Storage>> {
+        let memtables = Memtables::serve(host.clone(), &net);
+        let segments =
+            Segments::start(host.clone(), net.clone(), disk, control.clone(), config.segments.clone());
+        Ok(Arc::new(Storage {
+            segments: segments.await?,
+            core: Handle::current(),
+            rows: lg_segment::cache(config.row_cache_bytes, 64),
+            filters: lg_segment::cache(config.filter_cache_bytes, 1),
+            memtables,
+            flushes: Semaphore::new(4),
+            compactions: Semaphore::new(2),
+            repairs: Semaphore::new(1),
+            urgent_repairs: Semaphore::new(3),
+            host,
+            net,
+            control,
+            config,
+        }))
+    }
+
+    /// The size of a full file, which is as much as a scan or a compaction takes from one run at a time.
+    pub(crate) fn file_bytes(&self) -> u64 {
+        (self.config.segment_bytes / lg_shard::coding::DATA) as u64
+    }
+
+    /// Freeing many rows takes too long for the core thread.
+    pub(crate) fn discard(&self, garbage: impl Send + 'static, after: Duration) {
+        let host = self.host.clone();
+        self.core.spawn(async move {
+            tokio::time::sleep(after).await;
+            host.upkeep_runtime().spawn(async { drop(garbage) });
+        });
+    }
+}
+
+impl Weighed for Version {
+    fn bytes(&self) -> usize {
+        160 + self.row.as_ref().map_or(0, |row| row.0.len())
+    }
+}

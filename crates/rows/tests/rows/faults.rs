@@ -1,0 +1,154 @@
+//! Stores that die, stall, fill up, lose their disks or leave.
+
+use lg_rows::{Config, Read, Rows};
+use lg_shard::disk::Image;
+use lg_types::cluster::NodeState;
+use lg_types::{Key, NodeId, SqlState};
+use tokio::time::Instant;
+
+use crate::cluster::{Cluster, SECOND, Table, key};
+
+async fn loaded(seed: u64) -> (Cluster, Table) {
+    let (cluster, mut table) = (Cluster::start(seed, Config::tiny()).await, Table::new());
+    cluster.load((0..800).step_by(2), &mut table).await;
+    cluster.load((0..800).step_by(200), &mut table).await;
+    cluster.settle(4).await;
+    assert_eq!(cluster.trouble(), None);
+    (cluster, table)
+}
+
+/// With nothing in its memtables or the row cache.
+fn reopen(cluster: &Cluster) {
+    let manifest = cluster.with(&Key::default(), |rows| rows.manifest());
+    let reopened = cluster.open(Default::default(), manifest);
+    cluster.with(&Key::default(), |rows| *rows = reopened);
+}
+
+async fn wipe(cluster: &mut Cluster, node: NodeId) {
+    cluster.kill(node);
+    cluster.disks[&node].restore(Image::default());
+    cluster.boot(node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_two_disks_may_be_wiped_again_and_again() {
+    let (mut cluster, table) = loaded(1).await;
+    for pair in (2..8).flat_map(|a| (a + 1..=8).map(move |b| [a, b])) {
+        for node in pair {
+            wipe(&mut cluster, NodeId(node)).await;
+        }
+        assert!(cluster.trouble().is_some());
+        cluster.check(&table).await.unwrap();
+        cluster.settle(3).await;
+        assert_eq!(cluster.trouble(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_of_absent_stores_move_to_spares_most_endangered_first() {
+    let (mut cluster, mut table) = loaded(2).await;
+    cluster.kill(NodeId(2));
+    cluster.kill(NodeId(3));
+    assert!(cluster.trouble().unwrap().contains("no more losses"));
+    cluster.load(1000..1100, &mut table).await;
+    cluster.settle(2).await;
+    assert!(cluster.trouble().unwrap().contains("one more loss"));
+    cluster.settle(4).await;
+    assert_eq!(cluster.trouble(), None);
+    cluster.kill(NodeId(4));
+    cluster.kill(NodeId(5));
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_three_stores_gone_reads_fail_until_they_return() {
+    let (mut cluster, table) = loaded(3).await;
+    [2, 3, 4].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    assert_eq!(cluster.check(&table).await.unwrap_err().state, SqlState::SYSTEM_ERROR);
+    cluster.settle(10).await;
+    assert!(cluster.trouble().unwrap().contains("cannot be read"));
+    for node in [2, 3, 4] {
+        cluster.boot(NodeId(node)).await;
+    }
+    cluster.check(&table).await.unwrap();
+    cluster.settle(3).await;
+    assert_eq!(cluster.trouble(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_paused_stores_cost_a_lookup_milliseconds() {
+    let (cluster, table) = loaded(4).await;
+    reopen(&cluster);
+    cluster.network.pause(NodeId(2));
+    cluster.network.pause(NodeId(3));
+    for (key, values) in table.iter().step_by(7) {
+        let started = Instant::now();
+        assert_eq!(cluster.get(key, None).await.unwrap().row.unwrap().decode().unwrap(), *values);
+        assert!(started.elapsed() < SECOND / 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flipped_bits_are_never_read_and_are_repaired() {
+    let (cluster, table) = loaded(5).await;
+    for round in 0..12 {
+        for node in [1 + round % 8, 1 + (round + 3) % 8] {
+            (0..20).for_each(|_| _ = cluster.disks[&NodeId(node)].corrupt("segments/").unwrap());
+        }
+        // In the other rounds, only a scrub can find them.
+        if round % 2 == 0 {
+            cluster.check(&table).await.unwrap();
+        }
+        cluster.settle(20).await;
+        assert_eq!(cluster.trouble(), None);
+    }
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_needs_six_synced_stores_and_uses_spares() {
+    let (mut cluster, mut table) = loaded(6).await;
+    cluster.disks[&NodeId(2)].set_stalled(true);
+    cluster.disks[&NodeId(3)].set_full(true);
+    cluster.load(1000..1100, &mut table).await;
+
+    cluster.disks[&NodeId(4)].set_stalled(true);
+    cluster.put(1, None);
+    let job = cluster.with(&key(1), Rows::flush).unwrap();
+    assert_eq!(cluster.finish(&key(1), job).await.unwrap_err().state, SqlState::INSUFFICIENT_RESOURCES);
+
+    // A power cut, and two disks lost for good.
+    for node in (2..=8).map(NodeId) {
+        cluster.kill(node);
+        cluster.disks[&node].crash();
+        cluster.disks[&node].set_stalled(false);
+    }
+    for node in (2..=6).map(NodeId) {
+        cluster.boot(node).await;
+    }
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draining_store_is_emptied() {
+    let (cluster, table) = loaded(7).await;
+    cluster.control.set_state(NodeId(5), NodeState::Draining);
+    assert_eq!(cluster.trouble(), None);
+    cluster.settle(5).await;
+    assert!(!cluster.with(&key(0), |rows| rows.stores()).contains(&NodeId(5)));
+    assert_eq!(cluster.disk_bytes(NodeId(5)).await, 0);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn absent_keys_soon_need_no_fetch() {
+    let (cluster, _) = loaded(8).await;
+    reopen(&cluster);
+    for id in (1..800).step_by(4) {
+        assert_eq!(cluster.get(&key(id), None).await.unwrap().row, None);
+    }
+    let is_cold = |&id: &i64| {
+        matches!(cluster.with(&key(id), |rows| rows.get(&key(id), None, None)), Ok(Read::Cold(_)))
+    };
+    assert!((3..1200).step_by(4).filter(is_cold).count() < 10);
+}

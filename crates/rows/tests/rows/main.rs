@@ -1,0 +1,6 @@
+//! Tablets' rows on eight simulated stores.
+
+mod cluster;
+mod faults;
+mod model;
+mod space;

@@ -1,0 +1,87 @@
+//! What ends up on the disks, and how often it is rewritten.
+
+use lg_rows::{Config, Rows};
+use lg_types::cluster::Command;
+use lg_types::{Key, KeyRange, SqlState};
+
+use crate::cluster::{Cluster, SECOND, TABLE, Table, key};
+
+async fn start() -> Cluster {
+    Cluster::start(1, Config { segment_bytes: 1 << 20, ..Config::tiny() }).await
+}
+
+async fn disk_bytes(cluster: &Cluster) -> u64 {
+    futures::future::join_all(cluster.disks.keys().map(|&node| cluster.disk_bytes(node))).await.iter().sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_use_settles_at_one_and_a_half_times_the_live_rows() {
+    let (cluster, mut table) = (start().await, Table::new());
+    cluster.load(0..40_000, &mut table).await;
+    let at = cluster.with(&key(0), |rows| rows.split_key().unwrap()).next();
+    let (left, right) = cluster.with(&key(0), |rows| rows.split(&at));
+    let ranges =
+        [KeyRange { start: Key::default(), end: Some(at.clone()) }, KeyRange { start: at, end: None }];
+    *cluster.tablets.lock() = ranges.into_iter().zip([left, right]).collect();
+    for round in 0..10 {
+        cluster.load((round..40_000).step_by(7), &mut table).await;
+        cluster.settle(1).await;
+    }
+    for id in (0..40_000).step_by(4) {
+        cluster.put(id, None);
+        table.remove(&key(id));
+    }
+    cluster.load(0..0, &mut table).await;
+    cluster.settle(10).await;
+
+    // 100 bytes of text that does not compress, a key, and two small numbers.
+    let encoded = table.len() as f64 * (100 + key(0).len() + 3) as f64;
+    let ratio = disk_bytes(&cluster).await as f64 / encoded;
+    assert!((1.45..1.65).contains(&ratio), "{ratio}");
+    cluster.check(&table).await.unwrap();
+
+    cluster.control.command(Command::DropTable { table: TABLE });
+    drop(std::mem::take(&mut *cluster.tablets.lock()));
+    cluster.settle(2).await;
+    assert_eq!(disk_bytes(&cluster).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_arrive_in_key_order_are_written_once() {
+    let (cluster, mut table) = (start().await, Table::new());
+    for start in (0..40_000).step_by(5000) {
+        cluster.load(start..start + 5000, &mut table).await;
+        // The horizon stays, so nothing is deleted.
+        while let Some(job) = cluster.with(&key(0), |rows| rows.maintain(&cluster.control.map())) {
+            cluster.finish(&key(0), job).await.unwrap();
+        }
+    }
+    assert_eq!(disk_bytes(&cluster).await, cluster.with(&key(0), |rows| rows.manifest().stored_bytes()));
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_jobs_segments_stay_while_it_lives_and_go_when_it_is_dropped() {
+    let cluster = start().await;
+    cluster.put(1, Some(&[lg_value::Value::Int(1)]));
+    let edit = cluster.with(&key(1), Rows::flush).unwrap().run(Vec::new()).await.unwrap();
+    let written = disk_bytes(&cluster).await;
+    tokio::time::sleep(10 * SECOND).await;
+    assert!(written > 0 && disk_bytes(&cluster).await == written);
+    drop(edit);
+    tokio::time::sleep(10 * SECOND).await;
+    assert_eq!(disk_bytes(&cluster).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_needs_too_much_memory_fails() {
+    let (cluster, mut table) =
+        (Cluster::start(1, Config { memtable_bytes: 1000, ..Config::tiny() }).await, Table::new());
+    cluster.load(0..50, &mut table).await;
+    let pinned = cluster.now();
+    cluster.load(0..50, &mut table).await;
+    assert!(cluster.get(&key(1), Some(pinned)).await.is_ok());
+    cluster.with(&key(1), |rows| rows.set_horizon(pinned));
+    assert_eq!(cluster.get(&key(1), Some(pinned)).await.unwrap_err().state, SqlState::SNAPSHOT_TOO_OLD);
+    cluster.check(&table).await.unwrap();
+}

@@ -1,0 +1,210 @@
+//! A node's way to every segment in the cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use arrow::array::{AsArray, BinaryArray, BooleanArray};
+use arrow::buffer::BooleanBuffer;
+use lg_mux::{Lane, Net};
+use lg_shard::Disk;
+use lg_types::cluster::Control;
+use lg_types::{Host, KeyRange, NodeId, Result, Span};
+use lg_value::Layout;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::format::{Bounds, DELETED, FIRST_VALUE, Index, KEY, Pages, Search, from_section};
+use crate::protocol::{Damaged, Lookup, Probe, Released};
+use crate::store::Store;
+use crate::upkeep::Upkeep;
+use crate::{Batch, Cache, ColumnBounds, Config, Filter, Found, Limit, Segment, ShardRef};
+
+/// When stores are slow because they are busy, more rebuilds than this would only make it worse.
+const MAX_HEDGES: usize = 32;
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Segments {
+    pub(crate) host: Arc<Host>,
+    pub(crate) net: Net,
+    pub(crate) control: Arc<dyn Control>,
+    pub(crate) config: Config,
+    pub(crate) store: Arc<Store>,
+    pub(crate) hedges: Semaphore,
+    /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
+    scan_indexes: Cache<ShardRef, Arc<Index>>,
+    damage_reports: Arc<AtomicU64>,
+    _upkeep: JoinSet<()>,
+}
+
+/// What a scan wants of a file.
+#[derive(Clone, Copy)]
+pub struct Projection<'a> {
+    pub layout: &'a Layout,
+    /// Positions in the layout.
+    pub columns: &'a [usize],
+    pub keys: bool,
+    /// Blocks with no row inside these are passed over.
+    pub bounds: &'a [ColumnBounds],
+}
+
+impl Segments {
+    /// Also serves this node's own shards, and looks after them until it is dropped.
+    pub async fn start(
+        host: Arc<Host>,
+        net: Net,
+        disk: Arc<dyn Disk>,
+        control: Arc<dyn Control>,
+        config: Config,
+    ) -> Result<Segments> {
+        let (store, notices) = Store::start(host.clone(), &net, disk, &config).await?;
+        let damage_reports = Arc::new(AtomicU64::new(0));
+        let reports = damage_reports.clone();
+        net.serve(move |_, Damaged, _| _ = reports.fetch_add(1, Relaxed));
+
+        let upkeep = Upkeep {
+            store: store.clone(),
+            net: net.clone(),
+            control: control.clone(),
+            config: config.clone(),
+        };
+        let mut tasks = JoinSet::new();
+        tasks.spawn(async move {
+            let (suspects, sweep) =
+                (upkeep.scrub_suspects(notices.suspects), upkeep.sweep_forever(notices.released));
+            futures::future::join3(upkeep.scrub_forever(), suspects, sweep).await;
+        });
+        let (scan_indexes, hedges) = (crate::cache(config.index_cache_bytes, 4), Semaphore::new(MAX_HEDGES));
+        Ok(Segments {
+            host,
+            net,
+            control,
+            config,
+            store,
+            hedges,
+            scan_indexes,
+            damage_reports,
+            _upkeep: tasks,
+        })
+    }
+
+    pub(crate) fn is_live(&self, store: NodeId) -> bool {
+        self.control.map().nodes.get(&store).is_some_and(|node| node.state.is_live())
+    }
+
+    /// The rows of sorted, disjoint spans in one file. One round trip, unless its store fails.
+    pub async fn lookup(
+        &self,
+        segment: &Segment,
+        file: usize,
+        spans: Vec<Span>,
+        limit: Limit,
+    ) -> Result<Found> {
+        let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
+        let direct = async { self.net.call(segment.stores[file], Lane::Commit, &lookup).await? };
+        let rebuild = || async {
+            let index = match self.store.indexes.get(&lookup.shard) {
+                Some(index) => index,
+                None => {
+                    let bytes = self.rebuild(segment, file, &[lookup.index], Lane::Commit).await?;
+                    let index: Arc<Index> = self.host.blocking(move || from_section(&bytes)).await?;
+                    self.store.indexes.insert(lookup.shard, index.clone());
+                    index
+                }
+            };
+            let search = Search::new(&index, &lookup.spans, limit);
+            let bytes = self.rebuild(segment, file, &search.extents(&index), Lane::Commit).await?;
+            self.host.blocking(move || search.finish(&index, &bytes)).await
+        };
+        self.hedge(segment, file, Lane::Commit, direct, rebuild).await
+    }
+
+    /// A file's rows in `range`. It blocks and computes, so poll it off the core thread.
+    pub async fn scan(
+        &self,
+        segment: &Segment,
+        position: usize,
+        range: &KeyRange,
+        wanted: Projection<'_>,
+        lane: Lane,
+    ) -> Result<Batch> {
+        let (file, shard) = (&segment.files[position], segment.shard(position));
+        let index = match self.scan_indexes.get(&shard) {
+            Some(index) => index,
+            None => {
+                let index: Arc<Index> =
+                    from_section(&self.read(segment, position, &[file.index], lane).await?)?;
+                self.scan_indexes.insert(shard, index.clone());
+                index
+            }
+        };
+        let mut blocks: Vec<usize> = index.blocks_in(range).collect();
+        if !wanted.bounds.is_empty() {
+            let bounds: Bounds = from_section(&self.read(segment, position, &[file.bounds], lane).await?)?;
+            blocks.retain(|&block| bounds.admit(block, wanted.bounds));
+        }
+        if blocks.is_empty() {
+            return Batch::from_entries(wanted.layout, wanted.columns, &[]);
+        }
+
+        let clipped = !file.is_within(range);
+        let mut columns: Vec<usize> = wanted.columns.iter().map(|column| FIRST_VALUE + column).collect();
+        columns.retain(|&column| column < index.columns());
+        columns.extend((wanted.keys || clipped).then_some(KEY));
+        columns.extend((file.deletions > 0).then_some(DELETED));
+        columns.sort_unstable();
+        columns.dedup();
+        let bytes = self.read(segment, position, &index.extents(&blocks, &columns), lane).await?;
+
+        let mut pages = Pages::new(&index, &blocks, &columns, &bytes);
+        if clipped {
+            pages.clip(range)?;
+        }
+        let rows = pages.rows();
+        let keys = match wanted.keys {
+            true => pages.decode(KEY)?.as_binary().clone(),
+            false => BinaryArray::new_null(0),
+        };
+        let deleted = match file.deletions {
+            0 => BooleanArray::new(BooleanBuffer::new_unset(rows), None),
+            _ => pages.decode(DELETED)?.as_boolean().clone(),
+        };
+        let decode = |&column: &usize| match &wanted.layout.columns[column] {
+            _ if FIRST_VALUE + column < index.columns() => pages.decode(FIRST_VALUE + column),
+            added => lg_columns::from_values(&added.ty, std::iter::repeat_n(&added.missing, rows)),
+        };
+        Ok(Batch { keys, deleted, columns: wanted.columns.iter().map(decode).collect::<Result<_>>()? })
+    }
+
+    pub async fn filter(&self, segment: &Segment, file: usize) -> Result<Filter> {
+        from_section(&self.read(segment, file, &[segment.files[file].filter], Lane::Commit).await?)
+    }
+
+    /// Those of `shards` that `store` has lost, or `None` if it does not answer.
+    pub async fn lost(&self, store: NodeId, shards: Vec<ShardRef>) -> Option<Vec<ShardRef>> {
+        let probe = Probe(shards);
+        let sound = timeout(PROBE_PATIENCE, self.net.call(store, Lane::Commit, &probe)).await.ok()?.ok()?;
+        Some(probe.0.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
+    }
+
+    /// Rises whenever a store reports damage to a segment of one of this node's tablets.
+    pub fn damage_reports(&self) -> u64 {
+        self.damage_reports.load(Relaxed)
+    }
+
+    /// Hints to their stores that these segments may no longer be needed there.
+    pub fn release<'a>(&self, segments: impl IntoIterator<Item = &'a Segment>) {
+        let mut by_store: BTreeMap<NodeId, Vec<ShardRef>> = BTreeMap::new();
+        for segment in segments {
+            for (position, store) in segment.stores.into_iter().enumerate() {
+                by_store.entry(store).or_default().push(segment.shard(position));
+            }
+        }
+        for (store, shards) in by_store.into_iter().filter(|(store, _)| self.is_live(*store)) {
+            self.net.notify(store, Lane::Background, &Released(shards));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Turns sorted rows into a segment's six shards.
+
+use std::ops::Range;
+
+use arrow::array::Array;
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use lg_shard::coding::{self, DATA, SHARDS};
+use lg_types::Key;
+use lg_value::Layout;
+
+use super::footer::{self, Chunk};
+use super::index::{Bounds, Index, stored_types};
+use super::page::{Kind, Source, Summary};
+use super::{Filter, KEY, Label, to_section};
+use crate::batch::partition_point;
+use crate::descriptor::Extent;
+use crate::{Batch, File};
+
+/// A lookup reads and decodes one block, and a scan pays a little for each.
+const BLOCK_BYTES: usize = 32 << 10;
+const BLOCK_ROWS: usize = 512;
+
+pub struct Builder {
+    layout: Layout,
+    columns: Vec<Column>,
+    blocks: Vec<Block>,
+    hashes: Vec<u64>,
+    bytes: usize,
+    target_bytes: usize,
+}
+
+struct Column {
+    ty: DataType,
+    bytes: Vec<u8>,
+    pages: Vec<(Range<usize>, Summary)>,
+}
+
+struct Block {
+    first: Key,
+    last: Key,
+    rows: Range<usize>,
+    deletions: usize,
+    bytes: usize,
+    /// The encoded size of all the blocks before it.
+    stored_before: usize,
+}
+
+/// A segment that has not been stored yet.
+pub struct Encoded {
+    pub(crate) bodies: [Bytes; SHARDS],
+    pub(crate) files: Vec<File>,
+    /// One for each file.
+    pub filters: Vec<Filter>,
+}
+
+impl Builder {
+    /// The segment is full once it holds `target_bytes` of values.
+    pub fn new(layout: &Layout, target_bytes: usize) -> Builder {
+        let columns = stored_types(layout).map(|ty| Column { ty, bytes: Vec::new(), pages: Vec::new() });
+        let (layout, columns) = (layout.clone(), columns.collect());
+        Builder { layout, columns, blocks: Vec::new(), hashes: Vec::new(), bytes: 0, target_bytes }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= self.target_bytes
+    }
+
+    /// Adds rows from `start` until the segment is full, and returns where it stopped.
+    /// The batch has keys, above all earlier ones, and every column of the layout.
+    pub fn push(&mut self, batch: &Batch, mut start: usize) -> usize {
+        let arrays = [&batch.keys as &dyn Array, &batch.deleted].into_iter();
+        let sources: Vec<_> =
+            arrays.chain(batch.columns.iter().map(|array| &**array)).map(Source::new).collect();
+        assert_eq!(sources.len(), self.columns.len());
+        let bytes_before = |row| sources.iter().map(|source| source.bytes_before(row)).sum::<usize>();
+        let block_bytes = BLOCK_BYTES.min(self.target_bytes / (2 * DATA));
+
+        while start < batch.len() && !self.is_full() {
+            let before = bytes_before(start);
+            let longest = batch.len().min(start + BLOCK_ROWS);
+            let end = partition_point(start + 1..longest, |end| bytes_before(end) - before < block_bytes);
+            let bytes = bytes_before(end) - before;
+            self.blocks.push(Block {
+                first: batch.keys.value(start).into(),
+                last: batch.keys.value(end - 1).into(),
+                rows: self.hashes.len()..self.hashes.len() + end - start,
+                deletions: batch.deleted.slice(start, end - start).true_count(),
+                bytes,
+                stored_before: self.stored_bytes(),
+            });
+            for (position, (column, source)) in self.columns.iter_mut().zip(&sources).enumerate() {
+                let offset = column.bytes.len();
+                // Every merge and lookup decodes the keys, so they are kept quick rather than small.
+                let summary = source.encode(start..end, position != KEY, &mut column.bytes);
+                column.pages.push((offset..column.bytes.len(), summary));
+            }
+            self.hashes.extend((start..end).map(|row| Filter::hash(batch.keys.value(row))));
+            self.bytes += bytes;
+            start = end;
+        }
+        start
+    }
+
+    fn stored_bytes(&self) -> usize {
+        self.columns.iter().map(|column| column.bytes.len()).sum()
+    }
+
+    /// Shares the blocks evenly among four files, since each parity file is as long as the longest.
+    pub fn finish(self) -> Encoded {
+        let stored = self.stored_bytes();
+        let mut cuts: Vec<usize> = (0..=DATA)
+            .map(|file| self.blocks.partition_point(|block| block.stored_before * DATA < stored * file))
+            .collect();
+        cuts.dedup();
+        let mut encoded = Encoded { bodies: Default::default(), files: Vec::new(), filters: Vec::new() };
+        cuts.windows(2).for_each(|cut| self.write_file(cut[0]..cut[1], &mut encoded));
+        let parity = coding::parity(std::array::from_fn(|position| &encoded.bodies[position][..]));
+        encoded.bodies[DATA..].clone_from_slice(&parity.map(Bytes::from));
+        encoded
+    }
+
+    fn write_file(&self, numbers: Range<usize>, encoded: &mut Encoded) {
+        let blocks = &self.blocks[numbers.clone()];
+        let (first, last) = (&blocks[0], &blocks[blocks.len() - 1]);
+        let rows = first.rows.start..last.rows.end;
+        let mut index = Index {
+            layout: self.layout.clone(),
+            first_keys: blocks.iter().map(|block| block.first.clone()).collect(),
+            rows: blocks.iter().map(|block| block.rows.len() as u16).collect(),
+            offsets: Vec::new(),
+            crcs: Vec::new(),
+        };
+        let (mut chunks, mut bounds) = (Vec::new(), Bounds(Vec::new()));
+        let mut body = Vec::with_capacity(self.stored_bytes() / 3 + 2 * rows.len());
+        for column in &self.columns {
+            let (pages, offset) = (&column.pages[numbers.clone()], Label::BYTES + body.len());
+            for (page, _) in pages {
+                let page = append(&mut body, &column.bytes[page.clone()]);
+                index.offsets.push(page.offset);
+                index.crcs.push(page.crc);
+            }
+            let summaries = pages.iter().map(|(_, summary)| summary);
+            let is_integer = Kind::of(&column.ty) == Kind::Integer;
+            bounds.0.push(is_integer.then(|| summaries.clone().map(|summary| summary.bounds).collect()));
+            let uncompressed_bytes = summaries.map(|summary| summary.uncompressed_bytes).sum();
+            let stored_bytes = Label::BYTES + body.len() - offset;
+            chunks.push(Chunk { ty: &column.ty, offset, stored_bytes, uncompressed_bytes });
+        }
+        index.offsets.push((Label::BYTES + body.len()) as u32);
+
+        let filter = Filter::new(&self.hashes[rows.clone()]);
+        let file = File {
+            first: first.first.clone(),
+            last: last.last.clone(),
+            rows: rows.len() as u32,
+            deletions: blocks.iter().map(|block| block.deletions as u32).sum(),
+            bytes: blocks.iter().map(|block| block.bytes as u32).sum(),
+            index: append(&mut body, &to_section(&index)),
+            filter: append(&mut body, &to_section(&filter)),
+            bounds: append(&mut body, &to_section(&bounds)),
+        };
+        footer::write(&chunks, rows.len(), &mut body);
+        encoded.bodies[encoded.files.len()] = body.into();
+        encoded.files.push(file);
+        encoded.filters.push(filter);
+    }
+}
+
+fn append(body: &mut Vec<u8>, bytes: &[u8]) -> Extent {
+    let extent = Extent::of(Label::BYTES + body.len(), bytes);
+    body.extend_from_slice(bytes);
+    extent
+}

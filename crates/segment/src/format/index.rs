@@ -1,0 +1,151 @@
+//! Finding a file's pages, and decoding chosen rows of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryArray};
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use lg_types::{Key, KeyRange, Result};
+use lg_value::Layout;
+use serde::{Deserialize, Serialize};
+
+use super::page::{Decoder, Scratch};
+use super::{FIRST_VALUE, KEY};
+use crate::descriptor::Extent;
+use crate::{Batch, Weighed};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Index {
+    /// The table as it was when the file was written.
+    pub layout: Layout,
+    /// For each block.
+    pub(super) first_keys: Vec<Key>,
+    pub(super) rows: Vec<u16>,
+    /// For each page, column by column; then where the last one ends.
+    pub(super) offsets: Vec<u32>,
+    pub(super) crcs: Vec<u32>,
+}
+
+/// For each integer column, each block's least and greatest value.
+#[derive(Serialize, Deserialize)]
+pub struct Bounds(pub(super) Vec<Option<Vec<(i64, i64)>>>);
+
+/// `min <= column <= max`, for a column that Arrow holds as an integer (dates, times and decimals too).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ColumnBounds {
+    pub column: usize,
+    pub min: i64,
+    pub max: i64,
+}
+
+pub(super) fn stored_types(layout: &Layout) -> impl Iterator<Item = DataType> + '_ {
+    let values = layout.columns.iter().map(|column| lg_columns::data_type(&column.ty));
+    [DataType::Binary, DataType::Boolean].into_iter().chain(values)
+}
+
+impl Index {
+    pub fn columns(&self) -> usize {
+        FIRST_VALUE + self.layout.columns.len()
+    }
+
+    /// The blocks that may hold keys of `range`.
+    pub fn blocks_in(&self, range: &KeyRange) -> Range<usize> {
+        let start = self.first_keys.partition_point(|first| *first <= range.start).saturating_sub(1);
+        start..self.first_keys.partition_point(|first| range.ends_after(first))
+    }
+
+    /// The pages of these blocks in these columns. Both ascend, so the extents do too.
+    pub fn extents(&self, blocks: &[usize], columns: &[usize]) -> Vec<Extent> {
+        let mut extents = Vec::with_capacity(blocks.len() * columns.len());
+        for column in columns {
+            extents.extend(blocks.iter().map(|block| {
+                let page = column * self.rows.len() + block;
+                let offset = self.offsets[page];
+                Extent { offset, len: self.offsets[page + 1] - offset, crc: self.crcs[page] }
+            }));
+        }
+        extents
+    }
+}
+
+impl Weighed for Arc<Index> {
+    fn bytes(&self) -> usize {
+        let keys: usize = self.first_keys.iter().map(|key| size_of::<Key>() + key.len()).sum();
+        keys + 8 * self.crcs.len() + 128 * self.columns()
+    }
+}
+
+impl Bounds {
+    pub fn admit(&self, block: usize, wanted: &[ColumnBounds]) -> bool {
+        wanted.iter().all(|wanted| match self.0.get(FIRST_VALUE + wanted.column) {
+            Some(Some(blocks)) => blocks[block].0 <= wanted.max && wanted.min <= blocks[block].1,
+            _ => true,
+        })
+    }
+}
+
+/// Pages that have been read, and for each of their blocks the rows that are wanted.
+pub(crate) struct Pages<'a> {
+    index: &'a Index,
+    blocks: &'a [usize],
+    columns: &'a [usize],
+    pages: Vec<&'a [u8]>,
+    /// Ascending ranges. At first, every row.
+    pub(super) wanted: Vec<Vec<Range<usize>>>,
+    scratch: Scratch,
+}
+
+impl<'a> Pages<'a> {
+    /// `bytes` are [`Index::extents`] of the same blocks and columns.
+    pub fn new(index: &'a Index, blocks: &'a [usize], columns: &'a [usize], bytes: &'a Bytes) -> Pages<'a> {
+        let mut rest = &bytes[..];
+        let extents = index.extents(blocks, columns);
+        let pages = extents.iter().filter_map(|extent| rest.split_off(..extent.len as usize)).collect();
+        let every_row = |&block: &usize| std::iter::once(0..index.rows[block].into()).collect();
+        let wanted = blocks.iter().map(every_row).collect();
+        Pages { index, blocks, columns, pages, wanted, scratch: Scratch::default() }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.wanted.iter().flatten().map(Range::len).sum()
+    }
+
+    /// Drops the rows outside `range`, which only the outer blocks can have. Needs the key column.
+    pub fn clip(&mut self, range: &KeyRange) -> Result<()> {
+        for nth in [0, self.blocks.len() - 1] {
+            self.wanted[nth] = vec![rows_in(&self.keys(nth)?, range)];
+        }
+        Ok(())
+    }
+
+    /// All the keys of the `nth` block that was read.
+    pub(super) fn keys(&mut self, nth: usize) -> Result<BinaryArray> {
+        assert_eq!(self.columns[0], KEY);
+        let rows = 0..self.index.rows[self.blocks[nth]].into();
+        let mut decoder = Decoder::new(DataType::Binary, rows.len());
+        decoder.append(self.pages[nth], &[rows], &mut self.scratch)?;
+        Ok(decoder.finish()?.as_binary().clone())
+    }
+
+    /// The wanted rows of one of the columns that were read.
+    pub fn decode(&mut self, column: usize) -> Result<ArrayRef> {
+        let ty = stored_types(&self.index.layout).nth(column).expect("the file has this column");
+        let nth = self.columns.binary_search(&column).expect("the column was read");
+        let pages = &self.pages[nth * self.blocks.len()..][..self.blocks.len()];
+        let mut decoder = Decoder::new(ty, self.rows());
+        if pages.len() > 2 {
+            decoder.reserve(pages.iter().copied());
+        }
+        for (page, wanted) in pages.iter().zip(&self.wanted).filter(|(_, wanted)| !wanted.is_empty()) {
+            decoder.append(page, wanted, &mut self.scratch)?;
+        }
+        decoder.finish()
+    }
+}
+
+pub(super) fn rows_in(keys: &BinaryArray, range: &KeyRange) -> Range<usize> {
+    let start = Batch::seek(keys, &range.start);
+    let end = range.end.as_ref().map_or(keys.value_offsets().len() - 1, |end| Batch::seek(keys, end));
+    start..end.max(start)
+}

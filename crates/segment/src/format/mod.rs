@@ -1,0 +1,52 @@
+//! The bytes of a segment, free of I/O.
+//!
+//! The data files are Parquet, but only a small part of it, written and read here: a general reader
+//! spends more time setting up than a lookup may take in all. Rows are cut into small *blocks*, and each
+//! block has one page in every column, so a lookup decodes one block and a scan reads whole columns.
+
+mod builder;
+mod delta;
+mod filter;
+mod footer;
+mod index;
+mod label;
+mod lookup;
+mod page;
+#[cfg(test)]
+mod tests;
+mod thrift;
+
+pub use builder::{Builder, Encoded};
+pub use filter::Filter;
+pub use index::ColumnBounds;
+pub(crate) use index::{Bounds, Index, Pages};
+pub(crate) use label::Label;
+pub(crate) use lookup::Search;
+pub use lookup::{Found, Limit};
+
+use lg_types::{Result, error};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A file's columns are the key, the deletion flag, and then the table's.
+pub(crate) const KEY: usize = 0;
+pub(crate) const DELETED: usize = 1;
+pub(crate) const FIRST_VALUE: usize = 2;
+
+const VERSION: u8 = 1;
+
+/// Encodes a part of a file that is ours, not Parquet's.
+fn to_section(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![VERSION]).expect("a vector takes any section")
+}
+
+pub(crate) fn from_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((VERSION, rest)) => postcard::from_bytes(rest),
+        Ok((version, _)) => {
+            return Err(error!(DATA_CORRUPTED, "segment format version {version} is unknown"));
+        }
+        Err(error) => Err(error),
+    }
+    .map_err(|cause| error!(DATA_CORRUPTED, "a segment cannot be decoded: {cause}"))
+}

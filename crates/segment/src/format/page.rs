@@ -1,0 +1,339 @@
+//! One block of one column, as a Parquet version 2 data page.
+//!
+//! A page's checksum is verified before it is decoded, so the decoder trusts its input.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::{BooleanBuffer, Buffer, OffsetBuffer};
+use arrow::datatypes::*;
+use lg_types::{Error, Result, error};
+
+use super::{delta, thrift};
+
+const DATA_PAGE_V2: usize = 3;
+
+/// Shorter values take longer to decompress than to read.
+const LEAST_COMPRESSED_BYTES: usize = 128;
+
+/// How a column's values are stored.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    /// Whatever fits a 64-bit integer.
+    Integer,
+    /// Arrow's own bytes, this many a value.
+    Fixed(usize),
+    Bytes,
+}
+
+impl Kind {
+    pub fn of(ty: &DataType) -> Kind {
+        match *ty {
+            DataType::Utf8 | DataType::Binary => Kind::Bytes,
+            DataType::Float32 => Kind::Fixed(4),
+            DataType::Float64 => Kind::Fixed(8),
+            DataType::Decimal128(19.., _) => Kind::Fixed(16),
+            DataType::FixedSizeBinary(width) => Kind::Fixed(width as usize),
+            _ => Kind::Integer,
+        }
+    }
+
+    /// Parquet's number for the encoding.
+    pub fn encoding(self) -> usize {
+        match self {
+            Kind::Fixed(_) => 0,
+            Kind::Integer => 5,
+            Kind::Bytes => 6,
+        }
+    }
+}
+
+/// A column that is being written.
+pub struct Source(ArrayData);
+
+/// What [`Source::encode`] learned about a page.
+pub struct Summary {
+    pub uncompressed_bytes: usize,
+    /// The least and greatest value of an integer column.
+    pub bounds: (i64, i64),
+}
+
+impl Source {
+    pub fn new(array: &dyn Array) -> Source {
+        Source(array.to_data())
+    }
+
+    /// The size of the first `rows` values.
+    pub fn bytes_before(&self, rows: usize) -> usize {
+        match Kind::of(self.0.data_type()) {
+            Kind::Bytes => self.0.buffer::<i32>(0)[rows] as usize + rows,
+            Kind::Fixed(width) => width * rows,
+            Kind::Integer => self.0.data_type().primitive_width().unwrap_or(1).min(8) * rows,
+        }
+    }
+
+    pub fn encode(&self, rows: Range<usize>, compress: bool, out: &mut Vec<u8>) -> Summary {
+        let kind = Kind::of(self.0.data_type());
+        let present: Vec<usize> = rows.clone().filter(|&row| self.0.is_valid(row)).collect();
+        let mut levels = Vec::new();
+        if present.len() == rows.len() {
+            thrift::put_varint(&mut levels, (rows.len() << 1) as u64);
+            levels.push(1);
+        } else {
+            let bits: BooleanBuffer = rows.clone().map(|row| self.0.is_valid(row)).collect();
+            thrift::put_varint(&mut levels, (rows.len().div_ceil(8) << 1 | 1) as u64);
+            levels.extend_from_slice(&bits.values()[..rows.len().div_ceil(8)]);
+        }
+
+        let mut values = Vec::with_capacity(self.bytes_before(rows.end) - self.bytes_before(rows.start) + 64);
+        let mut bounds = (i64::MAX, i64::MIN);
+        match kind {
+            Kind::Integer => {
+                let numbers = self.integers(&present);
+                bounds = numbers.iter().fold(bounds, |(least, most), &n| (least.min(n), most.max(n)));
+                delta::encode(&numbers, &mut values);
+            }
+            Kind::Fixed(width) => {
+                let bytes = &self.0.buffers()[0][self.0.offset() * width..];
+                present.iter().for_each(|row| values.extend_from_slice(&bytes[row * width..][..width]));
+            }
+            Kind::Bytes => {
+                let (offsets, bytes) = (self.0.buffer::<i32>(0), &self.0.buffers()[1]);
+                let span = |&row: &usize| offsets[row] as usize..offsets[row + 1] as usize;
+                let lengths: Vec<i64> = present.iter().map(|row| span(row).len() as i64).collect();
+                delta::encode(&lengths, &mut values);
+                present.iter().for_each(|row| values.extend_from_slice(&bytes[span(row)]));
+            }
+        }
+
+        let worth_trying = compress && kind != Kind::Integer && values.len() >= LEAST_COMPRESSED_BYTES;
+        let compressed = worth_trying.then(|| lz4_flex::block::compress(&values));
+        let compressed = compressed.filter(|compressed| compressed.len() <= values.len() * 3 / 4);
+        let stored = compressed.as_ref().unwrap_or(&values);
+        let start = out.len();
+        thrift::put_struct(out, |page| {
+            page.i32(1, DATA_PAGE_V2);
+            page.i32(2, levels.len() + values.len());
+            page.i32(3, levels.len() + stored.len());
+            page.nested(8, |data| {
+                let nulls = rows.len() - present.len();
+                let numbers = [rows.len(), nulls, rows.len(), kind.encoding(), levels.len(), 0];
+                (1..).zip(numbers).for_each(|(id, number)| data.i32(id, number));
+                data.flag(7, compressed.is_some());
+            });
+        });
+        out.extend_from_slice(&levels);
+        let uncompressed_bytes = out.len() - start + values.len();
+        out.extend_from_slice(stored);
+        Summary { uncompressed_bytes, bounds }
+    }
+
+    fn integers(&self, rows: &[usize]) -> Vec<i64> {
+        fn gather<T: ArrowNativeType>(
+            data: &ArrayData,
+            rows: &[usize],
+            widen: impl Fn(T) -> i64,
+        ) -> Vec<i64> {
+            let values = data.buffer::<T>(0);
+            rows.iter().map(|&row| widen(values[row])).collect()
+        }
+        match self.0.data_type().primitive_width() {
+            Some(2) => gather::<i16>(&self.0, rows, i64::from),
+            Some(4) => gather::<i32>(&self.0, rows, i64::from),
+            Some(8) => gather::<i64>(&self.0, rows, |n| n),
+            Some(_) => gather::<i128>(&self.0, rows, |n| n as i64),
+            None => rows.iter().map(|row| bit(&self.0.buffers()[0], self.0.offset() + row).into()).collect(),
+        }
+    }
+}
+
+fn bit(bits: &[u8], position: usize) -> bool {
+    bits[position / 8] >> (position % 8) & 1 == 1
+}
+
+/// Buffers that successive pages reuse.
+#[derive(Default)]
+pub struct Scratch {
+    numbers: Vec<i64>,
+    decompressed: Vec<u8>,
+}
+
+/// Gathers chosen rows of successive pages into one array.
+pub struct Decoder {
+    ty: DataType,
+    kind: Kind,
+    nulls: NullBufferBuilder,
+    integers: Vec<i64>,
+    offsets: Vec<i32>,
+    bytes: Vec<u8>,
+}
+
+impl Decoder {
+    pub fn new(ty: DataType, rows: usize) -> Decoder {
+        let kind = Kind::of(&ty);
+        let (mut integers, mut offsets, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
+        match kind {
+            Kind::Integer => integers.reserve_exact(rows),
+            Kind::Fixed(width) => bytes.reserve_exact(rows * width),
+            Kind::Bytes => {
+                offsets.reserve_exact(rows + 1);
+                offsets.push(0);
+            }
+        }
+        Decoder { ty, kind, nulls: NullBufferBuilder::new(rows), integers, offsets, bytes }
+    }
+
+    /// Makes room for all the values of these pages, which saves growing step by step.
+    pub fn reserve<'a>(&mut self, pages: impl Iterator<Item = &'a [u8]>) {
+        if self.kind == Kind::Bytes {
+            self.bytes.reserve_exact(pages.map(|page| Header::split(page).0.values_bytes).sum());
+        }
+    }
+
+    /// Appends these rows of `page`. The ranges ascend.
+    pub fn append(&mut self, page: &[u8], ranges: &[Range<usize>], scratch: &mut Scratch) -> Result<()> {
+        let (header, mut levels, mut values) = Header::split(page);
+        if header.compressed {
+            let Scratch { decompressed, .. } = scratch;
+            decompressed.resize(decompressed.len().max(header.values_bytes), 0);
+            let len = lz4_flex::block::decompress_into(values, decompressed).map_err(Error::internal)?;
+            values = &decompressed[..len];
+        }
+        let wanted = ranges.last().map_or(0, |last| last.end).min(header.present);
+        if !matches!(self.kind, Kind::Fixed(_)) {
+            values = delta::decode(values, wanted, &mut scratch.numbers);
+        }
+        let mut cursor = Cursor { numbers: &scratch.numbers, bytes: values, next: 0 };
+
+        if header.present == header.rows {
+            for range in ranges {
+                cursor.take(self.kind, range.start - cursor.next);
+                self.append_values(&mut cursor, range.len());
+                self.nulls.append_n_non_nulls(range.len());
+            }
+            return Ok(());
+        }
+        thrift::take_varint(&mut levels);
+        let mut row = 0;
+        for range in ranges {
+            cursor.take(self.kind, (row..range.start).filter(|&row| bit(levels, row)).count());
+            row = range.start;
+            while row < range.end {
+                let present = bit(levels, row);
+                let run = (row..range.end).take_while(|&row| bit(levels, row) == present).count();
+                if present {
+                    self.append_values(&mut cursor, run);
+                    self.nulls.append_n_non_nulls(run);
+                } else {
+                    self.append_nulls(run);
+                }
+                row += run;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn append_values(&mut self, cursor: &mut Cursor, count: usize) {
+        let (numbers, bytes) = cursor.take(self.kind, count);
+        match self.kind {
+            Kind::Integer => self.integers.extend_from_slice(numbers),
+            Kind::Fixed(_) => {}
+            Kind::Bytes => {
+                let mut end = self.bytes.len() as i32;
+                self.offsets.extend(numbers.iter().map(|&length| {
+                    end = end.wrapping_add(length as i32);
+                    end
+                }));
+            }
+        }
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    fn append_nulls(&mut self, count: usize) {
+        self.nulls.append_n_nulls(count);
+        match self.kind {
+            Kind::Integer => self.integers.resize(self.integers.len() + count, 0),
+            Kind::Fixed(width) => self.bytes.resize(self.bytes.len() + count * width, 0),
+            Kind::Bytes => self.offsets.resize(self.offsets.len() + count, self.bytes.len() as i32),
+        }
+    }
+
+    pub fn finish(self) -> Result<ArrayRef> {
+        let Decoder { ty, kind, mut nulls, integers, offsets, bytes } = self;
+        if i32::try_from(bytes.len()).is_err() {
+            return Err(error!(LIMIT_EXCEEDED, "neighbouring rows hold over 2 GiB in one column"));
+        }
+        let (rows, nulls) = (nulls.len(), nulls.finish());
+        let narrowed = integers.iter().copied();
+        let values = match (kind, ty.primitive_width()) {
+            (Kind::Bytes, _) => {
+                let offsets = OffsetBuffer::new(offsets.into());
+                let binary = BinaryArray::try_new(offsets, bytes.into(), nulls).map_err(Error::internal)?;
+                return Ok(match ty {
+                    DataType::Utf8 => {
+                        Arc::new(StringArray::try_from_binary(binary).map_err(Error::internal)?)
+                    }
+                    _ => Arc::new(binary),
+                });
+            }
+            (Kind::Fixed(_), _) => Buffer::from(bytes),
+            (_, None) => BooleanBuffer::collect_bool(rows, |row| integers[row] != 0).into_inner(),
+            (_, Some(2)) => narrowed.map(|n| n as i16).collect::<Vec<_>>().into(),
+            (_, Some(4)) => narrowed.map(|n| n as i32).collect::<Vec<_>>().into(),
+            (_, Some(8)) => integers.into(),
+            (_, Some(_)) => narrowed.map(i128::from).collect::<Vec<_>>().into(),
+        };
+        let data = ArrayData::builder(ty).len(rows).add_buffer(values).nulls(nulls).align_buffers(true);
+        Ok(make_array(data.build().map_err(Error::internal)?))
+    }
+}
+
+struct Header {
+    rows: usize,
+    /// The rows that are not null.
+    present: usize,
+    /// Uncompressed.
+    values_bytes: usize,
+    compressed: bool,
+}
+
+impl Header {
+    /// A page's header, definition levels and values, as [`Source::encode`] wrote them.
+    #[inline]
+    fn split(mut page: &[u8]) -> (Header, &[u8], &[u8]) {
+        let [_, uncompressed, _] = [(); 3].map(|()| thrift::take_number(&mut page));
+        page = &page[1..];
+        let [rows, nulls, _, _, levels, _] = [(); 6].map(|()| thrift::take_number(&mut page));
+        let compressed = thrift::take_flag(&mut page);
+        let header = Header { rows, present: rows - nulls, values_bytes: uncompressed - levels, compressed };
+        // Two structs end here.
+        let (levels, values) = page[2..].split_at(levels);
+        (header, levels, values)
+    }
+}
+
+/// Walks the values of a page that are not null.
+struct Cursor<'a> {
+    /// Integers, or the lengths of byte strings.
+    numbers: &'a [i64],
+    bytes: &'a [u8],
+    next: usize,
+}
+
+impl<'a> Cursor<'a> {
+    #[inline]
+    fn take(&mut self, kind: Kind, count: usize) -> (&'a [i64], &'a [u8]) {
+        let taken = self.next..self.next + count;
+        self.next += count;
+        let (numbers, len) = match kind {
+            Kind::Integer => (&self.numbers[taken], 0),
+            Kind::Fixed(width) => (&[][..], count * width),
+            Kind::Bytes => (&self.numbers[taken.clone()], self.numbers[taken].iter().sum::<i64>() as usize),
+        };
+        let bytes;
+        (bytes, self.bytes) = self.bytes.split_at(len);
+        (numbers, bytes)
+    }
+}

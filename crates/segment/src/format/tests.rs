@@ -1,0 +1,170 @@
+use std::collections::BTreeMap;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::{cast, concat_batches};
+use arrow::datatypes::{DataType, Decimal128Type};
+use bytes::Bytes;
+use lg_shard::coding::SHARDS;
+use lg_types::{Key, KeyRange, NodeId, Span, SqlState, TableId};
+use lg_value::{BigDecimal, Column, Layout, Row, Type, Value};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+use super::*;
+use crate::descriptor::Extent;
+use crate::{Batch, Entry, Segment, SegmentId};
+
+fn layout() -> Layout {
+    use Type::*;
+    let numerics = [Numeric(Some((12, 2))), Numeric(Some((30, 2))), Numeric(None)];
+    let types = [Bool, Int2, Int4, Int8, Float4, Float8, Text, Text, Bytea, Uuid, Date, Time, TimestampTz];
+    let columns = types.into_iter().chain(numerics).map(|ty| Column { ty, missing: Value::Null }).collect();
+    Layout { version: 1, columns, key: vec![3], require_lease: false }
+}
+
+fn random_row(rng: &mut fastrand::Rng, null_percent: u8, bits: u32) -> Row {
+    let numeric = |digits: i128| Value::Numeric(Box::new(BigDecimal::new(digits.into(), 2)));
+    let values = [
+        Value::Bool(rng.bool()),
+        Value::Int(rng.i16(..).into()),
+        Value::Int(rng.i32(..).into()),
+        Value::Int(rng.i64(..) >> (64 - bits)),
+        Value::Float(rng.f32().into()),
+        Value::Float(rng.f64()),
+        Value::Text(["loaded", "in transit", "", "égaré"][rng.usize(..4)].into()),
+        Value::Text((0..rng.usize(..40)).map(|_| rng.char(..)).filter(|&c| c != '\0').collect()),
+        Value::Bytes((0..rng.usize(..9)).map(|_| rng.u8(..)).collect()),
+        Value::Uuid(rng.u128(..).to_le_bytes()),
+        Value::Date(rng.i32(-9999..9999)),
+        Value::Time(rng.i64(0..86_400_000_000)),
+        Value::Timestamp(rng.i64(..) >> 10),
+        numeric(rng.i32(..).into()),
+        numeric(rng.i128(..) >> 32),
+        numeric(rng.i128(..)),
+    ];
+    Row::encode(&values.map(|value| if rng.u8(..100) < null_percent { Value::Null } else { value }))
+}
+
+fn key(number: u32) -> Key {
+    number.to_be_bytes()[..].into()
+}
+
+/// Even keys only. The seed also sets how wide the integers are, and how many values are null.
+fn random_entries(seed: u64) -> Vec<Entry> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let (null_percent, bits) = ([0, 20, 0, 100][seed as usize % 4], 1 + seed as u32 % 64);
+    let rows = [1, 33, 129, 700, 3000][seed as usize % 5];
+    let is_deleted = |number: u32| seed.is_multiple_of(3) && number.is_multiple_of(7);
+    (0..rows)
+        .map(|n| (key(2 * n), Some(random_row(&mut rng, null_percent, bits)).filter(|_| !is_deleted(n))))
+        .collect()
+}
+
+fn to_batch(entries: &[Entry]) -> Batch {
+    Batch::from_entries(&layout(), &Vec::from_iter(0..layout().columns.len()), entries).unwrap()
+}
+
+/// Each data file as it is on disk.
+fn files(entries: &[Entry]) -> (Encoded, Vec<Bytes>) {
+    let mut builder = Builder::new(&layout(), 32 << 20);
+    assert_eq!(builder.push(&to_batch(entries), 0), entries.len());
+    let encoded = builder.finish();
+    let bodies = encoded.bodies.each_ref().map(|body| Extent::of(Label::BYTES, body));
+    let files = encoded.files.as_slice().into();
+    let segment = Segment { id: SegmentId(1), table: TableId(2), stores: [NodeId(1); SHARDS], bodies, files };
+    let file = |position| [&Label::encode(&segment, position), &encoded.bodies[position][..]].concat().into();
+    let files = (0..encoded.files.len()).map(file).collect();
+    (encoded, files)
+}
+
+fn read(file: &Bytes, extents: &[Extent]) -> Bytes {
+    let ranges = Extent::ranges(extents).into_iter();
+    let bytes: Bytes =
+        ranges.flat_map(|range| file.slice(range.start as usize..range.end as usize)).collect();
+    assert!(Extent::verify(extents, &bytes));
+    bytes
+}
+
+#[test]
+fn an_independent_parquet_reader_finds_the_same_values() {
+    for seed in 0..64 {
+        let entries = random_entries(seed);
+        let read = |file| ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap();
+        let batches: Vec<_> = files(&entries).1.into_iter().flat_map(read).map(Result::unwrap).collect();
+        let theirs = concat_batches(&batches[0].schema(), &batches).unwrap();
+        let Batch { keys, deleted, columns } = to_batch(&entries);
+        let ours =
+            [std::sync::Arc::new(keys) as ArrayRef, std::sync::Arc::new(deleted)].into_iter().chain(columns);
+        assert_eq!(theirs.num_columns(), 18);
+        for (ours, theirs) in ours.zip(theirs.columns()) {
+            if let DataType::Decimal128(19.., _) = ours.data_type() {
+                let number = |bytes: &[u8]| i128::from_le_bytes(bytes.try_into().unwrap());
+                let theirs = theirs.as_fixed_size_binary().iter().map(|bytes| bytes.map(number));
+                assert!(theirs.eq(ours.as_primitive::<Decimal128Type>()), "seed {seed}");
+            } else {
+                assert_eq!(&cast(&ours, theirs.data_type()).unwrap(), theirs, "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn lookups_page_through_exactly_the_rows_of_their_spans() {
+    for seed in 0..64 {
+        let (entries, mut rng) = (random_entries(seed), fastrand::Rng::with_seed(seed));
+        let (encoded, files) = files(&entries);
+        let mut edges: Vec<u32> = (0..40).map(|_| rng.u32(..2 * entries.len() as u32 + 3)).collect();
+        edges.sort();
+        edges.dedup();
+        let span = |&[start, end]: &[u32; 2]| match rng.bool() {
+            true => Span::Key(key(start)),
+            false => Span::Range(KeyRange { start: key(start), end: Some(key(end)) }),
+        };
+        let spans: Vec<Span> = edges.as_chunks().0.iter().map(span).collect();
+        let limit = Limit { rows: rng.usize(1..200), bytes: rng.usize(..50_000), reverse: rng.bool() };
+
+        let mut found = BTreeMap::new();
+        for (descriptor, file) in encoded.files.iter().zip(&files) {
+            let index: Index = from_section(&read(file, &[descriptor.index])).unwrap();
+            let mut rest = Some(KeyRange::default());
+            while let Some(range) = rest {
+                let spans: Vec<_> = spans.iter().filter_map(|span| span.clip(&range)).collect();
+                let search = Search::new(&index, &spans, limit);
+                let bytes = read(file, &search.extents(&index));
+                let page = search.finish(&index, &bytes).unwrap();
+                assert!(page.entries.len() <= limit.rows);
+                page.entries.into_iter().for_each(|(key, row)| assert!(found.insert(key, row).is_none()));
+                rest = page.rest;
+            }
+        }
+        let expected = entries.into_iter().filter(|(key, _)| spans.iter().any(|span| span.contains(key)));
+        assert!(expected.eq(found), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_filter_admits_its_keys_and_few_others() {
+    let hash = |number| Filter::hash(&key(number));
+    let filter = Filter::new(&Vec::from_iter((0..10_000).map(|n| hash(2 * n))));
+    assert!((0..10_000).all(|n| filter.may_contain(hash(2 * n))));
+    assert!((0..10_000).filter(|n| filter.may_contain(hash(2 * n + 1))).count() < 200);
+}
+
+#[test]
+fn a_label_holds_the_longest_keys_and_notices_damage() {
+    let entries = [1, 255].map(|byte| (Key::from(&[byte; 5000][..]), None));
+    let file = files(&entries).1.remove(0);
+    let range = Label::decode(&file[..Label::BYTES]).unwrap().range;
+    assert!(entries.iter().all(|(key, _)| range.contains(key)));
+    let mut damaged = file[..Label::BYTES].to_vec();
+    damaged[20] ^= 1;
+    assert!(Label::decode(&damaged).is_err());
+}
+
+#[test]
+fn an_unknown_version_is_refused() {
+    let error = from_section::<Filter>(&[VERSION + 1, 0]).unwrap_err();
+    assert_eq!(
+        (error.state, &*error.message),
+        (SqlState::DATA_CORRUPTED, "segment format version 2 is unknown")
+    );
+}

@@ -1,0 +1,80 @@
+//! What nodes say to each other about segments.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lg_mux::{Call, Open};
+use lg_types::{Result, Span, TableId, TabletId};
+use serde::{Deserialize, Serialize};
+
+use crate::descriptor::Extent;
+use crate::{Found, Limit, ShardRef};
+
+macro_rules! calls {
+    ($($method:literal $call:ty => $reply:ty,)*) => {
+        $(impl Call for $call {
+            const METHOD: u16 = $method;
+            type Reply = $reply;
+        })*
+    };
+}
+
+calls! {
+    0x301 Read => Result<Bytes>,
+    0x302 Lookup => Result<Found>,
+    0x303 Probe => Vec<bool>,
+    0x304 Suspect => (),
+    0x305 Released => (),
+    0x306 InUse => Option<Vec<bool>>,
+    0x307 Damaged => (),
+}
+
+/// Streams a shard to a store, which ends its side of the stream once the file is durable.
+#[derive(Serialize, Deserialize)]
+pub struct Put {
+    pub table: TableId,
+    pub shard: ShardRef,
+}
+
+impl Open for Put {
+    const METHOD: u16 = 0x300;
+}
+
+/// Raw bytes of a shard, end to end. The caller checks them.
+#[derive(Serialize, Deserialize)]
+pub struct Read {
+    pub shard: ShardRef,
+    pub ranges: Vec<Range<u64>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Lookup {
+    pub shard: ShardRef,
+    pub index: Extent,
+    pub spans: Vec<Span>,
+    pub limit: Limit,
+}
+
+/// Does the store have each of these, with no damage that it knows of?
+#[derive(Serialize, Deserialize)]
+pub struct Probe(pub Vec<ShardRef>);
+
+/// Bytes of this shard failed a reader's check, so the store should scrub it now.
+#[derive(Serialize, Deserialize)]
+pub struct Suspect(pub ShardRef);
+
+/// A tablet has let go of these, so the store should soon ask whether anyone needs them.
+#[derive(Serialize, Deserialize)]
+pub struct Released(pub Vec<ShardRef>);
+
+/// A store asks which of its files a tablet still needs. The owner answers with authority, or `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InUse {
+    pub table: TableId,
+    pub tablet: TabletId,
+    pub shards: Vec<ShardRef>,
+}
+
+/// A store found damage in a file of one of the receiver's tablets.
+#[derive(Serialize, Deserialize)]
+pub struct Damaged;

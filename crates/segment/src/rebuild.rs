@@ -1,0 +1,199 @@
+//! Reading bytes of a shard: from its store, or else from the same bytes of four other shards.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use lg_mux::Lane;
+use lg_shard::coding::{self, DATA, SHARDS};
+use lg_types::{Error, Result, error};
+use tokio::time::{sleep, timeout};
+
+use crate::descriptor::Extent;
+use crate::protocol::{Read, Suspect};
+use crate::store::checksum_error;
+use crate::{Segment, Segments};
+
+/// Bulk reads queue behind shuffles, and a rebuild moves four times their bytes, so they hedge late.
+const BULK_HEDGE: Duration = Duration::from_secs(2);
+const BULK_PATIENCE: Duration = Duration::from_secs(30);
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Segments {
+    /// The checked bytes of ascending extents, end to end.
+    ///
+    /// On a bulk lane this blocks and computes, so it must be polled off the core thread.
+    pub(crate) async fn read(
+        &self,
+        segment: &Segment,
+        position: usize,
+        extents: &[Extent],
+        lane: Lane,
+    ) -> Result<Bytes> {
+        let direct = async {
+            let bytes = self.read_raw(segment, position, &Extent::ranges(extents), lane).await?;
+            if !Extent::verify(extents, &bytes) {
+                self.net.notify(segment.stores[position], Lane::Commit, &Suspect(segment.shard(position)));
+                return Err(checksum_error());
+            }
+            Ok(bytes)
+        };
+        self.hedge(segment, position, lane, direct, || self.rebuild(segment, position, extents, lane)).await
+    }
+
+    /// Asks the shard's store, and starts `rebuild` too if that store is down, fails or is slow.
+    pub(crate) async fn hedge<T, F: Future<Output = Result<T>>>(
+        &self,
+        segment: &Segment,
+        position: usize,
+        lane: Lane,
+        direct: impl Future<Output = Result<T>>,
+        rebuild: impl FnOnce() -> F,
+    ) -> Result<T> {
+        let patience = if lane == Lane::Commit { LOOKUP_PATIENCE } else { BULK_PATIENCE };
+        // Boxed, so that the common case does not carry its size.
+        let rebuild = || Box::pin(rebuild());
+        let attempts = async {
+            if !self.is_live(segment.stores[position]) {
+                return or_else(rebuild().await, direct).await;
+            }
+            let mut direct = pin!(direct);
+            let late = sleep(self.hedge_after(lane)).then(|()| self.hedges.acquire());
+            let _permit = tokio::select! { biased;
+                result = &mut direct => return match result {
+                    Ok(value) => Ok(value),
+                    Err(_) => rebuild().await,
+                },
+                permit = late => permit,
+            };
+            match select(direct, rebuild()).await {
+                Either::Left((Ok(value), _)) => Ok(value),
+                Either::Left((Err(_), rebuild)) => rebuild.await,
+                Either::Right((result, direct)) => or_else(result, direct).await,
+            }
+        };
+        timeout(patience, attempts).await.unwrap_or_else(|_| Err(unreadable(segment, "they did not answer")))
+    }
+
+    fn hedge_after(&self, lane: Lane) -> Duration {
+        if lane == Lane::Commit { self.config.hedge_after } else { BULK_HEDGE }
+    }
+
+    /// Asks four other stores, and the fifth if one fails or is slow, or the result fails its check.
+    pub(crate) async fn rebuild(
+        &self,
+        segment: &Segment,
+        position: usize,
+        extents: &[Extent],
+        lane: Lane,
+    ) -> Result<Bytes> {
+        let ranges = Extent::ranges(extents);
+        let mut others: Vec<usize> = (0..SHARDS).filter(|&other| other != position).collect();
+        others.sort_by_key(|&other| !self.is_live(segment.stores[other]));
+        let ranges = &ranges;
+        let ask = |other| async move { (other, self.read_padded(segment, other, ranges, lane).await) };
+        let mut fifth = others.pop();
+        let mut asked: FuturesUnordered<_> = others.into_iter().map(ask).collect();
+        let mut have: [Option<Bytes>; SHARDS] = Default::default();
+        let mut causes = Vec::new();
+        loop {
+            let answer = tokio::select! { biased;
+                answer = asked.next() => answer,
+                () = sleep(self.hedge_after(lane)), if fifth.is_some() => None,
+            };
+            match answer {
+                Some((other, Ok(bytes))) => {
+                    have[other] = Some(bytes);
+                    match self.solve(segment, &have, position, extents) {
+                        Some(bytes) => return Ok(bytes),
+                        None => continue,
+                    }
+                }
+                Some((other, Err(error))) => {
+                    causes.push(format!("node {}: {}", segment.stores[other], error.message))
+                }
+                None if fifth.is_none() => {
+                    causes.extend((have.iter().flatten().count() >= DATA).then(|| "checksums fail".into()));
+                    return Err(unreadable(segment, &causes.join("; ")));
+                }
+                None => {}
+            }
+            asked.extend(fifth.take().map(ask));
+        }
+    }
+
+    /// Tries each four of the shards at hand until the result passes its checksums.
+    fn solve(
+        &self,
+        segment: &Segment,
+        have: &[Option<Bytes>; SHARDS],
+        position: usize,
+        extents: &[Extent],
+    ) -> Option<Bytes> {
+        (0..SHARDS).find_map(|left_out| {
+            let shards = std::array::from_fn(|other| have[other].as_deref().filter(|_| other != left_out));
+            let is_new = have[left_out].is_some() || left_out == position;
+            if !is_new || shards.iter().flatten().count() != DATA {
+                return None;
+            }
+            let bytes =
+                coding::rebuild(shards, position).ok().filter(|bytes| Extent::verify(extents, bytes))?;
+            if left_out != position {
+                self.net.notify(segment.stores[left_out], Lane::Commit, &Suspect(segment.shard(left_out)));
+            }
+            Some(bytes.into())
+        })
+    }
+
+    /// For the code, a short shard goes on with zeros.
+    async fn read_padded(
+        &self,
+        segment: &Segment,
+        position: usize,
+        ranges: &[Range<u64>],
+        lane: Lane,
+    ) -> Result<Bytes> {
+        let end = segment.bodies[position].range().end;
+        let clipped = ranges.iter().map(|range| range.start..range.end.min(end));
+        let clipped: Vec<_> = clipped.filter(|range| !range.is_empty()).collect();
+        let bytes = match clipped.is_empty() {
+            true => Bytes::new(),
+            false => self.read_raw(segment, position, &clipped, lane).await?,
+        };
+        let mut bytes = Vec::from(bytes);
+        bytes.resize(ranges.iter().map(|range| (range.end - range.start) as usize).sum(), 0);
+        Ok(bytes.into())
+    }
+
+    async fn read_raw(
+        &self,
+        segment: &Segment,
+        position: usize,
+        ranges: &[Range<u64>],
+        lane: Lane,
+    ) -> Result<Bytes> {
+        let (store, shard) = (segment.stores[position], segment.shard(position));
+        if store == self.host.node && lane != Lane::Commit {
+            return self.store.read(shard, ranges);
+        }
+        self.net.call(store, lane, &Read { shard, ranges: ranges.to_vec() }).await?
+    }
+}
+
+/// If both fail, the rebuild's error says more.
+async fn or_else<T>(rebuilt: Result<T>, direct: impl Future<Output = Result<T>>) -> Result<T> {
+    match rebuilt {
+        Ok(value) => Ok(value),
+        Err(error) => direct.await.or(Err(error)),
+    }
+}
+
+fn unreadable(segment: &Segment, cause: &str) -> Error {
+    let stores = segment.stores.map(|store| store.to_string()).join(", ");
+    error!(SYSTEM_ERROR, "rows cannot be read: fewer than four of their six shards are available")
+        .with_detail(format!("Segment {} is on nodes {stores}; {cause}.", segment.id))
+}

@@ -1,0 +1,208 @@
+//! The shards on this node's disk.
+//!
+//! Every copy that is ever written gets a file name of its own. So deleting a copy that nobody wanted
+//! a moment ago cannot remove one that a repair has written since.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use imbl::OrdMap;
+use lg_mux::{Net, Receiver};
+use lg_shard::Disk;
+use lg_shard::coding::DATA;
+use lg_types::{Error, Host, Result, TableId, error};
+use tokio::sync::mpsc;
+
+use crate::descriptor::Extent;
+use crate::format::{Index, Search, from_section};
+use crate::protocol::{Lookup, Probe, Put, Read, Released, Suspect};
+use crate::{Cache, Config, Found, SegmentId, ShardRef};
+
+const DIR: &str = "segments";
+
+/// Syncing as it goes keeps a shard's dirty pages from delaying the log's fsyncs.
+const SYNC_BYTES: usize = 2 << 20;
+
+/// Notices are only hints, since sweeps and scrubs reach every file in the end.
+const MAX_NOTICES: usize = 4096;
+
+pub(crate) struct Store {
+    pub host: Arc<Host>,
+    pub disk: Arc<dyn Disk>,
+    /// Without a lock, which a scan's low-priority thread could be holding.
+    pub files: ArcSwap<OrdMap<ShardRef, Arc<Stored>>>,
+    /// Indexes for lookups, of this store's files and of those that this node rebuilds.
+    pub indexes: Cache<ShardRef, Arc<Index>>,
+    suspects: mpsc::Sender<ShardRef>,
+}
+
+pub(crate) struct Stored {
+    pub name: String,
+    pub table: TableId,
+    pub shard: ShardRef,
+    pub damaged: AtomicBool,
+}
+
+/// What the store's upkeep should look at soon.
+pub(crate) struct Notices {
+    pub suspects: mpsc::Receiver<ShardRef>,
+    pub released: mpsc::Receiver<Vec<ShardRef>>,
+}
+
+impl Store {
+    pub async fn start(
+        host: Arc<Host>,
+        net: &Net,
+        disk: Arc<dyn Disk>,
+        config: &Config,
+    ) -> Result<(Arc<Store>, Notices)> {
+        let (suspects, suspects_queue) = mpsc::channel(MAX_NOTICES);
+        let (released, released_queue) = mpsc::channel(MAX_NOTICES);
+        let indexes = crate::cache(config.index_cache_bytes, 4);
+        let store = Arc::new(Store { host, disk, files: ArcSwap::default(), indexes, suspects });
+        for file in store.disk.list(DIR).await.map_err(disk_error)? {
+            let name = format!("{DIR}/{}", file.name);
+            if name.ends_with(".new") {
+                store.disk.remove(&name).await.map_err(disk_error)?;
+            } else if let Some((table, shard)) = parse_name(&file.name) {
+                store.add(Stored { name, table, shard, damaged: false.into() }).await;
+            }
+        }
+        store.serve(net);
+        net.serve(move |_, Released(shards), _| drop(released.try_send(shards)));
+        Ok((store, Notices { suspects: suspects_queue, released: released_queue }))
+    }
+
+    fn serve(self: &Arc<Self>, net: &Net) {
+        let store = self.clone();
+        net.accept(move |_, put: Put, done, chunks| {
+            let store = store.clone();
+            tokio::spawn(async move {
+                match store.put(put, chunks).await {
+                    Ok(()) => done.finish(),
+                    Err(error) => done.abort(error),
+                }
+            });
+        });
+        let store = self.clone();
+        net.serve(move |_, read: Read, responder| {
+            store.off_core(move |store| responder.reply(&store.read(read.shard, &read.ranges)))
+        });
+        let store = self.clone();
+        net.serve(move |_, lookup: Lookup, responder| {
+            store.off_core(move |store| responder.reply(&store.lookup(&lookup)))
+        });
+        let store = self.clone();
+        net.serve(move |_, Probe(shards), responder| {
+            let files = store.files.load();
+            let is_sound = |shard| files.get(shard).is_some_and(|file| !file.damaged.load(Relaxed));
+            responder.reply(&shards.iter().map(is_sound).collect());
+        });
+        let store = self.clone();
+        net.serve(move |_, Suspect(shard), _| store.suspect(shard));
+    }
+
+    fn off_core(self: &Arc<Self>, work: impl FnOnce(&Store) + Send + 'static) {
+        let store = self.clone();
+        self.host.spawn_blocking(move || work(&store));
+    }
+
+    async fn put(&self, Put { table, shard }: Put, chunks: Receiver) -> Result<()> {
+        let kind = if usize::from(shard.position) < DATA { "parquet" } else { "parity" };
+        let copy = self.host.random() as u32;
+        let name = format!("{DIR}/{table}-{}-{}-{copy:08x}.{kind}", shard.segment, shard.position);
+        let draft = format!("{name}.new");
+        if let Err(error) = self.write(&draft, chunks).await {
+            let _ = self.disk.remove(&draft).await;
+            return Err(error);
+        }
+        self.disk.rename(&draft, &name).await.map_err(disk_error)?;
+        self.add(Stored { name, table, shard, damaged: false.into() }).await;
+        Ok(())
+    }
+
+    async fn write(&self, name: &str, mut chunks: Receiver) -> Result<()> {
+        let (mut written, mut synced) = (0, 0);
+        while let Some(chunk) = chunks.recv().await? {
+            if written - synced >= SYNC_BYTES {
+                self.disk.sync(name).await.map_err(disk_error)?;
+                synced = written;
+            }
+            let offset = written as u64;
+            written += chunk.len();
+            self.disk.write(name, offset, chunk).await.map_err(disk_error)?;
+        }
+        self.disk.sync(name).await.map_err(disk_error)
+    }
+
+    async fn add(&self, file: Stored) {
+        let file = Arc::new(file);
+        let before = self.files.rcu(|files| files.update(file.shard, file.clone()));
+        if let Some(replaced) = before.get(&file.shard) {
+            self.remove(replaced).await;
+        }
+    }
+
+    pub async fn remove(&self, file: &Arc<Stored>) {
+        self.files.rcu(|files| match files.get(&file.shard) {
+            Some(current) if Arc::ptr_eq(current, file) => Arc::new(files.without(&file.shard)),
+            _ => files.clone(),
+        });
+        self.indexes.remove(&file.shard);
+        if let Err(error) = self.disk.remove(&file.name).await {
+            tracing::warn!("an unused shard could not be deleted: {error}");
+        }
+    }
+
+    pub fn suspect(&self, shard: ShardRef) {
+        let _ = self.suspects.try_send(shard);
+    }
+
+    /// Blocks, and checks nothing.
+    pub fn read(&self, shard: ShardRef, ranges: &[Range<u64>]) -> Result<Bytes> {
+        let files = self.files.load();
+        let file = files.get(&shard).ok_or_else(|| error!(IO_ERROR, "the shard is missing"))?;
+        let read = self.disk.read_ranges_blocking(&file.name, ranges);
+        read.map(Bytes::from).map_err(disk_error).inspect_err(|_| self.suspect(shard))
+    }
+
+    /// Blocks.
+    pub fn read_checked(&self, shard: ShardRef, extents: &[Extent]) -> Result<Bytes> {
+        let bytes = self.read(shard, &Extent::ranges(extents))?;
+        if !Extent::verify(extents, &bytes) {
+            self.suspect(shard);
+            return Err(checksum_error());
+        }
+        Ok(bytes)
+    }
+
+    fn lookup(&self, lookup: &Lookup) -> Result<Found> {
+        let index = self.indexes.get_or_insert_with(&lookup.shard, || {
+            from_section(&self.read_checked(lookup.shard, &[lookup.index])?).map(Arc::new)
+        })?;
+        let search = Search::new(&index, &lookup.spans, lookup.limit);
+        let bytes = self.read_checked(lookup.shard, &search.extents(&index))?;
+        search.finish(&index, &bytes)
+    }
+}
+
+fn parse_name(name: &str) -> Option<(TableId, ShardRef)> {
+    let mut numbers = name.split('-').map(|number| u64::from_str_radix(number, 16).ok());
+    let (table, segment) = (TableId(numbers.next()??), SegmentId(numbers.next()??));
+    Some((table, ShardRef { segment, position: numbers.next()??.try_into().ok()? }))
+}
+
+pub(crate) fn checksum_error() -> Error {
+    error!(DATA_CORRUPTED, "the shard fails its checksum")
+}
+
+pub(crate) fn disk_error(error: std::io::Error) -> Error {
+    match error.kind() {
+        std::io::ErrorKind::StorageFull => error!(DISK_FULL, "{error}"),
+        _ => error!(IO_ERROR, "{error}"),
+    }
+}
