@@ -165,7 +165,7 @@ impl Storage {
 
     async fn recent(&self, part: &ScanPart) -> Result<Vec<Entry>> {
         let Some((owner, recent)) = &part.recent else { return Ok(Vec::new()) };
-        let reply = timeout(OWNER_PATIENCE, self.net.call(*owner, Lane::Exchange, recent)).await;
+        let reply = timeout(OWNER_PATIENCE, self.segments.ask(*owner, Lane::Exchange, recent)).await;
         let lost = || error!(SYSTEM_ERROR, "node {owner} did not send its latest rows");
         reply.map_err(|_| lost())?.map_err(|cause| lost().with_detail(cause.to_string()))?
     }

@@ -69,7 +69,6 @@ impl Config {
 
 pub struct Storage {
     pub(crate) host: Arc<Host>,
-    pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
     pub(crate) config: Config,
     pub(crate) core: Handle,
@@ -95,8 +94,7 @@ impl Storage {
         config: Config,
     ) -> Result<Arc<Storage>> {
         let memtables = Memtables::serve(host.clone(), &net);
-        let segments =
-            Segments::start(host.clone(), net.clone(), disk, control.clone(), config.segments.clone());
+        let segments = Segments::start(host.clone(), net, disk, control.clone(), config.segments.clone());
         Ok(Arc::new(Storage {
             segments: segments.await?,
             core: Handle::current(),
@@ -108,7 +106,6 @@ impl Storage {
             repairs: Semaphore::new(1),
             urgent_repairs: Semaphore::new(3),
             host,
-            net,
             control,
             config,
         }))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arrow::array::{AsArray, BinaryArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use lg_mux::{Lane, Net};
+use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::Control;
 use lg_types::{Host, KeyRange, NodeId, Result, Span};
@@ -95,6 +95,15 @@ impl Segments {
         self.control.map().nodes.get(&store).is_some_and(|node| node.state.is_live())
     }
 
+    /// Makes a call that changes nothing. A broken connection earns a second try: it may have led to an
+    /// earlier run of the node, and with two other stores away there is no way round this one.
+    pub async fn ask<C: Call>(&self, node: NodeId, lane: Lane, call: &C) -> Result<C::Reply, NetError> {
+        match self.net.call(node, lane, call).await {
+            Err(NetError::Broken) => self.net.call(node, lane, call).await,
+            reply => reply,
+        }
+    }
+
     /// The rows of sorted, disjoint spans in one file. One round trip, unless its store fails.
     pub async fn lookup(
         &self,
@@ -104,7 +113,7 @@ impl Segments {
         limit: Limit,
     ) -> Result<Found> {
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
-        let direct = async { self.net.call(segment.stores[file], Lane::Commit, &lookup).await? };
+        let direct = async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
         let rebuild = || async {
             let index = match self.store.indexes.get(&lookup.shard) {
                 Some(index) => index,
@@ -186,7 +195,7 @@ impl Segments {
     /// Those of `shards` that `store` has lost, or `None` if it does not answer.
     pub async fn lost(&self, store: NodeId, shards: Vec<ShardRef>) -> Option<Vec<ShardRef>> {
         let probe = Probe(shards);
-        let sound = timeout(PROBE_PATIENCE, self.net.call(store, Lane::Commit, &probe)).await.ok()?.ok()?;
+        let sound = timeout(PROBE_PATIENCE, self.ask(store, Lane::Commit, &probe)).await.ok()?.ok()?;
         Some(probe.0.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
     }
 

@@ -180,7 +180,7 @@ impl Segments {
         if store == self.host.node && lane != Lane::Commit {
             return self.store.read(shard, ranges);
         }
-        self.net.call(store, lane, &Read { shard, ranges: ranges.to_vec() }).await?
+        self.ask(store, lane, &Read { shard, ranges: ranges.to_vec() }).await?
     }
 }
 
