@@ -127,9 +127,20 @@ impl Plane {
     }
 
     /// Declares a node lost for good. A cold start that is waiting for it goes on without it.
-    pub async fn remove(&self, node: NodeId) -> Result<(), AdminError> {
+    ///
+    /// If control does not answer, this node goes on asking: others may have stopped waiting on its word.
+    pub async fn remove(self: &Arc<Self>, node: NodeId) -> Result<(), AdminError> {
         self.voter.give_up_on(node);
-        self.administer(Request::Remove(node)).await
+        let (this, (done, outcome)) = (self.clone(), tokio::sync::oneshot::channel());
+        self.spawn(async move {
+            let mut result = Err(AdminError::Unavailable);
+            while result == Err(AdminError::Unavailable) {
+                result = this.administer(Request::Remove(node)).await;
+            }
+            this.voter.end_recovery();
+            let _ = done.send(result);
+        });
+        timeout(ASK_TIMEOUT, outcome).await.ok().and_then(Result::ok).unwrap_or(Err(AdminError::Unavailable))
     }
 
     /// Hands this node's tablets and leadership to others. Returns when it has none, or nobody can take them.
@@ -169,6 +180,7 @@ impl Plane {
             match self.ask(Request::Join(me.clone())).await {
                 Ok(Answer::Joined(floor)) => {
                     self.voter.trust(floor);
+                    self.voter.end_recovery();
                     return Ok(());
                 }
                 Ok(Answer::Refused(reason)) => return Err(reason),

@@ -113,7 +113,11 @@ pub struct Pong {
 
 /// Tells the leader that a node does not answer. It is repeated for as long as that is so.
 #[derive(Serialize, Deserialize)]
-pub struct Accuse(pub Member);
+pub struct Accuse {
+    pub member: Member,
+    /// Otherwise only a connection broke, which is reason to probe the node but no evidence against it.
+    pub silent: bool,
+}
 
 /// Asks an owner for an account of its tablets made after it saw this version of the map.
 #[derive(Serialize, Deserialize)]

@@ -21,11 +21,12 @@ use crate::placement::Ring;
 use crate::protocol::{Accuse, Ping, Pong};
 
 const WITNESSES: usize = 3;
-const BEAT: Duration = Duration::from_millis(160);
+const BEAT: Duration = Duration::from_millis(125);
 /// Silence is timed in slices, so that a stall of the witness itself counts as one slice at most.
-const SLICE: Duration = Duration::from_millis(200);
+const SLICE: Duration = Duration::from_millis(170);
 const SILENT_SLICES: u32 = 3;
-const REPEAT_ACCUSATION: Duration = Duration::from_millis(100);
+/// Often, so that a newly elected leader hears of it at once.
+const REPEAT_ACCUSATION: Duration = Duration::from_millis(25);
 /// A node that has only just come into view may still be setting up connections.
 const GRACE: Duration = Duration::from_millis(1500);
 
@@ -69,36 +70,34 @@ pub async fn watch_neighbours(me: NodeId, net: Net, feed: Arc<Feed>) {
 
 async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
     let mut accuse_from = Instant::now() + GRACE;
-    let accuse = |from: Instant| {
+    let accuse = |from: Instant, silent: bool| {
         if let Some(reign) = feed.reign().filter(|_| Instant::now() >= from) {
-            net.notify(reign.leader, Lane::Lease, &Accuse(member));
+            net.notify(reign.leader, Lane::Lease, &Accuse { member, silent });
         }
     };
-    let mut failures = 0;
+    let mut slices = 0;
     loop {
         let mut reply = pin!(net.call(member.node, Lane::Lease, &Ping { on_beat: true }));
-        let mut slices = 0;
         let result = loop {
             match timeout(if slices < SILENT_SLICES { SLICE } else { REPEAT_ACCUSATION }, &mut reply).await {
                 Ok(result) => break result,
-                Err(_) => slices += 1,
+                Err(_) => slices = SILENT_SLICES.min(slices + 1),
             }
-            if slices >= SILENT_SLICES || failures > 0 {
-                accuse(accuse_from);
+            if slices == SILENT_SLICES {
+                accuse(accuse_from, true);
             }
         };
         match result {
             Ok(pong) if pong.boot == member.boot => {
-                (failures, accuse_from) = (0, Instant::now());
+                (slices, accuse_from) = (0, Instant::now());
                 pong.reign.into_iter().for_each(|reign| feed.learn(reign));
                 feed.notice(member.node, pong.version);
             }
-            // One broken connection proves nothing. Dialling again will.
-            Err(NetError::Broken) if failures == 0 => failures = 1,
+            Err(NetError::Broken) if slices < SILENT_SLICES => accuse(accuse_from, false),
             _ => {
-                failures = 1;
-                accuse(accuse_from);
-                sleep(REPEAT_ACCUSATION / 4).await;
+                slices = SILENT_SLICES;
+                accuse(accuse_from, true);
+                sleep(REPEAT_ACCUSATION).await;
             }
         }
     }

@@ -11,11 +11,12 @@ use lg_types::cluster::{ClusterMap, Member};
 use tokio::time::Instant;
 
 use crate::MIN_NODES;
+use crate::protocol::Accuse;
 
 /// Witnesses repeat themselves several times in this.
 const TESTIMONY_LASTS: Duration = Duration::from_millis(400);
 /// How long the leader's probe may go unanswered, with two accusers and with one.
-const WITH_TWO: Duration = Duration::from_millis(120);
+const WITH_TWO: Duration = Duration::from_millis(100);
 const WITH_ONE: Duration = Duration::from_millis(1000);
 /// How long two witnesses must insist if the accused does answer the leader.
 const PARTIAL_PARTITION: Duration = Duration::from_secs(2);
@@ -37,8 +38,10 @@ pub struct Court {
 
 struct Case {
     member: Member,
-    opened: Instant,
-    accusers: BTreeMap<NodeId, Instant>,
+    /// Who has spoken lately, when, and whether they found it silent.
+    accusers: BTreeMap<NodeId, (Instant, bool)>,
+    /// Since when two or more have found it silent.
+    several_since: Option<Instant>,
     unanswered_since: Option<Instant>,
     probing: bool,
     last_probe: Option<Probe>,
@@ -50,20 +53,26 @@ impl Court {
     }
 
     /// Returns whether to probe the accused now.
-    pub fn accuse(&mut self, map: &ClusterMap, by: NodeId, member: Member, now: Instant) -> bool {
+    pub fn accuse(
+        &mut self,
+        map: &ClusterMap,
+        by: NodeId,
+        &Accuse { member, silent }: &Accuse,
+        now: Instant,
+    ) -> bool {
         if !map.is_live(member) || !is_live(map, by) {
             return false;
         }
         self.cases.retain(|_, case| map.is_live(case.member));
         let case = self.cases.entry(member.node).or_insert_with(|| Case {
             member,
-            opened: now,
+            several_since: None,
             accusers: BTreeMap::new(),
             unanswered_since: None,
             probing: false,
             last_probe: None,
         });
-        case.accusers.insert(by, now);
+        case.accusers.insert(by, (now, silent));
         case.unanswered_since.get_or_insert(now);
         !std::mem::replace(&mut case.probing, true)
     }
@@ -79,22 +88,22 @@ impl Court {
     /// that is down no longer counts: when two sides accuse each other, the smaller one loses.
     pub fn verdict(&mut self, map: &ClusterMap, now: Instant) -> Option<(NodeId, String)> {
         self.cases.retain(|_, case| {
-            case.accusers.retain(|by, at| now - *at < TESTIMONY_LASTS && is_live(map, *by));
+            case.accusers.retain(|by, (at, _)| now - *at < TESTIMONY_LASTS && is_live(map, *by));
+            let several = case.accusers.values().filter(|(_, silent)| *silent).count() >= 2;
+            case.several_since = several.then(|| case.several_since.unwrap_or(now));
             map.is_live(case.member) && !case.accusers.is_empty()
         });
         let can_spare_one = || map.nodes.values().filter(|node| node.state.is_live()).count() > MIN_NODES;
         let guilty = self.cases.values().filter_map(|case| {
             let unanswered = case.unanswered_since.map_or(Duration::ZERO, |since| now - since);
-            let several = case.accusers.len() >= 2;
+            let agreed = case.several_since.map_or(Duration::ZERO, |since| now - since);
             let finding = match case.last_probe {
                 Some(Probe::Refused) => "its connection was refused",
                 Some(Probe::Restarted) if unanswered >= WITH_TWO => "it has restarted and not rejoined",
-                _ if unanswered >= if several { WITH_TWO } else { WITH_ONE } => {
+                _ if unanswered.min(agreed) >= WITH_TWO || unanswered >= WITH_ONE => {
                     "it does not answer the leader"
                 }
-                _ if several && now - case.opened >= PARTIAL_PARTITION && can_spare_one() => {
-                    "only the leader reaches it"
-                }
+                _ if agreed >= PARTIAL_PARTITION && can_spare_one() => "only the leader reaches it",
                 _ => return None,
             };
             Some((case, finding))

@@ -28,7 +28,7 @@ const QUEUE: usize = 1 << 17;
 
 enum Event {
     Ask(Ask, Responder<Outcome>),
-    Accused { by: NodeId, member: Member },
+    Accused(NodeId, Accuse),
     Probed(Member, court::Probe),
     Moves(Vec<balance::Move>),
 }
@@ -63,9 +63,9 @@ pub async fn run(host: Arc<Host>, net: Net, feed: Arc<Feed>, voter: Arc<Voter>, 
         }
     });
     let leading = inbox.clone();
-    net.serve::<Accuse>(move |by, Accuse(member), _| {
+    net.serve::<Accuse>(move |by, accusation, _| {
         if let Some(events) = &*leading.lock() {
-            let _ = events.try_send(Event::Accused { by, member });
+            let _ = events.try_send(Event::Accused(by, accusation));
         }
     });
 

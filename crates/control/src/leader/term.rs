@@ -18,7 +18,7 @@ use crate::protocol::{Answer, Ask, Outcome, Ping, Request};
 use crate::raft::{Floor, voters_of};
 use crate::{GROUP_SIZE, MIN_NODES};
 
-pub const RETRY: Duration = Duration::from_millis(20);
+pub const RETRY: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(500);
 /// Keeps one turn of the loop near a millisecond or two.
 const BATCH: usize = 512;
@@ -115,11 +115,11 @@ impl Term {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Ask(ask, responder) => self.request(ask, responder),
-            Event::Accused { by, member } => {
+            Event::Accused(by, accusation) => {
                 if self.cold_start.is_none()
-                    && self.court.accuse(self.planner.map(), by, member, Instant::now())
+                    && self.court.accuse(self.planner.map(), by, &accusation, Instant::now())
                 {
-                    self.probe(member);
+                    self.probe(accusation.member);
                 }
             }
             Event::Probed(member, probe) => self.court.probed(member, probe),

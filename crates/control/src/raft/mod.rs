@@ -178,6 +178,8 @@ fn config() -> Arc<openraft::Config> {
         enable_leader_restore: Some(false),
         election_timeout_min: lease - 1,
         election_timeout_max: lease,
+        // A leader that can send but not hear must fall silent, or nobody would replace it.
+        quorum_loss_probe_interval: Some(2 * lease),
         // Floors make it safe for a follower's log to have shrunk.
         allow_log_reversion: Some(true),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(2000),

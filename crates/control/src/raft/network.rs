@@ -95,7 +95,7 @@ pub fn serve(voter: &Arc<Voter>) {
         raft.handle_transfer_leader(request).await.ok()
     });
     let this = voter.clone();
-    voter.net.serve::<Poll>(move |_, Poll, responder| responder.reply(&this.account()));
+    voter.net.serve::<Poll>(move |_, poll, responder| responder.reply(&this.account(poll)));
 }
 
 /// A node that has no floor, or whose handler declines, seems unreachable.

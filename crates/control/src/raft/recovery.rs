@@ -28,7 +28,9 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-pub struct Poll;
+pub struct Poll {
+    pub given_up: BTreeSet<NodeId>,
+}
 
 /// What one node's disk holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -43,7 +45,7 @@ pub struct Account {
     given_up: BTreeSet<NodeId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Progress {
     /// Another node thinks that this one is a voter, whatever its own disk says.
     polled: bool,
@@ -99,18 +101,24 @@ impl Voter {
         self.recovery.lock().obstacle.clone().filter(|_| self.feed.version() == 0)
     }
 
-    /// Only has an effect while this node is waiting to join.
+    /// Voters that are waiting for `node` learn of this from polls.
     pub fn give_up_on(&self, node: NodeId) {
-        if self.feed.version() == 0 || self.feed.map().voters.contains(&node) {
-            self.recovery.lock().given_up.insert(node);
-        }
+        self.recovery.lock().given_up.insert(node);
     }
 
-    pub(super) fn account(&self) -> Account {
+    /// Once a leader answers, the map says who is removed.
+    pub fn end_recovery(&self) {
+        *self.recovery.lock() = Progress::default();
+    }
+
+    pub(super) fn account(&self, poll: Poll) -> Account {
         let acknowledged =
             self.started.borrow().as_ref().and_then(|raft| raft.metrics().borrow_watched().last_quorum_acked);
         let mut progress = self.recovery.lock();
         progress.polled = true;
+        if self.feed.version() == 0 {
+            progress.given_up.extend(poll.given_up);
+        }
         self.journal.read(|saved| {
             let in_log = saved.entries.values().rev().find_map(|entry| match &entry.payload {
                 EntryPayload::Membership(membership)
@@ -142,11 +150,16 @@ impl Voter {
         loop {
             sleep(POLL_EVERY).await;
             let has_log = self.journal.read(|saved| saved.last().is_some());
-            if !(has_log || self.seeds.contains_key(&me) || self.recovery.lock().polled) {
+            let Progress { polled, given_up, .. } = self.recovery.lock().clone();
+            if !(has_log || polled || self.seeds.contains_key(&me) || !given_up.is_empty()) {
                 continue;
             }
+            let request = Poll { given_up };
             let poll = async |node: NodeId| {
-                Some((node, timeout(POLL_TIMEOUT, self.net.call(node, Lane::Lease, &Poll)).await.ok()?.ok()?))
+                Some((
+                    node,
+                    timeout(POLL_TIMEOUT, self.net.call(node, Lane::Lease, &request)).await.ok()?.ok()?,
+                ))
             };
             let accounts: BTreeMap<_, Account> =
                 join_all(known.iter().copied().map(poll)).await.into_iter().flatten().collect();

@@ -1,0 +1,91 @@
+//! Owners even out by themselves, and then stay put.
+
+use std::collections::BTreeMap;
+
+use lg_control::AdminError;
+use lg_types::cluster::{ClusterMap, Control, Health, TabletReport};
+use lg_types::{NodeId, TableId};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, ms};
+
+fn most_owned(map: &ClusterMap) -> usize {
+    let mut owned = BTreeMap::<_, usize>::new();
+    map.tablets().for_each(|tablet| *owned.entry(tablet.owner.node).or_default() += 1);
+    owned.into_values().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_halves_spread_at_once_and_noise_moves_nothing() {
+    let cluster = Cluster::start(8).await;
+    sleep(ms(5000)).await;
+    let mut last = cluster.map().tablets().next().unwrap().clone();
+    for at in 1..24 {
+        cluster.split(&last, &[at]).await;
+        last = cluster.map().tables[&TableId::CATALOG].values().next_back().unwrap().clone();
+    }
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut report = || {
+        let busy =
+            |_| TabletReport { requests_per_second: 2000.0 + 600.0 * rng.f32(), ..TabletReport::default() };
+        let map = cluster.map();
+        *cluster.reports.lock() = map.tablets().map(|tablet| tablet.id).zip((0..).map(busy)).collect();
+    };
+    report();
+    assert!(cluster.until("balance", |map| most_owned(map) == 3).await < ms(2000));
+    cluster.settle().await;
+    let version = cluster.map().version;
+    for _ in 0..120 {
+        report();
+        sleep(ms(500)).await;
+    }
+    assert_eq!(cluster.map().version, version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_nodes_take_their_share_of_tablets_and_groups() {
+    let mut cluster = Cluster::start(6).await;
+    cluster.create_tables(2..=120).await;
+    for node in 7..=12 {
+        cluster.boot(node).await;
+    }
+    cluster.until("balance", |map| most_owned(map) <= 11 && map.tablets().all(|t| t.group.len() == 8)).await;
+    sleep(ms(5000)).await;
+    let map = cluster.map();
+    assert_eq!(
+        map.tablets().map(|tablet| &tablet.group).collect::<std::collections::BTreeSet<_>>().len(),
+        12
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_ends_when_nothing_names_the_node() {
+    let cluster = Cluster::start(7).await;
+    cluster.create_tables(2..=20).await;
+    let (leader, plane) = (NodeId(cluster.leader().await), cluster.plane(7));
+    let holder = cluster.map().tablets().next().unwrap().id;
+    cluster.reports.lock().entry(holder).or_default().stores = vec![leader];
+    plane.drain(leader, true).await.unwrap();
+    assert!(matches!(plane.drain(NodeId(7), true).await, Err(AdminError::Refused(_))));
+    cluster
+        .until("moves", |map| {
+            !map.voters.contains(&leader) && map.tablets().all(|t| !t.group.contains(&leader))
+        })
+        .await;
+    assert!(!plane.health().await.unwrap().notes.contains(&Health::drained(leader)));
+
+    cluster.reports.lock().clear();
+    sleep(ms(500)).await;
+    let health = plane.health().await.unwrap();
+    assert!(health.notes.contains(&Health::drained(leader)) && health.problems.is_empty(), "{health:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_leader_hands_over_its_tablets_and_its_role() {
+    let cluster = Cluster::start(8).await;
+    cluster.create_tables(2..=40).await;
+    let leader = cluster.leader().await;
+    tokio::time::timeout(ms(600), cluster.plane(leader).hand_over()).await.unwrap();
+    assert!(cluster.map().tablets().all(|tablet| tablet.owner.node.0 != leader));
+    assert_ne!(cluster.leader().await, leader);
+}

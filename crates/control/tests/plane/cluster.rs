@@ -1,0 +1,193 @@
+//! The real control plane on a paused clock, with a network and disks in memory.
+//!
+//! Times here are simulated, so they are the same on any machine. Each node runs a stand-in for a
+//! tablet owner, which opens what it is given and hands over what it is asked to.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_control::{Config, Plane};
+use lg_mux::MemoryNetwork;
+use lg_shard::{Disk, MemoryDisk};
+use lg_types::cluster::{ClusterMap, Command, Control, Half, LogRef, NodeState, TabletInfo, TabletReport};
+use lg_types::{Epoch, Host, Key, NodeId, TableId, TabletId};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+pub struct Cluster {
+    pub network: MemoryNetwork,
+    pub disks: BTreeMap<u16, Arc<MemoryDisk>>,
+    /// What owners say of each tablet.
+    pub reports: Arc<Mutex<BTreeMap<TabletId, TabletReport>>>,
+    running: BTreeMap<u16, (Arc<Plane>, JoinHandle<()>)>,
+    pub machines: u16,
+    rng: fastrand::Rng,
+}
+
+pub fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn ids(nodes: &[u16]) -> Vec<NodeId> {
+    nodes.iter().copied().map(NodeId).collect()
+}
+
+impl Cluster {
+    pub async fn start(nodes: u16) -> Cluster {
+        Cluster::start_on(nodes, nodes, 1).await
+    }
+
+    pub async fn start_on(nodes: u16, machines: u16, seed: u64) -> Cluster {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        let _ =
+            tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
+        let network = MemoryNetwork::new(seed);
+        network.set_delay(ms(1), ms(2));
+        let rng = fastrand::Rng::with_seed(seed);
+        let mut cluster = Cluster {
+            network,
+            disks: BTreeMap::new(),
+            reports: Arc::default(),
+            running: BTreeMap::new(),
+            machines,
+            rng,
+        };
+        for node in 1..=nodes {
+            cluster.boot(node).await;
+        }
+        cluster.settle().await;
+        cluster
+    }
+
+    pub async fn boot(&mut self, node: u16) {
+        let host = Host::simulated(NodeId(node), Duration::ZERO, self.rng.u64(..));
+        let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(self.rng.u64(..))).clone();
+        let config = Config {
+            machine: format!("machine-{:04}", (node - 1) % self.machines),
+            peer_addr: format!("node-{node}"),
+            sql_addr: String::new(),
+            http_addr: String::new(),
+            seeds: (1..=6).map(|seed| (NodeId(seed), format!("node-{seed}"))).collect(),
+            remove_after: Duration::from_secs(120),
+        };
+        let net = self.network.start(host.node);
+        let plane = Plane::start(host.clone(), net, disk as Arc<dyn Disk>, config).await.unwrap();
+        let owner = tokio::spawn(own_tablets(host, plane.clone(), self.reports.clone()));
+        assert!(self.running.insert(node, (plane, owner)).is_none());
+    }
+
+    pub fn kill(&mut self, node: u16) {
+        let (plane, owner) = self.running.remove(&node).unwrap();
+        owner.abort();
+        plane.shutdown();
+        self.network.crash(NodeId(node));
+        self.disks[&node].crash();
+    }
+
+    pub fn wipe(&mut self, node: u16) {
+        self.disks.remove(&node);
+    }
+
+    pub fn plane(&self, node: u16) -> Arc<Plane> {
+        self.running[&node].0.clone()
+    }
+
+    pub fn nodes(&self) -> Vec<u16> {
+        self.running.keys().copied().collect()
+    }
+
+    /// The newest map that any node has.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.running.values().map(|(plane, _)| plane.map()).max_by_key(|map| map.version).unwrap()
+    }
+
+    pub async fn leader(&self) -> u16 {
+        self.running.values().next_back().unwrap().0.health().await.unwrap().leader.0
+    }
+
+    pub fn state(&self, node: u16) -> NodeState {
+        self.map().nodes[&NodeId(node)].state
+    }
+
+    /// Returns how long it took.
+    pub async fn until(&self, what: &str, reached: impl Fn(&ClusterMap) -> bool) -> Duration {
+        let started = Instant::now();
+        while !reached(&self.map()) {
+            assert!(started.elapsed() < Duration::from_secs(200), "never reached: {what}\n{:#?}", self.map());
+            sleep(ms(5)).await;
+        }
+        started.elapsed()
+    }
+
+    /// Waits until every running node has joined and has the same map, with every tablet open.
+    pub async fn settle(&self) -> Duration {
+        self.until("a settled cluster", |map| {
+            let joined = |(node, (plane, _)): (&u16, &(Arc<Plane>, _))| {
+                plane.map().version == map.version
+                    && map.nodes.get(&NodeId(*node)).is_some_and(|n| n.state.is_live())
+            };
+            let served = |tablet: &Arc<TabletInfo>| {
+                tablet.is_open() && self.running.contains_key(&tablet.owner.node.0)
+            };
+            !map.tables.is_empty() && self.running.iter().all(joined) && map.tablets().all(served)
+        })
+        .await
+    }
+
+    pub async fn create_tables(&self, tables: impl Iterator<Item = u64>) {
+        let plane = &self.running.values().next_back().unwrap().0;
+        let created = tables.map(|table| plane.propose(Command::CreateTable { table: TableId(table) }));
+        assert!(futures::future::join_all(created).await.iter().all(Result::is_ok));
+        self.settle().await;
+    }
+
+    /// Cuts a tablet as its owner would, and returns the halves.
+    pub async fn split(&self, parent: &TabletInfo, at: &[u8]) -> [TabletId; 2] {
+        let log = LogRef { epoch: Epoch(1), ..parent.log.clone().unwrap() };
+        let [left, right] = [1, 2].map(|half| Half {
+            id: TabletId(parent.id.0.wrapping_mul(31).wrapping_add(half)),
+            log: log.clone(),
+        });
+        let halves = [left.id, right.id];
+        let split = Command::Split {
+            table: parent.table,
+            tablet: parent.id,
+            epoch: parent.epoch,
+            at: Key::from(at),
+            left,
+            right,
+        };
+        self.plane(parent.owner.node.0).propose(split).await.unwrap();
+        halves
+    }
+}
+
+async fn own_tablets(
+    host: Arc<Host>,
+    plane: Arc<Plane>,
+    reports: Arc<Mutex<BTreeMap<TabletId, TabletReport>>>,
+) {
+    if plane.join().await.is_err() {
+        return;
+    }
+    let mut maps = plane.watch();
+    loop {
+        let map = maps.borrow_and_update().clone();
+        let mine: Vec<_> = map.tablets().filter(|tablet| tablet.owner.boot == host.boot).collect();
+        plane.report(
+            mine.iter().map(|t| (t.id, reports.lock().get(&t.id).cloned().unwrap_or_default())).collect(),
+        );
+        let commands = mine.into_iter().filter_map(|info| {
+            let (table, tablet, epoch) = (info.table, info.id, info.epoch);
+            if info.is_open() {
+                return info.move_to.map(|to| Command::Reassign { table, tablet, epoch, to: Some(to) });
+            }
+            let members = info.group.iter().map(|node| map.nodes[node].member()).collect();
+            Some(Command::Open { table, tablet, log: LogRef { epoch, members } })
+        });
+        futures::future::join_all(commands.map(|command| plane.propose(command))).await;
+        let _ = timeout(ms(250), maps.changed()).await;
+    }
+}

@@ -1,0 +1,145 @@
+//! Tablets leave a failed owner quickly, and a healthy one never.
+
+use lg_types::NodeId;
+use lg_types::cluster::{ClusterMap, Command, Control, NodeState};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, ids, ms};
+
+fn served_without(node: u16) -> impl Fn(&ClusterMap) -> bool {
+    move |map| map.tablets().all(|tablet| tablet.is_open() && tablet.owner.node != NodeId(node))
+}
+
+/// A cluster in which every node owns tablets, and the leader or some node that is not a voter.
+async fn victim(seed: u64, leader: bool) -> (Cluster, u16) {
+    let cluster = Cluster::start_on(8, 8, seed).await;
+    cluster.create_tables(2..=16).await;
+    sleep(ms(3000 + seed * 23)).await;
+    let node = if leader { cluster.leader().await } else { 7 };
+    assert!(!served_without(node)(&cluster.map()));
+    (cluster, node)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_owner_is_replaced_at_once_and_a_killed_leader_after_its_lease() {
+    for (seed, (leader, limit)) in (1..).zip([(false, 50), (true, 350)].repeat(6)) {
+        let (mut cluster, node) = victim(seed, leader).await;
+        cluster.kill(node);
+        let took = cluster.until("takeover", served_without(node)).await;
+        assert!(took < ms(limit), "{took:?} with seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_is_paused_or_cut_off_either_way_is_replaced_and_comes_back() {
+    for seed in 0..18 {
+        let (cluster, node) = victim(seed, seed % 2 == 0).await;
+        let (victim, others) = (NodeId(node), (1..=8).map(NodeId).filter(|other| other.0 != node));
+        match seed % 3 {
+            0 => cluster.network.pause(victim),
+            1 => others.for_each(|other| cluster.network.block(victim, other)),
+            _ => others.for_each(|other| cluster.network.block(other, victim)),
+        }
+        let took = cluster.until("takeover", served_without(node)).await;
+        assert!(took < ms(800), "{took:?} with seed {seed}");
+
+        sleep(ms(8000)).await;
+        let down = |map: &ClusterMap| map.nodes.values().filter(|node| node.state != NodeState::Up).count();
+        assert_eq!(down(&cluster.map()), 1);
+        cluster.network.resume(victim);
+        cluster.network.heal();
+        cluster
+            .until("return", |map| (down(map) <= 1).then(|| down(map) == 0).expect("only it is down"))
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_stalls_and_broken_connections_cause_no_takeover() {
+    let (cluster, _) = victim(1, false).await;
+    let before = cluster.map();
+    for round in 0..200 {
+        let node = NodeId(round % 8 + 1);
+        cluster.network.break_connection(node, NodeId(round / 8 % 8 + 1));
+        cluster.network.pause(node);
+        sleep(ms(450)).await;
+        cluster.network.resume(node);
+        sleep(ms(300 + u64::from(round))).await;
+    }
+    assert_eq!(cluster.map().nodes, before.nodes);
+    assert_eq!(cluster.map().tables, before.tables);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_cut_off_from_the_leader_alone_goes_through_others() {
+    let (cluster, leader) = victim(1, true).await;
+    cluster.network.partition(&ids(&[leader]), &ids(&[7]));
+    sleep(ms(5000)).await;
+    let table = lg_types::TableId(99);
+    cluster.plane(7).propose(Command::CreateTable { table }).await.unwrap();
+    assert!(cluster.plane(7).map().tables.contains_key(&table));
+    assert_eq!(cluster.state(7), NodeState::Up);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_only_the_leader_reaches_loses_its_tablets_and_stays_down() {
+    let (cluster, leader) = victim(1, true).await;
+    let others: Vec<_> = (1..=8).filter(|node| ![leader, 6].contains(node)).collect();
+    cluster.network.partition(&ids(&[6]), &ids(&others));
+    assert!(cluster.until("takeover", served_without(6)).await < ms(3000));
+    sleep(ms(10_000)).await;
+    let nodes = cluster.map().nodes.clone();
+    assert!(nodes.values().all(|node| (node.state == NodeState::Down) == (node.id.0 == 6)));
+    sleep(ms(30_000)).await;
+    assert_eq!(cluster.map().nodes, nodes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_its_owner_reports_stalled_goes_to_another() {
+    let (cluster, _) = victim(1, false).await;
+    let tablet = cluster.map().tablets().next().unwrap().clone();
+    cluster.reports.lock().entry(tablet.id).or_default().stalled = true;
+    let moved = |map: &ClusterMap| map.tablets().next().unwrap().owner != tablet.owner;
+    assert!(cluster.until("eviction", moved).await < ms(2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_hangs_gives_way() {
+    let (mut cluster, leader) = victim(1, true).await;
+    cluster.disks[&leader].set_stalled(true);
+    cluster.kill(7);
+    assert!(cluster.until("takeover", served_without(7)).await < ms(2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn losing_a_machine_of_twenty_nodes_moves_only_their_tablets() {
+    let mut cluster = Cluster::start_on(200, 10, 1).await;
+    cluster.create_tables(2..=400).await;
+    sleep(ms(5000)).await;
+    let before = cluster.map();
+    for tablet in before.tablets() {
+        let machines: std::collections::BTreeSet<_> =
+            tablet.group.iter().map(|n| &before.nodes[n].machine).collect();
+        assert_eq!(machines.len(), 8);
+    }
+    (1..=200).step_by(10).for_each(|node| cluster.kill(node));
+    assert!(cluster.settle().await < ms(500));
+    for (old, new) in before.tablets().zip(cluster.map().tablets()) {
+        assert_eq!(old.epoch == new.epoch, old.owner.node.0 % 10 != 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stays_away_is_removed_unless_many_are() {
+    let mut cluster = Cluster::start(14).await;
+    (11..=14).for_each(|node| cluster.kill(node));
+    sleep(ms(200_000)).await;
+    assert_eq!(cluster.state(14), NodeState::Down);
+    for node in 11..=13 {
+        cluster.boot(node).await;
+    }
+    cluster.until("removal", |map| map.nodes[&NodeId(14)].state == NodeState::Removed).await;
+    cluster.boot(14).await;
+    sleep(ms(5000)).await;
+    assert_eq!(cluster.state(14), NodeState::Removed);
+}

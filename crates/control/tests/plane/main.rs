@@ -1,0 +1,4 @@
+mod balancing;
+mod cluster;
+mod failures;
+mod voters;

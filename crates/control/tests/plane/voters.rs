@@ -1,0 +1,161 @@
+//! The map survives the loss or rollback of any two disks.
+
+use std::collections::BTreeSet;
+
+use lg_control::AdminError;
+use lg_types::cluster::{Command, Control, NodeState};
+use lg_types::{NodeId, TableId};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, ids, ms};
+
+async fn restart_all(cluster: &mut Cluster, between: impl FnOnce(&mut Cluster)) {
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|node| cluster.kill(*node));
+    between(cluster);
+    for node in nodes {
+        cluster.boot(node).await;
+        sleep(ms(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_start_gives_each_tablet_one_new_epoch_on_its_old_owner() {
+    let mut cluster = Cluster::start(12).await;
+    cluster.create_tables(2..=2500).await;
+    sleep(ms(10_000)).await;
+    let before = cluster.map();
+    restart_all(&mut cluster, |_| ()).await;
+    cluster.settle().await;
+    sleep(ms(10_000)).await;
+    assert_eq!(cluster.map().tables.len(), 2500);
+    for (old, new) in before.tablets().zip(cluster.map().tablets()) {
+        assert_eq!((new.owner.node, new.epoch.0), (old.owner.node, old.epoch.0 + 1));
+    }
+}
+
+/// The change is on the leader, `b` and `c` only, and then `b` and `c` forget it. With the two that never
+/// had it they would make a majority, so they must wait for the old leader.
+#[tokio::test(start_paused = true)]
+async fn two_old_disks_cannot_outvote_the_only_copy() {
+    for wiped in [false, true] {
+        let mut cluster = Cluster::start(8).await;
+        let leader = cluster.leader().await;
+        let others: Vec<u16> = (1..=5).filter(|node| *node != leader).collect();
+        let images = [0, 1].map(|index| cluster.disks[&others[index]].image());
+        others[2..].iter().for_each(|node| cluster.disks[node].set_stalled(true));
+        cluster.plane(leader).propose(Command::CreateTable { table: TableId(7) }).await.unwrap();
+
+        cluster.nodes().into_iter().for_each(|node| cluster.kill(node));
+        others[2..].iter().for_each(|node| cluster.disks[node].set_stalled(false));
+        for (node, image) in others.iter().zip(images) {
+            if wiped { cluster.wipe(*node) } else { cluster.disks[node].restore(image) }
+        }
+        for node in (1..=8).filter(|node| *node != leader) {
+            cluster.boot(node).await;
+        }
+        sleep(ms(20_000)).await;
+        assert_eq!(cluster.map().version, 0);
+        assert!(cluster.plane(others[3]).obstacle().ends_with(&format!(": {leader}")));
+
+        cluster.boot(leader).await;
+        cluster.settle().await;
+        assert!(cluster.map().tables.contains_key(&TableId(7)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn remove_releases_a_cold_start() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.create_tables(2..=9).await;
+    cluster.kill(1);
+    cluster.kill(4);
+    restart_all(&mut cluster, |_| ()).await;
+    sleep(ms(5000)).await;
+    assert_eq!(cluster.plane(2).remove(NodeId(1)).await, Err(AdminError::Unavailable));
+    while cluster.plane(8).remove(NodeId(4)).await.is_err() {}
+    cluster.settle().await;
+    assert_eq!(cluster.map().tables.len(), 9);
+    assert_eq!((cluster.state(1), cluster.state(4)), (NodeState::Removed, NodeState::Removed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_are_replaced_until_none_of_the_founders_is_left() {
+    let mut cluster = Cluster::start(13).await;
+    for node in 1..=6 {
+        cluster.kill(node);
+        cluster
+            .until("a new voter", |map| map.voters.len() == 5 && !map.voters.contains(&NodeId(node)))
+            .await;
+    }
+    restart_all(&mut cluster, |_| ()).await;
+    cluster.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_spread_over_machines() {
+    let mut cluster = Cluster::start_on(6, 3, 1).await;
+    cluster.machines = 100;
+    for node in 7..=9 {
+        cluster.boot(node).await;
+    }
+    cluster
+        .until("five machines", |map| {
+            map.voters.len() == 5
+                && map.voters.iter().map(|id| &map.nodes[id].machine).collect::<BTreeSet<_>>().len() == 5
+        })
+        .await;
+}
+
+/// Any nodes may crash or be cut off at any time; two chosen ones also lose or roll back their disks.
+#[tokio::test(start_paused = true)]
+async fn no_acknowledged_change_is_lost_under_random_faults() {
+    let seeds = std::env::var("SEEDS").map_or(25, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let (mut cluster, mut rng) = (Cluster::start_on(8, 8, seed).await, fastrand::Rng::with_seed(seed));
+        let unlucky = rng.choose_multiple(1..=5, 2);
+        let mut images: Vec<_> = unlucky.iter().map(|node| cluster.disks[node].image()).collect();
+        let mut proposals = Vec::new();
+        for step in 0..120 {
+            let (node, table) = (rng.u16(1..=8), TableId(2 + step));
+            let plane = cluster.plane(rng.u16(1..=8));
+            proposals.push(tokio::spawn(async move {
+                plane.propose(Command::CreateTable { table }).await.map(|()| table)
+            }));
+            sleep(ms(rng.choice([2, 5, 9, 200, 700, 2500]).unwrap())).await;
+            match rng.u8(..10) {
+                0..=2 => {
+                    cluster.kill(node);
+                    if let Some(index) = unlucky.iter().position(|unlucky| *unlucky == node) {
+                        let now = cluster.disks[&node].image();
+                        let old = std::mem::replace(&mut images[index], now);
+                        if rng.bool() { cluster.wipe(node) } else { cluster.disks[&node].restore(old) }
+                    }
+                    cluster.boot(node).await;
+                }
+                3 => cluster.network.partition(
+                    &ids(&[node]),
+                    &ids(&rng.choose_multiple((1..=8).filter(|other| *other != node), 5)),
+                ),
+                4 => cluster.network.block(NodeId(node), NodeId(node % 8 + 1)),
+                5 if rng.u8(..4) == 0 => restart_all(&mut cluster, |_| ()).await,
+                _ => cluster.network.heal(),
+            }
+        }
+        cluster.network.heal();
+        sleep(ms(15_000)).await;
+        cluster.settle().await;
+        let saved: Vec<_> =
+            futures::future::join_all(proposals).await.into_iter().flatten().flatten().collect();
+        assert!(saved.len() > 20, "only {} changes went through with seed {seed}", saved.len());
+        assert!(saved.iter().all(|table| cluster.map().tables.contains_key(table)), "seed {seed}");
+        assert!(
+            cluster.nodes().iter().all(|node| cluster
+                .plane(*node)
+                .map()
+                .tables
+                .keys()
+                .eq(cluster.map().tables.keys()))
+        );
+    }
+}
