@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use imbl::ordmap::DiffItem;
 use lg_log::Logs;
 use lg_mux::Net;
-use lg_rows::Storage;
+use lg_rows::{InUse, Storage};
 use lg_types::cluster::{ClusterMap, Control, TabletInfo};
 use lg_types::{HashMap, Host, TabletId};
 use parking_lot::Mutex;
@@ -73,6 +73,14 @@ impl Node {
         }
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
         serve!(Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire);
+        let node = Arc::downgrade(self);
+        self.net.serve::<InUse>(move |store, question, responder| {
+            let slot = node.upgrade().and_then(|node| node.slot(question.tablet));
+            let job = job::new((store, question), None, |answer| responder.reply(&answer.ok()));
+            if let Some(slot) = slot {
+                slot.submit(job);
+            }
+        });
     }
 
     fn serve<O: Op + Serve<Answer = <O as Op>::Output>>(self: &Arc<Self>) {

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_log::{Health, Progress};
+use lg_rows::Fetch;
 use lg_types::cluster::{ClusterMap, TabletInfo, TabletReport};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use crate::job::Job;
+use crate::job::{Job, JobId};
 use crate::tablet::Tablet;
 
 /// Past this, requests for a tablet that is not serving go back to their gateways, which try again.
@@ -179,15 +180,18 @@ impl Slot {
         self.run(&mut state, |tablet| tablet.observe(progress));
     }
 
+    fn fetch(self: Arc<Self>, job: JobId, fetch: Fetch) {
+        tokio::spawn(async move {
+            let fetched = fetch.run().await;
+            self.with(|tablet| tablet.fetched(job, fetched));
+        });
+    }
+
     fn run<T>(self: &Arc<Self>, state: &mut State, event: impl FnOnce(&mut Tablet) -> T) -> Option<T> {
         let tablet = state.tablet.as_mut()?;
         let result = tablet.event(event);
         for (job, fetch) in tablet.parked.fetches.drain(..) {
-            let slot = self.clone();
-            tokio::spawn(async move {
-                let fetched = fetch.run().await;
-                slot.with(|tablet| tablet.fetched(job, fetched));
-            });
+            self.clone().fetch(job, fetch);
         }
         if state.timer.take_if(|timer| tablet.next_tick().is_none_or(|next| next < *timer)).is_some() {
             self.sooner.notify_one();

@@ -1,0 +1,7 @@
+//! Eight owners with real logs and rows, on an in-memory network and disks and a paused clock.
+
+mod cluster;
+mod leases;
+mod prepares;
+mod spreading;
+mod takeover;

@@ -1,0 +1,118 @@
+//! A transaction over two tablets, whose gateway goes quiet at the worst moments.
+
+use lg_tablet::Config;
+use lg_tablet::protocol::*;
+use lg_types::cluster::Command;
+use lg_types::{KeyRange, RequestId, SqlState, TableId, Timestamp};
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+/// Locks row 1 of both tables, and returns the prepares that would set it to 5.
+async fn begin(c: &Cluster) -> [Prepare; 2] {
+    let (txn, once) = (c.txn(), c.once());
+    let prepare = async |table| {
+        let writes = c.commit(txn, &c.lock(table, txn, 1).await.unwrap().0, 1, 5).writes;
+        let participants = vec![(TABLE, KeyRange::default()), (OTHER, KeyRange::default())];
+        Prepare { once, txn, writes, participants }
+    };
+    [prepare(TABLE).await, prepare(OTHER).await]
+}
+
+async fn vote(c: &Cluster, table: TableId, prepare: &Prepare) -> Timestamp {
+    let (Vote::Prepared(at) | Vote::Committed(at)) = c.ask(table, 1, prepare.clone()).await.unwrap();
+    at
+}
+
+async fn both(c: &Cluster) -> (Option<i64>, Option<i64>) {
+    tokio::join!(c.get(TABLE, 1), c.get(OTHER, 1))
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_all_votes_saved_it_commits_at_the_highest_even_if_both_owners_die() {
+    let c = Cluster::start().await;
+    let [first, second] = begin(&c).await;
+    let at = vote(&c, TABLE, &first).await.max(vote(&c, OTHER, &second).await);
+    assert!(waits(SECOND, c.get(TABLE, 1)).await, "the client may have been told that it committed");
+    c.kill(c.tablet(TABLE, 1).owner.node);
+    c.kill(c.tablet(OTHER, 1).owner.node);
+    assert_eq!(both(&c).await, (Some(5), Some(5)));
+    for table in [TABLE, OTHER] {
+        assert!(c.ask(table, 1, read(1, Some(Timestamp(at.0 - 1)))).await.unwrap().rows.is_empty());
+        assert_eq!(c.ask(table, 1, read(1, Some(at))).await.unwrap().rows.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_a_vote_missing_it_aborts_and_the_late_prepare_is_refused() {
+    let c = Cluster::start().await;
+    let [first, late] = begin(&c).await;
+    vote(&c, TABLE, &first).await;
+    assert_eq!(both(&c).await, (None, None));
+    assert_eq!(state(c.ask(OTHER, 1, late).await), SqlState::SERIALIZATION_FAILURE);
+    assert_eq!(both(&c).await, (None, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_transaction_is_left_alone_while_its_gateway_renews() {
+    let c = Cluster::start().await;
+    let [first, slow] = begin(&c).await;
+    vote(&c, TABLE, &first).await;
+    for _ in 0..10 {
+        sleep(SECOND).await;
+        for table in [TABLE, OTHER] {
+            c.ask(table, 1, KeepAlive { txns: vec![first.txn] }).await.unwrap();
+        }
+    }
+    vote(&c, OTHER, &slow).await;
+    assert_eq!(both(&c).await, (Some(5), Some(5)));
+}
+
+/// The gateway tells one participant, moves on, and never tells the other, which is out of reach.
+#[tokio::test(start_paused = true)]
+async fn a_commit_is_remembered_until_every_participant_has_heard() {
+    let c = Cluster::start().await;
+    let [first, second] = begin(&c).await;
+    let time = vote(&c, TABLE, &first).await.max(vote(&c, OTHER, &second).await);
+    c.network.partition(&[c.owner()], &[c.tablet(OTHER, 1).owner.node]);
+    let id = first.once.id;
+    c.ask(TABLE, 1, Decide { id, txn: first.txn, commit: Some(time) }).await.unwrap();
+    let once = Once { settled_below: RequestId(c.now()), ..c.once() };
+    c.ask(TABLE, 9, Acquire { once, ..c.acquiring(at(9)) }).await.unwrap();
+    assert!(waits(20 * SECOND, c.ask(TABLE, 1, Retire)).await);
+    c.network.heal();
+    assert_eq!(both(&c).await, (Some(5), Some(5)));
+
+    c.ask(TABLE, 1, Retire).await.unwrap();
+    assert_eq!(state(c.ask(TABLE, 1, first).await), SqlState::OUTCOME_UNKNOWN);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_participant_whose_table_was_dropped_has_refused() {
+    let c = Cluster::start().await;
+    let [first, _] = begin(&c).await;
+    vote(&c, TABLE, &first).await;
+    c.ask(OTHER, 1, Retire).await.unwrap();
+    c.control.command(Command::DropTable { table: OTHER });
+    assert_eq!(c.get(TABLE, 1).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_split_carries_open_prepares_and_both_kinds_of_lease() {
+    let c = Cluster::with(Config { split_bytes: 64 << 10, flush_bytes: 8 << 10, ..Config::default() }).await;
+    let [first, second] = begin(&c).await;
+    vote(&c, TABLE, &first).await;
+    let range = c.acquiring(between(2000, 3000));
+    let (user, token) = (Some(range.once.id), c.ask(TABLE, 2000, range).await.unwrap()[0]);
+    let txn = c.txn();
+    let (hold, _) = c.lock(TABLE, txn, 5000).await.unwrap();
+    c.load(100..1100, 0).await;
+    sleep(SECOND).await;
+    assert_ne!(c.tablet(TABLE, 1).id, c.tablet(TABLE, 2500).id);
+
+    vote(&c, OTHER, &second).await;
+    c.ask(TABLE, 5000, c.commit(txn, &hold, 5000, 1)).await.unwrap();
+    c.write_under(&Hold { span: at(2500), token, user }, 2500, 1).await.unwrap();
+    c.kill(c.owner());
+    assert_eq!(both(&c).await, (Some(5), Some(5)));
+}

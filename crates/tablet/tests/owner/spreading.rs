@@ -1,0 +1,104 @@
+//! Splits under load, and whole transactions while tablets split, move and lose their owners.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lg_tablet::Config;
+use lg_tablet::protocol::Wait;
+use lg_txn::{Locking, Reading, Table};
+use lg_types::{KeyRange, Mode, NodeId, Result, Span, SqlState};
+use lg_value::Change;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
+
+const SYSTEM: Table = Table { id: TABLE, version: None };
+
+/// Sixteen clients add one to rows of `pick`'s choosing. Returns how often.
+async fn hammer(c: &Cluster, time: Duration, pick: impl Fn(&mut fastrand::Rng) -> i64) -> i64 {
+    let until = Instant::now() + time;
+    let client = async |seed| {
+        let (mut rng, mut session, mut count) =
+            (fastrand::Rng::with_seed(seed), c.gateway.session("test"), 0);
+        while Instant::now() < until {
+            let (key, add) = (key(pick(&mut rng)), Change::add(1, 1));
+            session.apply(SYSTEM, key, &add, Wait::Forever, std::future::pending()).await.unwrap();
+            count += 1;
+        }
+        count
+    };
+    join_all((0..16).map(client)).await.into_iter().sum()
+}
+
+async fn total(c: &Cluster) -> Result<i64> {
+    let all = vec![Span::Range(KeyRange::default())];
+    let rows = c.gateway.session("test").scan(SYSTEM, all, Reading::default()).await?.all().await?;
+    Ok(rows.iter().map(|(_, row)| value_of(row)).sum())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_range_splits_but_a_hot_key_does_not() {
+    let c = Cluster::start().await;
+    c.load(0..10_000, 0).await;
+    let mut added = hammer(&c, 3 * SECOND, |_| 5000).await;
+    assert_eq!(c.tablets().len(), 1);
+    added += hammer(&c, 3 * SECOND, |rng| rng.i64(9900..10_000)).await;
+    let starts: Vec<_> = c.tablets().iter().map(|tablet| tablet.range.start.clone()).collect();
+    assert!(starts.len() >= 3 && starts[1] > key(9900), "{starts:?}");
+    assert_eq!(total(&c).await.unwrap(), added);
+}
+
+async fn transfer(c: &Cluster, from: i64, to: i64) -> Result<()> {
+    let mut session = c.gateway.session("test");
+    let locking = Locking::new(Mode::Exclusive, Wait::Forever);
+    let rows = session.lock(SYSTEM, vec![at(from), at(to)], locking).await?.rows;
+    session.write(TABLE, key(from), Some(row(from, value_of(&rows[0].1) - 1)))?;
+    session.write(TABLE, key(to), Some(row(to, value_of(&rows[1].1) + 1)))?;
+    session.commit().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfers_keep_their_total_through_splits_moves_and_failovers() {
+    let config =
+        Config { split_bytes: 16 << 10, flush_bytes: 16 << 10, split_rate: 50.0, ..Config::default() };
+    let c = Cluster::with(config).await;
+    c.load(0..200, 0).await;
+    let (done, moved, audits) = (Cell::new(false), Cell::new(0), Cell::new(0));
+    let client = async |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        while !done.get() {
+            match transfer(&c, rng.i64(0..100), rng.i64(100..200)).await {
+                Ok(()) => moved.set(moved.get() + 1),
+                Err(error) => assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "{error}"),
+            }
+        }
+    };
+    let auditor = async {
+        while !done.get() {
+            match total(&c).await {
+                Ok(total) => assert_eq!((total, audits.set(audits.get() + 1)), (0, ())),
+                Err(error) => assert_eq!(error.state, SqlState::SNAPSHOT_TOO_OLD, "{error}"),
+            }
+        }
+    };
+    let faults = async {
+        let mut rng = fastrand::Rng::with_seed(0);
+        for _ in 0..8 {
+            sleep(SECOND / 2).await;
+            c.control.request_move(c.tablet(TABLE, rng.i64(0..200)).id, NodeId(rng.u16(1..=8)));
+            sleep(Duration::from_millis(rng.u64(0..40))).await;
+            let victim = c.tablet(TABLE, rng.i64(0..200)).owner.node;
+            c.kill(victim);
+            sleep(SECOND / 2).await;
+            c.boot(victim).await;
+        }
+        done.set(true);
+    };
+    tokio::join!(join_all((0..8).map(client)), auditor, faults);
+    assert!(c.tablets().len() > 2 && moved.get() > 500 && audits.get() > 50, "{moved:?} {audits:?}");
+
+    // So every transfer that was reported saved was, and no other.
+    let received = join_all((100..200).map(|id| c.get(TABLE, id))).await;
+    assert_eq!(received.into_iter().flatten().sum::<i64>(), moved.get());
+}

@@ -1,0 +1,133 @@
+//! Changes of owner, by force and by agreement.
+
+use lg_tablet::Config;
+use lg_tablet::protocol::*;
+use lg_types::cluster::NodeState;
+use lg_types::{NodeId, SqlState};
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_keeps_rows_and_explicit_leases_but_not_transaction_leases() {
+    let c = Cluster::start().await;
+    let (explicit, txn) = (c.acquire(1).await.unwrap(), c.txn());
+    c.write_under(&explicit, 1, 10).await.unwrap();
+    let (fleeting, _) = c.lock(TABLE, txn, 2).await.unwrap();
+    sleep(2 * SECOND).await;
+    c.kill(c.owner());
+
+    assert_eq!(state(c.acquire(1).await), SqlState::LOCK_NOT_AVAILABLE, "it got a full term");
+    assert_eq!(c.get(TABLE, 1).await, Some(10));
+    c.write_under(&explicit, 1, 11).await.unwrap();
+    assert!(c.lock(TABLE, c.txn(), 2).await.unwrap().0.token > fleeting.token);
+    assert_eq!(state(c.ask(TABLE, 2, c.commit(txn, &fleeting, 2, 1)).await), SqlState::SERIALIZATION_FAILURE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_was_deposed_unawares_answers_nothing() {
+    let c = Cluster::start().await;
+    let (hold, old) = (c.acquire(1).await.unwrap(), c.tablet(TABLE, 1));
+    c.control.cut_off(old.owner.node, true);
+    c.control.set_state(old.owner.node, NodeState::Down);
+    c.write_under(&hold, 1, 10).await.unwrap();
+
+    let renew = Renew { leases: vec![LeaseRef { key: key(1), token: hold.token }], role: "test".into() };
+    let (read, lock, renew, commit) = tokio::join!(
+        c.send(&old, read(1, None)),
+        c.send(&old, lock(c.txn(), 2)),
+        c.send(&old, renew),
+        c.send(&old, c.commit(c.txn(), &hold, 1, 99)),
+    );
+    assert!(read.is_none() && lock.is_none() && renew.is_none() && commit.is_none());
+    c.kill(c.owner());
+    assert_eq!(c.get(TABLE, 1).await, Some(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_successor_commits_beneath_a_snapshot_that_was_read() {
+    let c = Cluster::start().await;
+    let snapshot = c.now().plus(3600 * SECOND);
+    let (tablet, reading) = (c.tablet(TABLE, 1), read(1, Some(snapshot)));
+    assert!(c.send(&tablet, reading).await.unwrap().unwrap().rows.is_empty());
+    c.kill(c.owner());
+    assert!(c.write_under(&c.acquire(1).await.unwrap(), 1, 1).await.unwrap() > snapshot);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_snapshot_is_exact_or_refused_after_any_number_of_takeovers() {
+    let c = Cluster::start().await;
+    c.load(1..2, 1).await;
+    let snapshot = c.now();
+    c.load(1..2, 2).await;
+    c.kill(c.owner());
+    assert_eq!(value_of(&c.ask(TABLE, 1, read(1, Some(snapshot))).await.unwrap().rows[0].1), 1);
+    c.kill(c.owner());
+    assert_eq!(state(c.ask(TABLE, 1, read(1, Some(snapshot))).await), SqlState::SNAPSHOT_TOO_OLD);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_carries_transaction_leases_once_and_only_once() {
+    let c = Cluster::start().await;
+    let (carried, dropped) = (c.txn(), c.txn());
+    let (hold, _) = c.lock(TABLE, carried, 1).await.unwrap();
+    let (lost, _) = c.lock(TABLE, dropped, 2).await.unwrap();
+    let to = NodeId(c.owner().0 % 8 + 1);
+    c.control.request_move(c.tablet(TABLE, 1).id, to);
+    let commit = async {
+        sleep(SECOND / 2).await;
+        assert_eq!(c.owner(), to);
+        c.ask(TABLE, 1, c.commit(carried, &hold, 1, 5)).await.unwrap();
+    };
+    assert_eq!(tokio::join!(c.lock(TABLE, c.txn(), 1), commit).0.unwrap().1, Some(5));
+    c.kill(to);
+    assert_eq!(state(c.ask(TABLE, 2, c.commit(dropped, &lost, 2, 1)).await), SqlState::SERIALIZATION_FAILURE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_keeps_serving_if_asked_to_move_while_control_is_down() {
+    let c = Cluster::start().await;
+    let owner = c.owner();
+    c.control.request_move(c.tablet(TABLE, 1).id, NodeId(owner.0 % 8 + 1));
+    c.control.cut_off(owner, true);
+    sleep(2 * SECOND).await;
+    c.load(1..2, 1).await;
+    assert_eq!(c.owner(), owner);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_lease_still_writes_after_checkpoints_have_raised_the_floor() {
+    let c = Cluster::with(Config { flush_bytes: 2 << 10, ..Config::default() }).await;
+    let (hold, txn, epoch) = (c.acquire(0).await.unwrap(), c.txn(), c.tablet(TABLE, 0).epoch);
+    let (old, _) = c.lock(TABLE, txn, -1).await.unwrap();
+    for round in 0..10 {
+        c.load(1..200, round).await;
+        sleep(SECOND).await;
+        assert!(c.renew(0, hold.token).await);
+        c.ask(TABLE, 0, KeepAlive { txns: vec![txn] }).await.unwrap();
+    }
+    c.write_under(&hold, 0, 1).await.unwrap();
+    c.ask(TABLE, 0, c.commit(txn, &old, -1, 1)).await.unwrap();
+    assert_eq!(c.tablet(TABLE, 0).epoch, epoch, "a store refused a token");
+}
+
+#[tokio::test(start_paused = true)]
+async fn everything_survives_restarts_of_all_nodes_between_flushes() {
+    let c = Cluster::with(Config { flush_bytes: 8 << 10, ..Config::default() }).await;
+    let mut token = Default::default();
+    for round in 0..5 {
+        for batch in 0..10 {
+            c.load(batch * 100..batch * 100 + 100 - 10 * round, round).await;
+        }
+        let hold = c.acquire(5000 + round).await.unwrap();
+        assert!(hold.token > std::mem::replace(&mut token, hold.token));
+        c.disks.keys().for_each(|node| c.kill(*node));
+        for node in c.disks.keys() {
+            c.boot(*node).await;
+        }
+        for id in (5..1000).step_by(10) {
+            assert_eq!(c.get(TABLE, id).await, Some(round.min(9 - id % 100 / 10)), "row {id}");
+        }
+        assert!(c.renew(5000 + round, token).await);
+    }
+}
