@@ -93,26 +93,23 @@ impl Status {
         Status { problems: vec![format!("{cause:#}")], ..Status::default() }
     }
 
-    async fn over_sql(config: tokio_postgres::Config) -> Result<Status> {
-        let (client, connection) = config.connect(tokio_postgres::NoTls).await?;
-        tokio::spawn(connection);
-        let mut status = Status::default();
-        for row in client.query("SELECT kind, message FROM leasegrid.health", &[]).await? {
-            let list =
-                if row.try_get::<_, &str>(0)? == "note" { &mut status.notes } else { &mut status.problems };
-            list.push(row.try_get(1)?);
+    async fn over_sql(url: lg_client::Url) -> Result<Status> {
+        let (mut client, mut status) = (lg_client::Client::connect(&url).await?, Status::default());
+        for row in client.run("SELECT kind, message FROM leasegrid.health").await?.rows {
+            let list = if row.text(0) == Some("note") { &mut status.notes } else { &mut status.problems };
+            list.push(row.get(1)?);
         }
         status.healthy = status.problems.is_empty();
-        let nodes = "SELECT id::int, state, machine, sql_addr, peer_addr, http_addr, voter FROM leasegrid.nodes ORDER BY id";
-        for row in client.query(nodes, &[]).await? {
+        let nodes = "SELECT id, state, machine, sql_addr, peer_addr, http_addr, voter FROM leasegrid.nodes ORDER BY id";
+        for row in client.run(nodes).await?.rows {
             status.nodes.push(NodeStatus {
-                id: row.try_get::<_, i32>(0)?.try_into()?,
-                state: row.try_get(1)?,
-                machine: row.try_get(2)?,
-                sql_addr: row.try_get(3)?,
-                peer_addr: row.try_get(4)?,
-                http_addr: row.try_get(5)?,
-                voter: row.try_get(6)?,
+                id: row.get(0)?,
+                state: row.get(1)?,
+                machine: row.get(2)?,
+                sql_addr: row.get(3)?,
+                peer_addr: row.get(4)?,
+                http_addr: row.get(5)?,
+                voter: row.text(6) == Some("t"),
                 ..NodeStatus::default()
             });
         }

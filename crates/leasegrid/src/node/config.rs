@@ -51,6 +51,12 @@ pub struct NodeArgs {
     /// Memory for queries, in MiB. Past it they spill to disk or queue [default: 2048]
     #[arg(long, env = "LEASEGRID_QUERY_MEMORY_MIB", value_name = "MIB")]
     query_memory_mib: Option<usize>,
+    /// Memory for caching rows, in MiB [default: 256]
+    #[arg(long, env = "LEASEGRID_ROW_CACHE_MIB", value_name = "MIB")]
+    row_cache_mib: Option<u32>,
+    /// Tablets split at this size, times their table's tablets per node, in KiB [default: 32768]
+    #[arg(long, env = "LEASEGRID_SPLIT_KIB", value_name = "KIB")]
+    split_kib: Option<std::num::NonZeroU32>,
     /// Remove a node that has been down for this long, if eight others are up [default: 3600]
     #[arg(long, env = "LEASEGRID_REMOVE_AFTER_SECS", value_name = "SECONDS")]
     remove_after_secs: Option<u64>,
@@ -63,7 +69,7 @@ pub struct Config {
     pub listen: Option<std::net::IpAddr>,
     pub threads: usize,
     pub query_memory_bytes: usize,
-    pub control: lg_control::Config,
+    pub services: lg_node::Config,
 }
 
 impl NodeArgs {
@@ -108,6 +114,14 @@ impl NodeArgs {
         ensure!((1..=255).contains(&machine.len()), "--machine must be from 1 to 255 bytes long");
         let remove_after =
             Duration::from_secs(self.remove_after_secs.or(file.remove_after_secs).unwrap_or(3600));
+        let control = lg_control::Config { machine, peer_addr, sql_addr, http_addr, seeds, remove_after };
+        let (mut rows, mut tablet) = (lg_rows::Config::default(), lg_tablet::Config::default());
+        if let Some(mib) = self.row_cache_mib.or(file.row_cache_mib) {
+            rows.row_cache_bytes = u64::from(mib) << 20;
+        }
+        if let Some(kib) = self.split_kib.or(file.split_kib) {
+            tablet.split_bytes = u64::from(kib.get()) << 10;
+        }
         Ok(Config {
             id,
             dir: self.dir.or(file.dir).context("--dir is required")?,
@@ -117,7 +131,7 @@ impl NodeArgs {
             listen: self.listen.or(file.listen),
             threads,
             query_memory_bytes: query_memory_mib << 20,
-            control: lg_control::Config { machine, peer_addr, sql_addr, http_addr, seeds, remove_after },
+            services: lg_node::Config { control, store: lg_shard::Config::default(), rows, tablet },
         })
     }
 }

@@ -34,7 +34,8 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
     create_private_dir(dir)?;
     let lock = File::open(dir)?;
     lock.try_lock().map_err(|_| anyhow!("another node is running in {}", dir.display()))?;
-    let (id, cluster, http_addr) = (config.id.0, secrets.fingerprint(), config.control.http_addr.clone());
+    let (id, cluster, http_addr) =
+        (config.id.0, secrets.fingerprint(), config.services.control.http_addr.clone());
     let identity = Identity { format: FORMAT, id, cluster, http_addr, secrets: config.secrets.clone() };
     let old = match Identity::read(dir) {
         // Nothing rests on this file, so damage to it must not keep the node down.

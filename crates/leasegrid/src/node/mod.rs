@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lg_control::Plane;
 use lg_mux::{Credentials, Net};
 use lg_shard::RealDisk;
 use lg_types::Host;
@@ -76,27 +75,25 @@ async fn serve(config: Config) -> Result<ExitCode> {
     let credentials =
         Credentials::from_pem(&secrets.cluster_pem).context("the cluster's secrets are damaged")?;
     let _claim = directory::claim(&config, &secrets)?;
-    let peer_listener = listen("other nodes", &config.control.peer_addr, config.listen)?;
-    let _sql_listener = listen("SQL", &config.control.sql_addr, config.listen)?;
-    let http_listener = listen("HTTP", &config.control.http_addr, config.listen)?;
+    let addresses = config.services.control.clone();
+    let peer_listener = listen("other nodes", &addresses.peer_addr, config.listen)?;
+    let _sql_listener = listen("SQL", &addresses.sql_addr, config.listen)?;
+    let http_listener = listen("HTTP", &addresses.http_addr, config.listen)?;
 
     let host = Host::real(config.id);
     tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, env!("CARGO_PKG_VERSION"), host.boot);
     let net = Net::listen(config.id, peer_listener, &credentials);
     let disk = RealDisk::open(&config.dir)?;
-    let plane = Plane::start(host.clone(), net.clone(), disk, config.control.clone()).await?;
+    let node = lg_node::Node::start(host.clone(), net, disk, config.services).await?;
+    let plane = &node.plane;
     http::serve(http_listener, http::Node { host, plane: plane.clone(), secrets });
 
     let run = async {
         if let Err(reason) = plane.join().await {
             return reason;
         }
-        tracing::info!(
-            "joined; SQL at {}, console at http://{}",
-            config.control.sql_addr,
-            config.control.http_addr
-        );
-        plane.failed().await
+        tracing::info!("joined; SQL at {}, console at http://{}", addresses.sql_addr, addresses.http_addr);
+        node.failed().await
     };
     let stop = async {
         terminate.recv().await;

@@ -1,0 +1,61 @@
+//! The services of one node, wired together: everything below SQL.
+//!
+//! The program gives them a real network and disk. A simulator gives them its own.
+
+use std::sync::Arc;
+
+use lg_control::Plane;
+use lg_log::Logs;
+use lg_mux::Net;
+use lg_rows::Storage;
+use lg_shard::{Disk, Store};
+use lg_tablet::Tablets;
+use lg_txn::Gateway;
+use lg_types::cluster::Control;
+use lg_types::{Host, Result, error};
+
+pub struct Config {
+    pub control: lg_control::Config,
+    pub store: lg_shard::Config,
+    pub rows: lg_rows::Config,
+    pub tablet: lg_tablet::Config,
+}
+
+pub struct Node {
+    pub host: Arc<Host>,
+    pub net: Net,
+    pub plane: Arc<Plane>,
+    pub store: Store,
+    pub storage: Arc<Storage>,
+    pub tablets: Tablets,
+    pub gateway: Arc<Gateway>,
+}
+
+impl Node {
+    /// Reads the disk and starts every service. The cluster learns of the node at [`Plane::join`].
+    pub async fn start(host: Arc<Host>, net: Net, disk: Arc<dyn Disk>, config: Config) -> Result<Node> {
+        let unreadable = |cause| error!(IO_ERROR, "{cause}");
+        let plane = Plane::start(host.clone(), net.clone(), disk.clone(), config.control)
+            .await
+            .map_err(unreadable)?;
+        let control: Arc<dyn Control> = plane.clone();
+        let store = Store::start(host.clone(), net.clone(), disk.clone(), control.watch(), config.store)
+            .await
+            .map_err(unreadable)?;
+        let logs = Logs::start(host.clone(), net.clone(), control.watch());
+        let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), config.rows).await?;
+        let tablets =
+            Tablets::start(host.clone(), net.clone(), control.clone(), logs, storage.clone(), config.tablet);
+        let gateway = Gateway::start(host.clone(), net.clone(), control);
+        Ok(Node { host, net, plane, store, storage, tablets, gateway })
+    }
+
+    /// Returns, with the reason, when the node cannot go on.
+    pub async fn failed(&self) -> String {
+        tokio::select! {
+            biased;
+            reason = self.plane.failed() => reason,
+            reason = self.store.stopped() => reason,
+        }
+    }
+}
