@@ -40,7 +40,7 @@ pub struct Cluster {
 }
 
 pub fn key(id: i64) -> Key {
-    lg_value::key::encode([&Value::Int8(id)])
+    lg_value::key::encode([&Value::Int(id)])
 }
 
 pub fn at(id: i64) -> Span {
@@ -52,11 +52,11 @@ pub fn between(start: i64, end: i64) -> Span {
 }
 
 pub fn row(id: i64, value: i64) -> Row {
-    Row::encode(&[Value::Int8(id), Value::Int8(value)])
+    Row::encode(&[Value::Int(id), Value::Int(value)])
 }
 
 pub fn value_of(row: &Row) -> i64 {
-    let Some(Value::Int8(value)) = row.get(1).unwrap() else { panic!("{row:?}") };
+    let Some(Value::Int(value)) = row.get(1).unwrap() else { panic!("{row:?}") };
     value
 }
 

@@ -133,7 +133,7 @@ async fn statements_on_a_hot_key_share_their_fsyncs_and_fail_alone() {
     let mut answers = join_all(amounts.map(|amount| c.ask(TABLE, 1, add(&c, amount)))).await;
     assert!(started.elapsed() < SECOND / 10, "one round trip each would take seconds");
     assert_eq!(state(answers.remove(700)), SqlState::NUMERIC_OUT_OF_RANGE);
-    assert!((1..).zip(answers).all(|(n, answer)| answer.unwrap().returned == [Value::Int8(n)]));
+    assert!((1..).zip(answers).all(|(n, answer)| answer.unwrap().returned == [Value::Int(n)]));
     c.kill(c.owner());
     assert_eq!(c.get(TABLE, 1).await, Some(1999));
 }
@@ -144,9 +144,9 @@ async fn a_request_applies_once_however_often_and_wherever_it_is_sent() {
     c.load(1..2, 0).await;
     let request = add(&c, 5);
     let send = || async { c.ask(TABLE, 1, request.clone()).await.map(|applied| applied.returned) };
-    assert_eq!(tokio::join!(send(), send()), (Ok(vec![Value::Int8(5)]), Ok(vec![Value::Int8(5)])));
+    assert_eq!(tokio::join!(send(), send()), (Ok(vec![Value::Int(5)]), Ok(vec![Value::Int(5)])));
     c.kill(c.owner());
-    assert_eq!(send().await, Ok(vec![Value::Int8(5)]));
+    assert_eq!(send().await, Ok(vec![Value::Int(5)]));
 
     let mut later = add(&c, 1);
     later.once.settled_below = RequestId(Timestamp(request.once.id.0.0 + 1));
