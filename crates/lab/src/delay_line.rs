@@ -30,9 +30,14 @@ pub fn run(device: &str, delay: Duration, jitter: Duration) -> io::Result<()> {
             Ok(size) if held_bytes + size > MAX_HELD_BYTES => {}
             Ok(size) => {
                 held_bytes += size;
-                held.push_back((Instant::now() + delay + jitter.mul_f64(fastrand::f64()), buffer[..size].to_vec()));
+                held.push_back((
+                    Instant::now() + delay + jitter.mul_f64(fastrand::f64()),
+                    buffer[..size].to_vec(),
+                ));
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => wait(&tun, held.front().map(|(due, _)| *due)),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                wait(&tun, held.front().map(|(due, _)| *due))
+            }
             Err(_) => return Ok(()),
         }
     }
@@ -44,7 +49,10 @@ fn attach(device: &str) -> io::Result<File> {
     // descriptor and the argument that their manual asks for.
     let attached = unsafe {
         let mut request: libc::ifreq = std::mem::zeroed();
-        request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(device.bytes()).for_each(|(to, from)| *to = from as _);
+        request.ifr_name[..libc::IFNAMSIZ - 1]
+            .iter_mut()
+            .zip(device.bytes())
+            .for_each(|(to, from)| *to = from as _);
         // The header and the offloads let a run of segments cross as one packet.
         request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as _;
         libc::ioctl(tun.as_raw_fd(), libc::TUNSETIFF, &request) == 0

@@ -23,7 +23,9 @@ pub struct Report {
 impl Report {
     pub fn figure(&mut self, name: impl Display, value: impl Serialize) {
         let value = match json!(value) {
-            Value::Number(number) if number.is_f64() => json!(number.as_f64().map(|value| (value * 100.0).round() / 100.0)),
+            Value::Number(number) if number.is_f64() => {
+                json!(number.as_f64().map(|value| (value * 100.0).round() / 100.0))
+            }
             value => value,
         };
         self.figures.push((name.to_string(), value));
@@ -43,8 +45,15 @@ impl Report {
     pub fn print(&self, as_json: bool) -> ExitCode {
         let held = self.promises.iter().all(|(_, held)| *held);
         if as_json {
-            let promises: Vec<_> = self.promises.iter().map(|(promise, held)| json!({ "promise": promise, "held": held })).collect();
-            println!("{}", json!({ "held": held, "figures": Map::from_iter(self.figures.clone()), "promises": promises }));
+            let promises: Vec<_> = self
+                .promises
+                .iter()
+                .map(|(promise, held)| json!({ "promise": promise, "held": held }))
+                .collect();
+            println!(
+                "{}",
+                json!({ "held": held, "figures": Map::from_iter(self.figures.clone()), "promises": promises })
+            );
         } else {
             for (name, value) in &self.figures {
                 let text = if value.is_null() { "unanswered".into() } else { value.to_string() };
@@ -103,7 +112,8 @@ pub struct LinkUse {
 
 impl<'a> LinkMeter<'a> {
     pub fn start(network: &'a Network, machines: impl Iterator<Item = Machine>) -> Result<LinkMeter<'a>> {
-        let start = machines.map(|m| network.counters(m).map(|counters| (m, std::time::Instant::now(), counters)));
+        let start =
+            machines.map(|m| network.counters(m).map(|counters| (m, std::time::Instant::now(), counters)));
         Ok(LinkMeter { network, start: start.collect::<Result<_>>()? })
     }
 
@@ -123,12 +133,12 @@ impl<'a> LinkMeter<'a> {
 
 impl LinkUse {
     /// Returns the mean as a percentage of the cap, if there is one.
-    pub fn report(&self, shape: &Shape, report: &mut Report) -> Option<f64> {
-        report.figure("link_mbit_s", self.mean_mbit_s);
-        report.figure("packets_dropped_by_queues", self.drops);
+    pub fn report(&self, prefix: &str, shape: &Shape, report: &mut Report) -> Option<f64> {
+        report.figure(format!("{prefix}link_mbit_s"), self.mean_mbit_s);
+        report.figure(format!("{prefix}packets_dropped_by_queues"), self.drops);
         let cap = shape.rate.0? as f64 / 1e8;
-        report.figure("link_use_percent", self.mean_mbit_s / cap);
-        report.figure("busiest_link_use_percent", self.peak_mbit_s / cap);
+        report.figure(format!("{prefix}link_use_percent"), self.mean_mbit_s / cap);
+        report.figure(format!("{prefix}busiest_link_use_percent"), self.peak_mbit_s / cap);
         Some(self.mean_mbit_s / cap)
     }
 }

@@ -14,6 +14,7 @@ use crate::figures::{LinkMeter, RENEWAL_LIMIT_MS, Report};
 use crate::network::{Machine, Network, ROUTER, address};
 use crate::peer::{self, Outcome, Pattern};
 use crate::shape::Shape;
+use crate::tool;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -43,22 +44,24 @@ impl Options {
 
     /// Each peer's machine.
     fn placement(&self) -> Vec<Machine> {
-        let nodes_on = |machine| if machine == 1 || self.pattern == Pattern::AllToAll { self.sharing } else { 1 };
+        let nodes_on =
+            |machine| if machine == 1 || self.pattern == Pattern::AllToAll { self.sharing } else { 1 };
         (1..=self.machines()).flat_map(|machine| vec![machine; nodes_on(machine).into()]).collect()
     }
 }
 
-pub fn run(options: &Options, network: &Network, dir: &std::path::Path) -> Result<Report> {
+pub fn run(options: &Options, network: &Network) -> Result<Report> {
     ensure!(options.paused == 0 || options.pattern != Pattern::AllToAll, "--paused needs incast or fan-out");
     ensure!(options.paused < options.workers.into(), "--paused must leave a worker running");
     let lead = Duration::from_millis(1500);
     let flood = Instant::now() + lead + peer::CONNECT + peer::IDLE;
     let end = flood + Duration::from_secs(options.seconds);
-    let mut peers = start_peers(options, network, dir, SystemTime::now() + lead)?;
+    let mut peers = start_peers(options, network, SystemTime::now() + lead)?;
     let paused = peers.split_off(peers.len() - options.paused);
 
     std::thread::sleep(flood.saturating_duration_since(Instant::now()));
-    let meter = LinkMeter::start(network, if options.pattern == Pattern::AllToAll { network.all() } else { 1..=1 })?;
+    let meter =
+        LinkMeter::start(network, if options.pattern == Pattern::AllToAll { network.all() } else { 1..=1 })?;
     std::thread::sleep(Duration::from_millis(500));
     paused.iter().try_for_each(|peer| kill_process(Pid::from_child(peer), Signal::STOP))?;
     if options.outside_flow {
@@ -70,7 +73,8 @@ pub fn run(options: &Options, network: &Network, dir: &std::path::Path) -> Resul
 
     let mut total = Outcome::default();
     for peer in peers {
-        let outcome: Outcome = serde_json::from_slice(&peer.wait_with_output()?.stdout).context("a peer failed")?;
+        let outcome: Outcome =
+            serde_json::from_slice(&peer.wait_with_output()?.stdout).context("a peer failed")?;
         total.idle.merge(&outcome.idle);
         total.loaded.merge(&outcome.loaded);
         total.bytes_received += outcome.bytes_received;
@@ -79,7 +83,7 @@ pub fn run(options: &Options, network: &Network, dir: &std::path::Path) -> Resul
     report.figure("links", options.shape.to_string());
     report.figure("shuffled_gb", total.bytes_received as f64 / 1e9);
     report.figure("shuffled_mbit_s", total.bytes_received as f64 * 8.0 / 1e6 / options.seconds as f64);
-    let used = links.report(&options.shape, &mut report);
+    let used = links.report("", &options.shape, &mut report);
     report.latencies("idle_renewal", &total.idle);
     report.latencies("renewal", &total.loaded);
     judge(options, &total, used, &mut report);
@@ -91,7 +95,8 @@ fn judge(options: &Options, total: &Outcome, used: Option<f64>, report: &mut Rep
     report.promise("no renewal outlasts a 3 s lease", total.loaded.quantile_ms(1.0) < 3000.0);
     if options.outside_flow {
         // That flow fills the queue, which nothing inside the cluster can prevent.
-        return report.promise("the shuffle keeps 1 Mbit/s", total.bytes_received > 125_000 * options.seconds);
+        return report
+            .promise("the shuffle keeps 1 Mbit/s", total.bytes_received > 125_000 * options.seconds);
     }
     report.promise("renewal p99 is under 200 ms", p99 < RENEWAL_LIMIT_MS);
     if options.shape.loss == 0.0 && options.sharing == 1 && options.paused == 0 {
@@ -101,11 +106,12 @@ fn judge(options: &Options, total: &Outcome, used: Option<f64>, report: &mut Rep
     }
 }
 
-fn start_peers(options: &Options, network: &Network, dir: &std::path::Path, start: SystemTime) -> Result<Vec<Child>> {
-    let credentials = dir.join("cluster.pem");
+fn start_peers(options: &Options, network: &Network, start: SystemTime) -> Result<Vec<Child>> {
+    let credentials = network.dir().join("cluster.pem");
     std::fs::write(&credentials, Credentials::generate_pem())?;
     let placement = options.placement();
-    let addresses: Vec<_> = (7000..).zip(&placement).map(|(port, m)| format!("{}:{port}", address(*m))).collect();
+    let addresses: Vec<_> =
+        (7000..).zip(&placement).map(|(port, m)| format!("{}:{port}", address(*m))).collect();
     let streams = match options.pattern {
         Pattern::AllToAll => (usize::from(options.workers) / placement.len()).max(1).pow(2),
         Pattern::Incast | Pattern::FanOut => 4,
@@ -121,7 +127,7 @@ fn start_peers(options: &Options, network: &Network, dir: &std::path::Path, star
     let start = |(id, machine): (u16, Machine)| {
         let mut command = network.lab_command(machine, "peer")?;
         command.arg(format!("--id={id}")).args(&shared).arg("--credentials").arg(&credentials);
-        network.detach(command.stdout(Stdio::piped()))
+        tool::detach(command.stdin(Stdio::null()).stdout(Stdio::piped()))
     };
     (1..).zip(placement).map(start).collect()
 }

@@ -1,22 +1,27 @@
 //! `leasegrid lab`: real node processes in network namespaces, on links with real queues.
 
+#![cfg(target_os = "linux")]
+
+mod cluster;
 mod delay_line;
 mod figures;
 mod flood;
 mod network;
 mod peer;
+mod scenario;
 mod shape;
 mod tool;
 
 use std::ffi::OsString;
+use std::io::{Write, stdout};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::cluster::{Cluster, Layout};
 use crate::figures::Report;
 use crate::network::{Machine, Network, ROUTER};
 use crate::shape::{Shape, parse_duration};
@@ -32,6 +37,16 @@ pub struct Lab {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
+    /// Start a lab and its cluster. On a lab that is up, only start the nodes that are not running
+    Up(Layout),
+    /// End the lab's processes, and delete its network and data
+    Down,
+    /// Print each node's URL, which programs can reach through `lab exec`
+    Urls,
+    /// List the nodes with their processes and logs, and report the cluster's health
+    Status,
+    /// Run a scenario in a lab of its own. Exits with 0 only if every promise held
+    Run(scenario::Options),
     /// Replace the conditions on some machines' links; flags left out return to their defaults
     Shape {
         /// Such as 1,2 [default: all]
@@ -89,6 +104,19 @@ impl Lab {
         }
         let name = &self.name;
         match self.command {
+            Command::Up(layout) => up(name, layout)?,
+            Command::Down => Network::find(name).destroy()?,
+            Command::Urls => {
+                let cluster = Cluster::open(Network::open(name)?)?;
+                cluster.all().try_for_each(|node| writeln!(stdout(), "{}", cluster.url(node)))?;
+            }
+            Command::Status => return status(&Cluster::open(Network::open(name)?)?),
+            Command::Run(options) => {
+                let (Layout { machines, shape, .. }, json) = (options.layout.clone(), options.json);
+                return in_passing_lab(machines, shape, json, move |network| {
+                    scenario::run(&options, network)
+                });
+            }
             Command::Shape { machines, shape } => {
                 let network = Network::open(name)?;
                 machines.iter().try_for_each(|machine| network.check(*machine))?;
@@ -111,13 +139,49 @@ impl Lab {
             }
             Command::Flood { options, json } => {
                 let (machines, shape) = (options.machines(), options.shape);
-                return in_passing_lab(machines, shape, json, move |network, dir| flood::run(&options, network, dir));
+                return in_passing_lab(machines, shape, json, move |network| flood::run(&options, network));
             }
-            Command::Peer(options) => println!("{}", serde_json::to_string(&runtime()?.block_on(peer::run(options))?)?),
+            Command::Peer(options) => {
+                println!("{}", serde_json::to_string(&runtime()?.block_on(peer::run(options))?)?)
+            }
             Command::DelayLine { device, delay, jitter } => delay_line::run(&device, delay, jitter)?,
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn up(name: &str, layout: Layout) -> Result<()> {
+    let (found, own_name) = (Network::find(name), name.to_owned());
+    let is_new = found.machines == 0;
+    let started = interruptible(move || {
+        let network =
+            if is_new { Network::create(&own_name, layout.machines, &layout.shape)? } else { found };
+        Cluster::start(network, &layout)
+    });
+    if started.is_err() && is_new {
+        Network::find(name).destroy()?;
+    }
+    let cluster = started?;
+    println!("The lab is up: {} nodes on {} machines.", cluster.nodes, cluster.network.machines);
+    if !is_new {
+        println!(
+            "It was already running, so its machines and links are as they were. `lab shape` changes links."
+        );
+    }
+    println!("  leasegrid lab --name {name} exec -- psql {}", cluster.url(1));
+    Ok(())
+}
+
+fn status(cluster: &Cluster) -> Result<ExitCode> {
+    for node in cluster.all() {
+        let process =
+            cluster.pid(node).map_or("not running".into(), |pid| format!("pid {}", pid.as_raw_nonzero()));
+        let log = cluster.file(node, ".log");
+        writeln!(stdout(), "node {node}, machine {}, {process}, {}", cluster.machine(node), log.display())?;
+    }
+    let output = cluster.ask(&["status"])?;
+    stdout().write_all(&[output.stdout, output.stderr].concat())?;
+    Ok(if output.status.success() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Runs `experiment` in a lab of its own, which is removed however it ends.
@@ -125,11 +189,11 @@ fn in_passing_lab(
     machines: Machine,
     shape: Shape,
     json: bool,
-    experiment: impl FnOnce(&Network, &Path) -> Result<Report> + Send + 'static,
+    experiment: impl FnOnce(&Network) -> Result<Report> + Send + 'static,
 ) -> Result<ExitCode> {
-    let (name, dir) = (format!("run-{}", std::process::id()), tempfile::tempdir()?);
-    let (own_name, path) = (name.clone(), dir.path().to_owned());
-    let report = interruptible(move || experiment(&Network::create(&own_name, machines, &shape)?, &path));
+    let name = format!("run-{}", std::process::id());
+    let own_name = name.clone();
+    let report = interruptible(move || experiment(&Network::create(&own_name, machines, &shape)?));
     Network::find(&name).destroy()?;
     Ok(report?.print(json))
 }
@@ -139,7 +203,8 @@ fn interruptible<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 's
     runtime()?.block_on(async {
         let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
         let mut signals = kinds.into_iter().map(signal).collect::<std::io::Result<Vec<_>>>()?;
-        let any_signal = futures::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv())));
+        let any_signal =
+            futures::future::select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv())));
         let (done, result) = tokio::sync::oneshot::channel();
         std::thread::spawn(move || done.send(work()));
         tokio::select! {

@@ -9,10 +9,10 @@
 //! capped links but see no partition. Nothing connects the lab to the host's own network.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
-use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -47,7 +47,8 @@ impl Network {
     /// The lab of this name. It has no machines if it is not up.
     pub fn find(name: &str) -> Network {
         let mut network = Network { name: name.into(), machines: 0 };
-        network.machines = (1..=Machine::MAX).take_while(|machine| network.exists(*machine)).count() as Machine;
+        network.machines =
+            (1..=Machine::MAX).take_while(|machine| network.exists(*machine)).count() as Machine;
         network
     }
 
@@ -59,10 +60,17 @@ impl Network {
 
     pub fn create(name: &str, machines: Machine, shape: &Shape) -> Result<Network> {
         let network = Network { name: name.into(), machines };
-        let add: String = (ROUTER..=machines).map(|machine| format!("netns add {}\n", network.namespace(machine))).collect();
+        // What an earlier lab of this name left behind would not fit this one.
+        network.destroy()?;
+        std::fs::create_dir_all(network.dir())?;
+        let add: String = (ROUTER..=machines)
+            .map(|machine| format!("netns add {}\n", network.namespace(machine)))
+            .collect();
         tool::run(Command::new("ip").args(["-batch", "-"]), &add)?;
         // Delayed packets come back from a device that is not the way to their source.
-        for (setting, value) in [("ip_forward", "1"), ("conf/all/rp_filter", "0"), ("conf/default/rp_filter", "0")] {
+        for (setting, value) in
+            [("ip_forward", "1"), ("conf/all/rp_filter", "0"), ("conf/default/rp_filter", "0")]
+        {
             network.within(ROUTER, || Ok(std::fs::write(format!("/proc/sys/net/ipv4/{setting}"), value)?))?;
         }
         network.batch(ROUTER, "ip", "link set lo up\n")?;
@@ -70,7 +78,11 @@ impl Network {
             let (namespace, gateway) = (network.namespace(m), format!("10.213.{m}.1"));
             let link = format!("link add m{m} up type veth peer name eth0 netns {namespace}");
             // Table m is empty unless the machine has a delay line.
-            network.batch(ROUTER, "ip", &format!("{link}\naddr add {gateway}/24 dev m{m}\nrule add iif m{m} table {}\n", table(m)))?;
+            network.batch(
+                ROUTER,
+                "ip",
+                &format!("{link}\naddr add {gateway}/24 dev m{m}\nrule add iif m{m} table {}\n", table(m)),
+            )?;
             let own = format!("addr add {}/24 dev eth0\nroute add default via {gateway}", address(m));
             network.batch(m, "ip", &format!("link set lo up\nlink set eth0 up\n{own}\n"))?;
             network.shape(m, shape)?;
@@ -78,9 +90,12 @@ impl Network {
         Ok(network)
     }
 
-    /// Ends every process in the lab but this one, and removes its namespaces.
+    /// Ends every process in the lab but this one, and removes its namespaces and data.
     pub fn destroy(&self) -> Result<()> {
-        for namespace in (ROUTER..=Machine::MAX).filter(|machine| self.exists(*machine)).map(|machine| self.namespace(machine)) {
+        for namespace in (ROUTER..=Machine::MAX)
+            .filter(|machine| self.exists(*machine))
+            .map(|machine| self.namespace(machine))
+        {
             let pids = tool::run(Command::new("ip").args(["netns", "pids", &namespace]), "")?;
             for pid in pids.lines().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)) {
                 if pid != rustix::process::getpid() {
@@ -88,6 +103,14 @@ impl Network {
                 }
             }
             tool::run(Command::new("ip").args(["netns", "delete", &namespace]), "")?;
+        }
+        // A process that is still dying may add one last file.
+        while let Err(error) = std::fs::remove_dir_all(self.dir()) {
+            match error.kind() {
+                ErrorKind::NotFound => break,
+                ErrorKind::DirectoryNotEmpty => continue,
+                _ => return Err(error.into()),
+            }
         }
         Ok(())
     }
@@ -97,7 +120,11 @@ impl Network {
     }
 
     pub fn check(&self, machine: Machine) -> Result<()> {
-        ensure!(self.all().contains(&machine), "the lab has machines 1 to {}, and no {machine}", self.machines);
+        ensure!(
+            self.all().contains(&machine),
+            "the lab has machines 1 to {}, and no {machine}",
+            self.machines
+        );
         Ok(())
     }
 
@@ -117,8 +144,19 @@ impl Network {
         let _ = self.batch(ROUTER, "ip", &format!("link delete d{m}\n"));
         if !(shape.rtt + shape.jitter).is_zero() {
             let times = [shape.rtt / 2, shape.jitter].map(|time| format!("{}us", time.as_micros()));
-            self.batch(ROUTER, "ip", &format!("tuntap add d{m} mode tun vnet_hdr\nlink set d{m} up txqueuelen 10000\n"))?;
-            self.detach(self.lab_command(ROUTER, "delay-line")?.arg(format!("d{m}")).args(times).stdout(Stdio::null()).stderr(Stdio::null()))?;
+            self.batch(
+                ROUTER,
+                "ip",
+                &format!("tuntap add d{m} mode tun vnet_hdr\nlink set d{m} up txqueuelen 10000\n"),
+            )?;
+            tool::detach(
+                self.lab_command(ROUTER, "delay-line")?
+                    .arg(format!("d{m}"))
+                    .args(times)
+                    .stdin(Stdio::null())
+                    .stdout(Stdio::null())
+                    .stderr(Stdio::null()),
+            )?;
             self.batch(ROUTER, "ip", &format!("route add default dev d{m} table {}\n", table(m)))?;
         }
         Ok(())
@@ -126,7 +164,8 @@ impl Network {
 
     /// Drops what `from` sends to `to`, and the reverse unless `one_way`. It replaces the last partition.
     pub fn partition(&self, from: &[Machine], to: &[Machine], one_way: bool) -> Result<()> {
-        let set = |side: &[Machine]| side.iter().map(|m| address(*m).to_string()).collect::<Vec<_>>().join(", ");
+        let set =
+            |side: &[Machine]| side.iter().map(|m| address(*m).to_string()).collect::<Vec<_>>().join(", ");
         let rule = |from, to| format!("ip saddr {{ {} }} ip daddr {{ {} }} drop\n", set(from), set(to));
         let rules = if one_way { rule(from, to) } else { rule(from, to) + &rule(to, from) };
         self.filter("partition", Some(&rules))
@@ -164,10 +203,9 @@ impl Network {
         Ok(command)
     }
 
-    /// Starts a process that outlives this one and its terminal, until the lab goes down.
-    pub fn detach(&self, command: &mut Command) -> Result<std::process::Child> {
-        let _permit = tool::permit()?;
-        Ok(command.stdin(Stdio::null()).process_group(0).spawn()?)
+    /// Where the lab keeps its nodes' data and logs.
+    pub fn dir(&self) -> PathBuf {
+        Path::new("/var/lib/leasegrid-lab").join(&self.name)
     }
 
     /// Runs `work` on a thread that is on `machine`, as are the threads and sockets that it makes.
@@ -177,7 +215,9 @@ impl Network {
             move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
             work()
         };
-        std::thread::scope(|scope| scope.spawn(enter).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        std::thread::scope(|scope| {
+            scope.spawn(enter).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     fn namespace(&self, machine: Machine) -> String {
@@ -194,8 +234,13 @@ impl Network {
 
     /// Replaces, in one step, one set of rules on the packets that the router forwards.
     fn filter(&self, table: &str, rules: Option<&String>) -> Result<()> {
-        let chain = |rules| format!("table ip {table} {{\nchain forward {{\ntype filter hook forward priority 0\n{rules}\n}}\n}}\n");
-        let script = format!("table ip {table}\ndelete table ip {table}\n{}", rules.map_or(String::new(), chain));
+        let chain = |rules| {
+            format!(
+                "table ip {table} {{\nchain forward {{\ntype filter hook forward priority 0\n{rules}\n}}\n}}\n"
+            )
+        };
+        let script =
+            format!("table ip {table}\ndelete table ip {table}\n{}", rules.map_or(String::new(), chain));
         tool::run(self.command(ROUTER, "nft").args(["-f", "-"]), &script).map(drop)
     }
 }

@@ -137,7 +137,8 @@ async fn renew(net: Net, owner: NodeId, outcome: Arc<Mutex<Outcome>>, [start, fl
     while let due = schedule.tick().await
         && due < end
     {
-        let phase: fn(&mut Outcome) -> &mut Latencies = if due < flood { |all| &mut all.idle } else { |all| &mut all.loaded };
+        let phase: fn(&mut Outcome) -> &mut Latencies =
+            if due < flood { |all| &mut all.idle } else { |all| &mut all.loaded };
         let request = (due >= start + CONNECT).then(|| phase(&mut outcome.lock()).begin());
         let outcome = outcome.clone();
         net.call_then(owner, Lane::Lease, &Renew([0; 32]), move |reply| {

@@ -34,7 +34,10 @@ impl Shape {
         let Some(bits) = self.rate.0 else { return "pfifo limit 10000".into() };
         let bytes_in = |time: Duration| (bits as f64 / 8.0 * time.as_secs_f64()) as u64;
         let burst = bytes_in(Duration::from_micros(500)).max(8192);
-        format!("tbf rate {bits}bit burst {burst} limit {}", bytes_in(self.queue).clamp(burst, u32::MAX.into()))
+        format!(
+            "tbf rate {bits}bit burst {burst} limit {}",
+            bytes_in(self.queue).clamp(burst, u32::MAX.into())
+        )
     }
 
     /// How many packets the kernel may handle as one. That saves CPU, but they queue and drop as one.

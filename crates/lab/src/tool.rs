@@ -1,14 +1,16 @@
 //! Runs the system's network tools.
 
 use std::io::{ErrorKind, Write};
-use std::process::{Command, Stdio};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
 use std::thread::ThreadId;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::RwLock;
 
 /// Each tool, with an argument that does nothing and the Debian package that has it.
-const TOOLS: [(&str, &str, &str); 3] = [("ip", "-V", "iproute2"), ("tc", "-V", "iproute2"), ("nft", "-v", "nftables")];
+const TOOLS: [(&str, &str, &str); 3] =
+    [("ip", "-V", "iproute2"), ("tc", "-V", "iproute2"), ("nft", "-v", "nftables")];
 
 /// Says what is missing before anything has been changed.
 pub fn check() -> Result<()> {
@@ -33,7 +35,7 @@ pub fn interrupt() {
 }
 
 /// Held while changing the lab.
-pub fn permit() -> Result<impl Sized> {
+fn permit() -> Result<impl Sized> {
     let cleaner = CLEANER.read();
     ensure!(cleaner.is_none_or(|thread| thread == std::thread::current().id()), "interrupted");
     Ok(cleaner)
@@ -47,6 +49,16 @@ pub fn run(command: &mut Command, input: &str) -> Result<String> {
     // If it exits early, its own message says more than a broken pipe would.
     let _ = child.stdin.take().expect("it is piped").write_all(input.as_bytes());
     let output = child.wait_with_output()?;
-    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    ensure!(
+        output.status.success(),
+        "{command:?} failed: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+/// Starts a process that outlives this one and its terminal, until the lab goes down.
+pub fn detach(command: &mut Command) -> Result<Child> {
+    let _permit = permit()?;
+    Ok(command.process_group(0).spawn()?)
 }

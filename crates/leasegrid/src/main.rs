@@ -58,6 +58,9 @@ enum Command {
     /// Generate load through SQL, and check the answers
     #[command(subcommand)]
     Bench(lg_bench::Workload),
+    /// Run nodes in network namespaces, with delay, bandwidth caps, loss and partitions. Needs root
+    #[cfg(target_os = "linux")]
+    Lab(lg_lab::Lab),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -97,6 +100,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(args) => return node::run(*args),
         Command::Drain(args) => admin::drain(&args)?,
         Command::Remove(target) => admin::remove(&target)?,
+        #[cfg(target_os = "linux")]
+        Command::Lab(lab) => return lab.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "leasegrid", &mut script);

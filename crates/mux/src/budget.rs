@@ -66,7 +66,10 @@ impl Budget {
     /// Gives the next flow in turn a share, if there is room. Returns its new `allowed`.
     pub fn allot(&mut self, now: u64) -> Option<(NodeId, u64)> {
         let limit = self.limit.bytes();
-        let share = (limit / 4).clamp(MIN_SHARE, MAX_SHARE);
+        // Even shares keep every flow moving. One that idles between turns loses its TCP window.
+        let flows = self.waiting.iter().map(VecDeque::len).sum::<usize>();
+        let share =
+            (limit / flows.max(4) as u64).min(self.limit.burst().max(8192)).clamp(MIN_SHARE, MAX_SHARE);
         while self.is_contended() {
             if self.in_flight > 0 && self.in_flight + share > limit {
                 self.limit.was_reached();

@@ -5,12 +5,15 @@
 
 use crate::switches::switches;
 
-const TARGET_MICROS: f64 = 2000.0;
+const TARGET_MICROS: f64 = 1500.0;
+const BURST_MICROS: f64 = 250.0;
 /// Six full packets.
 const FLOOR: f64 = 8400.0;
 const START: f64 = 32768.0;
 /// Bytes a microsecond that bulk keeps when a queue of someone else's making never drains.
 const MIN_RATE: f64 = 0.5;
+/// Long enough that bursts do not pass for the link's rate.
+const METER_MICROS: u64 = 10_000;
 /// Enough for a median, and a bound on memory.
 const MAX_SAMPLES: usize = 256;
 
@@ -19,6 +22,8 @@ pub(crate) struct Limit {
     bytes: f64,
     /// The highest rate of arrival lately, in bytes a microsecond.
     peak_rate: f64,
+    /// Since when arrivals are being added up, and their sum.
+    meter: (u64, u64),
     pub queueing: u64,
     pub round_trip: u64,
     round: Round,
@@ -27,7 +32,6 @@ pub(crate) struct Limit {
 #[derive(Default)]
 struct Round {
     start: u64,
-    arrived: u64,
     was_full: bool,
     /// Queueing and round trip, for each arrival.
     samples: Vec<(u64, u64)>,
@@ -35,7 +39,14 @@ struct Round {
 
 impl Default for Limit {
     fn default() -> Limit {
-        Limit { bytes: START, peak_rate: 0.0, queueing: 0, round_trip: 0, round: Round::default() }
+        Limit {
+            bytes: START,
+            peak_rate: 0.0,
+            meter: (0, 0),
+            queueing: 0,
+            round_trip: 0,
+            round: Round::default(),
+        }
     }
 }
 
@@ -50,8 +61,8 @@ impl Limit {
     }
 
     pub fn observe(&mut self, arrived: u64, queueing: u64, round_trip: u64, now: u64) {
+        self.measure_rate(arrived, now);
         let round = &mut self.round;
-        round.arrived = round.arrived.saturating_add(arrived);
         if round.samples.len() < MAX_SAMPLES {
             round.samples.push((queueing, round_trip));
         }
@@ -62,16 +73,27 @@ impl Limit {
         }
     }
 
+    fn measure_rate(&mut self, arrived: u64, now: u64) {
+        let (since, bytes) = (self.meter.0, self.meter.1.saturating_add(arrived));
+        self.meter = (since, bytes);
+        if now - since >= METER_MICROS {
+            // The peak fades over a second or so of traffic, and is kept through idle time.
+            self.peak_rate = (self.peak_rate * 0.99).max(bytes as f64 / (now - since) as f64);
+            self.meter = (now, 0);
+        }
+    }
+
+    /// The most that one peer should get at a time, so that its burst is short.
+    pub fn burst(&self) -> u64 {
+        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 / 16.0)) as u64
+    }
+
     fn adjust(&mut self, now: u64) {
         let mut round = std::mem::replace(&mut self.round, Round { start: now, ..Round::default() });
         let middle = round.samples.len() / 2;
         self.queueing = round.samples.select_nth_unstable(middle).1.0;
         self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
-        let elapsed = (now - round.start) as f64;
-        // The peak fades over a second or so of traffic, and is kept through idle time.
-        let fading = 1.0 - elapsed.min(50_000.0) / 2e6;
-        self.peak_rate = (self.peak_rate * fading).max(round.arrived as f64 / elapsed);
 
         // Small limits aim at a longer queue, so nodes that share a link converge on equal shares.
         let target = TARGET_MICROS * (1.0 + 2.0 * (FLOOR / self.bytes).sqrt());
@@ -80,7 +102,7 @@ impl Limit {
             self.bytes *= (1.0 + ideal) / 2.0;
         } else if round.was_full {
             // Waiting for a slow peer is no reason to grow past what the link has shown it can carry.
-            let ceiling = 2.0 * self.peak_rate * (round_trip + target);
+            let ceiling = self.peak_rate * (2.0 * round_trip + 1.3 * target);
             self.bytes = (self.bytes * ideal.min(1.125)).min(ceiling.max(self.bytes));
         }
         self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));

@@ -38,6 +38,18 @@ pub(crate) struct Shared {
     pub now: u64,
 }
 
+impl Shared {
+    pub fn new(commands: Commands) -> Shared {
+        Shared {
+            commands,
+            handlers: HashMap::default(),
+            pool: Pool::default(),
+            budgets: Default::default(),
+            now: 0,
+        }
+    }
+}
+
 pub(crate) struct Link {
     pub session: Arc<Session>,
     outbox: Outbox,
@@ -220,7 +232,7 @@ impl Link {
                     self.receive_piece(lane, kind, payload, rest as usize, shared)?;
                 }
                 Header::Credit { key, bytes } => self.outbox.add_credit(key ^ 1, bytes),
-                Header::Report(report) => self.state.pacing.hear(report, shared.now),
+                Header::Report(report) => self.state.pacing.hear(report, shared.now)?,
                 Header::Goodbye { frames_received } => {
                     self.receive_goodbye(frames_received);
                     continue;
@@ -375,3 +387,6 @@ pub(crate) enum Tick {
     Transmit,
     Dead,
 }
+
+#[cfg(test)]
+mod tests;

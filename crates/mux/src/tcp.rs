@@ -9,9 +9,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lg_types::NodeId;
 use rustls::pki_types::ServerName;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Sleep, interval, sleep, timeout};
 
 use crate::tls::NODE_NAME;
@@ -22,7 +23,8 @@ impl Net {
     /// Starts a node's transport on the current runtime.
     pub fn listen(id: NodeId, listener: TcpListener, credentials: &Credentials) -> Net {
         // Room for every peer of a large cluster to dial at once.
-        let _ = socket2::SockRef::from(&listener).listen(4096);
+        let _ = SockRef::from(&listener).listen(4096);
+        use_cubic(SockRef::from(&listener));
         start(id, Some(listener), credentials)
     }
 
@@ -82,7 +84,7 @@ impl Wire for Tcp {
 
 /// The first of several staggered attempts to be answered.
 async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut attempts = FuturesUnordered::from_iter([TcpStream::connect(address)]);
+    let mut attempts = FuturesUnordered::from_iter([attempt(address)]);
     let mut retry = interval(CONNECT_RETRY);
     retry.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     retry.reset();
@@ -90,8 +92,31 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
         tokio::select! {
             biased;
             Some(result) = attempts.next() => return result,
-            _ = retry.tick() => attempts.push(TcpStream::connect(address)),
+            _ = retry.tick() => attempts.push(attempt(address)),
         }
+    }
+}
+
+async fn attempt(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other(format!("{address} has no IP address")));
+    for address in lookup_host(address).await? {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        use_cubic(SockRef::from(&socket));
+        result = socket.connect(address).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+/// BBR's pacing holds bytes in the socket, where they look like a queue and delay renewals. It must be
+/// replaced before the socket connects, or the pacing stays.
+fn use_cubic(_socket: SockRef<'_>) {
+    #[cfg(target_os = "linux")]
+    if _socket.set_tcp_congestion(b"cubic").is_err() {
+        // Every process may use Reno.
+        let _ = _socket.set_tcp_congestion(b"reno");
     }
 }
 
@@ -118,17 +143,15 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
             libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), 4) == 0
         }
     };
-    let socket = socket2::SockRef::from(stream);
+    let socket = SockRef::from(stream);
     socket.set_tcp_user_timeout(Some(crate::wire::UNACKNOWLEDGED_TIMEOUT))?;
     // Bytes in the kernel are past the reach of lanes.
     socket.set_tcp_notsent_lowat(crate::link::TURN_BYTES as u32)?;
-    // BBR paces by its own estimate, which fights the budget. A lost packet must not cost 200 ms.
-    if socket.set_tcp_congestion(b"cubic").is_err()
-        | !(set(TCP_RTO_MIN_US, 8000) && set(TCP_DELACK_MAX_US, 8000))
-    {
+    // A lost packet must not cost 200 ms.
+    if !(set(TCP_RTO_MIN_US, 8000) && set(TCP_DELACK_MAX_US, 8000)) {
         static WARN: std::sync::Once = std::sync::Once::new();
         WARN.call_once(|| {
-            tracing::warn!("the kernel refused cubic or an 8 ms retransmission timeout (Linux 6.15): packet loss will delay renewals")
+            tracing::warn!("the kernel refused an 8 ms retransmission timeout (Linux 6.15): packet loss will delay renewals")
         });
     }
     Ok(())

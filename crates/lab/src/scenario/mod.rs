@@ -1,0 +1,82 @@
+//! Whole-cluster experiments, driven and judged through SQL as a client would see them.
+
+mod freight;
+mod holders;
+mod main_job;
+mod paused_holder;
+mod shuffle_flood;
+mod slow_coordinator;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use crate::cluster::{Cluster, Layout};
+use crate::figures::Report;
+use crate::network::{Network, ROUTER};
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum Scenario {
+    /// Renew leases while a bulk load, joins, an export and a repair fill the links in turn
+    ShuffleFlood,
+    /// 64 workers stream to a client that reads 1 MB/s, then stops, then cancels
+    SlowCoordinator,
+    /// A node that holds 10,000 leases pauses for 8 seconds, while 10,000 others wait for them
+    PausedHolder,
+    /// The main job, through full, one-way and partial partitions
+    Partitions,
+    /// The main job on capped links
+    MainJob,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    scenario: Scenario,
+    /// How long each phase lasts
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=3600))]
+    seconds: u32,
+    /// The scenario's size: rows of 1 kB, of which a join shuffles twice as many; leases; or shipments
+    /// [default: 1,000,000 rows or shipments; 10,000 leases]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(100..=1 << 32))]
+    size: Option<u64>,
+    /// Leased updates a second, in partitions and main-job [default: 2000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    updates: Option<u32>,
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub layout: Layout,
+}
+
+impl Options {
+    fn phase(&self) -> Duration {
+        Duration::from_secs(self.seconds.into())
+    }
+
+    fn rows(&self) -> u64 {
+        self.size.unwrap_or(1_000_000)
+    }
+}
+
+pub fn run(options: &Options, network: &Network) -> Result<Report> {
+    let is_main_job = matches!(options.scenario, Scenario::Partitions | Scenario::MainJob);
+    ensure!(is_main_job || options.updates.is_none(), "--updates is for partitions and main-job");
+    ensure!(!is_main_job || options.rows() >= 10_000, "the main job needs a --size of at least 10000");
+    let cluster = Cluster::start(network.clone(), &options.layout)?;
+    let mut report = Report::default();
+    report.figure("cluster", format!("{} nodes on {} machines", cluster.nodes, network.machines));
+    report.figure("links", options.layout.shape.to_string());
+    network.within(ROUTER, || {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        runtime.block_on(async {
+            match options.scenario {
+                Scenario::ShuffleFlood => shuffle_flood::run(options, &cluster, &mut report).await,
+                Scenario::SlowCoordinator => slow_coordinator::run(options, &cluster, &mut report).await,
+                Scenario::PausedHolder => paused_holder::run(options, &cluster, &mut report).await,
+                Scenario::Partitions => main_job::partitions(options, &cluster, &mut report).await,
+                Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
+            }
+        })
+    })?;
+    Ok(report)
+}
