@@ -271,7 +271,8 @@ impl Plane {
     }
 
     fn usual_route(&self) -> Option<NodeId> {
-        let reign = self.feed.reign()?;
+        // Joiners go through the seeds, so that a cold start does not have a thousand nodes dial the leader.
+let reign = self.feed.reign().filter(|_| self.feed.version() > 0)?;
         Some(self.route.lock().filter(|(known, _)| *known == reign).map_or(reign.leader, |(_, via)| via))
     }
 

@@ -7,12 +7,12 @@ use futures::future::join_all;
 use lg_mux::{Lane, Responder};
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, Health, NodeState};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Leader;
 use crate::MIN_NODES;
 use crate::placement::Ring;
-use crate::protocol::{Answer, Inspect, Outcome, Ping, Reports, Request};
+use crate::protocol::{Answer, Inspect, Outcome, Reports, Request};
 use crate::raft::VOTERS;
 
 const INSPECT_TIMEOUT: Duration = Duration::from_millis(950);
@@ -21,22 +21,27 @@ const MAX_PROBLEMS: usize = 20;
 
 impl Leader {
     pub(super) async fn inspect(&self, request: Request, responder: Responder<Outcome>) {
-        let (map, asked) = (self.feed.map(), Inspect { version: self.feed.version() });
+        let map = self.feed.map();
         let owners: BTreeSet<_> = map.tablets().map(|tablet| tablet.owner.node).collect();
-        let ask = async |node: NodeId| match owners.contains(&node) {
-            true => self.net.call(node, Lane::Commit, &asked).await,
-            false => self.net.call(node, Lane::Lease, &Ping { on_beat: false }).await.map(|_| Reports::new()),
-        };
+        let ask = |node: NodeId| self.net.call(node, Lane::Commit, &Inspect { version: if owners.contains(&node) { map.version } else { 0 } });
+let linked: BTreeSet<_> = self.net.links().await.into_iter().map(|link| link.peer).collect();
         let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
-        let answers =
-            join_all(live.map(async |node| (node, timeout(INSPECT_TIMEOUT, ask(node)).await))).await;
+        let mut asking = Vec::new();
+for (index, node) in live.enumerate() {
+// A thousand handshakes at once would keep the leader from its heartbeats.
+if !linked.contains(&node) && index % 4 == 3 {
+sleep(Duration::from_millis(1)).await;
+}
+asking.push((node, Instant::now() + INSPECT_TIMEOUT, ask(node)));
+}
+let answers = join_all(asking.into_iter().map(async |(node, due, reply)| (node, timeout_at(due, reply).await))).await;
         let mut by_owner: BTreeMap<_, _> =
             answers.into_iter().filter_map(|(node, a)| Some((node, a.ok()?.ok()?))).collect();
         // A leader that has lost its majority must not report an old map as healthy.
         if timeout(INSPECT_TIMEOUT, self.confirm()).await.is_err() {
             return;
         }
-        let leader = self.host.node;
+        let (leader, version) = (self.host.node, map.version);
         let summarize = move || {
             let current = map.tablets().filter_map(|t| by_owner.get_mut(&t.owner.node)?.remove_entry(&t.id));
             let reports: Reports = current.collect();
@@ -46,7 +51,7 @@ impl Leader {
             }
         };
         let answer = self.host.blocking(summarize).await;
-        responder.reply(&Outcome { reign: self.reign(), version: asked.version, answer });
+        responder.reply(&Outcome { reign: self.reign(), version, answer });
     }
 }
 
