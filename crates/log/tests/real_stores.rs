@@ -100,6 +100,9 @@ impl Disk for Gated {
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
         self.0.read_ranges_blocking(name, ranges)
     }
+    fn read_ranges_cached(&self, name: &str, ranges: &[Range<u64>]) -> Option<Vec<u8>> {
+        self.0.read_ranges_cached(name, ranges)
+    }
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         self.0.write(name, offset, data).await
     }

@@ -189,6 +189,11 @@ impl Disk for MemoryDisk {
         Ok(parts.collect::<Option<Vec<_>>>().ok_or(ErrorKind::UnexpectedEof)?.concat())
     }
 
+    fn read_ranges_cached(&self, name: &str, ranges: &[Range<u64>]) -> Option<Vec<u8>> {
+        let is_cached = self.state.lock().rng.u8(..4) > 0;
+        self.read_ranges_blocking(name, ranges).ok().filter(|_| is_cached)
+    }
+
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         let mut state = self.changing()?;
         if state.full && offset as usize + data.len() > state.files.get(name).map_or(0, File::len) {

@@ -34,6 +34,9 @@ pub trait Disk: Send + Sync + 'static {
     /// The ranges end to end, or `UnexpectedEof`. Call it inside `Host::blocking` or `Host::background`.
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>>;
 
+    /// Like [`Disk::read_ranges_blocking`], but `None` rather than wait for the device, or on any error.
+    fn read_ranges_cached(&self, name: &str, ranges: &[Range<u64>]) -> Option<Vec<u8>>;
+
     /// Creates the file and its directory if need be. A full disk fails with `StorageFull`, harmlessly.
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()>;
 

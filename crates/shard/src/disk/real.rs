@@ -1,7 +1,7 @@
-//! Files under one directory. Every system call runs on a blocking thread.
+//! Files under one directory. Whatever may wait for the device runs on a blocking thread.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
+use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::{Disk, FileInfo};
 
@@ -83,7 +84,16 @@ impl Disk for RealDisk {
 
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
         let path = self.0.dir.join(name);
-        read_ranges(&path, ranges).map_err(|error| naming(&path, error))
+        read_ranges(&path, ranges, File::read_exact_at).map_err(|error| naming(&path, error))
+    }
+
+    fn read_ranges_cached(&self, name: &str, ranges: &[Range<u64>]) -> Option<Vec<u8>> {
+        let fill = |file: &File, buffer: &mut [u8], offset| {
+            let len = buffer.len();
+            let read = preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)?;
+            if read == len { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) }
+        };
+        read_ranges(&self.0.dir.join(name), ranges, fill).ok()
     }
 
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
@@ -127,14 +137,18 @@ fn read(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
     Ok(data.into())
 }
 
-fn read_ranges(path: &Path, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+fn read_ranges(
+    path: &Path,
+    ranges: &[Range<u64>],
+    fill: impl Fn(&File, &mut [u8], u64) -> io::Result<()>,
+) -> io::Result<Vec<u8>> {
     let (file, mut data) = (File::open(path)?, Vec::new());
     let len = |range: &Range<u64>| range.end.saturating_sub(range.start) as usize;
     data.try_reserve_exact(ranges.iter().map(len).fold(0, usize::saturating_add))?;
     for range in ranges {
         let start = data.len();
         data.resize(start + len(range), 0);
-        file.read_exact_at(&mut data[start..], range.start)?;
+        fill(&file, &mut data[start..], range.start)?;
     }
     Ok(data)
 }

@@ -1,0 +1,264 @@
+//! The faults, and when they strike. Each seed enables its own few kinds, since a run that has all of
+//! them at once spends its time broken, and never reaches the states in between.
+//!
+//! Any number of nodes may fail at once. Only the two `victims` ever lose data, which is as much as the
+//! promises allow.
+
+use std::time::Duration;
+
+use lg_shard::disk::Image;
+use lg_types::NodeId;
+use lg_types::cluster::{Command, Control};
+
+use crate::trace::NOW;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Kill,
+    CutPower,
+    CutAllPower,
+    Stop,
+    /// A planned restart, which hands tablets over first.
+    Restart,
+    Isolate,
+    Partition,
+    /// A few links fail in one direction.
+    BlockLinks,
+    /// A node hears everything, and is heard by none.
+    Mute,
+    ResetConnections,
+    SlowNetwork,
+    StallDisk,
+    FillDisk,
+    FailSync,
+    Corrupt,
+    RollBack,
+    Wipe,
+    /// The power fails everywhere, and both victims come back empty.
+    Catastrophe,
+    Remove,
+    Drain,
+    /// Control takes a tablet from an owner that is doing well.
+    FalseAlarm,
+    JumpWallClock,
+    JumpMonotonicClock,
+}
+
+use Fault::*;
+
+#[rustfmt::skip]
+const ALL: [Fault; 23] = [
+    Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, ResetConnections,
+    SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe, Remove, Drain,
+    FalseAlarm, JumpWallClock, JumpMonotonicClock,
+];
+
+type Repair = Box<dyn FnOnce(&mut World)>;
+
+pub struct Faults {
+    pub enabled: Vec<Fault>,
+    pub victims: [NodeId; 2],
+    pub removed: Vec<NodeId>,
+    pub struck: Vec<Fault>,
+    mean_gap: Duration,
+    next_at: Duration,
+    repairs: Vec<(Duration, Repair)>,
+    /// Each victim's disk, as it was at some earlier time.
+    images: [Image; 2],
+    delay: Duration,
+}
+
+impl Faults {
+    pub fn draw(world: &mut World) -> Faults {
+        let (nodes, rng) = (world.nodes(), &mut world.rng);
+        let kinds = rng.choice([0, 1, 2, 2, 3, 3, 4, 4, 5, 6, 8, 12]).unwrap_or_default();
+        let (enabled, victims) = (rng.choose_multiple(ALL, kinds), rng.choose_multiple(nodes.clone(), 2));
+        let (mean_gap, delay) =
+            (Duration::from_millis(100 << rng.u8(..4)), Duration::from_millis(rng.u64(..4)));
+        world.network.set_delay(Duration::ZERO, delay);
+        for node in nodes {
+            let sync_time = Duration::from_millis(world.rng.u64(..6));
+            world.machine(node).disk.set_sync_time(sync_time);
+        }
+        if enabled.contains(&JumpWallClock) {
+            world.skew = Duration::from_millis(10 << world.rng.u8(..14));
+        }
+        let (victims, (removed, struck, next_at, repairs, images)) =
+            ([victims[0], victims[1]], Default::default());
+        Faults { enabled, victims, removed, struck, mean_gap, next_at, repairs, images, delay }
+    }
+
+    /// Strikes and repairs whatever is due.
+    pub fn step(&mut self, world: &mut World) {
+        let now = NOW.get();
+        self.repairs.extract_if(.., |(at, _)| *at <= now).for_each(|(_, repair)| repair(world));
+        if now < self.next_at {
+            return;
+        }
+        let is_first = self.next_at.is_zero();
+        self.next_at = now + self.mean_gap.mul_f64(-(1.0 - world.rng.f64()).ln());
+        if let Some(&fault) = world.rng.choice(&self.enabled).filter(|_| !is_first) {
+            self.strike(fault, world);
+        }
+        if is_first || world.rng.u8(..4) == 0 {
+            self.images = self.victims.map(|node| world.machine(node).disk.image());
+        }
+    }
+
+    /// Repairs everything, as an operator would.
+    pub fn heal(&mut self, world: &mut World) {
+        tracing::info!("healing");
+        self.repairs.drain(..).for_each(|(_, repair)| repair(world));
+    }
+
+    fn strike(&mut self, fault: Fault, world: &mut World) {
+        let (nodes, map) = (world.nodes(), world.map());
+        let rng = &mut world.rng;
+        let tablet = rng.choice(map.tablets().collect::<Vec<_>>());
+        // Half the faults aim at an owner.
+        let any = nodes[rng.usize(..nodes.len())];
+        let node = tablet.filter(|_| rng.bool()).map_or(any, |tablet| tablet.owner.node);
+        let (which, lasts) = (rng.usize(..2), Duration::from_millis(8000).mul_f64(rng.f64().powi(4)));
+        let node =
+            if [Corrupt, RollBack, Wipe, Remove].contains(&fault) { self.victims[which] } else { node };
+        let others: Vec<NodeId> = nodes.iter().copied().filter(|&other| other != node).collect();
+        tracing::info!("{fault:?}, at node {node}, for {lasts:.3?}");
+        self.struck.push(fault);
+
+        let disk = world.machine(node).disk.clone();
+        let start: Repair = Box::new(move |world| world.start(node));
+        let heal_network: Repair = Box::new(|world| world.network.heal());
+        let repair: Repair = match fault {
+            Kill => {
+                world.kill(node);
+                start
+            }
+            CutPower | RollBack | Wipe => {
+                world.cut_power(node);
+                if fault != CutPower {
+                    disk.restore(if fault == Wipe { Image::default() } else { self.images[which].clone() });
+                }
+                start
+            }
+            CutAllPower | Catastrophe => {
+                nodes.iter().for_each(|&node| world.cut_power(node));
+                if fault == Catastrophe {
+                    self.victims.iter().for_each(|&node| world.machine(node).disk.restore(Image::default()));
+                }
+                for node in others {
+                    let at = NOW.get() + lasts.mul_f64(world.rng.f64() / 4.0);
+                    self.repairs.push((at, Box::new(move |world| world.start(node))));
+                }
+                start
+            }
+            Stop => {
+                set_stopped(world, node, true);
+                Box::new(move |world| set_stopped(world, node, false))
+            }
+            Restart => {
+                world.spawn(node, async |services| services.plane.hand_over().await);
+                Box::new(move |world| {
+                    world.kill(node);
+                    world.start(node);
+                })
+            }
+            Isolate | Partition | BlockLinks | Mute => {
+                cut_links(fault, node, others, world);
+                heal_network
+            }
+            ResetConnections => {
+                let some = others.into_iter().filter(|_| world.rng.bool());
+                return some.for_each(|other| world.network.break_connection(node, other));
+            }
+            SlowNetwork => {
+                world.network.set_delay(Duration::ZERO, Duration::from_millis(10 << world.rng.u8(..5)));
+                let usual = self.delay;
+                Box::new(move |world| world.network.set_delay(Duration::ZERO, usual))
+            }
+            StallDisk => {
+                disk.set_stalled(true);
+                Box::new(move |_| disk.set_stalled(false))
+            }
+            FillDisk => {
+                disk.set_full(true);
+                Box::new(move |_| disk.set_full(false))
+            }
+            FailSync => {
+                disk.set_failing(true);
+                Box::new(move |world| {
+                    disk.set_failing(false);
+                    world.cut_power(node);
+                    world.start(node);
+                })
+            }
+            Corrupt => return (0..world.rng.u8(1..20)).for_each(|_| drop(disk.corrupt(""))),
+            Remove => return self.remove(node, world),
+            Drain => {
+                let drain = move |world: &mut World, drain| {
+                    world.spawn(any, async move |services| services.plane.drain(node, drain).await);
+                };
+                drain(world, true);
+                Box::new(move |world| drain(world, false))
+            }
+            FalseAlarm => {
+                let Some(tablet) = tablet else { return };
+                let reassign = Command::Reassign {
+                    table: tablet.table,
+                    tablet: tablet.id,
+                    epoch: tablet.epoch,
+                    to: Some(any),
+                };
+                return drop(world.spawn(any, async move |services| services.plane.propose(reassign).await));
+            }
+            JumpWallClock => {
+                let jump = world.skew.mul_f64(world.rng.f64());
+                let Some(process) = world.process(node) else { return };
+                let host = process.host.clone();
+                return drop(
+                    world.spawn(node, async move |_| host.clock.observe(host.clock.now().plus(jump))),
+                );
+            }
+            JumpMonotonicClock => {
+                let jump = Duration::from_millis(lasts.as_millis() as u64);
+                return world.process(node).into_iter().for_each(|process| process.missed += jump);
+            }
+        };
+        self.repairs.push((NOW.get() + lasts, repair));
+    }
+
+    /// The node may well be running still. `run` repeats the command until it has taken effect.
+    fn remove(&mut self, node: NodeId, world: &mut World) {
+        if world.nodes().len() - self.removed.len() > lg_control::MIN_NODES && !self.removed.contains(&node) {
+            self.removed.push(node);
+            let nodes = world.nodes();
+            let via = nodes[world.rng.usize(..nodes.len())];
+            world.spawn(via, async move |services| services.plane.remove(node).await);
+        }
+    }
+}
+
+fn set_stopped(world: &mut World, node: NodeId, is_stopped: bool) {
+    world.process(node).into_iter().for_each(|process| process.is_stopped = is_stopped);
+}
+
+fn cut_links(fault: Fault, node: NodeId, mut others: Vec<NodeId>, world: &mut World) {
+    let World { network, rng, .. } = world;
+    rng.shuffle(&mut others);
+    let (near, far) = others.split_at(rng.usize(1..others.len()));
+    match fault {
+        Isolate => network.partition(&[node], &others),
+        Mute => others.iter().for_each(|&other| network.block(node, other)),
+        Partition => {
+            tracing::info!("it keeps {near:?}");
+            network.partition(&[&[node], near].concat(), far);
+        }
+        _ => {
+            for &other in near {
+                let (from, to) = if rng.bool() { (node, other) } else { (other, node) };
+                tracing::info!("nothing gets from {from} to {to}");
+                network.block(from, to);
+            }
+        }
+    }
+}

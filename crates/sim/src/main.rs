@@ -1,0 +1,57 @@
+//! Runs a whole cluster in one thread, under faults that a seed chooses, and checks every promise.
+//!
+//! The nodes run the production code. Only the network, the disks, the clocks and the entropy are
+//! simulated, so a seed replays exactly. `docs/simulator.md` says how to use it.
+//!
+//! - `world` gives each `node` a runtime of its own, and steps them together.
+//! - `workload` runs clients against a `table` of registers, and records their `history`.
+//! - `faults` breaks things; `run` then heals them and demands progress.
+//! - `check` judges the history, one promise to a file.
+
+mod campaign;
+mod check;
+mod entropy;
+mod faults;
+mod history;
+mod node;
+mod run;
+mod table;
+mod trace;
+mod workload;
+mod world;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Runs whole clusters under faults, and checks every promise.
+#[derive(Parser)]
+enum Command {
+    /// Runs one seed.
+    Seed {
+        seed: u64,
+        /// Prints what happens, by a filter such as `info` or `info,lg_sim=debug`.
+        #[arg(long, value_name = "FILTER")]
+        log: Option<tracing_subscriber::filter::Targets>,
+    },
+    /// Runs many seeds, and lists those that fail.
+    Run(campaign::Campaign),
+}
+
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Seed { seed, log } => {
+            entropy::seed(seed);
+            trace::install(log);
+            // The standard library has already keyed this thread's hash maps.
+            let report = std::thread::spawn(move || run::run(seed)).join().expect("the simulator itself ran");
+            println!("{report}");
+            report.violations.is_empty()
+        }
+        Command::Run(campaign) => campaign.run(),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

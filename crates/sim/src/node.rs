@@ -1,0 +1,82 @@
+//! One run of one node: the production services, wired as the real program wires them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_control::Plane;
+use lg_log::Logs;
+use lg_mux::Net;
+use lg_rows::Storage;
+use lg_shard::{MemoryDisk, Store};
+use lg_tablet::Tablets;
+use lg_txn::Gateway;
+use lg_types::cluster::Control;
+use lg_types::{Host, NodeId};
+use tokio::sync::watch;
+
+/// What clients and operators can use, once the node has joined.
+#[derive(Clone)]
+pub struct Services {
+    pub plane: Arc<Plane>,
+    pub gateway: Arc<Gateway>,
+    pub storage: Arc<Storage>,
+}
+
+/// Small enough that a few hundred writes flush, compact and split.
+#[derive(Clone)]
+pub struct Sizes {
+    pub nodes: u16,
+    tablet: lg_tablet::Config,
+    rows: lg_rows::Config,
+}
+
+impl Sizes {
+    pub fn draw(rng: &mut fastrand::Rng) -> Sizes {
+        let flush_bytes = 2000 << rng.u8(..5);
+        let tablet = lg_tablet::Config {
+            flush_bytes,
+            node_log_bytes: 4 * flush_bytes,
+            split_bytes: 2000 << rng.u8(..5),
+            split_rate: rng.choice([40.0, 100.0, 1e9]).unwrap_or_default(),
+        };
+        let rows = lg_rows::Config { row_cache_bytes: 1000 << rng.u8(..8), ..lg_rows::Config::tiny() };
+        Sizes { nodes: rng.choice([6, 7, 8, 8, 8, 8, 8, 10]).unwrap_or_default(), tablet, rows }
+    }
+}
+
+/// Returns when the process would exit, with the reason.
+pub async fn run(
+    host: Arc<Host>,
+    net: Net,
+    disk: Arc<MemoryDisk>,
+    sizes: Sizes,
+    services: watch::Sender<Option<Services>>,
+) -> Result<String, Box<dyn std::error::Error>> {
+    let config = lg_control::Config {
+        machine: format!("machine-{:02}", host.node.0),
+        peer_addr: format!("node-{}", host.node),
+        sql_addr: String::new(),
+        http_addr: String::new(),
+        seeds: (1..=sizes.nodes).map(|id| (NodeId(id), format!("node-{id}"))).collect(),
+        // Removal is a loss, and only the fault schedule knows how many the cluster can still bear.
+        remove_after: Duration::from_secs(3600),
+    };
+    let plane = Plane::start(host.clone(), net.clone(), disk.clone(), config).await?;
+    let journal = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
+    let store = Store::start(host.clone(), net.clone(), disk.clone(), plane.watch(), journal).await?;
+    let logs = Logs::start(host.clone(), net.clone(), plane.watch());
+    let storage = Storage::start(host.clone(), net.clone(), disk, plane.clone(), sizes.rows).await?;
+    let _tablets =
+        Tablets::start(host.clone(), net.clone(), plane.clone(), logs, storage.clone(), sizes.tablet);
+    let gateway = Gateway::start(host, net, plane.clone());
+    let serve = async {
+        plane.join().await?;
+        services.send_replace(Some(Services { plane: plane.clone(), gateway, storage }));
+        Ok(plane.failed().await)
+    };
+    tokio::select! {
+        biased;
+        cause = store.stopped() => Ok(cause),
+        ended = serve => ended,
+    }
+}

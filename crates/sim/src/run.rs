@@ -1,0 +1,228 @@
+//! One seed: found a cluster, load it under faults, heal it, demand progress, and judge the history.
+
+use std::fmt;
+use std::time::Duration;
+
+use futures::FutureExt;
+use lg_shard::disk::Image;
+use lg_types::NodeId;
+use lg_types::cluster::{Control, NodeState};
+use tokio::task::JoinHandle;
+
+use crate::check::{self, Conditions, Violation};
+use crate::faults::{Fault, Faults};
+use crate::history::{Op, OpId};
+use crate::node::Services;
+use crate::trace::{ALARMS, NOW};
+use crate::workload::{self, Workload};
+use crate::world::World;
+
+/// How long a healed cluster may take over each step towards full health.
+const PATIENCE: Duration = Duration::from_secs(40);
+const RETRY: Duration = Duration::from_millis(200);
+const CLIENTS_PER_NODE: usize = 2;
+
+pub struct Report {
+    pub violations: Vec<Violation>,
+    /// What the run reached, to show that it tested something.
+    counts: Vec<(String, usize)>,
+    /// Of the whole history, times included.
+    digest: u32,
+}
+
+struct Run {
+    world: World,
+    faults: Faults,
+    clients: Vec<JoinHandle<()>>,
+}
+
+pub fn run(seed: u64) -> Report {
+    let mut world = World::new(seed);
+    let mut run = Run { faults: Faults::draw(&mut world), world, clients: Vec::new() };
+    tracing::info!(
+        "{} nodes; faults {:?}; victims {:?}",
+        run.world.sizes.nodes,
+        run.faults.enabled,
+        run.faults.victims
+    );
+    let (mut ops, mut last_read) = (Vec::new(), None);
+    let progress = run.found().and_then(|workload| {
+        let outcome = run.load(&workload).and_then(|()| run.conclude(&workload, &mut last_read));
+        ops = workload.history.ops();
+        outcome
+    });
+    let conditions = Conditions {
+        is_calm: run.faults.struck.is_empty(),
+        clocks_keep_pace: !run.faults.struck.contains(&Fault::JumpMonotonicClock),
+    };
+    let mut violations = ALARMS.take();
+    violations.extend(check::all(&ops, last_read, conditions));
+    violations.extend(progress.err().map(|what| Violation { checker: "progress", what }));
+    let report = Report {
+        violations,
+        counts: run.counts(&ops),
+        digest: crc32fast::hash(format!("{ops:?}").as_bytes()),
+    };
+    // Taking the cluster apart would cost time, and the process is about to end.
+    std::mem::forget(run);
+    report
+}
+
+impl Run {
+    fn found(&mut self) -> Result<Workload, String> {
+        let table = self.insist("creating the table", async |services| {
+            workload::create_table(services).await.map_err(|error| error.to_string())
+        })?;
+        Ok(Workload::new(table, &mut self.world.rng))
+    }
+
+    fn load(&mut self, workload: &Workload) -> Result<(), String> {
+        let end = NOW.get()
+            + Duration::from_millis(
+                self.world.rng.choice([1500, 2500, 2500, 4000, 9000]).unwrap_or_default(),
+            );
+        while NOW.get() < end && ALARMS.with_borrow(Vec::is_empty) {
+            self.faults.step(&mut self.world);
+            self.world.nodes().into_iter().for_each(|node| self.start_clients(node, workload));
+            self.world.step();
+        }
+        workload.end();
+        self.faults.heal(&mut self.world);
+        // These would otherwise be waited for, or spoil the verdict on health.
+        for node in self.faults.removed.clone() {
+            self.insist("removing a node", |services| async move {
+                services.plane.remove(node).await.map_err(|error| format!("{error:?}"))
+            })?;
+        }
+        self.insist("ending drains", async |services| {
+            for node in services
+                .plane
+                .map()
+                .nodes
+                .values()
+                .filter(|node| node.drain && node.state != NodeState::Removed)
+            {
+                services.plane.drain(node.id, false).await.map_err(|error| format!("{error:?}"))?;
+            }
+            Ok(())
+        })?;
+        let deadline = NOW.get() + PATIENCE;
+        while self.clients.iter().any(|client| !client.is_finished()) {
+            self.step_until(deadline).map_err(|why| format!("a client still waits {why}"))?;
+        }
+        Ok(())
+    }
+
+    fn start_clients(&mut self, node: NodeId, workload: &Workload) {
+        if self
+            .world
+            .process(node)
+            .is_some_and(|process| process.has_joined() && !std::mem::replace(&mut process.has_clients, true))
+        {
+            for _ in 0..CLIENTS_PER_NODE {
+                let seed = self.world.rng.u64(..);
+                self.clients.extend(self.world.spawn(node, |services| workload.client(services, seed).run()));
+            }
+        }
+    }
+
+    /// A healed cluster must write and read every register, and return to full redundancy by itself.
+    /// Now and then that claim is put to the test, by wiping any two nodes.
+    fn conclude(&mut self, workload: &Workload, last_read: &mut Option<OpId>) -> Result<(), String> {
+        *last_read = Some(self.write_and_read(workload)?);
+        self.insist("returning to health", async |services| {
+            let problems = services.plane.health().await.map_err(|_| services.plane.obstacle())?.problems;
+            if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
+        })?;
+        // A flipped bit is a loss that the cluster may not have found yet.
+        if self.world.rng.u8(..4) == 0 && !self.faults.struck.contains(&Fault::Corrupt) {
+            let members = self.members();
+            for node in self.world.rng.choose_multiple(members, 2) {
+                tracing::info!("wiping node {node} of a healthy cluster");
+                self.world.cut_power(node);
+                self.world.machine(node).disk.restore(Image::default());
+            }
+            *last_read = Some(self.write_and_read(workload)?);
+        }
+        Ok(())
+    }
+
+    fn write_and_read(&mut self, workload: &Workload) -> Result<OpId, String> {
+        self.insist("the last write and read", |services| {
+            let (seed, history) = (services.gateway.host.random(), workload.history.clone());
+            let concluded = workload.client(services, seed).conclude();
+            async move { concluded.await.ok_or_else(|| format!("{:?}", history.ops().last().and_then(Op::error))) }
+        })
+    }
+
+    fn members(&self) -> Vec<NodeId> {
+        self.world.nodes().into_iter().filter(|node| !self.faults.removed.contains(node)).collect()
+    }
+
+    /// Tries `work` on one node after another until it succeeds.
+    fn insist<T, F>(&mut self, what: &str, work: impl Fn(Services) -> F) -> Result<T, String>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, String>> + Send + 'static,
+    {
+        let (deadline, members) = (NOW.get() + PATIENCE, self.members());
+        let (mut attempt, mut retry_at, mut why) =
+            (None::<JoinHandle<_>>, NOW.get(), "no node has joined".to_owned());
+        loop {
+            match attempt.take_if(|attempt| attempt.is_finished()).and_then(FutureExt::now_or_never) {
+                Some(Ok(Ok(value))) => return Ok(value),
+                Some(Ok(Err(error))) => (why, retry_at) = (error, NOW.get() + RETRY),
+                _ if attempt.is_none() && retry_at <= NOW.get() => {
+                    let node = members[self.world.rng.usize(..members.len())];
+                    attempt = self.world.spawn(node, &work);
+                }
+                _ => {}
+            }
+            self.step_until(deadline).map_err(|when| format!("{what} has not succeeded {when}: {why}"))?;
+        }
+    }
+
+    /// One step of a healed cluster, whose supervisor restarts a node that exits.
+    fn step_until(&mut self, deadline: Duration) -> Result<(), String> {
+        if NOW.get() >= deadline || ALARMS.with_borrow(|alarms| !alarms.is_empty()) {
+            return Err(format!("at {:.1?}", NOW.get()));
+        }
+        // A node that is about to be removed runs too, as the cluster may need it until then.
+        let is_removed = |world: &World, node| {
+            world.map().nodes.get(&node).is_some_and(|node| node.state == NodeState::Removed)
+        };
+        for node in self.world.nodes() {
+            if self.world.process(node).is_none() && !is_removed(&self.world, node) {
+                self.world.start(node);
+            }
+        }
+        self.world.step();
+        Ok(())
+    }
+
+    fn counts(&self, ops: &[Op]) -> Vec<(String, usize)> {
+        let map = self.world.map();
+        let count = |test: &dyn Fn(&Op) -> bool| ops.iter().filter(|op| test(op)).count();
+        let counts = [
+            ("milliseconds", NOW.get().as_millis() as usize),
+            ("faults", self.faults.struck.len()),
+            ("splits", map.tablets().count().saturating_sub(map.tables.len())),
+            ("epochs", map.tablets().map(|tablet| tablet.epoch.0 as usize).max().unwrap_or(0)),
+            ("succeeded", count(&|op| op.succeeded().is_some())),
+            ("refused", count(&Op::was_refused)),
+            ("unknown", count(&|op| op.succeeded().is_none() && !op.was_refused())),
+        ];
+        counts.into_iter().map(|(name, count)| (name.to_owned(), count)).collect()
+    }
+}
+
+/// One line for each checker that failed, and a last line of counts, which a campaign adds up.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for same in self.violations.chunk_by(|a, b| a.checker == b.checker) {
+            writeln!(f, "{}: {}", same[0].checker, same[0].what)?;
+        }
+        write!(f, "history {:08x}", self.digest)?;
+        self.counts.iter().try_for_each(|(name, count)| write!(f, " {name}={count}"))
+    }
+}

@@ -1,0 +1,165 @@
+//! The machines, and the loop that gives each its turn.
+//!
+//! Every process has a tokio runtime of its own, on a paused clock. To kill a process we drop its
+//! runtime, and to stop it we skip its turns, so neither needs any help from the code under test.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_mux::MemoryNetwork;
+use lg_shard::MemoryDisk;
+use lg_types::cluster::ClusterMap;
+use lg_types::{Host, NodeId};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use crate::node::{self, Services, Sizes};
+use crate::trace::{NODE, NOW};
+
+/// Some day in 2027.
+const START: Duration = Duration::from_secs(1_800_000_000);
+
+pub struct World {
+    pub rng: fastrand::Rng,
+    pub network: MemoryNetwork,
+    pub sizes: Sizes,
+    machines: Vec<Machine>,
+    /// How long each turn lasts.
+    tick: Duration,
+    /// Nodes that start get a wall clock that is wrong by up to this much.
+    pub skew: Duration,
+}
+
+pub struct Machine {
+    pub disk: Arc<MemoryDisk>,
+    pub process: Option<Process>,
+}
+
+pub struct Process {
+    pub host: Arc<Host>,
+    runtime: Runtime,
+    main: JoinHandle<()>,
+    services: watch::Receiver<Option<Services>>,
+    pub is_stopped: bool,
+    /// Time that its clock has yet to notice.
+    pub missed: Duration,
+    pub has_clients: bool,
+}
+
+impl World {
+    pub fn new(seed: u64) -> World {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (network, sizes) = (MemoryNetwork::with_clock(rng.u64(..), || NOW.get()), Sizes::draw(&mut rng));
+        let machines =
+            (0..sizes.nodes).map(|_| Machine { disk: MemoryDisk::new(rng.u64(..)), process: None }).collect();
+        let tick = Duration::from_millis(rng.u64(1..=3));
+        World { rng, network, sizes, machines, tick, skew: Duration::ZERO }
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        (1..=self.sizes.nodes).map(NodeId).collect()
+    }
+
+    pub fn machine(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[usize::from(node.0) - 1]
+    }
+
+    pub fn process(&mut self, node: NodeId) -> Option<&mut Process> {
+        self.machine(node).process.as_mut()
+    }
+
+    /// The newest map that any node has.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        let services = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.services());
+        let maps = services.map(|services| lg_types::cluster::Control::map(&*services.plane));
+        maps.max_by_key(|map| map.version).unwrap_or_default()
+    }
+
+    /// Starts the node's process, unless it has one.
+    pub fn start(&mut self, node: NodeId) {
+        if self.process(node).is_some() {
+            return;
+        }
+        let runtime =
+            Builder::new_current_thread().enable_time().start_paused(true).build().expect("it needs no I/O");
+        let entered = runtime.enter();
+        let wall_time = START + NOW.get() + self.skew.mul_f64(2.0 * self.rng.f64()) - self.skew;
+        let (host, net) = (Host::simulated(node, wall_time, self.rng.u64(..)), self.network.start(node));
+        let (sender, services) = watch::channel(None);
+        let life = node::run(host.clone(), net, self.machine(node).disk.clone(), self.sizes.clone(), sender);
+        let main = runtime.spawn(async {
+            tracing::warn!("exits: {}", life.await.unwrap_or_else(|error| error.to_string()));
+        });
+        drop(entered);
+        let missed = Duration::ZERO;
+        self.machine(node).process =
+            Some(Process { host, runtime, main, services, is_stopped: false, missed, has_clients: false });
+    }
+
+    /// Like `kill -9`: the disk keeps even what was not synced.
+    pub fn kill(&mut self, node: NodeId) {
+        self.network.crash(node);
+        self.machine(node).process = None;
+    }
+
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.kill(node);
+        self.machine(node).disk.crash();
+    }
+
+    /// Runs `work` on a node that has joined.
+    pub fn spawn<F>(
+        &mut self,
+        node: NodeId,
+        work: impl FnOnce(Services) -> F,
+    ) -> Option<JoinHandle<F::Output>>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let process = self.process(node)?;
+        Some(process.runtime.spawn(work(process.services()?)))
+    }
+
+    /// Gives every process one turn, in a random order.
+    pub fn step(&mut self) {
+        let mut order = self.nodes();
+        self.rng.shuffle(&mut order);
+        for node in order {
+            let tick = self.tick;
+            if self.process(node).is_some_and(|process| process.take_turn(tick)) {
+                self.kill(node);
+            }
+        }
+        NOW.set(NOW.get() + self.tick);
+    }
+}
+
+impl Process {
+    pub fn has_joined(&self) -> bool {
+        self.services.borrow().is_some()
+    }
+
+    fn services(&self) -> Option<Services> {
+        self.services.borrow().clone()
+    }
+
+    /// Returns whether it has exited.
+    fn take_turn(&mut self, tick: Duration) -> bool {
+        if self.is_stopped {
+            self.missed += tick;
+            return false;
+        }
+        NODE.set(Some(self.host.node));
+        let missed = std::mem::take(&mut self.missed);
+        self.runtime.block_on(async {
+            if !missed.is_zero() {
+                tokio::time::advance(missed).await;
+            }
+            // A paused clock moves only when no task can run.
+            tokio::time::sleep(tick).await;
+        });
+        NODE.set(None);
+        self.main.is_finished()
+    }
+}
