@@ -126,7 +126,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         snapshots: Snapshots::since(replayed.oldest_snapshot),
         requests_per_second: 0.0,
     };
-    let Half { id, log } = start_log(node, slot, inheritance).await;
+    let Half { id, log } = start_log(node, slot, info, inheritance).await;
     slot.settled().await;
     propose(node, Command::Open { table: info.table, tablet: id, log }).await;
     if !node.current(info).is_some_and(|info| info.is_open()) {
@@ -135,10 +135,11 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
     tracing::info!(tablet = %id, epoch = %info.epoch, took = ?started.elapsed(), "opened");
 }
 
-async fn start_log(node: &Node, slot: &Arc<Slot>, from: Inheritance) -> Half {
+/// `origin` is what the map says of the tablet, or of the one that it is half of.
+async fn start_log(node: &Node, slot: &Arc<Slot>, origin: &TabletInfo, from: Inheritance) -> Half {
     let flush_after = node.flush_after();
     slot.install(|observer| {
-        let log = node.logs.create(&slot.info, slot.info.id, observer);
+        let log = node.logs.create(origin, slot.info.id, observer);
         Tablet::new(node.host.clone(), log, from, flush_after)
     });
     Half { id: slot.info.id, log: slot.on(|tablet| tablet.saving.log().reference().clone()).await }
@@ -167,7 +168,7 @@ async fn split(node: &Node, parent: &Arc<Slot>, at: Key) -> Vec<Arc<Slot>> {
     for half in parent.on(|tablet| divide(tablet, info, &at)).await {
         let (id, range) = (TabletId(node.host.random()), half.range.clone());
         let slot = node.add_slot(Arc::new(TabletInfo { id, range, ..TabletInfo::clone(info) }));
-        halves.push(start_log(node, &slot, half).await);
+        halves.push(start_log(node, &slot, info, half).await);
         slots.push(slot);
     }
     let saved = |slot| async move {

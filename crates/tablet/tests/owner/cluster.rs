@@ -75,12 +75,14 @@ impl Cluster {
     }
 
     pub async fn with(config: Config) -> Cluster {
+        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let (network, control) = (MemoryNetwork::new(1), LocalCluster::default());
         network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
         let (host, net) =
             (Host::simulated(CLIENT, Duration::from_secs(1_800_000_000), 0), network.start(CLIENT));
-        let view = control.join(&host);
-        control.set_state(CLIENT, NodeState::Stopping);
+        // The gateway sees the map through a member that takes no other part.
+        let view = control.join(&Host::simulated(NodeId(98), Duration::ZERO, 0));
+        control.set_state(NodeId(98), NodeState::Removed);
         let cluster = Cluster {
             gateway: Gateway::start(host.clone(), net.clone(), view),
             disks: (1..=8).map(|id| (NodeId(id), MemoryDisk::new(id.into()))).collect(),
