@@ -36,13 +36,13 @@ pub fn data_type(ty: &Type) -> DataType {
             DataType::Decimal128(precision as u8, scale as i8)
         }
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::Byte => DataType::Utf8,
-        Type::Json | Type::Jsonb | Type::Void | Type::Unknown => DataType::Utf8,
+        Type::Json | Type::Jsonb | Type::Void | Type::Unknown | Type::Reference => DataType::Utf8,
         Type::Uuid => DataType::FixedSizeBinary(16),
         Type::Date => DataType::Date32,
         Type::Time => DataType::Time64(TimeUnit::Microsecond),
         Type::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
         Type::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
-        Type::Bytea | Type::Numeric(_) | Type::Interval | Type::Array(_) | Type::Record(_) => {
+        Type::Bytea | Type::Numeric(_) | Type::Interval | Type::Array(_) | Type::Vector | Type::Record(_) => {
             DataType::Binary
         }
     }

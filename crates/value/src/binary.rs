@@ -39,6 +39,9 @@ impl Value {
                 out.extend(header.into_iter().chain(groups).flat_map(u16::to_be_bytes));
             }
             Value::Text(text) if *ty == Type::Byte => out.push(text.bytes().next().unwrap_or(0)),
+            Value::Text(text) if *ty == Type::Reference => {
+                out.extend(Value::split_reference(text).0.to_be_bytes())
+            }
             Value::Text(text) => {
                 out.extend((*ty == Type::Jsonb).then_some(JSONB_VERSION));
                 text::write_padded(text, ty, out);

@@ -49,6 +49,7 @@ fn needed(from: &Type, to: &Type) -> Option<Coercion> {
         (Record(from), Record(to)) if from.len() == to.len() => {
             from.iter().zip(to).try_fold(Implicit, |most, (from, to)| Some(most.max(needed(from, to)?)))?
         }
+        (Vector, Array(to)) => needed(&Int2, to)?,
         (Record(_), Record(_)) => return None,
         (Unknown, _) => Implicit,
         _ if from.oid() == to.oid() => Implicit,
@@ -61,10 +62,10 @@ fn needed(from: &Type, to: &Type) -> Option<Coercion> {
         }
         (Name, Varchar(_) | Char(_)) => Assignment,
         _ if from.is_string() && to.is_string() => Implicit,
-        (Int2 | Int4 | Int8, Oid) | (Byte, Text) | (Time, Interval) => Implicit,
+        (Int2 | Int4 | Int8 | Reference, Oid) | (Byte, Text) | (Time, Interval) => Implicit,
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) => Implicit,
         (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
-        (Oid, Int4 | Int8) | (Json, Jsonb) | (Jsonb, Json) => Assignment,
+        (Oid | Reference, Int4 | Int8) | (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Text | Varchar(_) | Char(_), Byte) => Assignment,
         _ if to.is_string() => Assignment,
         (Int4, Bool) | (Bool, Int4) | (Jsonb, Bool) => Explicit,
@@ -108,6 +109,10 @@ impl Value {
                 )
             }
             (value, _) if std::mem::discriminant(from) == std::mem::discriminant(to) => value,
+            (Value::Text(text), _) if *from == Type::Reference => match Value::split_reference(&text) {
+                (_, name) if to.is_string() => name.into(),
+                (oid, _) => integer(Some(oid.into()), to)?,
+            },
             (Value::Text(text), _) if to.is_string() => Value::Text(text),
             (Value::Text(text), _) if *from == Type::Jsonb && *to != Type::Json => {
                 match (Json::parse(&text)?, to) {

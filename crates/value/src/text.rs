@@ -40,6 +40,7 @@ impl Value {
             Value::Int(n) => out.extend_from_slice(itoa::Buffer::new().format(*n).as_bytes()),
             Value::Float(x) => write_float(*x, *ty == Type::Float4, out),
             Value::Numeric(number) => numeric::write(number, out),
+            Value::Text(text) if *ty == Type::Reference => out.extend(Value::split_reference(text).1.bytes()),
             Value::Text(text) => write_padded(text, ty, out),
             Value::Bytes(bytes) => out.extend(b"\\x".iter().chain(hex::encode(bytes).as_bytes())),
             Value::Date(days) => format::date(*days, out),
@@ -52,6 +53,9 @@ impl Value {
                 out.extend(uuid::Uuid::from_bytes(*bytes).hyphenated().encode_lower(&mut [0; 36]).bytes())
             }
             Value::Array(items) => match ty {
+                Type::Vector => {
+                    out.extend(items.iter().map(Value::to_string).collect::<Vec<_>>().join(" ").bytes())
+                }
                 Type::Record(types) => write_record(items, types, context, out),
                 _ => write_array(items, ty.element().unwrap_or(ty), context, out),
             },
@@ -99,7 +103,12 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
         Type::Jsonb => Json::parse(text)?.into(),
         Type::Array(element) => parse_array(text, element, context)?,
         Type::Void => "".into(),
-        Type::Record(_) => return Err(Error::unsupported("input of anonymous composite types")),
+        Type::Vector => Value::Array(
+            text.split_ascii_whitespace().map(|n| parse(n, &Type::Int2, context)).collect::<Result<_>>()?,
+        ),
+        Type::Record(_) | Type::Reference => {
+            return Err(Error::unsupported(format!("input of the type {ty}")));
+        }
     })
 }
 

@@ -39,10 +39,14 @@ pub enum Type {
     Record(Box<[Type]>),
     /// A quoted literal, `NULL` or parameter whose use has not given it a type yet.
     Unknown,
+    /// `regclass` and its kin: an OID that shows as its object's name. See [`Value::reference`](crate::Value).
+    Reference,
+    /// The catalog's `int2vector`, held as an array. It counts from 0, and shows with spaces between.
+    Vector,
 }
 
 /// Every scalar type: its OID, its array's OID, its name in the catalog and its name in SQL.
-static SCALARS: [(Type, u32, u32, &str, &str); 24] = [
+static SCALARS: [(Type, u32, u32, &str, &str); 26] = [
     (Type::Int8, 20, 1016, "int8", "bigint"),
     (Type::Int4, 23, 1007, "int4", "integer"),
     (Type::Text, 25, 1009, "text", "text"),
@@ -67,6 +71,8 @@ static SCALARS: [(Type, u32, u32, &str, &str); 24] = [
     (Type::Byte, 18, 1002, "char", "\"char\""),
     (Type::Void, 2278, 0, "void", "void"),
     (Type::Unknown, 705, 0, "unknown", "unknown"),
+    (Type::Reference, 2205, 2210, "regclass", "regclass"),
+    (Type::Vector, 22, 0, "int2vector", "int2vector"),
 ];
 
 const RECORD: (Type, u32, u32, &str, &str) = (Type::Unknown, 2249, 2287, "record", "record");
@@ -100,12 +106,12 @@ impl Type {
     }
 
     pub fn oid(&self) -> u32 {
-        self.element().map_or_else(|| self.entry().1, |element| element.entry().2)
+        if let Type::Array(element) = self { element.entry().2 } else { self.entry().1 }
     }
 
     /// The catalog's name for this type or, for an array, its elements: `int4`, `timestamptz`.
     pub fn name(&self) -> &'static str {
-        self.element().unwrap_or(self).entry().3
+        if let Type::Array(element) = self { element.entry().3 } else { self.entry().3 }
     }
 
     /// `pg_type.typlen`: the size in bytes, or -1 if it varies.
@@ -113,7 +119,7 @@ impl Type {
         match self {
             Type::Bool | Type::Byte => 1,
             Type::Int2 => 2,
-            Type::Int4 | Type::Float4 | Type::Date | Type::Oid | Type::Void => 4,
+            Type::Int4 | Type::Float4 | Type::Date | Type::Oid | Type::Reference | Type::Void => 4,
             Type::Int8 | Type::Float8 | Type::Time | Type::Timestamp | Type::TimestampTz => 8,
             Type::Interval | Type::Uuid => 16,
             Type::Name => 64,
@@ -159,6 +165,7 @@ impl Type {
     pub fn element(&self) -> Option<&Type> {
         match self {
             Type::Array(element) => Some(element),
+            Type::Vector => Some(&Type::Int2),
             _ => None,
         }
     }

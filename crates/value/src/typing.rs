@@ -293,9 +293,8 @@ impl Typer {
 
     /// `left op ANY (array)`, or `ALL`.
     pub fn quantified(&mut self, op: Comparison, any: bool, left: Expr, array: Expr) -> Result<Expr> {
-        let element = match &array.ty {
-            Type::Array(element) => element,
-            Type::Unknown => &Type::Unknown,
+        let element = match (&array.ty, array.ty.element()) {
+            (_, Some(element)) | (element @ Type::Unknown, _) => element,
             _ => {
                 return Err(Error::new(
                     SqlState(*b"42809"),
@@ -345,6 +344,9 @@ fn operand_types(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)
     let both = match (left.base(), right.base()) {
         (a, b) if a.is_integer() && b.is_integer() => return Ok((a, b)),
         (Json | Void, _) | (_, Json | Void) => return Err(missing()),
+        (Reference, other) | (other, Reference) if !other.is_string() => {
+            return operand_types(symbol, &Oid, &other).map(|(ty, _)| (ty.clone(), ty));
+        }
         (Unknown, Unknown | Varchar(_)) | (Varchar(_), Unknown) => Text,
         (Unknown, known) | (known, Unknown) if !matches!(known, Record(_)) => known,
         (Float4, Float4) => Float4,

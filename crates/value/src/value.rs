@@ -56,6 +56,16 @@ impl Interval {
 }
 
 impl Value {
+    /// A value of `Type::Reference`. It carries both halves, so that using it needs no catalog.
+    pub fn reference(oid: u32, name: &str) -> Value {
+        Value::Text(format!("{oid:010}{name}"))
+    }
+
+    pub(crate) fn split_reference(text: &str) -> (u32, &str) {
+        let (oid, name) = text.split_at_checked(10).unwrap_or_default();
+        (oid.parse().unwrap_or_default(), name)
+    }
+
     pub fn is_null(&self) -> bool {
         matches!(self, Value::Null)
     }

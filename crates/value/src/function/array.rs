@@ -3,7 +3,7 @@
 use lg_types::{Result, error};
 
 use super::{Call, Table, within_limit};
-use crate::Value;
+use crate::{Type, Value};
 
 /// The most items that a function may put in one array.
 const MAX_ITEMS: usize = 1 << 22;
@@ -17,9 +17,9 @@ pub const TABLE: Table = &[
     ("num_nonnulls(any..) int4 lax", |c| Ok((present(c).count() as i64).into())),
     ("num_nulls(any..) int4 lax", |c| Ok(((c.args.len() - present(c).count()) as i64).into())),
     ("pg_typeof(any) text lax", |c| Ok(c.ty(0).base().to_string().into())),
-    ("subscript(T[], int4) T", |c| {
-        let items = c.array(0)?;
-        Ok(usize::try_from(c.int(1)? - 1).ok().and_then(|index| items.get(index)).cloned().into())
+    ("subscript(T[], int4) T; subscript(int2vector, int4) int2", |c| {
+        let (items, first) = (c.array(0)?, i64::from(*c.ty(0) != Type::Vector));
+        Ok(usize::try_from(c.int(1)? - first).ok().and_then(|index| items.get(index)).cloned().into())
     }),
     ("subscript(T[], int4, int4) T[]", |c| {
         let (skip, take) = ((c.int(1)? - 1).max(0) as usize, c.int(2)?.max(0) as usize);

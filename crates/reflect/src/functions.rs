@@ -1,0 +1,216 @@
+//! Functions that read the catalog, and the look-ups behind `regclass` and its kin.
+
+use lg_bind::Argument;
+use lg_catalog::{Catalog, Oid, Privilege, SCHEMA, no_such_relation};
+use lg_types::{Error, Result, error};
+use lg_value::typing::Typer;
+use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+
+use crate::objects::*;
+use crate::pg_catalog::ARRAY_IN;
+
+/// The [`lg_value::Kind::External`] numbers from here up belong to [`call`].
+pub const FIRST_ID: usize = 1000;
+
+type Code = fn(&Call) -> Result<Value>;
+
+/// Names separated by spaces; argument types, of which those after `|` may be left out; the result's type.
+/// All but `format_type` give NULL for a NULL argument.
+static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
+    ("format_type", "oid int4", Type::Text, |c| {
+        let ty = Type::from_oid(c.oid()).map(|ty| ty.with_modifier(c.args[1].as_int().unwrap_or(-1) as i32));
+        Ok(ty.map_or("???".into(), |ty| ty.to_string()).into())
+    }),
+    ("pg_get_expr", "text oid | bool", Type::Text, |c| Ok(c.args[0].clone())),
+    ("pg_get_userbyid", "oid", Type::Name, |c| {
+        let role = c.catalog.roles.values().find(|role| role.oid == c.oid());
+        Ok(role.map_or_else(|| format!("unknown (OID={})", c.oid()), |role| role.name.clone()).into())
+    }),
+    ("pg_get_indexdef", "oid | int4 bool", Type::Text, |c| {
+        let describe = |index: Index| match c.args.get(1).and_then(Value::as_int).unwrap_or(0) {
+            0 => index.definition(),
+            n => index
+                .columns
+                .get((n - 1) as usize)
+                .map_or(String::new(), |&at| quote_identifier(&index.table.columns[at].name)),
+        };
+        Ok(indexes(c.catalog).find(|index| index.oid == c.oid()).map(describe).into())
+    }),
+    ("pg_get_constraintdef", "oid | bool", Type::Text, |c| {
+        Ok(constraints(c.catalog).find(|own| own.oid == c.oid()).map(|own| own.definition()).into())
+    }),
+    ("pg_get_viewdef", "oid | bool", Type::Text, |c| {
+        Ok(c.catalog
+            .views
+            .values()
+            .find(|view| view.oid == c.oid())
+            .map(|view| format!(" {};", view.query))
+            .into())
+    }),
+    ("pg_get_serial_sequence", "text text", Type::Text, |c| {
+        let table = c.catalog.table(&split_name(c.text(0)).1)?;
+        let sequence = sequence_of(c.catalog, table, table.position(c.text(1))?);
+        Ok(sequence.map(|sequence| format!("{SCHEMA}.{}", quote_identifier(&sequence.name))).into())
+    }),
+    ("has_table_privilege", "text text | text", Type::Bool, has_privilege),
+    // There is one schema for users, and it is always on the path.
+    (
+        "pg_table_is_visible pg_type_is_visible pg_function_is_visible pg_collation_is_visible",
+        "oid",
+        Type::Bool,
+        |_| Ok(true.into()),
+    ),
+    ("current_schemas", "bool", Type::Unknown, |c| {
+        let implicit = (c.args[0] == true.into()).then_some(crate::PG_CATALOG);
+        Ok(Value::Array(implicit.into_iter().chain([SCHEMA]).map(Value::from).collect()))
+    }),
+    ("pg_encoding_to_char", "int4", Type::Name, |c| Ok(if c.oid() == 6 { "UTF8" } else { "" }.into())),
+    ("pg_relation_is_publishable", "oid", Type::Bool, |_| Ok(false.into())),
+    // No object has a comment, a partition or any of these definitions.
+    ("obj_description shobj_description", "oid | text", Type::Text, nothing),
+    ("col_description", "oid int4", Type::Text, nothing),
+    ("pg_partition_ancestors", "oid", Type::Oid, nothing),
+    (
+        "pg_get_statisticsobjdef_columns pg_get_partkeydef pg_get_ruledef pg_get_triggerdef pg_get_function_result pg_get_function_arguments",
+        "oid | bool",
+        Type::Text,
+        nothing,
+    ),
+    ("to_regclass", "text", Type::Reference, |c| Ok(c.by_name("regclass").into())),
+    ("to_regtype", "text", Type::Reference, |c| Ok(c.by_name("regtype").into())),
+    ("to_regnamespace", "text", Type::Reference, |c| Ok(c.by_name("regnamespace").into())),
+    ("to_regrole", "text", Type::Reference, |c| Ok(c.by_name("regrole").into())),
+    (CAST, "text text", Type::Reference, cast),
+];
+
+/// Takes the text of a name or number, and the type to cast it to. No identifier is spelt like this.
+pub const CAST: &str = "::";
+
+fn nothing(_: &Call) -> Result<Value> {
+    Ok(Value::Null)
+}
+
+/// As [`lg_bind::Scope::function`].
+pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
+    let Some(index) = FUNCTIONS.iter().position(|entry| entry.0.split(' ').any(|own| own == name)) else {
+        return Ok(None);
+    };
+    let (_, takes, returns, _) = &FUNCTIONS[index];
+    let types: Vec<Type> = takes.split(' ').filter_map(Type::from_name).collect();
+    let required = takes.split(' ').take_while(|word| *word != "|").count();
+    if !(required..=types.len()).contains(&args.len()) || args.iter().any(|arg| arg.name.is_some()) {
+        return Err(error!(UNDEFINED_FUNCTION, "function {name} does not take these arguments"));
+    }
+    let args = args.drain(..).zip(&types).map(|(arg, ty)| typer.coerce(arg.value, ty, Coercion::Assignment));
+    let ty = if name == "current_schemas" { Type::Name.array() } else { returns.clone() };
+    Ok(Some(Expr::new(lg_value::Kind::External(FIRST_ID + index), ty, args.collect::<Result<_>>()?)))
+}
+
+/// Computes a call that [`function`] or [`intercept`](crate::intercept) made, for the session of `role`.
+pub fn call(catalog: &Catalog, role: &str, id: usize, args: &[Value]) -> Result<Value> {
+    let entry = id.checked_sub(FIRST_ID).and_then(|index| FUNCTIONS.get(index));
+    let (name, .., code) = entry.ok_or_else(|| Error::internal(format!("no catalog function {id}")))?;
+    let strict = if *name == "format_type" { 1 } else { args.len() };
+    if args.iter().take(strict).any(Value::is_null) {
+        Ok(Value::Null)
+    } else {
+        code(&Call { catalog, role, args })
+    }
+}
+
+struct Call<'a> {
+    catalog: &'a Catalog,
+    role: &'a str,
+    args: &'a [Value],
+}
+
+impl Call<'_> {
+    fn oid(&self) -> Oid {
+        self.args[0].as_int().unwrap_or(0) as Oid
+    }
+
+    fn text(&self, index: usize) -> &str {
+        self.args[index].as_str().unwrap_or("")
+    }
+
+    /// Every object that a reference of this type can name, with its schema.
+    fn objects(&self, kind: &str) -> Vec<(Oid, &str, &str)> {
+        match kind {
+            "regclass" => {
+                let system = system_relations().map(|(oid, name)| (oid, crate::PG_CATALOG, name));
+                system
+                    .chain(relations(self.catalog).map(|relation| (relation.oid, SCHEMA, relation.name)))
+                    .collect()
+            }
+            "regnamespace" => NAMESPACES.iter().map(|&(oid, name)| (oid, "", name)).collect(),
+            "regrole" => self.catalog.roles.values().map(|role| (role.oid, "", &*role.name)).collect(),
+            _ => vec![(ARRAY_IN.0, crate::PG_CATALOG, ARRAY_IN.1)],
+        }
+    }
+
+    fn by_name(&self, kind: &str) -> Option<Value> {
+        if kind == "regtype" {
+            let written =
+                Parser::new(&PostgreSqlDialect {}).try_with_sql(self.text(0)).ok()?.parse_data_type().ok()?;
+            return self.by_number(kind, lg_bind::data_type(&written).ok()?.oid());
+        }
+        let (schema, name) = split_name(self.text(0));
+        let found = self
+            .objects(kind)
+            .into_iter()
+            .find(|own| own.2 == name && schema.as_ref().is_none_or(|schema| schema == own.1));
+        found.map(|(oid, _, name)| Value::reference(oid, &quote_identifier(name)))
+    }
+
+    fn by_number(&self, kind: &str, oid: Oid) -> Option<Value> {
+        let name = match kind {
+            "regtype" => Type::from_oid(oid)?.to_string(),
+            _ => quote_identifier(self.objects(kind).into_iter().find(|own| own.0 == oid)?.2),
+        };
+        Some(Value::reference(oid, &name))
+    }
+}
+
+/// The schema, if given, and the name, from text such as `public."Orders"`.
+fn split_name(text: &str) -> (Option<String>, String) {
+    let parsed = Parser::new(&PostgreSqlDialect {})
+        .try_with_sql(text)
+        .and_then(|mut parser| parser.parse_multipart_identifier());
+    let mut parts = parsed.unwrap_or_default().into_iter().rev().map(|part| lg_bind::identifier(&part));
+    let name = parts.next().unwrap_or_default();
+    (parts.next(), name)
+}
+
+fn cast(call: &Call) -> Result<Value> {
+    let (text, kind) = (call.text(0), call.text(1));
+    match text.parse() {
+        Ok(oid) => Ok(call
+            .by_number(kind, oid)
+            .unwrap_or_else(|| Value::reference(oid, if oid == 0 { "-" } else { text }))),
+        Err(_) if kind == "regclass" => call.by_name(kind).ok_or_else(|| no_such_relation(text)),
+        Err(_) => call
+            .by_name(kind)
+            .ok_or_else(|| error!(UNDEFINED_OBJECT, "{} \"{text}\" does not exist", &kind[3..])),
+    }
+}
+
+fn has_privilege(call: &Call) -> Result<Value> {
+    use Privilege::*;
+    let first = call.args.len() - 2;
+    let role = if first == 0 { call.role } else { call.text(0) };
+    let by_number = relations(call.catalog).find(|relation| call.text(first).parse() == Ok(relation.oid));
+    let name = by_number.map_or_else(|| split_name(call.text(first)).1, |relation| relation.name.into());
+    call.catalog.access(&name).ok_or_else(|| no_such_relation(&name))?;
+    let mut any = false;
+    for word in call.text(first + 1).split(',').map(str::trim) {
+        let privilege = [Select, Insert, Update, Delete, Truncate]
+            .into_iter()
+            .find(|known| format!("{known:?}").eq_ignore_ascii_case(word));
+        let privilege = privilege
+            .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\""))?;
+        any |= call.catalog.check_privilege(role, &name, privilege).is_ok();
+    }
+    Ok(any.into())
+}

@@ -1,0 +1,212 @@
+//! The catalog's definitions, regrouped as PostgreSQL lists them: relations, indexes and constraints.
+
+use lg_catalog::{Catalog, Column, Identity, IndexKind, Oid, SCHEMA, Sequence, Table};
+use lg_value::{Type, Value, quote_identifier};
+
+use crate::{INFORMATION_SCHEMA, PG_CATALOG};
+
+pub const PUBLIC_OID: Oid = 2200;
+pub const NAMESPACES: [(Oid, &str); 4] =
+    [(11, PG_CATALOG), (PUBLIC_OID, SCHEMA), (13000, INFORMATION_SCHEMA), (13001, "leasegrid")];
+
+/// Catalog tables that other catalog tables refer to, with PostgreSQL's numbers.
+pub const PG_CLASS_OID: Oid = 1259;
+const KNOWN_TABLES: [(Oid, &str); 5] = [
+    (PG_CLASS_OID, "pg_class"),
+    (1247, "pg_type"),
+    (1255, "pg_proc"),
+    (2606, "pg_constraint"),
+    (2615, "pg_namespace"),
+];
+
+/// The number and name of each table in `pg_catalog`.
+pub fn system_relations() -> impl Iterator<Item = (Oid, &'static str)> {
+    let numbered = (12000..).zip(crate::pg_catalog::TABLES.iter().map(|table| table.name));
+    numbered.map(|own| KNOWN_TABLES.into_iter().find(|known| known.1 == own.1).unwrap_or(own))
+}
+
+pub struct Relation<'a> {
+    pub oid: Oid,
+    pub name: &'a str,
+    pub owner: &'a str,
+    pub kind: Kind<'a>,
+}
+
+pub enum Kind<'a> {
+    Table(&'a Table),
+    Index(Index<'a>),
+    View(&'a lg_catalog::View),
+    Sequence,
+}
+
+/// A secondary index, or the order of the table itself, which stands for its primary key's index.
+#[derive(Clone, Copy)]
+pub struct Index<'a> {
+    pub oid: Oid,
+    pub name: &'a str,
+    pub table: &'a Table,
+    pub columns: &'a [usize],
+    pub primary: bool,
+    pub kind: IndexKind,
+}
+
+pub struct Constraint<'a> {
+    pub oid: Oid,
+    pub name: &'a str,
+    pub table: &'a Table,
+    pub columns: &'a [usize],
+    /// `PRIMARY KEY`, `UNIQUE` or `CHECK`.
+    pub kind: &'static str,
+    pub condition: Option<&'a str>,
+}
+
+/// A relation's column.
+pub struct Attribute<'a> {
+    pub number: i64,
+    pub name: &'a str,
+    pub ty: &'a Type,
+    /// Only in a table.
+    pub stored: Option<&'a Column>,
+}
+
+pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
+    catalog.tables.values().flat_map(|table| {
+        let index = |oid, name, columns, primary, kind| Index { oid, name, table, columns, primary, kind };
+        let primary = table
+            .primary_key
+            .iter()
+            .map(move |key| index(key.oid, &key.name, &table.key, true, IndexKind::Constraint));
+        primary.chain(
+            table.indexes.iter().map(move |own| index(own.oid, &own.name, &own.columns, false, own.kind)),
+        )
+    })
+}
+
+pub fn constraints(catalog: &Catalog) -> impl Iterator<Item = Constraint<'_>> {
+    let keys = indexes(catalog).filter(|index| index.kind == IndexKind::Constraint).map(|index| {
+        let Index { oid, name, table, columns, primary, .. } = index;
+        Constraint {
+            oid,
+            name,
+            table,
+            columns,
+            kind: if primary { "PRIMARY KEY" } else { "UNIQUE" },
+            condition: None,
+        }
+    });
+    keys.chain(catalog.tables.values().flat_map(|table| {
+        table.checks.iter().map(move |check| {
+            let condition = Some(check.condition.as_str());
+            Constraint {
+                oid: check.oid,
+                name: &check.name,
+                table,
+                columns: &check.columns,
+                kind: "CHECK",
+                condition,
+            }
+        })
+    }))
+}
+
+pub fn relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
+    let relation = |oid, name, owner, kind| Relation { oid, name, owner, kind };
+    let tables =
+        catalog.tables.values().map(move |t| relation(t.oid, &t.name, &t.access.owner, Kind::Table(t)));
+    let views = catalog.views.values().map(move |v| relation(v.oid, &v.name, &v.access.owner, Kind::View(v)));
+    let sequences =
+        catalog.sequences.values().map(move |s| relation(s.oid, &s.name, &s.access.owner, Kind::Sequence));
+    let indexes =
+        indexes(catalog).map(move |i| relation(i.oid, i.name, &i.table.access.owner, Kind::Index(i)));
+    tables.chain(views).chain(sequences).chain(indexes)
+}
+
+/// The sequence behind a serial or identity column.
+pub fn sequence_of<'a>(catalog: &'a Catalog, table: &Table, position: usize) -> Option<&'a Sequence> {
+    catalog
+        .sequences
+        .values()
+        .map(|sequence| &**sequence)
+        .find(|sequence| sequence.owned_by == Some((table.oid, position)))
+}
+
+pub fn role_oid(catalog: &Catalog, name: &str) -> Oid {
+    catalog.roles.get(name).map_or(0, |role| role.oid)
+}
+
+/// Columns are numbered from 1.
+pub fn numbers(positions: &[usize]) -> Vec<Value> {
+    positions.iter().map(|&position| Value::Int(position as i64 + 1)).collect()
+}
+
+fn column_list(table: &Table, positions: &[usize]) -> String {
+    positions
+        .iter()
+        .map(|&position| quote_identifier(&table.columns[position].name))
+        .collect::<Vec<_>>()
+        .join(", ")
+}
+
+impl<'a> Relation<'a> {
+    pub fn attributes(&self) -> Vec<Attribute<'a>> {
+        let attribute =
+            |index: usize, name, ty, stored| Attribute { number: index as i64 + 1, name, ty, stored };
+        match self.kind {
+            Kind::Table(table) => {
+                table.visible().map(|(at, own)| attribute(at, &own.name, &own.ty, Some(own))).collect()
+            }
+            Kind::View(view) => view
+                .columns
+                .iter()
+                .enumerate()
+                .map(|(at, (name, ty))| attribute(at, name, ty, None))
+                .collect(),
+            Kind::Index(index) => {
+                let columns = index.columns.iter().map(|&position| &index.table.columns[position]);
+                columns.enumerate().map(|(at, own)| attribute(at, &own.name, &own.ty, None)).collect()
+            }
+            Kind::Sequence => Vec::new(),
+        }
+    }
+}
+
+impl<'a> Attribute<'a> {
+    pub fn not_null(&self) -> bool {
+        self.stored.is_some_and(|column| column.not_null)
+    }
+
+    pub fn identity(&self) -> Option<Identity> {
+        self.stored?.identity
+    }
+
+    /// An identity column has none.
+    pub fn default(&self) -> Option<&'a str> {
+        self.stored?.default.as_deref().filter(|_| self.identity().is_none())
+    }
+}
+
+impl Index<'_> {
+    pub fn is_unique(&self) -> bool {
+        self.kind != IndexKind::Plain
+    }
+
+    /// Clients parse this, and expect `btree` of an ordered index.
+    pub fn definition(&self) -> String {
+        let (name, table) = (quote_identifier(self.name), quote_identifier(&self.table.name));
+        let unique = if self.is_unique() { "UNIQUE " } else { "" };
+        format!(
+            "CREATE {unique}INDEX {name} ON {SCHEMA}.{table} USING btree ({})",
+            column_list(self.table, self.columns)
+        )
+    }
+}
+
+impl Constraint<'_> {
+    pub fn definition(&self) -> String {
+        format!(
+            "{} ({})",
+            self.kind,
+            self.condition.map_or_else(|| column_list(self.table, self.columns), String::from)
+        )
+    }
+}

@@ -1,0 +1,346 @@
+//! The tables of `pg_catalog`.
+
+use lg_catalog::{Catalog, DATABASE, Identity, Oid, SCHEMA};
+use lg_value::{Type, Value};
+
+use crate::objects::*;
+use crate::{PG_CATALOG, Rows, Table, row};
+
+const HEAP: Oid = 2;
+const BTREE: Oid = 403;
+const DEFAULT_COLLATION: Oid = 100;
+/// The one function that clients look for: it tells them that a type is an array.
+pub const ARRAY_IN: (Oid, &str) = (750, "array_in");
+
+const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> Rows) -> Table {
+    Table { schema: PG_CATALOG, name, columns, rows }
+}
+
+const fn empty(name: &'static str, columns: &'static str) -> Table {
+    table(name, columns, |_| Vec::new())
+}
+
+pub static TABLES: &[Table] = &[
+    table("pg_namespace", "oid oid, nspname name, nspowner oid, nspacl text[]", |catalog| {
+        NAMESPACES.iter().map(|&(oid, name)| row![oid, name, first_role(catalog)]).collect()
+    }),
+    table(
+        "pg_database",
+        "datname name, datdba oid, oid oid=5, encoding int4=6, datlocprovider char=c, datistemplate bool=f, \
+         datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663, datcollate text=C, datctype text=C, \
+         datlocale text, daticulocale text, daticurules text, datacl text[]",
+        |catalog| vec![row![DATABASE, first_role(catalog)]],
+    ),
+    table(
+        "pg_class",
+        "oid oid, relname name, relowner oid, relkind char, relam oid, relnatts int2, relchecks int2, relhasindex bool, \
+         relacl text[], relnamespace oid=2200, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
+         relpages int4=0, reltuples float4=-1, reltoastrelid oid=0, relisshared bool=f, relpersistence char=p, \
+         relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f, \
+         relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d, relispartition bool=f, \
+         reloptions text[], relpartbound text",
+        classes,
+    ),
+    table(
+        "pg_attribute",
+        "attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attndims int2, \
+         attnotnull bool, atthasdef bool, attidentity char, attcollation oid, attstorage char=p, attcompression char=, \
+         attgenerated char=, attisdropped bool=f, attislocal bool=t, attinhcount int2=0, attstattarget int2, \
+         attacl text[], attoptions text[], attfdwoptions text[]",
+        |catalog| {
+            each_attribute(catalog, |relation, a| {
+                let identity =
+                    a.identity().map_or("", |kind| if kind == Identity::Always { "a" } else { "d" });
+                let (ty, dimensions) = (a.ty, i64::from(a.ty.element().is_some()));
+                let typed =
+                    row![relation.oid, a.name, ty.oid(), ty.size(), a.number, ty.modifier(), dimensions];
+                Some([typed, row![a.not_null(), a.default().is_some(), identity, collation(ty)]].concat())
+            })
+        },
+    ),
+    table("pg_attrdef", "adrelid oid, adnum int2, adbin text, oid oid=0", |catalog| {
+        each_attribute(catalog, |relation, attribute| {
+            Some(row![relation.oid, attribute.number, attribute.default()?])
+        })
+    }),
+    table(
+        "pg_type",
+        "oid oid, typname name, typlen int2, typtype char, typcategory char, typelem oid, typarray oid, \
+         typinput regclass, typcollation oid, typowner oid, typnamespace oid=11, typisdefined bool=t, typdelim char=,, \
+         typrelid oid=0, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typdefault text, \
+         typacl text[]",
+        types,
+    ),
+    table(
+        "pg_index",
+        "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool, \
+         indkey int2vector, indoption int2vector, indclass oid[], indcollation oid[], indnullsnotdistinct bool=f, \
+         indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indisready bool=t, \
+         indislive bool=t, indisreplident bool=f, indexprs text, indpred text",
+        |catalog| {
+            let describe = |i: Index| {
+                let (count, zeros) = (i.columns.len() as i64, || vec![Value::Int(0); i.columns.len()]);
+                row![
+                    i.oid,
+                    i.table.oid,
+                    count,
+                    count,
+                    i.is_unique(),
+                    i.primary,
+                    numbers(i.columns),
+                    zeros(),
+                    zeros(),
+                    zeros()
+                ]
+            };
+            indexes(catalog).map(describe).collect()
+        },
+    ),
+    table(
+        "pg_constraint",
+        "oid oid, conname name, contype char, conrelid oid, conindid oid, conkey int2[], conbin text, \
+         connamespace oid=2200, condeferrable bool=f, condeferred bool=f, conenforced bool=t, convalidated bool=t, \
+         contypid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=, confdeltype char=, confmatchtype char=, \
+         conislocal bool=t, coninhcount int2=0, connoinherit bool=f, conperiod bool=f, confkey int2[]",
+        |catalog| {
+            let describe = |c: Constraint| {
+                let index = if c.condition.is_some() { 0 } else { c.oid };
+                row![
+                    c.oid,
+                    c.name,
+                    c.kind[..1].to_lowercase(),
+                    c.table.oid,
+                    index,
+                    numbers(c.columns),
+                    c.condition
+                ]
+            };
+            constraints(catalog).map(describe).collect()
+        },
+    ),
+    table(
+        "pg_sequence",
+        "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool=f",
+        |catalog| {
+            catalog
+                .sequences
+                .values()
+                .map(|s| row![s.oid, s.ty.oid(), s.start, s.increment, s.max, s.min, s.cache])
+                .collect()
+        },
+    ),
+    table(
+        "pg_depend",
+        "classid oid, objid oid, refclassid oid, refobjid oid, refobjsubid int4, deptype char, objsubid int4=0",
+        |catalog| {
+            each_attribute(catalog, |relation, attribute| {
+                let Kind::Table(table) = relation.kind else { return None };
+                let sequence = sequence_of(catalog, table, attribute.number as usize - 1)?;
+                let kind = if attribute.identity().is_some() { "i" } else { "a" };
+                Some(row![PG_CLASS_OID, sequence.oid, PG_CLASS_OID, table.oid, attribute.number, kind])
+            })
+        },
+    ),
+    table(
+        "pg_roles",
+        "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolcanlogin bool, rolinherit bool=t, rolcreatedb bool=f, \
+         rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz, \
+         rolbypassrls bool=f, rolconfig text[]",
+        |catalog| {
+            catalog
+                .roles
+                .values()
+                .map(|role| row![role.oid, &*role.name, role.superuser, role.superuser, role.login])
+                .collect()
+        },
+    ),
+    table(
+        "pg_user",
+        "usesysid oid, usename name, usesuper bool, usecreatedb bool=f, passwd text=********",
+        |catalog| {
+            catalog
+                .roles
+                .values()
+                .filter(|role| role.login)
+                .map(|role| row![role.oid, &*role.name, role.superuser])
+                .collect()
+        },
+    ),
+    table(
+        "pg_auth_members",
+        "roleid oid, member oid, grantor oid, admin_option bool=f, inherit_option bool=t, set_option bool=f",
+        |catalog| {
+            let pairs =
+                catalog.roles.values().flat_map(|role| role.member_of.iter().map(|group| (group, role.oid)));
+            pairs.map(|(group, member)| row![role_oid(catalog, group), member, first_role(catalog)]).collect()
+        },
+    ),
+    table("pg_am", "oid oid, amname name, amtype char", |_| {
+        vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]]
+    }),
+    table("pg_collation", "oid oid, collname name, collnamespace oid=11, collencoding int4=-1", |_| {
+        vec![row![DEFAULT_COLLATION, "default"], row![950, "C"]]
+    }),
+    table(
+        "pg_tablespace",
+        "oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]",
+        |catalog| vec![row![1663, "pg_default", first_role(catalog)]],
+    ),
+    table(
+        "pg_tables",
+        "schemaname name, tablename name, tableowner name, hasindexes bool, tablespace name",
+        |catalog| {
+            catalog
+                .tables
+                .values()
+                .map(|table| row![SCHEMA, &*table.name, &*table.access.owner, has_index(table)])
+                .collect()
+        },
+    ),
+    table("pg_views", "schemaname name, viewname name, viewowner name, definition text", |catalog| {
+        catalog
+            .views
+            .values()
+            .map(|view| row![SCHEMA, &*view.name, &*view.access.owner, &*view.query])
+            .collect()
+    }),
+    table(
+        "pg_indexes",
+        "schemaname name, tablename name, indexname name, indexdef text, tablespace name",
+        |catalog| {
+            indexes(catalog)
+                .map(|index| row![SCHEMA, &*index.table.name, index.name, index.definition()])
+                .collect()
+        },
+    ),
+    empty("pg_description", "objoid oid, classoid oid, objsubid int4, description text"),
+    empty("pg_shdescription", "objoid oid, classoid oid, description text"),
+    empty("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
+    empty("pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid"),
+    empty(
+        "pg_opclass",
+        "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool",
+    ),
+    empty("pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, extversion text"),
+    empty("pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"),
+    empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
+    empty(
+        "pg_partitioned_table",
+        "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector",
+    ),
+    empty(
+        "pg_rewrite",
+        "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool",
+    ),
+    empty(
+        "pg_proc",
+        "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, proretset bool, \
+         provolatile char, pronargs int2, prorettype oid, proargtypes oid[], prosrc text",
+    ),
+    empty(
+        "pg_trigger",
+        "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, \
+         tgisinternal bool, tgconstraint oid",
+    ),
+    empty(
+        "pg_policy",
+        "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles oid[], polqual text, polwithcheck text",
+    ),
+    empty(
+        "pg_statistic_ext",
+        "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int2, stxkind char[]",
+    ),
+    empty("pg_publication", "oid oid, pubname name, pubowner oid, puballtables bool"),
+    empty("pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
+    empty("pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector"),
+];
+
+/// The role that was made with the cluster owns what nobody created.
+fn first_role(catalog: &Catalog) -> Oid {
+    catalog.roles.values().map(|role| role.oid).min().unwrap_or(0)
+}
+
+fn has_index(table: &lg_catalog::Table) -> bool {
+    table.primary_key.is_some() || !table.indexes.is_empty()
+}
+
+fn collation(ty: &Type) -> Oid {
+    if ty.element().unwrap_or(ty).is_string() { DEFAULT_COLLATION } else { 0 }
+}
+
+pub fn each_attribute(catalog: &Catalog, row: impl Fn(&Relation, Attribute) -> Option<Vec<Value>>) -> Rows {
+    let of_relation = |relation: Relation| {
+        relation.attributes().into_iter().filter_map(|own| row(&relation, own)).collect::<Rows>()
+    };
+    relations(catalog).flat_map(of_relation).collect()
+}
+
+fn classes(catalog: &Catalog) -> Rows {
+    let describe = |relation: Relation| {
+        let (kind, method, checks, indexed) = match relation.kind {
+            Kind::Table(table) => ("r", HEAP, table.checks.len(), has_index(table)),
+            Kind::Index(_) => ("i", BTREE, 0, false),
+            Kind::View(_) => ("v", 0, 0, false),
+            Kind::Sequence => ("S", 0, 0, false),
+        };
+        let (owner, columns) = (role_oid(catalog, relation.owner), relation.attributes().len() as i64);
+        row![
+            relation.oid,
+            relation.name,
+            owner,
+            kind,
+            method,
+            columns,
+            checks as i64,
+            indexed,
+            grants(catalog, &relation)
+        ]
+    };
+    relations(catalog).map(describe).collect()
+}
+
+/// In PostgreSQL's notation: `analyst=r/admin`.
+fn grants(catalog: &Catalog, relation: &Relation) -> Option<Vec<Value>> {
+    let grants = &catalog.access(relation.name).filter(|access| !access.grants.is_empty())?.grants;
+    let items = grants.iter().map(|(grantee, privileges)| {
+        let letters: String =
+            privileges.iter().map(|&privilege| char::from(b"rawdDU"[privilege as usize])).collect();
+        format!("{}={letters}/{}", if grantee == lg_catalog::PUBLIC { "" } else { grantee }, relation.owner)
+            .into()
+    });
+    Some(items.collect())
+}
+
+fn types(catalog: &Catalog) -> Rows {
+    let mut rows = Vec::new();
+    for ty in Type::scalars() {
+        let category = match ty {
+            _ if ty.is_number() || matches!(ty, Type::Oid | Type::Reference) => "N",
+            _ if ty.is_string() => "S",
+            Type::Bool => "B",
+            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
+            Type::Interval => "T",
+            _ => "U",
+        };
+        let kind = if matches!(ty, Type::Void | Type::Unknown) { "p" } else { "b" };
+        let (name, array, owner) = (ty.name(), ty.clone().array().oid(), first_role(catalog));
+        let input = Value::reference(0, &format!("{name}in"));
+        rows.push(row![ty.oid(), name, ty.size(), kind, category, 0, array, input, collation(&ty), owner]);
+        if array != 0 {
+            let input = Value::reference(ARRAY_IN.0, ARRAY_IN.1);
+            rows.push(row![
+                array,
+                format!("_{name}"),
+                -1,
+                kind,
+                "A",
+                ty.oid(),
+                0,
+                input,
+                collation(&ty),
+                owner
+            ]);
+        }
+    }
+    rows
+}

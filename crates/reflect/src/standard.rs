@@ -1,0 +1,122 @@
+//! The tables of `information_schema`.
+
+use lg_catalog::{Catalog, DATABASE, Identity, SCHEMA};
+use lg_value::{Type, Value};
+
+use crate::objects::*;
+use crate::pg_catalog::each_attribute;
+use crate::{INFORMATION_SCHEMA, Rows, Table, row};
+
+const fn table(name: &'static str, columns: &'static str, rows: fn(&Catalog) -> Rows) -> Table {
+    Table { schema: INFORMATION_SCHEMA, name, columns, rows }
+}
+
+pub static TABLES: &[Table] = &[
+    table("schemata", "catalog_name name, schema_name name", |_| {
+        NAMESPACES.iter().map(|&(_, name)| row![DATABASE, name]).collect()
+    }),
+    table(
+        "tables",
+        "table_catalog name, table_schema name, table_name name, table_type varchar",
+        |catalog| {
+            let tables = catalog.tables.keys().map(|name| named(name, row!["BASE TABLE"]));
+            tables.chain(catalog.views.keys().map(|name| named(name, row!["VIEW"]))).collect()
+        },
+    ),
+    table(
+        "views",
+        "table_catalog name, table_schema name, table_name name, view_definition varchar, is_updatable varchar=NO",
+        |catalog| catalog.views.values().map(|view| named(&view.name, row![&*view.query])).collect(),
+    ),
+    table(
+        "columns",
+        "table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4, \
+         column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4, \
+         numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4, \
+         udt_name name, is_identity varchar, identity_generation varchar, udt_schema name=pg_catalog, \
+         is_generated varchar=NEVER, generation_expression varchar, collation_name name, domain_name name",
+        |catalog| {
+            each_attribute(catalog, |relation, own| {
+                (!matches!(relation.kind, Kind::Index(_))).then(|| named(relation.name, column(own)))
+            })
+        },
+    ),
+    table(
+        "sequences",
+        "sequence_catalog name, sequence_schema name, sequence_name name, data_type varchar, start_value varchar, \
+         minimum_value varchar, maximum_value varchar, increment varchar, cycle_option varchar=NO",
+        |catalog| {
+            let describe = |s: &lg_catalog::Sequence| {
+                let numbers = [s.start, s.min, s.max, s.increment].map(|n| n.to_string().into());
+                named(&s.name, [&row![s.ty.to_string()][..], &numbers].concat())
+            };
+            catalog.sequences.values().map(|sequence| describe(sequence)).collect()
+        },
+    ),
+    table(
+        "table_constraints",
+        "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, table_schema name, \
+         table_name name, constraint_type varchar, is_deferrable varchar=NO, initially_deferred varchar=NO",
+        |catalog| constraints(catalog).map(|c| named(c.name, named(&c.table.name, row![c.kind]))).collect(),
+    ),
+    table(
+        "check_constraints",
+        "constraint_catalog name, constraint_schema name, constraint_name name, check_clause varchar",
+        |catalog| constraints(catalog).filter_map(|c| Some(named(c.name, row![c.condition?]))).collect(),
+    ),
+    table("key_column_usage", COLUMN_USAGE, |catalog| {
+        column_usage(constraints(catalog).filter(|c| c.condition.is_none()))
+    }),
+    table("constraint_column_usage", COLUMN_USAGE, |catalog| column_usage(constraints(catalog))),
+    table(
+        "referential_constraints",
+        "constraint_catalog name, constraint_schema name, constraint_name name, unique_constraint_catalog name, \
+         unique_constraint_schema name, unique_constraint_name name, match_option varchar, update_rule varchar, delete_rule varchar",
+        |_| Vec::new(),
+    ),
+];
+
+const COLUMN_USAGE: &str = "constraint_catalog name, constraint_schema name, constraint_name name, table_catalog name, \
+    table_schema name, table_name name, column_name name, ordinal_position int4, position_in_unique_constraint int4";
+
+/// The standard names each object with its catalog and schema.
+fn named(name: &str, rest: Vec<Value>) -> Vec<Value> {
+    [row![DATABASE, SCHEMA, name], rest].concat()
+}
+
+fn column_usage<'a>(constraints: impl Iterator<Item = Constraint<'a>>) -> Rows {
+    let columns = |c: Constraint<'a>| {
+        (1..).zip(c.columns).map(move |(place, &at)| {
+            named(c.name, named(&c.table.name, row![&*c.table.columns[at].name, place]))
+        })
+    };
+    constraints.flat_map(columns).collect()
+}
+
+fn column(attribute: Attribute) -> Vec<Value> {
+    let (ty, yes_no) = (attribute.ty, |yes| if yes { "YES" } else { "NO" });
+    let (kind, udt) = match ty {
+        Type::Array(_) => ("ARRAY".into(), format!("_{}", ty.name())),
+        _ => (ty.base().to_string(), ty.name().into()),
+    };
+    let length = if let Type::Varchar(length) | Type::Char(length) = *ty { length } else { None };
+    let (precision, radix, scale) = match *ty {
+        _ if ty.is_integer() => (Some(i32::from(ty.size()) * 8), Some(2), Some(0)),
+        Type::Float4 => (Some(24), Some(2), None),
+        Type::Float8 => (Some(53), Some(2), None),
+        Type::Numeric(digits) => {
+            (digits.map(|digits| digits.0.into()), Some(10), digits.map(|digits| digits.1))
+        }
+        _ => (None, None, None),
+    };
+    let fraction = match ty {
+        Type::Date => Some(0),
+        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => Some(6),
+        _ => None,
+    };
+    let identity =
+        attribute.identity().map(|kind| if kind == Identity::Always { "ALWAYS" } else { "BY DEFAULT" });
+    let named = row![attribute.name, attribute.number, attribute.default(), yes_no(!attribute.not_null())];
+    [named, row![kind, length, precision, radix, scale, fraction, udt, yes_no(identity.is_some()), identity]]
+        .concat()
+}
