@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::job::{Need, Parked, Step};
 use crate::ledger::{Batch, Ledger};
 use crate::load::Load;
-use crate::ops::Ride;
+use crate::ops::{GATEWAY_PATIENCE, Ride};
 use crate::protocol::TRANSACTION_TERM;
 use crate::record::{Entry, TxnLeases};
 use crate::saving::{Effect, Saving};
@@ -386,8 +386,7 @@ impl Tablet {
             restore(Holder::Lease(token), token, Term::Until(lease.ttl), &mut grant.into_iter());
         }
         for prepared in self.ledger.prepared.values_mut() {
-            // A gateway that is still there needs a moment to find the new owner.
-            prepared.resolve_at = BUSY_TICK;
+            prepared.resolve_at = GATEWAY_PATIENCE;
             // Its fences are on the stores already, so any token will do.
             let (at, token) = (prepared.batch.at, Token(prepared.batch.at.0));
             let row =

@@ -17,6 +17,7 @@ use crate::protocol::{Hold, Wait};
 use crate::tablet::Tablet;
 
 pub use apply::Ride;
+pub use commit::GATEWAY_PATIENCE;
 
 /// How long a write may wait for room in the log before it is refused.
 const MAX_THROTTLE: Duration = Duration::from_secs(10);

@@ -75,7 +75,6 @@ impl Cluster {
     }
 
     pub async fn with(config: Config) -> Cluster {
-        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let (network, control) = (MemoryNetwork::new(1), LocalCluster::default());
         network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
         let (host, net) =
