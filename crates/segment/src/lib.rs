@@ -14,6 +14,7 @@ mod placement;
 mod protocol;
 mod rebuild;
 mod store;
+mod striped;
 mod upkeep;
 mod writer;
 

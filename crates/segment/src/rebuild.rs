@@ -34,6 +34,9 @@ impl Segments {
         extents: &[Extent],
         lane: Lane,
     ) -> Result<Bytes> {
+        if segment.is_striped() {
+            return self.read_striped(segment, extents, lane).await;
+        }
         let direct = async {
             let bytes = self.read_raw(segment, position, &Extent::ranges(extents), lane).await?;
             if !Extent::verify(extents, &bytes) {
@@ -169,7 +172,7 @@ impl Segments {
         Ok(bytes.into())
     }
 
-    async fn read_raw(
+    pub(crate) async fn read_raw(
         &self,
         segment: &Segment,
         position: usize,
