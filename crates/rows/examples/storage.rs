@@ -57,9 +57,6 @@ async fn main() {
     bench.read("a fifth updated").await;
     bench.write("update a tenth more", (0..count / 10).map(|_| fastrand::i64(0..count)).collect()).await;
 
-    if is_striped() {
-        return;
-    }
     for node in &bench.nodes[6..] {
         node.net.shutdown();
         bench.control.set_state(node.host.node, NodeState::Down);
@@ -74,10 +71,6 @@ async fn main() {
         bench.rows.manifest().stored_bytes() as usize / 4 / 1_000_000,
         "",
     );
-}
-
-fn is_striped() -> bool {
-    std::env::args().any(|argument| argument == "--striped")
 }
 
 /// Each on a core thread of its own, but the first, which owns the tablet, on this one.
@@ -97,12 +90,7 @@ async fn start_nodes(dir: &std::path::Path, control: &LocalCluster) -> Vec<Node>
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let net = Net::listen(host.node, listener, &credentials);
-            let config = Config {
-                striped: is_striped(),
-                row_cache_bytes: 1 << 20,
-                tidy_after: Duration::MAX,
-                ..Config::default()
-            };
+            let config = Config { row_cache_bytes: 1 << 20, tidy_after: Duration::MAX, ..Config::default() };
             let storage = Storage::start(host.clone(), net.clone(), disk, control, config).await.unwrap();
             (Node { host, net, storage }, address)
         };

@@ -254,8 +254,7 @@ impl Output<'_> {
     }
 
     async fn write(&mut self) -> Result<()> {
-        let finish = if self.storage.config.striped { Builder::finish_striped } else { Builder::finish };
-        let Some(encoded) = self.builder.take().map(finish) else { return Ok(()) };
+        let Some(encoded) = self.builder.take().map(Builder::finish) else { return Ok(()) };
         let id = SegmentId(self.next_id);
         self.next_id += 1;
         let segment = self.storage.segments.write(self.table, id, &encoded, self.group).await?;

@@ -29,8 +29,6 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// How often stores are asked whether they still have a tablet's shards, if nothing prompts it.
     pub audit_every: Duration,
-    /// Only for measuring: such segments cannot be rebuilt.
-    pub striped: bool,
     pub segments: lg_segment::Config,
 }
 
@@ -44,7 +42,6 @@ impl Default for Config {
             tidy_after: Duration::from_secs(10),
             rebuild_after: Duration::from_secs(20),
             audit_every: Duration::from_secs(60),
-            striped: false,
             segments: lg_segment::Config::default(),
         }
     }

@@ -113,14 +113,6 @@ impl Segments {
         limit: Limit,
     ) -> Result<Found> {
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
-        if segment.is_striped() {
-            let load =
-                async { from_section(&self.read_striped(segment, &[lookup.index], Lane::Commit).await?) };
-            let index = self.store.indexes.get_or_insert_async(&lookup.shard, load).await?;
-            let search = Search::new(&index, &lookup.spans, limit);
-            let bytes = self.read_striped(segment, &search.extents(&index), Lane::Commit).await?;
-            return self.host.blocking(move || search.finish(&index, &bytes)).await;
-        }
         let direct = async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
         let rebuild = || async {
             let index = match self.store.indexes.get(&lookup.shard) {

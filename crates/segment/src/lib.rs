@@ -14,7 +14,6 @@ mod placement;
 mod protocol;
 mod rebuild;
 mod store;
-mod striped;
 mod upkeep;
 mod writer;
 

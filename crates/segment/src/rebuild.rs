@@ -34,9 +34,6 @@ impl Segments {
         extents: &[Extent],
         lane: Lane,
     ) -> Result<Bytes> {
-        if segment.is_striped() {
-            return self.read_striped(segment, extents, lane).await;
-        }
         let direct = async {
             let bytes = self.read_raw(segment, position, &Extent::ranges(extents), lane).await?;
             if !Extent::verify(extents, &bytes) {
@@ -172,7 +169,7 @@ impl Segments {
         Ok(bytes.into())
     }
 
-    pub(crate) async fn read_raw(
+    async fn read_raw(
         &self,
         segment: &Segment,
         position: usize,

@@ -124,16 +124,6 @@ impl Builder {
         encoded
     }
 
-    /// One file, cut into four equal stripes.
-    pub fn finish_striped(self) -> Encoded {
-        let mut encoded = Encoded { bodies: Default::default(), files: Vec::new(), filters: Vec::new() };
-        self.write_file(0..self.blocks.len(), &mut encoded);
-        let coded = Bytes::from(coding::encode(&encoded.bodies[0]));
-        let len = coded.len() / SHARDS;
-        encoded.bodies = std::array::from_fn(|position| coded.slice(position * len..(position + 1) * len));
-        encoded
-    }
-
     fn write_file(&self, numbers: Range<usize>, encoded: &mut Encoded) {
         let blocks = &self.blocks[numbers.clone()];
         let (first, last) = (&blocks[0], &blocks[blocks.len() - 1]);
