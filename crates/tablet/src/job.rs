@@ -34,7 +34,7 @@ pub enum Stop {
 pub enum Need {
     /// For this holder to get its turn, or to end.
     Holder(Holder),
-    Rows(Fetch),
+    Rows(Box<Fetch>),
     /// For something about the whole tablet: its ceiling, room in its log, or its last open prepare.
     Change,
     /// To let others run.
@@ -292,7 +292,7 @@ impl Parked {
                 }
                 self.deadlines.extend(job.progress().deadline.map(|deadline| (deadline, id)));
             }
-            Need::Rows(fetch) => self.fetches.push((id, fetch)),
+            Need::Rows(fetch) => self.fetches.push((id, *fetch)),
             Need::Change => self.on_change.push(id),
             Need::Turn => self.on_turn.push(id),
         }

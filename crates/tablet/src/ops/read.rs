@@ -46,7 +46,7 @@ impl Tablet {
 pub fn ready<T>(read: lg_rows::Read<T>) -> Step<T> {
     match read {
         lg_rows::Read::Ready(value) => Ok(value),
-        lg_rows::Read::Cold(fetch) => Err(Need::Rows(fetch).into()),
+        lg_rows::Read::Cold(fetch) => Err(Need::Rows(Box::new(fetch)).into()),
     }
 }
 
