@@ -89,7 +89,8 @@ impl World {
         let (sender, services) = watch::channel(None);
         let life = node::run(host.clone(), net, self.machine(node).disk.clone(), self.sizes.clone(), sender);
         let main = runtime.spawn(async {
-            tracing::warn!("exits: {}", life.await.unwrap_or_else(|error| error.to_string()));
+            let reason = life.await.unwrap_or_else(|error| error.to_string());
+            tracing::warn!("exits: {reason}");
         });
         drop(entered);
         let missed = Duration::ZERO;
