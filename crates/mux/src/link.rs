@@ -232,7 +232,7 @@ impl Link {
                     self.receive_piece(lane, kind, payload, rest as usize, shared)?;
                 }
                 Header::Credit { key, bytes } => self.outbox.add_credit(key ^ 1, bytes),
-                Header::Report(report) => self.state.pacing.hear(report, shared.now)?,
+                Header::Report(report) => self.state.pacing.hear(report, shared.now),
                 Header::Goodbye { frames_received } => {
                     self.receive_goodbye(frames_received);
                     continue;

@@ -8,7 +8,7 @@ use lg_types::NodeId;
 
 use crate::budget::Budget;
 use crate::delay::Delays;
-use crate::frame::{Report, Violation};
+use crate::frame::Report;
 
 /// An older lag is not reported, because the clocks have drifted since.
 const FRESH_MICROS: u64 = 100_000;
@@ -40,15 +40,15 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn hear(&mut self, report: Report, now: u64) -> Result<(), Violation> {
-        if report.received > self.sent {
-            return Err(Violation::Frame("a receipt for bytes that were never sent"));
-        }
+    pub fn hear(&mut self, report: Report, now: u64) {
         let lag = now.wrapping_sub(report.stamp) as i64;
         self.delays.observe(lag, report.lag, now);
         self.lag = Some((lag, now));
-        self.heard = Report { ping: report.ping || self.heard.ping, ..report };
-        Ok(())
+        self.heard = Report {
+            ping: report.ping || self.heard.ping,
+            received: report.received.min(self.sent),
+            ..report
+        };
     }
 
     /// Tells the budgets what has changed.
