@@ -60,10 +60,10 @@ impl Feed {
             this.offer(&delta);
             this.notice(from, delta.version());
             // A node without a map knows nobody's address.
-if this.version() == 0 {
-return;
-}
-let relayed = Spread { reign, delta, others: Vec::new() };
+            if this.version() == 0 {
+                return;
+            }
+            let relayed = Spread { reign, delta, others: Vec::new() };
             others.into_iter().for_each(|node| this.net.notify(node, Lane::Commit, &relayed));
         });
         let this = feed.clone();

@@ -272,7 +272,7 @@ impl Plane {
 
     fn usual_route(&self) -> Option<NodeId> {
         // Joiners go through the seeds, so that a cold start does not have a thousand nodes dial the leader.
-let reign = self.feed.reign().filter(|_| self.feed.version() > 0)?;
+        let reign = self.feed.reign().filter(|_| self.feed.version() > 0)?;
         Some(self.route.lock().filter(|(known, _)| *known == reign).map_or(reign.leader, |(_, via)| via))
     }
 

@@ -38,10 +38,11 @@ pub struct Status {
     pub problems: Vec<String>,
     pub notes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
-    /// These three are unknown when asked over SQL.
+    /// These four are unknown when asked over SQL.
     pub leader: Option<u16>,
     pub tablets: Option<usize>,
     pub tablets_opening: Option<usize>,
+    pub tablets_troubled: Option<usize>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -76,6 +77,7 @@ impl Status {
             ..NodeStatus::default()
         });
         let leader = health.as_ref().map(|health| health.leader.0);
+        let tablets_troubled = health.as_ref().map(|health| health.troubled_tablets);
         let (problems, notes) =
             health.map_or_else(|| (vec![plane.obstacle()], vec![]), |h| (h.problems, h.notes));
         Status {
@@ -85,6 +87,7 @@ impl Status {
             nodes: nodes.collect(),
             leader,
             tablets: Some(owned.values().sum()),
+            tablets_troubled,
             tablets_opening: Some(map.tablets().filter(|tablet| !tablet.is_open()).count()),
         }
     }

@@ -142,6 +142,8 @@ pub struct Health {
     pub leader: NodeId,
     /// In words for an operator. Empty exactly when all data is writable at full redundancy.
     pub problems: Vec<String>,
+    /// How many tablets those problems touch.
+    pub troubled_tablets: usize,
     /// Worth knowing, but no threat to data.
     pub notes: Vec<String>,
 }

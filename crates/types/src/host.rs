@@ -10,12 +10,13 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
-use crate::{BootId, Clock, NodeId};
+use crate::{BootId, Clock, Meters, NodeId};
 
 pub struct Host {
     pub node: NodeId,
     pub boot: BootId,
     pub clock: Clock,
+    pub meters: Meters,
     rng: Mutex<fastrand::Rng>,
     simulated: bool,
 }
@@ -36,7 +37,14 @@ impl Host {
     fn new(node: NodeId, unix_time: Duration, seed: u64, simulated: bool) -> Arc<Host> {
         let mut rng = fastrand::Rng::with_seed(seed);
         let boot = BootId(rng.u64(..));
-        Arc::new(Host { node, boot, clock: Clock::new(node, unix_time), rng: Mutex::new(rng), simulated })
+        Arc::new(Host {
+            node,
+            boot,
+            clock: Clock::new(node, unix_time),
+            meters: Meters::default(),
+            rng: Mutex::new(rng),
+            simulated,
+        })
     }
 
     pub fn random(&self) -> u64 {

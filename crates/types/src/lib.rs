@@ -6,12 +6,14 @@ mod error;
 mod host;
 mod id;
 mod key;
+mod meters;
 
 pub use clock::{Clock, Timestamp, Token};
 pub use error::{Error, Result, SqlState};
 pub use host::Host;
 pub use id::{BootId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
 pub use key::{Key, KeyRange, Mode, Span};
+pub use meters::{Latencies, Meters};
 
 /// Iterates in the same order on every run, so that a simulator's seed replays exactly.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

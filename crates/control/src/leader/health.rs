@@ -23,18 +23,26 @@ impl Leader {
     pub(super) async fn inspect(&self, request: Request, responder: Responder<Outcome>) {
         let map = self.feed.map();
         let owners: BTreeSet<_> = map.tablets().map(|tablet| tablet.owner.node).collect();
-        let ask = |node: NodeId| self.net.call(node, Lane::Commit, &Inspect { version: if owners.contains(&node) { map.version } else { 0 } });
-let linked: BTreeSet<_> = self.net.links().await.into_iter().map(|link| link.peer).collect();
+        let ask = |node: NodeId| {
+            self.net.call(
+                node,
+                Lane::Commit,
+                &Inspect { version: if owners.contains(&node) { map.version } else { 0 } },
+            )
+        };
+        let linked: BTreeSet<_> = self.net.links().await.into_iter().map(|link| link.peer).collect();
         let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
         let mut asking = Vec::new();
-for (index, node) in live.enumerate() {
-// A thousand handshakes at once would keep the leader from its heartbeats.
-if !linked.contains(&node) && index % 4 == 3 {
-sleep(Duration::from_millis(1)).await;
-}
-asking.push((node, Instant::now() + INSPECT_TIMEOUT, ask(node)));
-}
-let answers = join_all(asking.into_iter().map(async |(node, due, reply)| (node, timeout_at(due, reply).await))).await;
+        for (index, node) in live.enumerate() {
+            // A thousand handshakes at once would keep the leader from its heartbeats.
+            if !linked.contains(&node) && index % 4 == 3 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            asking.push((node, Instant::now() + INSPECT_TIMEOUT, ask(node)));
+        }
+        let answers =
+            join_all(asking.into_iter().map(async |(node, due, reply)| (node, timeout_at(due, reply).await)))
+                .await;
         let mut by_owner: BTreeMap<_, _> =
             answers.into_iter().filter_map(|(node, a)| Some((node, a.ok()?.ok()?))).collect();
         // A leader that has lost its majority must not report an old map as healthy.
@@ -92,7 +100,7 @@ fn assess(leader: NodeId, map: &ClusterMap, reports: &Reports, answered: &BTreeS
     problems
         .extend(troubled.iter().take(MAX_PROBLEMS).map(|(why, count)| format!("{}: {why}", tablets(*count))));
     problems.extend((unlisted > 0).then(|| format!("{} with other problems", tablets(unlisted))));
-    Health { leader, problems, notes: notes(map, &in_use) }
+    Health { leader, problems, troubled_tablets: troubled.values().sum(), notes: notes(map, &in_use) }
 }
 
 fn notes(map: &ClusterMap, in_use: &BTreeSet<NodeId>) -> Vec<String> {

@@ -1,0 +1,48 @@
+//! What a node counts for `/metrics` and the console. Counting is one relaxed atomic add.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+#[derive(Default)]
+pub struct Meters {
+    /// Transactions and single statements whose writes this node's gateway saw saved.
+    pub commits: Counter,
+    /// Calls that renew explicit leases, as this node's gateway timed them.
+    pub renewals: Latencies,
+    /// Leases that ran out, at tablets that this node owns.
+    pub leases_expired: Counter,
+    /// Epochs that this node has opened: takeovers, moves and changes of group.
+    pub tablets_opened: Counter,
+}
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: u64) {
+        self.0.fetch_add(count, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub struct Latencies {
+    /// One for each of [`Latencies::BOUNDS_MS`], and one for the rest.
+    pub buckets: [Counter; Latencies::BOUNDS_MS.len() + 1],
+    pub total_micros: Counter,
+}
+
+impl Latencies {
+    /// 200 ms, the promised bound on renewals, is one of them.
+    pub const BOUNDS_MS: [f64; 14] =
+        [0.2, 0.5, 1.0, 2.0, 3.0, 5.0, 10.0, 20.0, 50.0, 100.0, 200.0, 500.0, 1000.0, 3000.0];
+
+    pub fn record(&self, took: Duration) {
+        let millis = took.as_secs_f64() * 1000.0;
+        self.buckets[Self::BOUNDS_MS.partition_point(|bound| *bound < millis)].add(1);
+        self.total_micros.add(took.as_micros() as u64);
+    }
+}
