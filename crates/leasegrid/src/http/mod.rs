@@ -1,45 +1,56 @@
-//! What a node serves over HTTP.
+//! What a node serves over HTTP. Health checks and metrics hold no user data and need no login.
 
 pub mod client;
+mod console;
+mod listener;
+mod metrics;
 
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use axum::{Json, Router};
-use lg_control::{AdminError, Plane};
+use axum::Json;
+use lg_control::AdminError;
 use lg_types::cluster::{Control, Member, NodeState};
-use lg_types::{Host, NodeId, TableId};
+use lg_types::{NodeId, TableId};
 use tokio::net::TcpListener;
 
 use crate::secrets::Secrets;
 use crate::status::Status;
 
-pub struct Node {
-    pub host: Arc<Host>,
-    pub plane: Arc<Plane>,
+pub struct Site {
+    pub node: Arc<lg_node::Node>,
     pub secrets: Arc<Secrets>,
+    pub own_sql: lg_client::Url,
 }
 
-type Shared = State<Arc<Node>>;
+type Shared = State<Arc<Site>>;
 type Refusal = (StatusCode, String);
 
-pub fn serve(listener: TcpListener, node: Node) {
-    let routes = Router::new()
+pub fn serve(listener: TcpListener, tls: lg_wire::Tls, site: Site) {
+    metrics::serve_readings(&site.node);
+    let routes = console::routes()
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
+        .route("/metrics", get(scrape))
         .route("/api/status", get(status))
         .route("/api/nodes/{id}/{action}", post(administer));
-    tokio::spawn(axum::serve(listener, routes.with_state(Arc::new(node))).into_future());
+    tokio::spawn(listener::accept(listener, tls, routes.with_state(Arc::new(site))));
+}
+
+async fn scrape(State(site): Shared) -> impl IntoResponse {
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(header::CONTENT_TYPE, kind)], metrics::scrape(&site.node).await)
 }
 
 /// Whether a load balancer should send clients here.
-async fn ready(State(node): Shared) -> Result<&'static str, Refusal> {
-    let (map, me) = (node.plane.map(), Member { node: node.host.node, boot: node.host.boot });
+async fn ready(State(site): Shared) -> Result<&'static str, Refusal> {
+    let (map, me) = (site.node.plane.map(), Member { node: site.node.host.node, boot: site.node.host.boot });
     let reason = if map.version == 0 {
-        format!("not joined: {}", node.plane.obstacle())
+        format!("not joined: {}", site.node.plane.obstacle())
     } else if !map.is_live(me) {
         "the cluster takes this node for dead".into()
     } else if map.nodes[&me.node].state == NodeState::Stopping {
@@ -52,37 +63,40 @@ async fn ready(State(node): Shared) -> Result<&'static str, Refusal> {
     Err((StatusCode::SERVICE_UNAVAILABLE, reason + "\n"))
 }
 
-async fn status(State(node): Shared, _: Admin) -> Json<Status> {
-    Json(Status::gather(&node.plane).await)
+async fn status(State(site): Shared, _: Admin) -> Json<Status> {
+    Json(Status::gather(&site.node.plane).await)
 }
 
 async fn administer(
-    State(node): Shared,
+    State(site): Shared,
     _: Admin,
     Path((id, action)): Path<(u16, String)>,
 ) -> Result<(), Refusal> {
     let result = match action.as_str() {
-        "drain" => node.plane.drain(NodeId(id), true).await,
-        "undrain" => node.plane.drain(NodeId(id), false).await,
-        "remove" => node.plane.remove(NodeId(id)).await,
+        "drain" => site.node.plane.drain(NodeId(id), true).await,
+        "undrain" => site.node.plane.drain(NodeId(id), false).await,
+        "remove" => site.node.plane.remove(NodeId(id)).await,
         _ => return Err((StatusCode::NOT_FOUND, "no such action".into())),
     };
     result.map_err(|error| match error {
         AdminError::Refused(reason) => (StatusCode::CONFLICT, reason),
-        AdminError::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, node.plane.obstacle()),
+        AdminError::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, site.node.plane.obstacle()),
     })
 }
 
 /// A request that carries the administrator's password.
 struct Admin;
 
-impl FromRequestParts<Arc<Node>> for Admin {
+impl FromRequestParts<Arc<Site>> for Admin {
     type Rejection = Refusal;
 
-    async fn from_request_parts(request: &mut Parts, node: &Arc<Node>) -> Result<Admin, Refusal> {
-        let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    async fn from_request_parts(request: &mut Parts, site: &Arc<Site>) -> Result<Admin, Refusal> {
+        if !request.extensions.get().is_some_and(|listener::Private(private)| *private) {
+return Err((StatusCode::FORBIDDEN, "from another machine, log in over https".into()));
+}
+let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let password = header.and_then(|header| header.strip_prefix("Bearer "));
-        let known = password.is_some_and(|password| node.secrets.is_password(password));
+        let known = password.is_some_and(|password| site.secrets.is_password(password));
         known.then_some(Admin).ok_or((StatusCode::UNAUTHORIZED, "the password is wrong".into()))
     }
 }

@@ -1,0 +1,55 @@
+//! Accepts HTTP and HTTPS on one port, and bounds what slow or idle clients can hold.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+/// Far more than scrapers, probes and consoles need. Further ones wait in the kernel's queue.
+const MAX_CONNECTIONS: usize = 256;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection serves one request.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The first byte of a TLS handshake, and of no HTTP method.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+/// Whether nobody on the network could have read this request.
+#[derive(Clone, Copy)]
+pub struct Private(pub bool);
+
+pub async fn accept(listener: TcpListener, tls: lg_wire::Tls, routes: Router) {
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = room.clone().acquire_owned().await {
+        let Ok((socket, _)) = listener.accept().await else {
+            // Out of file descriptors, most likely.
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let serving = timeout(CONNECTION_TIMEOUT, serve(socket, tls.clone(), routes.clone()));
+        tokio::spawn(async move { (drop(serving.await), drop(place)) });
+    }
+}
+
+async fn serve(socket: TcpStream, tls: lg_wire::Tls, routes: Router) -> anyhow::Result<()> {
+    let mut first = [0];
+    timeout(REQUEST_TIMEOUT, socket.peek(&mut first)).await??;
+    if first == [TLS_HANDSHAKE] {
+        return answer(timeout(REQUEST_TIMEOUT, tls.acceptor.accept(socket)).await??, routes, true).await;
+    }
+    let peer = socket.peer_addr()?.ip().to_canonical();
+    let same_machine = peer.is_loopback() || peer == socket.local_addr()?.ip().to_canonical();
+    answer(socket, routes, same_machine).await
+}
+
+async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, routes: Router, private: bool) -> anyhow::Result<()> {
+    let service = TowerToHyperService::new(routes.layer(Extension(Private(private))));
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.keep_alive(false).timer(TokioTimer::new()).header_read_timeout(REQUEST_TIMEOUT).max_buf_size(16 << 10);
+    Ok(http.serve_connection(TokioIo::new(socket), service).await?)
+}

@@ -1,0 +1,149 @@
+//! One reading of a node's meters. Prometheus scrapes it, and the console gathers every node's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use lg_mux::{Call, Lane};
+use lg_node::Node;
+use lg_types::Latencies;
+use lg_types::cluster::{Control, NodeState};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+
+/// Few at a time, so that a console on a large cluster does not swamp its node with handshakes.
+const ASKED_AT_ONCE: usize = 32;
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reading {
+    node: u16,
+    /// On the node's own clock, so that rates are right however late the reading arrives.
+    seconds: f64,
+    commits: u64,
+    leases_expired: u64,
+    tablets_opened: u64,
+    renewal_buckets: Vec<u64>,
+    renewal_seconds: f64,
+    /// By lane.
+    bytes_sent: [u64; 4],
+    bytes_queued: [u64; 4],
+    links: u64,
+    log_bytes: u64,
+    disk_trouble: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TakeReading;
+
+impl Call for TakeReading {
+    const METHOD: u16 = 0x220;
+    type Reply = Reading;
+}
+
+pub fn serve_readings(node: &Arc<Node>) {
+    let this = node.clone();
+    node.net.serve::<TakeReading>(move |_, TakeReading, responder| {
+        let node = this.clone();
+        tokio::spawn(async move { responder.reply(&Reading::take(&node).await) });
+    });
+}
+
+/// The readings of the nodes that answer.
+pub async fn read_all(node: &Node) -> Vec<Reading> {
+    let live: Vec<_> = node.plane.map().nodes.values().filter(|n| n.state.is_live()).map(|n| n.id).collect();
+    let ask = |id| tokio::time::timeout(ASK_TIMEOUT, node.net.call(id, Lane::Commit, &TakeReading));
+    let answers = futures::stream::iter(live).map(ask).buffer_unordered(ASKED_AT_ONCE);
+    answers.filter_map(|answer| std::future::ready(answer.ok().and_then(Result::ok))).collect().await
+}
+
+impl Reading {
+    async fn take(node: &Node) -> Reading {
+        let (meters, links) = (&node.host.meters, node.net.links().await);
+        let by_lane = |read: fn(&lg_mux::LaneStats) -> u64| std::array::from_fn(|lane| links.iter().map(|link| read(&link.lanes[lane])).sum());
+        Reading {
+            node: node.host.node.0,
+            seconds: node.host.clock.now().unix_time().as_secs_f64(),
+            commits: meters.commits.get(),
+            leases_expired: meters.leases_expired.get(),
+            tablets_opened: meters.tablets_opened.get(),
+            renewal_buckets: meters.renewals.buckets.iter().map(|bucket| bucket.get()).collect(),
+            renewal_seconds: meters.renewals.total_micros.get() as f64 / 1e6,
+            bytes_sent: by_lane(|lane| lane.bytes_sent),
+            bytes_queued: by_lane(|lane| lane.bytes_queued),
+            links: links.len() as u64,
+            log_bytes: node.store.held_bytes() as u64,
+            disk_trouble: node.store.trouble(),
+        }
+    }
+}
+
+/// A reading, and what this node's map says of the cluster.
+#[derive(Debug)]
+struct Scrape {
+    reading: Reading,
+    states: Vec<NodeState>,
+    tablets_owned: u64,
+    tablets_opening: u64,
+    leads: bool,
+}
+
+pub async fn scrape(node: &Node) -> String {
+    let (map, me) = (node.plane.map(), node.host.node);
+    let states = map.nodes.values().map(|node| node.state).collect();
+    let count = move || {
+        let owned = map.tablets().filter(|tablet| tablet.owner.node == me);
+        owned.fold((0, 0), |(all, opening), tablet| (all + 1, opening + u64::from(!tablet.is_open())))
+    };
+    let (tablets_owned, tablets_opening) = node.host.blocking(count).await;
+    let (reading, leads) = (Reading::take(node).await, node.plane.leader() == Some(me));
+    let (mut registry, mut text) = (Registry::with_prefix("leasegrid"), String::new());
+    registry.register_collector(Box::new(Scrape { reading, states, tablets_owned, tablets_opening, leads }));
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+    text
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut out: DescriptorEncoder) -> std::fmt::Result {
+        use MetricType::{Counter, Gauge, Histogram};
+        let reading = &self.reading;
+        let mut metric = |kind: MetricType, name: &str, help: &str, label: &str, values: &[(&str, u64)]| {
+            let mut family = out.encode_descriptor(name, help, None, kind)?;
+            values.iter().try_for_each(|(which, value)| {
+                let labels = [(label, *which)];
+                let mut series = if label.is_empty() { family.encode_family(&[("", ""); 0])? } else { family.encode_family(&labels)? };
+                match kind {
+                    Counter => series.encode_counter::<NoLabelSet, _, u64>(value, None),
+                    _ => series.encode_gauge(value),
+                }
+            })
+        };
+        for (kind, name, help, value) in [
+            (Counter, "commits", "Writing transactions saved through this node.", reading.commits),
+            (Counter, "leases_expired", "Leases that ran out at this node's tablets.", reading.leases_expired),
+            (Counter, "tablets_opened", "Takeovers, moves and changes of group onto this node.", reading.tablets_opened),
+            (Gauge, "tablets", "Tablets that this node owns.", self.tablets_owned),
+            (Gauge, "tablets_opening", "Those of them that do not serve yet.", self.tablets_opening),
+            (Gauge, "links", "Open connections to other nodes.", reading.links),
+            (Gauge, "log_bytes", "Log shards that this node's store holds.", reading.log_bytes),
+            (Gauge, "disk_trouble", "1 while the disk is full, stalled or failed.", reading.disk_trouble.is_some().into()),
+            (Gauge, "control_leader", "1 on the node that leads the control plane.", self.leads.into()),
+        ] {
+            metric(kind, name, help, "", &[("", value)])?;
+        }
+        let by_lane = |values: [u64; 4]| Lane::ALL.map(|lane| (lane.name(), values[lane as usize]));
+        metric(Counter, "sent_bytes", "Bytes sent to other nodes.", "lane", &by_lane(reading.bytes_sent))?;
+        metric(Gauge, "queued_bytes", "Bytes waiting to be sent.", "lane", &by_lane(reading.bytes_queued))?;
+        let states = [NodeState::Up, NodeState::Down, NodeState::Draining, NodeState::Stopping, NodeState::Removed];
+        let counts = states.map(|state| (state.as_str(), self.states.iter().filter(|s| **s == state).count() as u64));
+        metric(Gauge, "nodes", "The cluster's nodes, as this node sees them.", "state", &counts)?;
+
+        let bounds = Latencies::BOUNDS_MS.iter().map(|millis| millis / 1000.0).chain([f64::MAX]);
+        let buckets: Vec<_> = bounds.zip(reading.renewal_buckets.iter().copied()).collect();
+        let mut renewals = out.encode_descriptor("renewal_seconds", "Time to renew explicit leases.", None, Histogram)?;
+        renewals.encode_histogram::<NoLabelSet>(reading.renewal_seconds, reading.renewal_buckets.iter().sum(), &buckets, None)
+    }
+}
