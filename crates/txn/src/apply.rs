@@ -56,6 +56,7 @@ impl Session {
             answer = &mut answer => {
                 let (leg, applied) = answer?.expect("one key takes one step");
                 holder.leave(&leg.tablet);
+                self.gateway.host.meters.commits.add(applied.affected.into());
                 return Ok(applied);
             }
             cause = cancel => cause,

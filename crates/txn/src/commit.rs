@@ -42,7 +42,7 @@ impl Transaction {
             Err(error) if error.state == SqlState::STALE_PLAN => {
                 Err(error!(SERIALIZATION_FAILURE, "{}", error.message))
             }
-            saved => saved,
+            saved => saved.inspect(|()| gateway.host.meters.commits.add(1)),
         }
     }
 }

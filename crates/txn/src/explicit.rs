@@ -6,6 +6,7 @@ use futures::future::join_all;
 use lg_mux::Lane;
 use lg_tablet::protocol::{LeaseRef, Op, Read, Release, Renew, Revoke, Use, Window};
 use lg_types::{Error, Key, Result, Span, SqlState, TableId, Token, error};
+use tokio::time::Instant;
 
 use crate::attached::Lease;
 use crate::footprint::{clip, normalize};
@@ -167,7 +168,11 @@ impl Session {
 
     async fn renew_in(&self, table: TableId, leases: &[(Span, Token)]) -> Result<BTreeMap<Token, Span>> {
         let route = Route { lane: Lane::Lease, ..Route::reading(Table::system(table)) };
-        self.live_among(route, leases, |leg| Renew { leases: references(leg), role: self.role.clone() }).await
+        let renew = |leg: &Leg<_>| Renew { leases: references(leg), role: self.role.clone() };
+        let started = Instant::now();
+        let live = self.live_among(route, leases, renew).await;
+        self.gateway.host.meters.renewals.record(started.elapsed());
+        live
     }
 
     pub(crate) async fn release_in(
