@@ -56,9 +56,34 @@ impl Secrets {
         })
     }
 
+    pub fn tls(&self) -> Result<tokio_rustls::TlsAcceptor> {
+        use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+        let chain =
+            CertificateDer::pem_slice_iter(self.certificate_pem.as_bytes()).collect::<Result<_, _>>()?;
+        let key = PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())?;
+        let builder =
+            rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let config = builder
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
+        Ok(std::sync::Arc::new(config).into())
+    }
+
     /// Names the cluster without revealing anything.
     pub fn fingerprint(&self) -> String {
         hex::encode(&digest(&self.cluster_pem).as_ref()[..8])
+    }
+
+    /// How the administrator connects to the node that serves SQL at `address`.
+    pub fn url(&self, address: &str) -> String {
+        let escape = |byte: u8| {
+            if byte.is_ascii_alphanumeric() { char::from(byte).into() } else { format!("%{byte:02X}") }
+        };
+        format!(
+            "postgresql://leasegrid:{}@{address}/leasegrid",
+            self.password.bytes().map(escape).collect::<String>()
+        )
     }
 
     /// Compares digests, so that the time taken says nothing about the password.

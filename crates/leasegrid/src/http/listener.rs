@@ -23,7 +23,7 @@ const TLS_HANDSHAKE: u8 = 0x16;
 #[derive(Clone, Copy)]
 pub struct Private(pub bool);
 
-pub async fn accept(listener: TcpListener, tls: lg_wire::Tls, routes: Router) {
+pub async fn accept(listener: TcpListener, tls: tokio_rustls::TlsAcceptor, routes: Router) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(place) = room.clone().acquire_owned().await {
         let Ok((socket, _)) = listener.accept().await else {
@@ -36,20 +36,27 @@ pub async fn accept(listener: TcpListener, tls: lg_wire::Tls, routes: Router) {
     }
 }
 
-async fn serve(socket: TcpStream, tls: lg_wire::Tls, routes: Router) -> anyhow::Result<()> {
+async fn serve(socket: TcpStream, tls: tokio_rustls::TlsAcceptor, routes: Router) -> anyhow::Result<()> {
     let mut first = [0];
     timeout(REQUEST_TIMEOUT, socket.peek(&mut first)).await??;
     if first == [TLS_HANDSHAKE] {
-        return answer(timeout(REQUEST_TIMEOUT, tls.acceptor.accept(socket)).await??, routes, true).await;
+        return answer(timeout(REQUEST_TIMEOUT, tls.accept(socket)).await??, routes, true).await;
     }
     let peer = socket.peer_addr()?.ip().to_canonical();
     let same_machine = peer.is_loopback() || peer == socket.local_addr()?.ip().to_canonical();
     answer(socket, routes, same_machine).await
 }
 
-async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, routes: Router, private: bool) -> anyhow::Result<()> {
+async fn answer(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    routes: Router,
+    private: bool,
+) -> anyhow::Result<()> {
     let service = TowerToHyperService::new(routes.layer(Extension(Private(private))));
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.keep_alive(false).timer(TokioTimer::new()).header_read_timeout(REQUEST_TIMEOUT).max_buf_size(16 << 10);
+    http.keep_alive(false)
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIMEOUT)
+        .max_buf_size(16 << 10);
     Ok(http.serve_connection(TokioIo::new(socket), service).await?)
 }

@@ -63,7 +63,9 @@ pub async fn read_all(node: &Node) -> Vec<Reading> {
 impl Reading {
     async fn take(node: &Node) -> Reading {
         let (meters, links) = (&node.host.meters, node.net.links().await);
-        let by_lane = |read: fn(&lg_mux::LaneStats) -> u64| std::array::from_fn(|lane| links.iter().map(|link| read(&link.lanes[lane])).sum());
+        let by_lane = |read: fn(&lg_mux::LaneStats) -> u64| {
+            std::array::from_fn(|lane| links.iter().map(|link| read(&link.lanes[lane])).sum())
+        };
         Reading {
             node: node.host.node.0,
             seconds: node.host.clock.now().unix_time().as_secs_f64(),
@@ -114,7 +116,11 @@ impl Collector for Scrape {
             let mut family = out.encode_descriptor(name, help, None, kind)?;
             values.iter().try_for_each(|(which, value)| {
                 let labels = [(label, *which)];
-                let mut series = if label.is_empty() { family.encode_family(&[("", ""); 0])? } else { family.encode_family(&labels)? };
+                let mut series = if label.is_empty() {
+                    family.encode_family(&[("", ""); 0])?
+                } else {
+                    family.encode_family(&labels)?
+                };
                 match kind {
                     Counter => series.encode_counter::<NoLabelSet, _, u64>(value, None),
                     _ => series.encode_gauge(value),
@@ -123,13 +129,28 @@ impl Collector for Scrape {
         };
         for (kind, name, help, value) in [
             (Counter, "commits", "Writing transactions saved through this node.", reading.commits),
-            (Counter, "leases_expired", "Leases that ran out at this node's tablets.", reading.leases_expired),
-            (Counter, "tablets_opened", "Takeovers, moves and changes of group onto this node.", reading.tablets_opened),
+            (
+                Counter,
+                "leases_expired",
+                "Leases that ran out at this node's tablets.",
+                reading.leases_expired,
+            ),
+            (
+                Counter,
+                "tablets_opened",
+                "Takeovers, moves and changes of group onto this node.",
+                reading.tablets_opened,
+            ),
             (Gauge, "tablets", "Tablets that this node owns.", self.tablets_owned),
             (Gauge, "tablets_opening", "Those of them that do not serve yet.", self.tablets_opening),
             (Gauge, "links", "Open connections to other nodes.", reading.links),
             (Gauge, "log_bytes", "Log shards that this node's store holds.", reading.log_bytes),
-            (Gauge, "disk_trouble", "1 while the disk is full, stalled or failed.", reading.disk_trouble.is_some().into()),
+            (
+                Gauge,
+                "disk_trouble",
+                "1 while the disk is full, stalled or failed.",
+                reading.disk_trouble.is_some().into(),
+            ),
             (Gauge, "control_leader", "1 on the node that leads the control plane.", self.leads.into()),
         ] {
             metric(kind, name, help, "", &[("", value)])?;
@@ -137,13 +158,21 @@ impl Collector for Scrape {
         let by_lane = |values: [u64; 4]| Lane::ALL.map(|lane| (lane.name(), values[lane as usize]));
         metric(Counter, "sent_bytes", "Bytes sent to other nodes.", "lane", &by_lane(reading.bytes_sent))?;
         metric(Gauge, "queued_bytes", "Bytes waiting to be sent.", "lane", &by_lane(reading.bytes_queued))?;
-        let states = [NodeState::Up, NodeState::Down, NodeState::Draining, NodeState::Stopping, NodeState::Removed];
-        let counts = states.map(|state| (state.as_str(), self.states.iter().filter(|s| **s == state).count() as u64));
+        let states =
+            [NodeState::Up, NodeState::Down, NodeState::Draining, NodeState::Stopping, NodeState::Removed];
+        let counts =
+            states.map(|state| (state.as_str(), self.states.iter().filter(|s| **s == state).count() as u64));
         metric(Gauge, "nodes", "The cluster's nodes, as this node sees them.", "state", &counts)?;
 
         let bounds = Latencies::BOUNDS_MS.iter().map(|millis| millis / 1000.0).chain([f64::MAX]);
         let buckets: Vec<_> = bounds.zip(reading.renewal_buckets.iter().copied()).collect();
-        let mut renewals = out.encode_descriptor("renewal_seconds", "Time to renew explicit leases.", None, Histogram)?;
-        renewals.encode_histogram::<NoLabelSet>(reading.renewal_seconds, reading.renewal_buckets.iter().sum(), &buckets, None)
+        let mut renewals =
+            out.encode_descriptor("renewal_seconds", "Time to renew explicit leases.", None, Histogram)?;
+        renewals.encode_histogram::<NoLabelSet>(
+            reading.renewal_seconds,
+            reading.renewal_buckets.iter().sum(),
+            &buckets,
+            None,
+        )
     }
 }

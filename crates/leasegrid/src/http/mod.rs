@@ -7,12 +7,12 @@ mod metrics;
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::{FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use axum::Json;
 use lg_control::AdminError;
 use lg_types::cluster::{Control, Member, NodeState};
 use lg_types::{NodeId, TableId};
@@ -30,7 +30,7 @@ pub struct Site {
 type Shared = State<Arc<Site>>;
 type Refusal = (StatusCode, String);
 
-pub fn serve(listener: TcpListener, tls: lg_wire::Tls, site: Site) {
+pub fn serve(listener: TcpListener, tls: tokio_rustls::TlsAcceptor, site: Site) {
     metrics::serve_readings(&site.node);
     let routes = console::routes()
         .route("/healthz", get("ok\n"))
@@ -92,9 +92,9 @@ impl FromRequestParts<Arc<Site>> for Admin {
 
     async fn from_request_parts(request: &mut Parts, site: &Arc<Site>) -> Result<Admin, Refusal> {
         if !request.extensions.get().is_some_and(|listener::Private(private)| *private) {
-return Err((StatusCode::FORBIDDEN, "from another machine, log in over https".into()));
-}
-let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+            return Err((StatusCode::FORBIDDEN, "from another machine, log in over https".into()));
+        }
+        let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let password = header.and_then(|header| header.strip_prefix("Bearer "));
         let known = password.is_some_and(|password| site.secrets.is_password(password));
         known.then_some(Admin).ok_or((StatusCode::UNAUTHORIZED, "the password is wrong".into()))

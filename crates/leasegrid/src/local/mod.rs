@@ -85,10 +85,7 @@ impl LocalCluster {
     }
 
     pub fn urls(&self) -> Vec<String> {
-        let url = |node| {
-            format!("postgresql://leasegrid:{}@{}/leasegrid", self.secrets.password, self.sql_addr(node))
-        };
-        self.nodes().map(url).collect()
+        self.nodes().map(|node| self.secrets.url(&self.sql_addr(node))).collect()
     }
 
     /// The process of a node that is running.

@@ -84,9 +84,10 @@ async fn serve(config: Config) -> Result<ExitCode> {
     tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, env!("CARGO_PKG_VERSION"), host.boot);
     let net = Net::listen(config.id, peer_listener, &credentials);
     let disk = RealDisk::open(&config.dir)?;
-    let node = lg_node::Node::start(host.clone(), net, disk, config.services).await?;
+    let node = Arc::new(lg_node::Node::start(host, net, disk, config.services).await?);
     let plane = &node.plane;
-    http::serve(http_listener, http::Node { host, plane: plane.clone(), secrets });
+    let own_sql = secrets.url(&addresses.sql_addr).parse()?;
+    http::serve(http_listener, secrets.tls()?, http::Site { node: node.clone(), secrets, own_sql });
 
     let run = async {
         if let Err(reason) = plane.join().await {

@@ -47,7 +47,9 @@ fn file(kind: &'static str, body: &'static str) -> MethodRouter<Arc<Site>> {
 
 async fn readings(State(site): Shared, _: Admin) -> Json<Value> {
     let readings = metrics::read_all(&site.node).await;
-    Json(json!({ "lanes": Lane::ALL.map(Lane::name), "bounds_ms": Latencies::BOUNDS_MS, "readings": readings }))
+    Json(
+        json!({ "lanes": Lane::ALL.map(Lane::name), "bounds_ms": Latencies::BOUNDS_MS, "readings": readings }),
+    )
 }
 
 /// Asks this node's own SQL port, so the console shows exactly what the `leasegrid` schema does.
@@ -55,7 +57,8 @@ async fn activity(State(site): Shared, _: Admin) -> Result<Json<Value>, Refusal>
     let ask = async {
         let mut client = Client::connect(&site.own_sql).await?;
         let mut table = async |sql| {
-            let cells = |row: &lg_client::Row| (0..5).map(|column| row.text(column).map(String::from)).collect();
+            let cells =
+                |row: &lg_client::Row| (0..5).map(|column| row.text(column).map(String::from)).collect();
             anyhow::Ok(client.run(sql).await?.rows.iter().map(cells).collect::<Vec<Vec<_>>>())
         };
         anyhow::Ok(json!({ "contended": table(CONTENDED).await?, "queries": table(QUERIES).await? }))
