@@ -3,24 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_control::Plane;
-use lg_log::Logs;
 use lg_mux::Net;
-use lg_rows::Storage;
-use lg_shard::{MemoryDisk, Store};
-use lg_tablet::Tablets;
-use lg_txn::Gateway;
-use lg_types::cluster::Control;
+use lg_node::{Config, Node};
+use lg_shard::MemoryDisk;
 use lg_types::{Host, NodeId};
 use tokio::sync::watch;
 
 /// What clients and operators can use, once the node has joined.
-#[derive(Clone)]
-pub struct Services {
-    pub plane: Arc<Plane>,
-    pub gateway: Arc<Gateway>,
-    pub storage: Arc<Storage>,
-}
+pub type Services = Arc<Node>;
 
 /// Small enough that a few hundred writes flush, compact and split.
 #[derive(Clone)]
@@ -32,12 +22,12 @@ pub struct Sizes {
 
 impl Sizes {
     pub fn draw(rng: &mut fastrand::Rng) -> Sizes {
-        let flush_bytes = 2000 << rng.u8(..5);
+        let flush_bytes = 500 << rng.u8(..6);
         let tablet = lg_tablet::Config {
             flush_bytes,
             node_log_bytes: 4 * flush_bytes,
-            split_bytes: 2000 << rng.u8(..5),
-            split_rate: rng.choice([40.0, 100.0, 1e9]).unwrap_or_default(),
+            split_bytes: 500 << rng.u8(..5),
+            split_rate: rng.choice([10.0, 40.0, 1e9]).unwrap_or_default(),
         };
         let rows = lg_rows::Config { row_cache_bytes: 1000 << rng.u8(..8), ..lg_rows::Config::tiny() };
         Sizes { nodes: rng.choice([6, 7, 8, 8, 8, 8, 8, 10]).unwrap_or_default(), tablet, rows }
@@ -52,7 +42,7 @@ pub async fn run(
     sizes: Sizes,
     services: watch::Sender<Option<Services>>,
 ) -> Result<String, Box<dyn std::error::Error>> {
-    let config = lg_control::Config {
+    let control = lg_control::Config {
         machine: format!("machine-{:02}", host.node.0),
         peer_addr: format!("node-{}", host.node),
         sql_addr: String::new(),
@@ -61,22 +51,17 @@ pub async fn run(
         // Removal is a loss, and only the fault schedule knows how many the cluster can still bear.
         remove_after: Duration::from_secs(3600),
     };
-    let plane = Plane::start(host.clone(), net.clone(), disk.clone(), config).await?;
-    let journal = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
-    let store = Store::start(host.clone(), net.clone(), disk.clone(), plane.watch(), journal).await?;
-    let logs = Logs::start(host.clone(), net.clone(), plane.watch());
-    let storage = Storage::start(host.clone(), net.clone(), disk, plane.clone(), sizes.rows).await?;
-    let _tablets =
-        Tablets::start(host.clone(), net.clone(), plane.clone(), logs, storage.clone(), sizes.tablet);
-    let gateway = Gateway::start(host, net, plane.clone());
-    let serve = async {
-        plane.join().await?;
-        services.send_replace(Some(Services { plane: plane.clone(), gateway, storage }));
-        Ok(plane.failed().await)
+    let store = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
+    let config = Config { control, store, rows: sizes.rows, tablet: sizes.tablet };
+    let node = Arc::new(Node::start(host, net, disk, config).await?);
+    let join = async {
+        node.plane.join().await?;
+        services.send_replace(Some(node.clone()));
+        std::future::pending().await
     };
     tokio::select! {
         biased;
-        cause = store.stopped() => Ok(cause),
-        ended = serve => ended,
+        cause = node.failed() => Ok(cause),
+        refused = join => refused,
     }
 }

@@ -65,7 +65,7 @@ pub async fn create_table(services: Services) -> Result<TableId> {
 
 impl Workload {
     pub fn new(table: TableId, rng: &mut fastrand::Rng) -> Workload {
-        let (hot, rest) = (rng.i64(3..=REGISTERS), Duration::from_millis(rng.u64(40..200)));
+        let (hot, rest) = (rng.i64(3..=REGISTERS), Duration::from_millis(rng.u64(20..150)));
         Workload {
             table: Table::new(table, 1),
             history: History::default(),
