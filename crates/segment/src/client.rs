@@ -126,7 +126,10 @@ impl Segments {
             };
             let search = Search::new(&index, &lookup.spans, limit);
             let bytes = self.rebuild(segment, file, &search.extents(&index), Lane::Commit).await?;
-            self.host.blocking(move || search.finish(&index, &bytes)).await
+            match search.is_quick(&index) {
+                true => search.finish(&index, &bytes),
+                false => self.host.blocking(move || search.finish(&index, &bytes)).await,
+            }
         };
         self.hedge(segment, file, Lane::Commit, direct, rebuild).await
     }

@@ -18,7 +18,7 @@ use lg_types::{Error, Host, Result, TableId, error};
 use tokio::sync::mpsc;
 
 use crate::descriptor::Extent;
-use crate::format::{Index, Search, from_section};
+use crate::format::{Index, QUICK_BYTES, Search, from_section};
 use crate::protocol::{Lookup, Probe, Put, Read, Released, Suspect};
 use crate::{Cache, Config, Found, SegmentId, ShardRef};
 
@@ -89,12 +89,14 @@ impl Store {
             });
         });
         let store = self.clone();
-        net.serve(move |_, read: Read, responder| {
-            store.off_core(move |store| responder.reply(&store.read(read.shard, &read.ranges)))
+        net.serve(move |_, read: Read, responder| match store.read_quickly(read.shard, &read.ranges) {
+            Some(bytes) => responder.reply(&Ok(bytes)),
+            None => store.off_core(move |store| responder.reply(&store.read(read.shard, &read.ranges))),
         });
         let store = self.clone();
-        net.serve(move |_, lookup: Lookup, responder| {
-            store.off_core(move |store| responder.reply(&store.lookup(&lookup)))
+        net.serve(move |_, lookup: Lookup, responder| match store.look_up_quickly(&lookup) {
+            Some(found) => responder.reply(&found),
+            None => store.off_core(move |store| responder.reply(&store.look_up(&lookup))),
         });
         let store = self.clone();
         net.serve(move |_, Probe(shards), responder| {
@@ -180,7 +182,25 @@ impl Store {
         Ok(bytes)
     }
 
-    fn lookup(&self, lookup: &Lookup) -> Result<Found> {
+    /// Waking another thread costs more than a small read from the page cache does.
+    fn read_quickly(&self, shard: ShardRef, ranges: &[Range<u64>]) -> Option<Bytes> {
+        if ranges.iter().map(|range| range.end - range.start).sum::<u64>() > QUICK_BYTES as u64 {
+            return None;
+        }
+        self.disk.read_ranges_cached(&self.files.load().get(&shard)?.name, ranges).map(Bytes::from)
+    }
+
+    fn look_up_quickly(&self, lookup: &Lookup) -> Option<Result<Found>> {
+        let index = self.indexes.get(&lookup.shard).filter(|_| lookup.spans.len() == 1)?;
+        let search = Some(Search::new(&index, &lookup.spans, lookup.limit))
+            .filter(|search| search.is_quick(&index))?;
+        let extents = search.extents(&index);
+        let bytes = self.read_quickly(lookup.shard, &Extent::ranges(&extents))?;
+        Extent::verify(&extents, &bytes).then(|| search.finish(&index, &bytes))
+    }
+
+    /// Blocks.
+    fn look_up(&self, lookup: &Lookup) -> Result<Found> {
         let index = self.indexes.get_or_insert_with(&lookup.shard, || {
             from_section(&self.read_checked(lookup.shard, &[lookup.index])?).map(Arc::new)
         })?;

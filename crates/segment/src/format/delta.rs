@@ -42,7 +42,9 @@ fn pack(deltas: &[i64; GROUP], width: u32, out: &mut Vec<u8>) {
 
 /// Replaces `out` by at least the first `wanted` numbers, and returns the bytes after the last number.
 pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a [u8] {
-    let [_, _, count] = [(); 3].map(|()| take_varint(&mut input) as usize);
+    // The sizes of blocks and groups, always the same, take three bytes.
+    input = &input[3..];
+    let count = take_varint(&mut input) as usize;
     let mut previous = take_zigzag(&mut input);
     out.clear();
     out.reserve(wanted + GROUP);
@@ -53,13 +55,19 @@ pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a
         (widths, input) = input.split_at(GROUPS);
         // Groups past the last number have no width.
         for width in widths.iter().map(|&width| usize::from(width)) {
-            if out.len() < wanted {
-                let mut numbers = unpack(input, width);
-                for number in &mut numbers {
-                    previous = previous.wrapping_add(number.wrapping_add(least));
-                    *number = previous;
-                }
-                out.extend_from_slice(&numbers);
+            if out.len() < wanted && width == 0 {
+                out.extend((1..=GROUP as i64).map(|nth| previous.wrapping_add(least.wrapping_mul(nth))));
+                previous = out[out.len() - 1];
+            } else if out.len() < wanted {
+                unpack(
+                    input,
+                    width,
+                    |delta| {
+                        previous = previous.wrapping_add(delta.wrapping_add(least));
+                        previous
+                    },
+                    out,
+                );
             }
             input = &input[width * GROUP / 8..];
         }
@@ -68,18 +76,27 @@ pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a
 }
 
 #[inline]
-fn unpack(input: &[u8], width: usize) -> [i64; GROUP] {
-    // The padding lets every number be loaded as a whole word.
-    let mut padded = [0; GROUP * 8 + 16];
-    padded[..width * GROUP / 8].copy_from_slice(&input[..width * GROUP / 8]);
-    let mask = ((1u128 << width) - 1) as u64;
-    let start = |position: usize| &padded[usize::from((position * width / 8) as u8)..];
+fn unpack(input: &[u8], width: usize, mut finish: impl FnMut(i64) -> i64, out: &mut Vec<i64>) {
+    // Every number is loaded as a whole word, which may reach past the group.
+    let mut padded;
+    let bytes: &[u8; GROUP * 8 + 16] = match input.first_chunk() {
+        Some(bytes) => bytes,
+        None => {
+            padded = [0; GROUP * 8 + 16];
+            padded[..input.len()].copy_from_slice(input);
+            &padded
+        }
+    };
+    let mask = u64::MAX >> (64 - width);
+    let start = |position: usize| &bytes[usize::from((position * width / 8) as u8)..];
     let shift = |position: usize| position * width % 8;
     if width <= 56 {
         let word = |position| start(position).first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
-        std::array::from_fn(|position| (word(position) >> shift(position) & mask) as i64)
+        out.extend((0..GROUP).map(|position| finish((word(position) >> shift(position) & mask) as i64)));
     } else {
         let word = |position| start(position).first_chunk().map_or(0, |word| u128::from_le_bytes(*word));
-        std::array::from_fn(|position| ((word(position) >> shift(position)) as u64 & mask) as i64)
+        out.extend(
+            (0..GROUP).map(|position| finish(((word(position) >> shift(position)) as u64 & mask) as i64)),
+        );
     }
 }

@@ -55,6 +55,12 @@ impl Index {
         start..self.first_keys.partition_point(|first| range.ends_after(first))
     }
 
+    /// As stored.
+    pub(super) fn block_bytes(&self, block: usize) -> usize {
+        let pages = (block..self.crcs.len()).step_by(self.rows.len());
+        pages.map(|page| (self.offsets[page + 1] - self.offsets[page]) as usize).sum()
+    }
+
     /// The pages of these blocks in these columns. Both ascend, so the extents do too.
     pub fn extents(&self, blocks: &[usize], columns: &[usize]) -> Vec<Extent> {
         let mut extents = Vec::with_capacity(blocks.len() * columns.len());

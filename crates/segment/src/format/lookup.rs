@@ -6,11 +6,11 @@ use lg_types::{KeyRange, Result, Span};
 use serde::{Deserialize, Serialize};
 
 use super::index::{Index, Pages, rows_in};
-use super::{DELETED, FIRST_VALUE, KEY};
+use super::{DELETED, FIRST_VALUE, KEY, QUICK_BYTES};
 use crate::Entry;
 use crate::descriptor::Extent;
 
-/// Bounds the work and memory of one lookup: about 2 MiB of pages.
+/// Bounds the work and memory of one lookup: about 1 MiB of pages.
 const MAX_BLOCKS: usize = 64;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -79,13 +79,20 @@ impl Search {
                 // A range's first block may hold none of its keys.
                 if nth > 0 {
                     sure_rows += usize::from(index.rows[block]);
-                    let pages = index.extents(&[block], &columns);
-                    sure_bytes += pages.iter().map(|page| page.len as usize).sum::<usize>();
+                    sure_bytes += index.block_bytes(block);
                 }
             }
         }
         blocks.sort_unstable();
         Search { ranges, limit, blocks, columns, rest }
+    }
+
+    /// Whether decoding it takes less time than waking another thread would.
+    pub fn is_quick(&self, index: &Index) -> bool {
+        let bytes = |&block: &usize| index.block_bytes(block);
+        self.ranges.len() == 1
+            && self.blocks.len() <= 1
+            && self.blocks.iter().map(bytes).sum::<usize>() <= QUICK_BYTES
     }
 
     pub fn extents(&self, index: &Index) -> Vec<Extent> {

@@ -33,6 +33,9 @@ pub(crate) const KEY: usize = 0;
 pub(crate) const DELETED: usize = 1;
 pub(crate) const FIRST_VALUE: usize = 2;
 
+/// This much may be read from the page cache and decoded on the core thread: a block of ordinary rows.
+pub(crate) const QUICK_BYTES: usize = 24 << 10;
+
 const VERSION: u8 = 1;
 
 /// Encodes a part of a file that is ours, not Parquet's.

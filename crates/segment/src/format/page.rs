@@ -303,9 +303,11 @@ impl Header {
     /// A page's header, definition levels and values, as [`Source::encode`] wrote them.
     #[inline]
     fn split(mut page: &[u8]) -> (Header, &[u8], &[u8]) {
-        let [_, uncompressed, _] = [(); 3].map(|()| thrift::take_number(&mut page));
+        let mut next = || thrift::take_number(&mut page);
+        let [_, uncompressed, _] = [next(), next(), next()];
         page = &page[1..];
-        let [rows, nulls, _, _, levels, _] = [(); 6].map(|()| thrift::take_number(&mut page));
+        let mut next = || thrift::take_number(&mut page);
+        let [rows, nulls, _, _, levels, _] = [next(), next(), next(), next(), next(), next()];
         let compressed = thrift::take_flag(&mut page);
         let header = Header { rows, present: rows - nulls, values_bytes: uncompressed - levels, compressed };
         // Two structs end here.
