@@ -73,7 +73,8 @@ impl Plane {
         let fatal = watch::Sender::default();
         let voter =
             Voter::open(host.clone(), net.clone(), disk, feed.clone(), &config.seeds, fatal.clone()).await?;
-        let reporter = Reporter::start(&net, feed.clone());
+        let reporter = Reporter::new(feed.clone());
+        reporter.serve(&net, || None);
         let (route, tasks) = Default::default();
         let plane = Arc::new(Plane { host, net, config, feed, voter, reporter, route, fatal, tasks });
         let Plane { host, net, feed, voter, config, .. } = &*plane;
@@ -95,6 +96,11 @@ impl Plane {
         self.spawn(self.clone().stay_joined());
         self.spawn(self.clone().send_reports());
         Ok(())
+    }
+
+    /// Lets `status` say what is wrong with this node's disk.
+    pub fn report_disk(&self, trouble: impl Fn() -> Option<String> + Send + 'static) {
+        self.reporter.serve(&self.net, trouble);
     }
 
     /// Returns when this node must stop: it was removed, or its disk has failed.

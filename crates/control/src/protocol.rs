@@ -29,7 +29,7 @@ calls! {
     0x202 Fetch => Update,
     0x203 Ping => Pong,
     0x204 Accuse => (),
-    0x205 Inspect => Reports,
+    0x205 Inspect => Inspected,
 }
 
 /// Who leads. A later leader compares higher.
@@ -123,4 +123,10 @@ pub struct Accuse {
 #[derive(Serialize, Deserialize)]
 pub struct Inspect {
     pub version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Inspected {
+    pub tablets: Arc<Reports>,
+    pub disk_trouble: Option<String>,
 }

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::feed::Feed;
-use crate::protocol::{Inspect, Reports};
+use crate::protocol::{Inspect, Inspected, Reports};
 
 /// Owners report a few times a second.
 const FRESH_WITHIN: Duration = Duration::from_millis(800);
@@ -24,19 +24,21 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn start(net: &Net, feed: Arc<Feed>) -> Reporter {
-        let reporter = Reporter { feed, latest: watch::Sender::default(), notable: watch::Sender::default() };
-        let latest = reporter.latest.subscribe();
+    pub fn new(feed: Arc<Feed>) -> Reporter {
+        Reporter { feed, latest: watch::Sender::default(), notable: watch::Sender::default() }
+    }
+
+    pub fn serve(&self, net: &Net, disk_trouble: impl Fn() -> Option<String> + Send + 'static) {
+        let latest = self.latest.subscribe();
         net.serve::<Inspect>(move |_, Inspect { version }, responder| {
-            let mut latest = latest.clone();
+            let (mut latest, disk_trouble) = (latest.clone(), disk_trouble());
             tokio::spawn(async move {
                 let fresh = timeout(FRESH_WITHIN, latest.wait_for(|(seen, _)| *seen >= version)).await;
                 if let Ok(Ok(report)) = fresh {
-                    responder.reply(&report.1);
+                    responder.reply(&Inspected { tablets: report.1.clone(), disk_trouble });
                 }
             });
         });
-        reporter
     }
 
     pub fn set(&self, reports: Reports) {

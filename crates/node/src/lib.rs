@@ -42,6 +42,8 @@ impl Node {
         let store = Store::start(host.clone(), net.clone(), disk.clone(), control.watch(), config.store)
             .await
             .map_err(unreadable)?;
+        let watched = store.clone();
+        plane.report_disk(move || watched.trouble());
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
         let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), config.rows).await?;
         let tablets =

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Leader;
 use crate::MIN_NODES;
 use crate::placement::Ring;
-use crate::protocol::{Answer, Inspect, Outcome, Reports, Request};
+use crate::protocol::{Answer, Inspect, Inspected, Outcome, Reports, Request};
 use crate::raft::VOTERS;
 
 const INSPECT_TIMEOUT: Duration = Duration::from_millis(950);
@@ -43,7 +43,7 @@ impl Leader {
         let answers =
             join_all(asking.into_iter().map(async |(node, due, reply)| (node, timeout_at(due, reply).await)))
                 .await;
-        let mut by_owner: BTreeMap<_, _> =
+        let by_owner: BTreeMap<_, _> =
             answers.into_iter().filter_map(|(node, a)| Some((node, a.ok()?.ok()?))).collect();
         // A leader that has lost its majority must not report an old map as healthy.
         if timeout(INSPECT_TIMEOUT, self.confirm()).await.is_err() {
@@ -51,11 +51,13 @@ impl Leader {
         }
         let (leader, version) = (self.host.node, map.version);
         let summarize = move || {
-            let current = map.tablets().filter_map(|t| by_owner.get_mut(&t.owner.node)?.remove_entry(&t.id));
+            let current = map
+                .tablets()
+                .filter_map(|t| Some((t.id, by_owner.get(&t.owner.node)?.tablets.get(&t.id)?.clone())));
             let reports: Reports = current.collect();
             match request {
                 Request::Reports => Answer::Reports(reports),
-                _ => Answer::Health(assess(leader, &map, &reports, &by_owner.into_keys().collect())),
+                _ => Answer::Health(assess(leader, &map, &reports, &by_owner)),
             }
         };
         let answer = self.host.blocking(summarize).await;
@@ -63,7 +65,12 @@ impl Leader {
     }
 }
 
-fn assess(leader: NodeId, map: &ClusterMap, reports: &Reports, answered: &BTreeSet<NodeId>) -> Health {
+fn assess(
+    leader: NodeId,
+    map: &ClusterMap,
+    reports: &Reports,
+    answered: &BTreeMap<NodeId, Inspected>,
+) -> Health {
     let mut troubled = BTreeMap::<String, usize>::new();
     let mut in_use = BTreeSet::new();
     for tablet in map.tablets() {
@@ -72,7 +79,7 @@ fn assess(leader: NodeId, map: &ClusterMap, reports: &Reports, answered: &BTreeS
         let stores = report.iter().flat_map(|report| &report.stores).copied();
         in_use.extend(members.clone().map(|member| member.node).chain(stores.clone()).chain([owner]));
         let lost_log =
-            members.clone().find(|member| !map.is_live(**member) || !answered.contains(&member.node));
+            members.clone().find(|member| !map.is_live(**member) || !answered.contains_key(&member.node));
         let trouble = if let Some(trouble) = report.and_then(|report| report.trouble.clone()) {
             trouble
         } else if !tablet.is_open() {
@@ -81,7 +88,7 @@ fn assess(leader: NodeId, map: &ClusterMap, reports: &Reports, answered: &BTreeS
             format!("no word from the owner, node {owner}")
         } else if let Some(member) = lost_log {
             format!("log shards on node {}, which is away or has restarted", member.node)
-        } else if let Some(store) = stores.clone().find(|store| !answered.contains(store)) {
+        } else if let Some(store) = stores.clone().find(|store| !answered.contains_key(store)) {
             format!("segment shards on node {store}, which is away")
         } else {
             continue;
@@ -89,9 +96,15 @@ fn assess(leader: NodeId, map: &ClusterMap, reports: &Reports, answered: &BTreeS
         *troubled.entry(trouble).or_default() += 1;
     }
 
+    let disk = |(node, answer): (&NodeId, &Inspected)| {
+        Some(format!("node {node}: {}", answer.disk_trouble.as_ref()?))
+    };
+    let disks: Vec<_> = answered.iter().filter_map(disk).collect();
     let mut problems = Vec::new();
     if answered.len() < MIN_NODES {
         problems.push(format!("only {} nodes answer, and a write needs {MIN_NODES}", answered.len()));
+    } else if answered.len() - disks.len() < MIN_NODES {
+        problems.push(format!("fewer than {MIN_NODES} disks take writes"));
     } else if map.tables.is_empty() {
         problems.push("the cluster is still being founded".into());
     }
@@ -100,7 +113,12 @@ fn assess(leader: NodeId, map: &ClusterMap, reports: &Reports, answered: &BTreeS
     problems
         .extend(troubled.iter().take(MAX_PROBLEMS).map(|(why, count)| format!("{}: {why}", tablets(*count))));
     problems.extend((unlisted > 0).then(|| format!("{} with other problems", tablets(unlisted))));
-    Health { leader, problems, troubled_tablets: troubled.values().sum(), notes: notes(map, &in_use) }
+    Health {
+        leader,
+        problems,
+        troubled_tablets: troubled.values().sum(),
+        notes: disks.into_iter().chain(notes(map, &in_use)).collect(),
+    }
 }
 
 fn notes(map: &ClusterMap, in_use: &BTreeSet<NodeId>) -> Vec<String> {
