@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use bigdecimal::BigDecimal;
 use lg_types::{Error, Result, error};
 
 use crate::json::Json;
@@ -161,12 +162,33 @@ fn write_float(x: f64, single: bool, out: &mut Vec<u8>) {
             }
         }
         _ => {
-            let text = if single { format!("{:e}", x as f32) } else { format!("{x:e}") };
+            let shortest = if single { format!("{:e}", x as f32) } else { format!("{x:e}") };
+            let longer = (shortest.bytes().take_while(|&b| b != b'e').filter(u8::is_ascii_digit).count()..18)
+                .map(|n| format!("{x:.n$e}"));
+            let text = [shortest]
+                .into_iter()
+                .chain(longer)
+                .find(|text| !is_halfway(text, x, single))
+                .unwrap_or_default();
             let (digits, exponent) = text.split_once('e').unwrap_or_default();
             format!("{digits}e{:+03}", exponent.parse::<i32>().unwrap_or_default())
         }
     };
     out.extend_from_slice(text.as_bytes());
+}
+
+/// These digits lie exactly between `x` and its neighbour. PostgreSQL writes more rather than rely on a tie.
+fn is_halfway(digits: &str, x: f64, single: bool) -> bool {
+    let neighbours = if single {
+        [(x as f32).next_down(), (x as f32).next_up()].map(f64::from)
+    } else {
+        [x.next_down(), x.next_up()]
+    };
+    let exact = |x| BigDecimal::try_from(x).ok();
+    x.abs() > 1.0
+        && neighbours
+            .iter()
+            .any(|&next| exact(x).zip(exact(next)).map(|(a, b)| (a + b).half()) == digits.parse().ok())
 }
 
 pub(crate) fn write_padded(text: &str, ty: &Type, out: &mut Vec<u8>) {

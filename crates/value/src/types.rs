@@ -184,7 +184,7 @@ impl Type {
 
     /// Overloads that take these types win ties.
     pub(crate) fn is_preferred(&self) -> bool {
-        matches!(self, Type::Float8 | Type::Text | Type::TimestampTz | Type::Interval | Type::Bool)
+        matches!(self, Type::Float8 | Type::Text | Type::TimestampTz | Type::Bool)
     }
 
     /// Its values have an order, so it can be part of a primary key or an index.

@@ -284,9 +284,22 @@ impl Typer {
 
     /// The result has the type that the first argument is compared as.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
+        let own = left.ty.clone();
         let args = self.comparable("=", left, right)?;
-        let ty = args[0].ty.clone();
-        let args = self.unify(args, "NULLIF")?.0;
+        let ty = match (own, operand_types("=", &args[0].ty, &args[1].ty)?.0) {
+            (own @ (Type::Float4 | Type::Date | Type::Timestamp), _) => own,
+            (_, Type::Text) => Type::Text,
+            _ => args[0].ty.clone(),
+        };
+        let shared = if ty == Type::Text {
+            Type::Text
+        } else {
+            common_type(args.iter().map(|arg| &arg.ty), "NULLIF")?
+        };
+        let args = args
+            .into_iter()
+            .map(|arg| self.coerce(arg, &shared, Coercion::Implicit))
+            .collect::<Result<_>>()?;
         let call = self.resolved("nullif", args)?;
         self.coerce(call, &ty, Coercion::Assignment)
     }

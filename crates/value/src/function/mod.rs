@@ -1,8 +1,9 @@
 //! The built-in functions and operators: tables of signatures with their code, and the choice among overloads.
 //!
 //! A signature reads `name(argument, ..) result`. Besides type names it may use `T` for one type that the
-//! call decides, `any` for a value of any type, and `..` after a last argument that repeats. It ends with
-//! `lax` if the function sees NULL arguments, and `volatile` if equal calls may differ.
+//! call decides, `any` for a value of any type, `scalar` for any but an array, and `..` after a last argument
+//! that repeats. It ends with `lax` if the function sees NULL arguments, and `volatile` if equal calls may
+//! differ.
 
 mod array;
 mod json;
@@ -51,6 +52,7 @@ enum Slot {
     Exact(Type),
     Element,
     Array,
+    Scalar,
     Any,
 }
 
@@ -85,6 +87,7 @@ impl Definition {
         let slot = |name| match name {
             "T" => Some(Slot::Element),
             "T[]" => Some(Slot::Array),
+            "scalar" => Some(Slot::Scalar),
             "any" => Some(Slot::Any),
             _ => Type::from_name(name).map(Slot::Exact),
         };
@@ -122,7 +125,8 @@ impl Definition {
         let element = common_type(elements.iter().copied(), self.name).ok()?;
         let fill = |slot: &Slot, arg: &Type| match slot {
             Slot::Exact(ty) => Some(ty.clone()),
-            Slot::Any => Some(if *arg == Type::Unknown { Type::Text } else { arg.clone() }),
+            Slot::Scalar if arg.element().is_some() => None,
+            Slot::Scalar | Slot::Any => Some(if *arg == Type::Unknown { Type::Text } else { arg.clone() }),
             Slot::Element => Some(element.clone()),
             Slot::Array => {
                 (element.element().is_none() && !elements.is_empty()).then(|| element.clone().array())
@@ -148,23 +152,25 @@ pub(crate) fn resolve(name: &str, args: &[&Type]) -> Result<Match> {
     let known = args.iter().find(|arg| ***arg != Type::Unknown);
     let score = |candidate: &Match| {
         let slots = &candidate.function.0.params;
-        let count = |test: &dyn Fn(&Type, &Type) -> bool| {
-            let declared = |index: &usize| !matches!(slots.get(*index).or(slots.last()), Some(Slot::Any));
+        let pairs = || args.iter().copied().zip(&candidate.params);
+        let declared = |index: &usize| matches!(slots.get(*index).or(slots.last()), Some(Slot::Exact(_)));
+        let count = |test: fn(&Type, &Type) -> bool| {
             (0..args.len())
                 .filter(declared)
                 .filter(|&index| test(args[index], &candidate.params[index]))
                 .count()
         };
-        let untyped = |arg: &Type| *arg == Type::Unknown;
-        let like_known = |param: &Type| known.is_some_and(|known| known.oid() == param.oid());
+        let like_known = |ty: &Type| known.is_some_and(|known| known.oid() == ty.oid());
+        let alike = pairs().all(|(arg, param)| (untyped(arg) || like_known(arg)) && like_known(param));
         (
-            is_operator
-                && count(&|arg, param| (untyped(arg) || arg.oid() == param.oid()) && like_known(param)) == 2,
-            count(&|arg, param| arg.oid() == param.oid()),
-            count(&|arg, param| !untyped(arg) && (arg.oid() == param.oid() || param.is_preferred())),
-            count(&|arg, param| untyped(arg) && param.is_string()),
-            count(&|arg, param| untyped(arg) && param.is_preferred()),
-            count(&|arg, param| untyped(arg) && like_known(param)),
+            is_operator && alike && !slots.contains(&Slot::Scalar),
+            count(|arg, param| arg.oid() == param.oid()),
+            count(|arg, param| !untyped(arg) && (arg.oid() == param.oid() || param.is_preferred())),
+            count(|arg, param| untyped(arg) && param.is_string()),
+            count(|arg, param| untyped(arg) && param.is_preferred()),
+            pairs().all(|(arg, param)| {
+                !untyped(arg) || known.is_some_and(|ty| Coercion::Implicit.allows(ty, param))
+            }),
         )
     };
     let overloads = REGISTRY.by_name.get(name).into_iter().flatten();
@@ -178,6 +184,10 @@ pub(crate) fn resolve(name: &str, args: &[&Type]) -> Result<Match> {
         (Some(best), next) if next.is_none_or(|next| score(next) < score(&best)) => Ok(best),
         (best, _) => Err(no_match(name, args, is_operator, best.is_some())),
     }
+}
+
+fn untyped(ty: &Type) -> bool {
+    *ty == Type::Unknown
 }
 
 pub(crate) fn no_match(name: &str, args: &[&Type], is_operator: bool, ambiguous: bool) -> Error {

@@ -12,10 +12,7 @@ use crate::{Coercion, Type, Value};
 
 pub const TABLE: Table = &[
     ("||(text, text) text", |c| Ok([c.text(0)?, c.text(1)?].concat().into())),
-    ("||(text, any) text; ||(any, text) text", |c| {
-        let text = |i: usize| c.args[i].clone().cast(c.ty(i), &Type::Text, Coercion::Explicit, c.context);
-        Ok(format!("{}{}", text(0)?, text(1)?).into())
-    }),
+    ("||(text, scalar) text; ||(scalar, text) text", |c| Ok((as_text(c, 0)? + &as_text(c, 1)?).into())),
     ("||(bytea, bytea) bytea", |c| {
         within_limit(c.bytes(0)?.len() + c.bytes(1)?.len())?;
         Ok(Value::Bytes([c.bytes(0)?, c.bytes(1)?].concat()))
@@ -131,7 +128,7 @@ pub const TABLE: Table = &[
     ("to_hex(int4) text", |c| Ok(format!("{:x}", c.int(0)? as i32).into())),
     ("to_hex(int8) text", |c| Ok(format!("{:x}", c.int(0)?).into())),
     ("quote_ident(text) text", |c| Ok(quote_identifier(c.text(0)?).into())),
-    ("quote_literal(any) text", |c| Ok(quote_literal(&c.shown(0)).into())),
+    ("quote_literal(any) text", |c| Ok(quote_literal(&as_text(c, 0)?).into())),
     ("quote_nullable(any) text lax", |c| Ok(nullable(c, 0).into())),
     ("md5(text) text", |c| Ok(hex::encode(Md5::digest(c.text(0)?)).into())),
     ("md5(bytea) text", |c| Ok(hex::encode(Md5::digest(c.bytes(0)?)).into())),
@@ -193,6 +190,13 @@ pub fn quote_literal(text: &str) -> String {
         if text.contains('\\') { "E" } else { "" },
         text.replace('\'', "''").replace('\\', "\\\\")
     )
+}
+
+fn as_text(call: &Call, index: usize) -> Result<String> {
+    Ok(call.args[index]
+        .clone()
+        .cast(call.ty(index), &Type::Text, Coercion::Explicit, call.context)?
+        .to_string())
 }
 
 fn nullable(call: &Call, index: usize) -> String {

@@ -7,7 +7,7 @@ use chrono_tz::{TZ_VARIANTS, Tz};
 use lg_types::{Result, error};
 use serde::{Deserialize, Serialize};
 
-use super::{DAY, SECOND, checked_timestamp, is_finite};
+use super::{Civil, DAY, SECOND, checked_timestamp, is_finite, weekday};
 
 /// A value of the `TimeZone` setting. Displays as `SHOW` reports it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,8 +76,7 @@ impl Zone {
         let seconds = match self {
             Zone::Fixed(seconds) => seconds,
             Zone::Named(zone) => {
-                let instant =
-                    DateTime::from_timestamp_micros(instant.clamp(-1 << 60, 1 << 60)).unwrap_or_default();
+                let instant = DateTime::from_timestamp_micros(within_rules(instant)).unwrap_or_default();
                 zone.offset_from_utc_datetime(&instant.naive_utc()).fix().local_minus_utc()
             }
         };
@@ -97,6 +96,15 @@ impl Zone {
         let offset = if before == after || self.offset(local - after) == after { after } else { before };
         checked_timestamp((local - offset).into())
     }
+}
+
+/// The zone tables end with 2099. A later instant is read in the last year that has the same calendar.
+fn within_rules(instant: i64) -> i64 {
+    let new_year = |year| Civil { year, month: 1, day: 1 }.days();
+    let calendar = |year| (weekday(new_year(year)), weekday(new_year(year + 1)));
+    let year = Civil::from_days(instant.div_euclid(DAY)).year;
+    let twin = (year > 2099).then(|| (2060..2100).rfind(|&twin| calendar(twin) == calendar(year))).flatten();
+    twin.map_or(instant, |twin| instant - (new_year(year) - new_year(twin)) * DAY)
 }
 
 /// Reads `+5`, `-0330` or `+05:30:15` as seconds.
