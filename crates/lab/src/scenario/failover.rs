@@ -1,0 +1,177 @@
+//! What a failure costs while the main job runs: how long writes stall, and how fast redundancy returns.
+//!
+//! Small tables with known owners are each written in a tight loop, through a node that never fails. When a
+//! node fails, the slowest write to its own tables is the takeover, and to the others, the loss of a store.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lg_client::Client;
+use rustix::process::Signal;
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Options;
+use super::main_job::{WARMUP_SECONDS, check, describe, prepare, rate};
+use crate::cluster::Cluster;
+use crate::figures::Report;
+
+const GATEWAY: u16 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Killed,
+    Paused,
+    CutOff,
+}
+
+/// Each fault strikes a node that owns a probe's table and, if that is another, control's leader.
+const FAULTS: [Fault; 3] = [Fault::Killed, Fault::Paused, Fault::CutOff];
+
+/// The slowest write to each table since this was last emptied.
+type Slowest = Arc<Mutex<Vec<Duration>>>;
+
+pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
+    let rounds = 2 * FAULTS.len() as u32 + 1;
+    let job = prepare(options, cluster, rounds * options.seconds).await?;
+    let (mut admin, tables) = (cluster.connect(GATEWAY).await?, 2 * usize::from(cluster.nodes));
+    let (slowest, mut probes) = (Slowest::new(vec![Duration::ZERO; tables].into()), JoinSet::new());
+    for table in 0..tables {
+        admin.run(&format!("CREATE TABLE lab_probe_{table} (id int PRIMARY KEY, writes bigint)")).await?;
+        admin.run(&format!("INSERT INTO lab_probe_{table} VALUES (1, 0)")).await?;
+        probes.spawn(probe(cluster.connect(GATEWAY).await?, table, slowest.clone()));
+    }
+    let watch = async || {
+        slowest.lock().unwrap().fill(Duration::ZERO);
+        sleep(options.phase() * 2 / 5).await;
+        slowest.lock().unwrap().iter().map(|took| took.as_secs_f64() * 1e3).collect::<Vec<_>>()
+    };
+    let strike_in_turn = async {
+        sleep(Duration::from_secs(WARMUP_SECONDS.into()) + options.phase() * 3 / 5).await;
+        let calm = watch().await.into_iter().fold(0.0, f64::max);
+        let mut rounds = Vec::new();
+        for (fault, leader) in FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
+            let (end, owners) = (Instant::now() + options.phase(), owners(&mut admin, tables).await?);
+            let is_leader = block_in_place(|| leader_of(cluster))?;
+            let wanted = |node: &&u16| **node != GATEWAY && (**node == is_leader) == leader;
+            let any = owners.iter().find(|node| **node != GATEWAY);
+            let victim = *owners.iter().find(wanted).or(any).context("the gateway owns every table")?;
+            block_in_place(|| fault.strike(cluster, victim))?;
+            let times = watch().await;
+            block_in_place(|| fault.mend(cluster, victim, options))?;
+            let slowest = |own: bool| {
+                let times = times.iter().zip(&owners).filter(|(_, owner)| (**owner == victim) == own);
+                times.map(|(ms, _)| *ms).fold(0.0, f64::max)
+            };
+            rounds.push((fault, victim == is_leader, slowest(true), slowest(false)));
+            sleep_until(end).await;
+        }
+        Ok((calm, rounds))
+    };
+    let (trial, (calm, rounds)) = tokio::try_join!(job.trial(Some(rate(options))), strike_in_turn)?;
+    describe(&trial, report);
+    report.figure("slowest_write_ms_with_no_fault", calm);
+    for (round, (fault, was_leader, own, others)) in (1..).zip(rounds) {
+        let who = format!("{round}_{fault:?}_{}", if was_leader { "leader" } else { "node" }).to_lowercase();
+        report.figure(format!("{who}_its_keys_ms"), own);
+        report.figure(format!("{who}_other_keys_ms"), others);
+    }
+    let failure = probes.try_join_next().transpose()?;
+    report.figure("probe_error", failure.as_ref().map(ToString::to_string).unwrap_or_default());
+    report.promise("a failover shows only as delay to a one-row statement", failure.is_none());
+    check(&job, trial, report).await
+}
+
+pub async fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
+    let job = prepare(options, cluster, 3 * options.seconds).await?;
+    let (victim, dir) = (cluster.nodes, cluster.file(cluster.nodes, ""));
+    let lose_a_disk = async {
+        sleep(Duration::from_secs(WARMUP_SECONDS.into()) + options.phase()).await;
+        block_in_place(|| {
+            Fault::Killed.strike(cluster, victim)?;
+            let (lost, started) = (segment_bytes(&dir)?, Instant::now());
+            std::fs::remove_dir_all(&dir)?;
+            Fault::Killed.mend(cluster, victim, options)?;
+            Ok((lost as f64 / 1e6, started.elapsed().as_secs_f64()))
+        })
+    };
+    let job_beside = job.clone();
+    let rate = rate(options);
+    let trial = tokio::spawn(async move { job_beside.trial(Some(rate)).await });
+    let (lost, seconds) = Result::<_>::map_err(lose_a_disk.await, |error| error.context("losing a disk"))?;
+    let trial = trial.await??;
+    describe(&trial, report);
+    report.figure("segment_mb_lost", lost);
+    report.figure("healthy_again_after_s", seconds);
+    report.figure("rebuilt_mb_a_second", lost / seconds);
+    report.figure("disk_lost_at_second", options.seconds);
+    let by_second: Vec<_> = trial.updates_p99_ms_by_second.iter().map(|ms| ms.round()).collect();
+    report.figure("update_p99_ms_by_second", by_second);
+    check(&job, trial, report).await
+}
+
+impl Fault {
+    fn strike(self, cluster: &Cluster, node: u16) -> Result<()> {
+        let (network, machine) = (&cluster.network, [cluster.machine(node)]);
+        match self {
+            Fault::Killed => cluster.signal(node, Signal::KILL),
+            Fault::Paused => cluster.signal(node, Signal::STOP),
+            Fault::CutOff => network.partition(&machine, &network.others(&machine), false),
+        }
+    }
+
+    /// Returns once the cluster is healthy.
+    fn mend(self, cluster: &Cluster, node: u16, options: &Options) -> Result<()> {
+        match self {
+            Fault::Killed => {
+                while cluster.pid(node).is_some() {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+            Fault::Paused => cluster.signal(node, Signal::CONT)?,
+            Fault::CutOff => cluster.network.heal()?,
+        }
+        Cluster::start(cluster.network.clone(), &options.layout).map(drop)
+    }
+}
+
+/// Writes until one fails. A write that is still waiting counts too, so a stall cannot hide.
+async fn probe(mut client: Client, table: usize, slowest: Slowest) -> lg_types::Error {
+    let sql = format!("UPDATE lab_probe_{table} SET writes = writes + 1 WHERE id = 1");
+    loop {
+        let (started, mut write) = (Instant::now(), Box::pin(client.run(&sql)));
+        let written = loop {
+            let written = tokio::time::timeout(Duration::from_millis(100), &mut write).await;
+            let slowest = &mut slowest.lock().unwrap()[table];
+            *slowest = started.elapsed().max(*slowest);
+            if let Ok(written) = written {
+                break written;
+            }
+        };
+        if let Err(error) = written {
+            return error;
+        }
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn owners(admin: &mut Client, tables: usize) -> Result<Vec<u16>> {
+    let rows = admin.run("SELECT table_name, owner FROM leasegrid.tablets").await?.rows;
+    let owner = |table| {
+        let row = rows.iter().find(|row| row.text(0) == Some(&format!("lab_probe_{table}")));
+        Ok(row.context("a probe's table has no tablet")?.get(1)?)
+    };
+    (0..tables).map(owner).collect()
+}
+
+fn leader_of(cluster: &Cluster) -> Result<u16> {
+    let status: serde_json::Value = serde_json::from_slice(&cluster.ask(&["status", "--json"])?.stdout)?;
+    Ok(status["leader"].as_u64().context("status names no leader")? as u16)
+}
+
+fn segment_bytes(node_dir: &Path) -> Result<u64> {
+    let sizes = std::fs::read_dir(node_dir.join("segments"))?.map(|entry| Ok(entry?.metadata()?.len()));
+    sizes.sum()
+}
