@@ -1,13 +1,14 @@
 //! One tablet in one epoch. It takes events and never waits; [`Tablet::event`] wraps each.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_log::{Fence, Floor, Health, Log, Lsn, Progress};
 use lg_rows::Rows;
-use lg_types::{Host, Key, KeyRange, Mode, Span, Timestamp, Token, TxnId, error};
+use lg_types::{Host, Key, KeyRange, Mode, NodeId, Span, Timestamp, Token, TxnId, error};
 use lg_value::Row;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -59,6 +60,8 @@ pub struct Tablet {
     pub retiring: bool,
     /// Stores may refuse a new lease with a token below this.
     pub floor: Token,
+    /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
+    expired: BTreeMap<(NodeId, Option<Arc<str>>), u32>,
     saved_ceiling: Timestamp,
     /// False until the map names this log, and again once a move or split has begun.
     serving: bool,
@@ -98,6 +101,7 @@ impl Tablet {
             flush_after,
             urgent: false,
             retiring: false,
+            expired: BTreeMap::new(),
             floor: Token::default(),
             serving: false,
             last_tick: Instant::now(),
@@ -175,6 +179,10 @@ impl Tablet {
         (self.last_tick, self.urgent) = (now, false);
         self.parked.wake_on_change();
         self.load.tick(now);
+        for ((gateway, role), count) in std::mem::take(&mut self.expired) {
+            let whose = role.map_or("transactions".into(), |role| format!("leases of role {role:?}"));
+            tracing::info!("{count} {whose} from node {gateway} were not renewed in time");
+        }
         self.ledger.forget_silent_gateways(self.uptime.now());
         if let Some(horizon) = self.snapshots.horizon(now, self.host.clock.now()) {
             self.rows.set_horizon(horizon);
@@ -295,15 +303,21 @@ impl Tablet {
 
     pub fn expire(&mut self, holder: Holder) {
         match holder {
-            _ if !self.serving => {}
-            Holder::Lease(token) => self.end_lease(token),
+            _ if !self.serving => return,
+            Holder::Lease(token) => {
+                let lease = &self.ledger.leases[&token];
+                *self.expired.entry((lease.user.0.issuer(), Some(lease.role.clone()))).or_default() += 1;
+                self.end_lease(token);
+            }
             Holder::Txn(txn) => {
+                *self.expired.entry((txn.0.issuer(), None)).or_default() += 1;
                 let silent =
                     || error!(SERIALIZATION_FAILURE, "the transaction's leases were not renewed in time");
                 self.parked.fail(txn, silent);
                 self.free(holder, false);
             }
         }
+        self.host.meters.leases_expired.add(1);
     }
 
     pub fn put(&mut self, at: Timestamp, rows: impl Iterator<Item = (Key, Option<Row>)>) {

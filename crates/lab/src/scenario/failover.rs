@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use lg_bench::main_job::{MainJob, Trial};
 use lg_client::Client;
 use rustix::process::Signal;
 use tokio::task::{JoinSet, block_in_place};
@@ -70,7 +71,7 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
         }
         Ok((calm, rounds))
     };
-    let (trial, (calm, rounds)) = tokio::try_join!(job.trial(Some(rate(options))), strike_in_turn)?;
+    let (trial, (calm, rounds)) = beside(&job, options, strike_in_turn).await?;
     describe(&trial, report);
     report.figure("slowest_write_ms_with_no_fault", calm);
     for (round, (fault, was_leader, own, others)) in (1..).zip(rounds) {
@@ -97,11 +98,7 @@ pub async fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) 
             Ok((lost as f64 / 1e6, started.elapsed().as_secs_f64()))
         })
     };
-    let job_beside = job.clone();
-    let rate = rate(options);
-    let trial = tokio::spawn(async move { job_beside.trial(Some(rate)).await });
-    let (lost, seconds) = Result::<_>::map_err(lose_a_disk.await, |error| error.context("losing a disk"))?;
-    let trial = trial.await??;
+    let (trial, (lost, seconds)) = beside(&job, options, lose_a_disk).await?;
     describe(&trial, report);
     report.figure("segment_mb_lost", lost);
     report.figure("healthy_again_after_s", seconds);
@@ -110,6 +107,18 @@ pub async fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) 
     let by_second: Vec<_> = trial.updates_p99_ms_by_second.iter().map(|ms| ms.round()).collect();
     report.figure("update_p99_ms_by_second", by_second);
     check(&job, trial, report).await
+}
+
+/// Runs a trial on a task of its own, since `faults` blocks.
+async fn beside<T>(
+    job: &MainJob,
+    options: &Options,
+    faults: impl Future<Output = Result<T>>,
+) -> Result<(Trial, T)> {
+    let (job, rate) = (job.clone(), rate(options));
+    let trial = tokio::spawn(async move { job.trial(Some(rate)).await });
+    let seen = faults.await?;
+    Ok((trial.await??, seen))
 }
 
 impl Fault {

@@ -11,7 +11,7 @@ use super::Options;
 use crate::cluster::Cluster;
 use crate::figures::{LinkMeter, RENEWAL_LIMIT_MS, Report};
 
-const WARMUP_SECONDS: u32 = 3;
+pub const WARMUP_SECONDS: u32 = 3;
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
     let job = prepare(options, cluster, options.seconds).await?;
@@ -69,17 +69,17 @@ pub async fn partitions(options: &Options, cluster: &Cluster, report: &mut Repor
     check(&job, trial, report).await
 }
 
-fn rate(options: &Options) -> u32 {
+pub fn rate(options: &Options) -> u32 {
     options.updates.unwrap_or(2000)
 }
 
-async fn prepare(options: &Options, cluster: &Cluster, seconds: u32) -> Result<MainJob> {
+pub async fn prepare(options: &Options, cluster: &Cluster, seconds: u32) -> Result<MainJob> {
     let defaults = main_job::Options::new(cluster.urls());
     let shipments = options.rows();
     MainJob::prepare(&main_job::Options { seconds, warmup: WARMUP_SECONDS, shipments, ..defaults }).await
 }
 
-fn describe(trial: &Trial, report: &mut Report) {
+pub fn describe(trial: &Trial, report: &mut Report) {
     report.figure("updates_a_second", trial.updates_per_second);
     for (name, latency) in [("update", trial.updates), ("renewal", trial.renewals)] {
         report.figure(format!("{name}s_failed"), latency.failed);
@@ -93,7 +93,7 @@ fn describe(trial: &Trial, report: &mut Report) {
     report.figure("errors", &trial.errors);
 }
 
-async fn check(job: &MainJob, trial: Trial, report: &mut Report) -> Result<()> {
+pub async fn check(job: &MainJob, trial: Trial, report: &mut Report) -> Result<()> {
     let checked = job.finish(None, vec![trial]).await?;
     report.figure("wrong_answers", &checked.first_wrong_answers);
     report.promise("every answer is right, and no acknowledged write is lost", checked.wrong_answers == 0);

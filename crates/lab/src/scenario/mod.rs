@@ -1,5 +1,6 @@
 //! Whole-cluster experiments, driven and judged through SQL as a client would see them.
 
+mod failover;
 mod freight;
 mod holders;
 mod main_job;
@@ -25,6 +26,10 @@ enum Scenario {
     PausedHolder,
     /// The main job, through full, one-way and partial partitions
     Partitions,
+    /// The main job while nodes are killed, paused and cut off; times how long writes stall
+    Failover,
+    /// The main job while a node loses its disk; times the return to full redundancy
+    Rebuild,
     /// The main job on capped links
     MainJob,
 }
@@ -39,7 +44,7 @@ pub struct Options {
     /// [default: 1,000,000 rows or shipments; 10,000 leases]
     #[arg(long, value_parser = clap::value_parser!(u64).range(100..=1 << 32))]
     size: Option<u64>,
-    /// Leased updates a second, in partitions and main-job [default: 2000]
+    /// Leased updates a second, in the scenarios that run the main job [default: 2000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     updates: Option<u32>,
     #[arg(long)]
@@ -59,8 +64,11 @@ impl Options {
 }
 
 pub fn run(options: &Options, network: &Network) -> Result<Report> {
-    let is_main_job = matches!(options.scenario, Scenario::Partitions | Scenario::MainJob);
-    ensure!(is_main_job || options.updates.is_none(), "--updates is for partitions and main-job");
+    let is_main_job = matches!(
+        options.scenario,
+        Scenario::Partitions | Scenario::Failover | Scenario::Rebuild | Scenario::MainJob
+    );
+    ensure!(is_main_job || options.updates.is_none(), "--updates is for the scenarios that run the main job");
     ensure!(!is_main_job || options.rows() >= 10_000, "the main job needs a --size of at least 10000");
     let cluster = Cluster::start(network.clone(), &options.layout)?;
     let mut report = Report::default();
@@ -74,6 +82,8 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::SlowCoordinator => slow_coordinator::run(options, &cluster, &mut report).await,
                 Scenario::PausedHolder => paused_holder::run(options, &cluster, &mut report).await,
                 Scenario::Partitions => main_job::partitions(options, &cluster, &mut report).await,
+                Scenario::Failover => failover::failover(options, &cluster, &mut report).await,
+                Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
             }
         })

@@ -87,7 +87,7 @@ impl Tablet {
         if let (_, Term::Until(deadline)) = self.locks.status(Holder::Lease(token))?
             && deadline <= self.uptime.now()
         {
-            self.end_lease(token);
+            self.expire(Holder::Lease(token));
         }
         self.ledger.leases.get(&token)
     }

@@ -10,7 +10,7 @@ use lg_log::Health;
 use lg_rows::Rows;
 use lg_types::cluster::{Command, Half, TabletInfo};
 use lg_types::{Key, KeyRange, NodeId, TabletId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::slot::Slot;
 use super::upkeep::{self, Change};
@@ -70,7 +70,7 @@ async fn unless_over<T>(node: &Node, slot: &Arc<Slot>, work: impl Future<Output 
         result = work => return Some(result),
     };
     let TabletInfo { id, epoch, .. } = *slot.info;
-    tracing::warn!(tablet = %id, %epoch, "the log has ended: {why}");
+    tracing::warn!("tablet {id} has lost epoch {epoch}: {why}");
     slot.close();
     slot.set_trouble(why);
     if node.current(&slot.info).is_some_and(|info| !info.is_open()) {
@@ -95,15 +95,16 @@ async fn log_ended(slot: &Arc<Slot>) -> String {
 }
 
 async fn open(node: &Node, slot: &Arc<Slot>) {
-    let (info, started) = (&slot.info, tokio::time::Instant::now());
+    let (info, started) = (&slot.info, Instant::now());
     let Ok(recovered) = node.logs.recover(info, |delay| slot.set_trouble(delay.to_string())).await else {
         let _ = node.control.refresh().await;
         return std::future::pending().await;
     };
+    let bytes: usize = recovered.payloads.iter().map(|(_, payload)| payload.len()).sum();
     let replayed = match node.host.blocking(|| replay(recovered.payloads)).await {
         Ok(replayed) => replayed,
         Err(error) => {
-            tracing::error!(tablet = %info.id, "cannot be opened: {}", error.message);
+            tracing::error!("tablet {} cannot be opened: {}", info.id, error.message);
             slot.set_trouble(error.message);
             return std::future::pending().await;
         }
@@ -132,7 +133,9 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
     if !node.current(info).is_some_and(|info| info.is_open()) {
         std::future::pending().await
     }
-    tracing::info!(tablet = %id, epoch = %info.epoch, took = ?started.elapsed(), "opened");
+    node.host.meters.tablets_opened.add(1);
+    let (epoch, took) = (info.epoch, started.elapsed());
+    tracing::info!("opened tablet {id} in epoch {epoch} after {took:.1?}, from {bytes} bytes of log");
 }
 
 /// `origin` is what the map says of the tablet, or of the one that it is half of.
@@ -162,7 +165,7 @@ async fn reassign(node: &Node, slot: &Slot, to: NodeId) {
 /// The parent has stopped and settled. It never serves again, since a split that seems to have failed may
 /// yet apply; if it really has, the parent gets a new epoch.
 async fn split(node: &Node, parent: &Arc<Slot>, at: Key) -> Vec<Arc<Slot>> {
-    let info = &parent.info;
+    let (info, started) = (&parent.info, Instant::now());
     let mut slots = Vec::new();
     let mut halves = Vec::new();
     for half in parent.on(|tablet| divide(tablet, info, &at)).await {
@@ -180,13 +183,14 @@ async fn split(node: &Node, parent: &Arc<Slot>, at: Key) -> Vec<Arc<Slot>> {
     };
     // A half that is stuck is not in the map, so control would never hear of it.
     let both = futures::future::try_join(saved(&slots[0]), saved(&slots[1]));
-    if let Some(Ok(Ok(_))) = unless_over(node, parent, tokio::time::timeout(SPLIT_PATIENCE, both)).await {
+    if let Some(Ok(Ok(_))) = unless_over(node, parent, timeout(SPLIT_PATIENCE, both)).await {
         let [left, right] = halves.try_into().expect("two halves");
         let (table, tablet, epoch) = (info.table, info.id, info.epoch);
         propose(node, Command::Split { table, tablet, epoch, at, left, right }).await;
         if node.control.map().tablet_at(table, &info.range.start).is_none_or(|now| now.id != tablet) {
             // Should a successor's split have won instead, each half finds that it is not in the map.
-            tracing::info!(tablet = %info.id, left = %slots[0].info.id, right = %slots[1].info.id, "split");
+            let (left, right, took) = (slots[0].info.id, slots[1].info.id, started.elapsed());
+            tracing::info!("split tablet {tablet} into {left} and {right} in {took:.1?}");
             return slots;
         }
     }

@@ -53,7 +53,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         let (flush_due, change) = slot.until(|| slot.with(due).flatten()).await;
         let mut failed = false;
         if flush_due && let Err(error) = flush(node, slot).await {
-            tracing::warn!(tablet = %slot.info.id, "a flush failed: {error}");
+            tracing::warn!("tablet {} could not flush: {error}", slot.info.id);
             failed = true;
         }
         // A tablet that has stopped cannot start again without control, so it first checks that control is up.
@@ -80,7 +80,7 @@ pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {
         let job =
             slot.until(|| slot.with(|tablet| tablet.rows.maintain(&node.control.map())).flatten()).await;
         if let Err(error) = install(node, slot, Some(job), Lsn::default()).await {
-            tracing::warn!(tablet = %slot.info.id, "a compaction or repair failed: {error}");
+            tracing::warn!("tablet {} could not compact or repair: {error}", slot.info.id);
             sleep(RETRY_DELAY).await;
         }
     }
