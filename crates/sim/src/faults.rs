@@ -63,7 +63,7 @@ pub struct Faults {
     pub struck: Vec<Fault>,
     mean_gap: Duration,
     next_at: Duration,
-map_version: u64,
+    map_version: u64,
     repairs: Vec<(Duration, Repair)>,
     /// Each victim's disk, as it was at some earlier time.
     images: [Image; 2],
@@ -87,7 +87,18 @@ impl Faults {
         }
         let (victims, (removed, struck, next_at, repairs, images)) =
             ([victims[0], victims[1]], Default::default());
-        Faults { enabled, victims, removed, struck, mean_gap, next_at, map_version: 0, repairs, images, delay }
+        Faults {
+            enabled,
+            victims,
+            removed,
+            struck,
+            mean_gap,
+            next_at,
+            map_version: 0,
+            repairs,
+            images,
+            delay,
+        }
     }
 
     /// Strikes and repairs whatever is due.
@@ -95,11 +106,13 @@ impl Faults {
         let now = NOW.get();
         self.repairs.extract_if(.., |(at, _)| *at <= now).for_each(|(_, repair)| repair(world));
         // Takeovers, moves and splits last only milliseconds, so chance alone would seldom hit one.
-let version = world.map().version;
-if std::mem::replace(&mut self.map_version, version) < version && world.rng.u8(..8) == 0 {
-self.next_at = self.next_at.min(now + Duration::from_millis(world.rng.u64(..20)));
-}
-if now < self.next_at { return; }
+        let version = world.map().version;
+        if std::mem::replace(&mut self.map_version, version) < version && world.rng.u8(..8) == 0 {
+            self.next_at = self.next_at.min(now + Duration::from_millis(world.rng.u64(..20)));
+        }
+        if now < self.next_at {
+            return;
+        }
         let is_first = self.next_at.is_zero();
         self.next_at = now + self.mean_gap.mul_f64(-(1.0 - world.rng.f64()).ln());
         if let Some(&fault) = world.rng.choice(&self.enabled).filter(|_| !is_first) {
@@ -120,7 +133,8 @@ if now < self.next_at { return; }
         let (nodes, map) = (world.nodes(), world.map());
         let rng = &mut world.rng;
         let opening: Vec<_> = map.tablets().filter(|tablet| !tablet.is_open()).collect();
-let tablet = rng.choice(opening).filter(|_| rng.bool()).or(rng.choice(map.tablets().collect::<Vec<_>>()));
+        let tablet =
+            rng.choice(opening).filter(|_| rng.bool()).or(rng.choice(map.tablets().collect::<Vec<_>>()));
         // Half the faults aim at an owner.
         let any = nodes[rng.usize(..nodes.len())];
         let node = tablet.filter(|_| rng.bool()).map_or(any, |tablet| tablet.owner.node);

@@ -77,7 +77,8 @@ pub fn all(ops: &[Op], last_read: Option<OpId>, conditions: Conditions) -> Vec<V
 fn check_errors(record: &Record) -> Verdict {
     use SqlState as S;
     // A tablet that moves leaves its old versions behind, so even a calm run can lose a snapshot.
-let conflicts = [S::LEASE_LOST, S::LOCK_NOT_AVAILABLE, S::SERIALIZATION_FAILURE, S::DEADLOCK, S::SNAPSHOT_TOO_OLD];
+    let conflicts =
+        [S::LEASE_LOST, S::LOCK_NOT_AVAILABLE, S::SERIALIZATION_FAILURE, S::DEADLOCK, S::SNAPSHOT_TOO_OLD];
     let failures = [S::OUTCOME_UNKNOWN, S::SYSTEM_ERROR];
     for (op, error) in record.ops.iter().filter_map(|op| Some((op.id, op.error()?))) {
         let is_failure = failures.contains(&error.state) || error.state.as_str().starts_with("53");
