@@ -28,7 +28,7 @@ const SHORT_LOG: u64 = 256 << 10;
 const MAX_SPLIT_LEASES: usize = 200_000;
 
 /// Tablets never merge, so a wandering hot range may cut a table into only this many for each node.
-const MAX_LOAD_SPLITS: usize = 32;
+const MAX_LOAD_SPLITS: usize = 512;
 
 /// A log that is worn from its start is not reopened more often than this.
 const WORN_GRACE: Duration = Duration::from_secs(2);
