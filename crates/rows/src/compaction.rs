@@ -25,6 +25,8 @@ const QUIET_BASE_RATIO: u64 = 32;
 const DELTA_RATIO: u64 = 2;
 const LEAST_DELTAS: usize = 4;
 
+const SMALL_TO_JOIN: usize = 16;
+
 pub(crate) struct Compaction {
     layout: Arc<Layout>,
     replaced: Range<usize>,
@@ -32,6 +34,7 @@ pub(crate) struct Compaction {
 }
 
 /// Segments that are neighbours in key order, each with the position of its run.
+#[derive(Default)]
 struct Step {
     segments: Vec<(usize, Arc<Segment>)>,
     rewrite: bool,
@@ -76,7 +79,9 @@ impl Compaction {
         let wanted = Projection { layout, columns: &columns, keys: true, bounds: &[] };
         for Step { mut segments, rewrite } in self.steps {
             if !rewrite {
-                out.keep(segments.remove(0).1).await?;
+                for (_, segment) in segments {
+                    out.keep(segment).await?;
+                }
                 continue;
             }
             segments.sort_by_key(|(run, _)| *run);
@@ -114,25 +119,26 @@ fn steps(runs: &[Run], from: usize, range: &KeyRange, segment_bytes: u64, is_qui
             |file: &lg_segment::File| from == 0 && file.deletions > 0 || is_quiet && !file.is_within(range);
         segment.files.iter().any(is_wasted)
     };
-    let (mut steps, mut reach) = (Vec::<Step>::new(), None);
-    let mut last_is_open = false;
+    let mut stretches = Vec::<(Step, u64)>::new();
+    let (mut reach, mut last_can_join) = (None, false);
     for (nth, &(run, segment)) in segments.iter().enumerate() {
         let next = segments.get(nth + 1).map(|(_, next)| next.first());
         let overlaps = reach >= Some(segment.first()) || next.is_some_and(|next| next <= segment.last());
         reach = reach.max(Some(segment.last()));
         let must_rewrite = overlaps || has_waste(segment);
-        // A small segment is rewritten only if a neighbour can join it.
-        let is_small =
-            segment.files.iter().map(|file| u64::from(file.bytes)).sum::<u64>() < segment_bytes / 4;
-        let is_open = must_rewrite || is_small;
-        match steps.last_mut().filter(|_| is_open && last_is_open) {
-            Some(step) => {
-                step.segments.push((run, segment.clone()));
-                step.rewrite = true;
-            }
-            None => steps.push(Step { segments: vec![(run, segment.clone())], rewrite: must_rewrite }),
+        let bytes: u64 = segment.files.iter().map(|file| u64::from(file.bytes)).sum();
+        let can_join = must_rewrite || bytes < segment_bytes / 8;
+        if !(can_join && last_can_join) {
+            stretches.push(Default::default());
         }
-        last_is_open = is_open;
+        last_can_join = can_join;
+        let (step, total) = stretches.last_mut().expect("the first segment starts one");
+        step.segments.push((run, segment.clone()));
+        *total += bytes;
+        // Small segments wait for company, so that each is joined to others about once.
+        let enough = if is_quiet { 2 } else { SMALL_TO_JOIN };
+        step.rewrite |=
+            must_rewrite || step.segments.len() >= enough || can_join && *total >= segment_bytes / 2;
     }
-    steps
+    stretches.into_iter().map(|(step, _)| step).collect()
 }
