@@ -112,6 +112,7 @@ impl Segments {
         spans: Vec<Span>,
         limit: Limit,
     ) -> Result<Found> {
+        self.host.meters.cold_lookups.add(1);
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
         let direct = async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
         let rebuild = || async {

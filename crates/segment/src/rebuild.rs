@@ -145,6 +145,7 @@ impl Segments {
             if left_out != position {
                 self.net.notify(segment.stores[left_out], Lane::Commit, &Suspect(segment.shard(left_out)));
             }
+            self.host.meters.reads_rebuilt.add(1);
             Some(bytes.into())
         })
     }

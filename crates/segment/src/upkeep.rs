@@ -5,7 +5,6 @@
 //! of a failed owner and dropped tables, and no stale owner can delete anything.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -66,6 +65,7 @@ impl Upkeep {
         if sound().is_some_and(|current| Arc::ptr_eq(&current, &file)) {
             tracing::warn!("{} is damaged and will be rebuilt: {}", file.name, error.message);
             file.damaged.store(true, Relaxed);
+            self.store.host.meters.shards_damaged.add(1);
             let (map, range) = (self.control.map(), self.range(&file).await);
             let owners: BTreeSet<_> =
                 map.tablets_in(file.table, &range).map(|tablet| tablet.owner.node).collect();
@@ -86,10 +86,8 @@ impl Upkeep {
     }
 
     async fn label(&self, file: &Stored) -> Result<Label> {
-        let label = match self.store.disk.read(&file.name, 0, Label::BYTES).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Err(error!(IO_ERROR, "it is gone")),
-            read => Label::decode(&read.map_err(disk_error)?)?,
-        };
+        let label =
+            Label::decode(&self.store.disk.read(&file.name, 0, Label::BYTES).await.map_err(disk_error)?)?;
         if label.shard == file.shard { Ok(label) } else { Err(error!(DATA_CORRUPTED, "it is another shard")) }
     }
 

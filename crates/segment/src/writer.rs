@@ -33,6 +33,7 @@ impl Segments {
         let bodies = encoded.bodies.each_ref().map(|body| Extent::of(Label::BYTES, body));
         let files = encoded.files.as_slice().into();
         let segment = Segment { id, table, stores: [NodeId(0); SHARDS], bodies, files };
+        self.host.meters.segment_bytes_written.add(segment.stored_bytes());
         self.place(segment, encoded.bodies.iter().cloned().enumerate().collect(), group).await
     }
 
@@ -44,7 +45,10 @@ impl Segments {
             body.map(|body| (position, body))
         };
         let bodies = futures::future::try_join_all(positions.iter().map(read)).await?;
-        self.place(segment.clone(), bodies, group).await
+        let bytes = bodies.iter().map(|(_, body)| body.len() as u64).sum();
+        let repaired = self.place(segment.clone(), bodies, group).await?;
+        self.host.meters.segment_bytes_repaired.add(bytes);
+        Ok(repaired)
     }
 
     async fn place(

@@ -13,6 +13,16 @@ pub struct Meters {
     pub leases_expired: Counter,
     /// Epochs that this node has opened: takeovers, moves and changes of group.
     pub tablets_opened: Counter,
+    /// Lookups that this node's tablets sent to segments.
+    pub cold_lookups: Counter,
+    /// Reads that this node rebuilt from four other shards.
+    pub reads_rebuilt: Counter,
+    /// Of new segments, parity included, by this node's flushes and compactions.
+    pub segment_bytes_written: Counter,
+    /// Of shards that this node's tablets rebuilt or moved.
+    pub segment_bytes_repaired: Counter,
+    /// Files that this node's store found damaged.
+    pub shards_damaged: Counter,
 }
 
 #[derive(Default)]
