@@ -158,8 +158,9 @@ impl Term {
                 Ok(())
             }
             Request::Drain { node, drain } => {
-                let staying = |other: &NodeInfo| !drain || !other.drain;
-                self.may_leave(node, staying).map(|()| self.planner.set_drain(node, drain))
+                let allowed =
+                    if drain { self.may_leave(node, |other| !other.drain) } else { self.knows(node) };
+                allowed.map(|()| self.planner.set_drain(node, drain))
             }
             Request::Remove(node) => self.may_leave(node, |_| true).map(|()| {
                 tracing::warn!("node {node} is removed, as an operator asked");
@@ -169,12 +170,15 @@ impl Term {
         self.waiting.push((responder, result.map_or_else(Answer::Refused, |()| Answer::Done)));
     }
 
+    fn knows(&self, node: NodeId) -> Result<(), String> {
+        self.planner.map().nodes.get(&node).map(drop).ok_or_else(|| format!("the cluster has no node {node}"))
+    }
+
     fn may_leave(&self, node: NodeId, staying: impl Fn(&NodeInfo) -> bool) -> Result<(), String> {
+        self.knows(node)?;
         let nodes = &self.planner.map().nodes;
         let others = nodes.values().filter(|other| other.id != node && other.state != NodeState::Removed);
-        if !nodes.contains_key(&node) {
-            Err(format!("the cluster has no node {node}"))
-        } else if others.filter(|other| staying(other)).count() < MIN_NODES {
+        if others.filter(|other| staying(other)).count() < MIN_NODES {
             Err(format!(
                 "without node {node}, fewer than {MIN_NODES} would be left to hold shards; add one first"
             ))

@@ -1,0 +1,37 @@
+# Failure detection
+
+A killed owner's keys must be writable in 0.5 s and a paused one's in 1 s, also when it leads Raft. A loaded machine
+must cause no false takeover, and an idle node may use 0.5% of a core. These pull against each other.
+
+## Who watches
+
+Heartbeats to the leader would be 8,000 messages a second at 1,000 nodes, and a node cut off from the leader alone would
+lose its tablets for nothing. Watching by the whole group is 14 messages a beat. We use three witnesses. This was argued;
+only the three were measured: 0.22% of a core for the median node of 1,000, before the SQL layer was added.
+
+A witness leaves a call waiting at the node instead of sending pings on its own timer. A dead process then breaks the
+call at once, and the call needs both directions, so a one-way cut shows too.
+
+## What the simulated tests found
+
+The first version beat every 160 ms, accused after 600 ms, and gave the leader's probe 120 ms.
+
+| Test | Result | Cause | Change |
+|---|---|---|---|
+| A leader that can send but not hear | 895 ms to a new owner | We had counted from the last answer. A deaf node still answers the call that it holds, up to a beat *after* the cut, and its heartbeats keep followers loyal. | Beat 125 ms, silence 510 ms, probe 100 ms. A leader without a majority's answers falls silent. |
+| 450 ms stalls, with broken connections | False takeovers | One broken connection made a witness accuse early, which started the probe's clock. When a second witness agreed, the probe had already "timed out". | A broken connection asks for a probe but is no evidence. The clock starts when two agree. |
+| A killed owner | 55 ms, where 50 was expected | The witness dialled again before telling the leader, which then dialled too. | The same change: the leader hears at the first break. |
+
+## What 1,000 real processes found
+
+The first cold start of 1,000 nodes took 4.4 s but went through four leaders, and two of them were declared down. Every
+joiner dialled each new leader, and so did `status`; our reading is that the TLS handshakes kept the leader's one thread
+from its heartbeats. Joiners now go through their seeds, and `status` spaces its dials out.
+
+## Partial partitions
+
+We looked for a voting rule that always picks the right side of a partial partition, and found none. If nodes 1 and 2
+are cut from 3, 4 and 5, and all reach the leader, convicting the first to be accused can leave five nodes and no
+writes. So control never convicts a node that answers it if that would leave fewer than six, and the general remedy
+comes from the other end: an owner that cannot save reports the tablet as stalled, and it moves to a random member of
+the group until it lands on one that can.
