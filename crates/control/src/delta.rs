@@ -31,6 +31,10 @@ impl Delta {
         self.base + u64::from(!self.edits.is_empty())
     }
 
+    pub fn nodes(&self) -> impl Iterator<Item = &Arc<NodeInfo>> {
+        self.edits.iter().filter_map(|edit| if let Edit::Node(node) = edit { Some(node) } else { None })
+    }
+
     /// Returns whether `map` changed.
     pub fn apply(&self, map: &mut ClusterMap) -> bool {
         let applies = map.version == self.base && !self.edits.is_empty();

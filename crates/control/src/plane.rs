@@ -201,12 +201,19 @@ impl Plane {
         let mut maps = self.feed.watch();
         while maps.wait_for(|map| !map.is_live(me)).await.is_ok() {
             let removed = self.map().nodes[&me.node].state == NodeState::Removed;
-            if !removed && !witness::would_vouch(me.node, &self.net, &self.feed).await {
+            // A removed voter serves until it is replaced, or removing three in a row would end the majority.
+            let stay_out = match removed {
+                true => self.map().voters.contains(&me.node),
+                false => !witness::would_vouch(me.node, &self.net, &self.feed).await,
+            };
+            if stay_out {
                 sleep(HEDGE_AFTER / 4).await;
                 let _ = self.refresh().await;
                 continue;
             }
-            tracing::warn!("the cluster took this node for dead; asking to rejoin");
+            if !removed {
+                tracing::warn!("the cluster took this node for dead; asking to rejoin");
+            }
             if let Err(reason) = self.announce().await {
                 self.fatal.send_replace(Some(reason));
                 return;

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use lg_mux::{Lane, Responder};
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, Health, NodeState};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use super::Leader;
 use crate::MIN_NODES;
@@ -38,11 +39,9 @@ impl Leader {
             if !linked.contains(&node) && index % 4 == 3 {
                 sleep(Duration::from_millis(1)).await;
             }
-            asking.push((node, Instant::now() + INSPECT_TIMEOUT, ask(node)));
+            asking.push(timeout(INSPECT_TIMEOUT, ask(node)).map(move |answer| (node, answer)));
         }
-        let answers =
-            join_all(asking.into_iter().map(async |(node, due, reply)| (node, timeout_at(due, reply).await)))
-                .await;
+        let answers = join_all(asking).await;
         let by_owner: BTreeMap<_, _> =
             answers.into_iter().filter_map(|(node, a)| Some((node, a.ok()?.ok()?))).collect();
         // A leader that has lost its majority must not report an old map as healthy.

@@ -13,9 +13,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use lg_mux::Lane;
 use lg_types::NodeId;
+use lg_types::cluster::NodeState;
 use openraft::EntryPayload;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
@@ -43,6 +45,8 @@ pub struct Account {
     /// It leads and a majority follows, so joining will work.
     leading: bool,
     given_up: BTreeSet<NodeId>,
+    /// A voter may have been removed, and not yet replaced.
+    removed: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Default)]
@@ -63,8 +67,10 @@ enum Decision {
 }
 
 fn decide(seeds: &Addresses, accounts: &BTreeMap<NodeId, Account>, given_up: &BTreeSet<NodeId>) -> Decision {
+    let removed =
+        |node: &NodeId| given_up.contains(node) || accounts.values().any(|a| a.removed.contains(node));
     let silent = |nodes: &Addresses| {
-        let silent = nodes.keys().filter(|node| !accounts.contains_key(node) && !given_up.contains(node));
+        let silent = nodes.keys().filter(|node| !accounts.contains_key(node) && !removed(node));
         silent.map(NodeId::to_string).collect::<Vec<_>>().join(", ")
     };
     if accounts.values().any(|account| account.leading) {
@@ -114,6 +120,7 @@ impl Voter {
     pub(super) fn account(&self, poll: Poll) -> Account {
         let acknowledged =
             self.started.borrow().as_ref().and_then(|raft| raft.metrics().borrow_watched().last_quorum_acked);
+        let applied = self.machine.map();
         let mut progress = self.recovery.lock();
         progress.polled = true;
         if self.feed.version() == 0 {
@@ -133,7 +140,13 @@ impl Voter {
             let voters = membership.iter().flat_map(|membership| {
                 membership.voter_ids().filter_map(|id| Some((id, membership.get_node(&id)?.addr.clone())))
             });
+            let deltas = saved.entries.values().filter_map(|entry| match &entry.payload {
+                EntryPayload::Normal(delta) => Some(delta),
+                _ => None,
+            });
+            let nodes = deltas.flat_map(|delta| delta.nodes()).chain(applied.nodes.values());
             Account {
+                removed: nodes.filter(|node| node.state == NodeState::Removed).map(|node| node.id).collect(),
                 reached: Floor { vote: saved.vote, last: saved.last() },
                 voters: voters.collect(),
                 contacts: saved.contacts.clone(),
@@ -155,11 +168,9 @@ impl Voter {
                 continue;
             }
             let request = Poll { given_up };
-            let poll = async |node: NodeId| {
-                Some((
-                    node,
-                    timeout(POLL_TIMEOUT, self.net.call(node, Lane::Lease, &request)).await.ok()?.ok()?,
-                ))
+            let poll = |node: NodeId| {
+                let reply = timeout(POLL_TIMEOUT, self.net.call(node, Lane::Lease, &request));
+                reply.map(move |account| Some((node, account.ok()?.ok()?)))
             };
             let accounts: BTreeMap<_, Account> =
                 join_all(known.iter().copied().map(poll)).await.into_iter().flatten().collect();

@@ -159,3 +159,26 @@ async fn no_acknowledged_change_is_lost_under_random_faults() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_start_does_not_wait_for_a_voter_that_was_removed_but_not_yet_replaced() {
+    let mut cluster = Cluster::start(8).await;
+    let lost = cluster.leader().await % 5 + 1;
+    cluster.kill(lost);
+    cluster.plane(8).remove(NodeId(lost)).await.unwrap();
+    assert!(cluster.map().voters.contains(&NodeId(lost)));
+    restart_all(&mut cluster, |_| ()).await;
+    cluster.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_voters_stop_only_once_they_are_replaced() {
+    let cluster = Cluster::start(10).await;
+    let plane = cluster.plane(10);
+    let removals = futures::future::join_all((1..=4).map(|node| plane.remove(NodeId(node)))).await;
+    assert!(removals.iter().all(Result::is_ok));
+    for node in 1..=4 {
+        let reason = tokio::time::timeout(ms(10_000), cluster.plane(node).failed()).await.unwrap();
+        assert!(reason.contains("was removed") && !cluster.map().voters.contains(&NodeId(node)));
+    }
+}

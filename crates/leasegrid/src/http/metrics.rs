@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use lg_mux::{Call, Lane};
 use lg_node::Node;
-use lg_types::Latencies;
 use lg_types::cluster::{Control, NodeState};
+use lg_types::{Latencies, Meters};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -24,8 +24,7 @@ pub struct Reading {
     /// On the node's own clock, so that rates are right however late the reading arrives.
     seconds: f64,
     commits: u64,
-    leases_expired: u64,
-    tablets_opened: u64,
+    bytes_repaired: u64,
     renewal_buckets: Vec<u64>,
     renewal_seconds: f64,
     /// By lane.
@@ -70,8 +69,7 @@ impl Reading {
             node: node.host.node.0,
             seconds: node.host.clock.now().unix_time().as_secs_f64(),
             commits: meters.commits.get(),
-            leases_expired: meters.leases_expired.get(),
-            tablets_opened: meters.tablets_opened.get(),
+            bytes_repaired: meters.segment_bytes_repaired.get(),
             renewal_buckets: meters.renewals.buckets.iter().map(|bucket| bucket.get()).collect(),
             renewal_seconds: meters.renewals.total_micros.get() as f64 / 1e6,
             bytes_sent: by_lane(|lane| lane.bytes_sent),
@@ -87,10 +85,25 @@ impl Reading {
 #[derive(Debug)]
 struct Scrape {
     reading: Reading,
+    counters: Vec<(&'static str, &'static str, u64)>,
     states: Vec<NodeState>,
     tablets_owned: u64,
     tablets_opening: u64,
     leads: bool,
+}
+
+fn counters(meters: &Meters) -> Vec<(&'static str, &'static str, u64)> {
+    let all = [
+        ("commits", "Writing transactions saved through this node.", &meters.commits),
+        ("leases_expired", "Leases that ran out at this node's tablets.", &meters.leases_expired),
+        ("tablets_opened", "Takeovers, moves and changes of group onto this node.", &meters.tablets_opened),
+        ("cold_lookups", "Lookups that went to segments.", &meters.cold_lookups),
+        ("reads_rebuilt", "Reads rebuilt from four other shards.", &meters.reads_rebuilt),
+        ("segment_written_bytes", "Flushed and compacted, with parity.", &meters.segment_bytes_written),
+        ("segment_repaired_bytes", "Shards rebuilt or moved.", &meters.segment_bytes_repaired),
+        ("shards_damaged", "Files that this node's store found damaged.", &meters.shards_damaged),
+    ];
+    all.map(|(name, help, counter)| (name, help, counter.get())).into()
 }
 
 pub async fn scrape(node: &Node) -> String {
@@ -103,7 +116,14 @@ pub async fn scrape(node: &Node) -> String {
     let (tablets_owned, tablets_opening) = node.host.blocking(count).await;
     let (reading, leads) = (Reading::take(node).await, node.plane.leader() == Some(me));
     let (mut registry, mut text) = (Registry::with_prefix("leasegrid"), String::new());
-    registry.register_collector(Box::new(Scrape { reading, states, tablets_owned, tablets_opening, leads }));
+    registry.register_collector(Box::new(Scrape {
+        reading,
+        counters: counters(&node.host.meters),
+        states,
+        tablets_owned,
+        tablets_opening,
+        leads,
+    }));
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
     text
 }
@@ -127,33 +147,22 @@ impl Collector for Scrape {
                 }
             })
         };
-        for (kind, name, help, value) in [
-            (Counter, "commits", "Writing transactions saved through this node.", reading.commits),
+        for (name, help, value) in &self.counters {
+            metric(Counter, name, help, "", &[("", *value)])?;
+        }
+        for (name, help, value) in [
+            ("tablets", "Tablets that this node owns.", self.tablets_owned),
+            ("tablets_opening", "Those of them that do not serve yet.", self.tablets_opening),
+            ("links", "Open connections to other nodes.", reading.links),
+            ("log_bytes", "Log shards that this node's store holds.", reading.log_bytes),
             (
-                Counter,
-                "leases_expired",
-                "Leases that ran out at this node's tablets.",
-                reading.leases_expired,
-            ),
-            (
-                Counter,
-                "tablets_opened",
-                "Takeovers, moves and changes of group onto this node.",
-                reading.tablets_opened,
-            ),
-            (Gauge, "tablets", "Tablets that this node owns.", self.tablets_owned),
-            (Gauge, "tablets_opening", "Those of them that do not serve yet.", self.tablets_opening),
-            (Gauge, "links", "Open connections to other nodes.", reading.links),
-            (Gauge, "log_bytes", "Log shards that this node's store holds.", reading.log_bytes),
-            (
-                Gauge,
                 "disk_trouble",
                 "1 while the disk is full, stalled or failed.",
                 reading.disk_trouble.is_some().into(),
             ),
-            (Gauge, "control_leader", "1 on the node that leads the control plane.", self.leads.into()),
+            ("control_leader", "1 on the node that leads the control plane.", self.leads.into()),
         ] {
-            metric(kind, name, help, "", &[("", value)])?;
+            metric(Gauge, name, help, "", &[("", value)])?;
         }
         let by_lane = |values: [u64; 4]| Lane::ALL.map(|lane| (lane.name(), values[lane as usize]));
         metric(Counter, "sent_bytes", "Bytes sent to other nodes.", "lane", &by_lane(reading.bytes_sent))?;

@@ -113,6 +113,8 @@ function showReadings({ lanes, bounds_ms: bounds, readings }) {
   const rate = (read) => sum(pairs.map(([now, then]) => growth(read, now, then) / (now.seconds - then.seconds)));
   const bucket = (_, index) => sum(pairs.map((pair) => growth((reading) => reading.renewal_buckets[index], ...pair)));
   const renewals = readings[0].renewal_buckets.map(bucket);
+  const rebuilding = rate((reading) => reading.bytes_repaired) / 1e6;
+  byId("rebuild").textContent = rebuilding > 0 ? `· rebuilding at ${format(rebuilding)} MB a second` : "";
   plot("commits", { commits: rate((reading) => reading.commits) });
   plot("renewals", { "p50 ≤": quantile(renewals, bounds, 0.5), "p99 ≤": quantile(renewals, bounds, 0.99) });
   plot("traffic", Object.fromEntries(lanes.map((lane, index) => [lane, rate((reading) => reading.bytes_sent[index]) / 1e6])));
