@@ -18,6 +18,9 @@ use crate::{Manifest, Storage, Version};
 /// How long a tablet's memtables outlive it, for the scans that it planned before it split or moved.
 const SCAN_GRACE: Duration = Duration::from_secs(60);
 
+/// The rest of a larger commit would only push hot rows out of the cache.
+const CACHED_PER_COMMIT: u64 = 32;
+
 /// One tablet's saved rows. No method blocks or does I/O.
 pub struct Rows {
     pub(crate) storage: Arc<Storage>,
@@ -31,6 +34,8 @@ pub struct Rows {
     /// Oldest first. The last is current.
     pub(crate) states: VecDeque<State>,
     saved_revision: u64,
+    /// The last timestamp that was put, and how many rows in a row had it.
+    streak: (Timestamp, u64),
     pub(crate) flushing: Weak<Claim>,
     pub(crate) maintaining: Weak<Claim>,
     /// Holds back the retry of a job that failed.
@@ -71,6 +76,7 @@ impl Rows {
             lineage: storage.host.random(),
             memtables: VecDeque::new(),
             saved_revision: manifest.revision,
+            streak: Default::default(),
             flushing: Weak::new(),
             maintaining: Weak::new(),
             maintain_at: Instant::now(),
@@ -95,7 +101,12 @@ impl Rows {
         active.writes += 1;
         active.bytes += (key.len() + row.as_ref().map_or(0, |row| row.0.len())) as u64;
         active.has_deletions |= row.is_none();
-        self.storage.rows.insert((self.lineage, key.clone()), Version { row: row.clone(), newest: at });
+        self.streak = (at, if self.streak.0 == at { self.streak.1 + 1 } else { 1 });
+        if self.streak.1 <= CACHED_PER_COMMIT {
+            self.storage.rows.insert((self.lineage, key.clone()), Version { row: row.clone(), newest: at });
+        } else {
+            self.storage.rows.remove(&(self.lineage, key.clone()));
+        }
         active.memtable.put(key, at, row);
         self.quiet_since = None;
     }

@@ -101,10 +101,8 @@ impl Cluster {
         self.tablets.lock().iter().map(|(range, _)| range.clone()).collect()
     }
 
-    pub fn put(&self, id: i64, values: Option<&[Value]>) -> Timestamp {
-        let at = self.now();
+    pub fn put(&self, id: i64, at: Timestamp, values: Option<&[Value]>) {
         self.with(&key(id), |rows| rows.put(key(id), at, values.map(Row::encode)));
-        at
     }
 
     /// Writes and flushes rows whose text does not compress.
@@ -113,7 +111,7 @@ impl Cluster {
         for id in ids {
             let text = (0..100).map(|_| rng.alphanumeric()).collect();
             let values = vec![Value::Int(id), Value::Int(rng.i64(..1000).max(0)), Value::Text(text)];
-            self.put(id, Some(&values));
+            self.put(id, self.now(), Some(&values));
             table.insert(key(id), values);
         }
         for range in self.ranges() {

@@ -77,10 +77,11 @@ impl Run {
     fn write(&mut self) {
         let (start, scattered, delete_percent) =
             (self.rng.i64(0..KEYS), self.rng.bool(), [0, 10, 100][self.rng.usize(..3)]);
-        for next in start..KEYS.min(start + self.rng.i64(1..40)) {
+        let at = self.cluster.now();
+        for next in start..KEYS.min(start + self.rng.i64(1..50)) {
             let id = if scattered { self.rng.i64(0..KEYS) } else { next };
             let row = Some(self.random_row(id)).filter(|_| self.rng.u8(..100) >= delete_percent);
-            let at = self.cluster.put(id, row.as_ref().map(|row| row.decode().unwrap()).as_deref());
+            self.cluster.put(id, at, row.as_ref().map(|row| row.decode().unwrap()).as_deref());
             self.history.entry(key(id)).or_default().push((at, row));
         }
     }

@@ -28,7 +28,7 @@ async fn disk_use_settles_at_one_and_a_half_times_the_live_rows() {
         cluster.settle(1).await;
     }
     for id in (0..40_000).step_by(4) {
-        cluster.put(id, None);
+        cluster.put(id, cluster.now(), None);
         table.remove(&key(id));
     }
     cluster.load(0..0, &mut table).await;
@@ -63,7 +63,7 @@ async fn rows_that_arrive_in_key_order_are_written_once() {
 #[tokio::test(start_paused = true)]
 async fn a_jobs_segments_stay_while_it_lives_and_go_when_it_is_dropped() {
     let cluster = start().await;
-    cluster.put(1, Some(&[lg_value::Value::Int(1)]));
+    cluster.put(1, cluster.now(), Some(&[lg_value::Value::Int(1)]));
     let edit = cluster.with(&key(1), Rows::flush).unwrap().run(Vec::new()).await.unwrap();
     let written = disk_bytes(&cluster).await;
     tokio::time::sleep(10 * SECOND).await;
