@@ -11,7 +11,7 @@ use lg_types::NodeId;
 use lg_types::cluster::{Command, Control};
 
 use crate::trace::NOW;
-use crate::world::World;
+use crate::world::{Link, World};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -27,6 +27,8 @@ pub enum Fault {
     BlockLinks,
     /// A node hears everything, and is heard by none.
     Mute,
+    /// Two nodes are cut off. Once the rest have moved on, one of those restarts and changes sides.
+    Defect,
     ResetConnections,
     SlowNetwork,
     StallDisk,
@@ -48,10 +50,10 @@ pub enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const ALL: [Fault; 23] = [
-    Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, ResetConnections,
-    SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe, Remove, Drain,
-    FalseAlarm, JumpWallClock, JumpMonotonicClock,
+const ALL: [Fault; 24] = [
+    Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, Defect,
+    ResetConnections, SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe,
+    Remove, Drain, FalseAlarm, JumpWallClock, JumpMonotonicClock,
 ];
 
 type Repair = Box<dyn FnOnce(&mut World)>;
@@ -147,7 +149,7 @@ impl Faults {
 
         let disk = world.machine(node).disk.clone();
         let start: Repair = Box::new(move |world| world.start(node));
-        let heal_network: Repair = Box::new(|world| world.network.heal());
+
         let repair: Repair = match fault {
             Kill => {
                 world.kill(node);
@@ -183,9 +185,11 @@ impl Faults {
                 })
             }
             Isolate | Partition | BlockLinks | Mute => {
-                cut_links(fault, node, others, world);
-                heal_network
+                let links = links_to_cut(fault, node, others, &mut world.rng);
+                world.cut(&links);
+                Box::new(move |world| world.mend(&links))
             }
+            Defect => return self.defect(node, others, world),
             ResetConnections => {
                 let some = others.into_iter().filter(|_| world.rng.bool());
                 return some.for_each(|other| world.network.break_connection(node, other));
@@ -246,6 +250,24 @@ impl Faults {
         self.repairs.push((NOW.get() + lasts, repair));
     }
 
+    /// The defector has forgotten its seals, and would give a deposed owner its third confirmation.
+    fn defect(&mut self, node: NodeId, mut others: Vec<NodeId>, world: &mut World) {
+        world.rng.shuffle(&mut others);
+        let (friend, defector) = (others[0], others[1]);
+        let before = between(&[node, friend], &others[1..]);
+        let after = between(&[node, friend, defector], &others[2..]);
+        world.cut(&before);
+        let (at, mended) = (NOW.get() + Duration::from_millis(world.rng.u64(600..2000)), after.clone());
+        let change_sides = move |world: &mut World| {
+            world.kill(defector);
+            world.cut(&after);
+            world.mend(&before);
+            world.start(defector);
+        };
+        self.repairs.push((at, Box::new(change_sides)));
+        self.repairs.push((at + Duration::from_secs(1), Box::new(move |world| world.mend(&mended))));
+    }
+
     /// The node may well be running still. `run` repeats the command until it has taken effect.
     fn remove(&mut self, node: NodeId, world: &mut World) {
         if world.nodes().len() - self.removed.len() > lg_control::MIN_NODES && !self.removed.contains(&node) {
@@ -261,23 +283,17 @@ fn set_stopped(world: &mut World, node: NodeId, is_stopped: bool) {
     world.process(node).into_iter().for_each(|process| process.is_stopped = is_stopped);
 }
 
-fn cut_links(fault: Fault, node: NodeId, mut others: Vec<NodeId>, world: &mut World) {
-    let World { network, rng, .. } = world;
+fn links_to_cut(fault: Fault, node: NodeId, mut others: Vec<NodeId>, rng: &mut fastrand::Rng) -> Vec<Link> {
     rng.shuffle(&mut others);
     let (near, far) = others.split_at(rng.usize(1..others.len()));
     match fault {
-        Isolate => network.partition(&[node], &others),
-        Mute => others.iter().for_each(|&other| network.block(node, other)),
-        Partition => {
-            tracing::info!("it keeps {near:?}");
-            network.partition(&[&[node], near].concat(), far);
-        }
-        _ => {
-            for &other in near {
-                let (from, to) = if rng.bool() { (node, other) } else { (other, node) };
-                tracing::info!("nothing gets from {from} to {to}");
-                network.block(from, to);
-            }
-        }
+        Isolate => between(&[node], &others),
+        Mute => others.iter().map(|&other| (node, other)).collect(),
+        Partition => between(&[&[node], near].concat(), far),
+        _ => near.iter().map(|&other| if rng.bool() { (node, other) } else { (other, node) }).collect(),
     }
+}
+
+fn between(one: &[NodeId], other: &[NodeId]) -> Vec<Link> {
+    one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)])).collect()
 }

@@ -46,7 +46,7 @@ pub struct Op {
     /// The rows it was shown. For a write, those that it changes.
     pub seen: Vec<Register>,
     pub token: Option<Token>,
-    /// `None` if its node died first.
+    /// `None` if its client hung up, or its node died.
     pub ended: Option<(Moment, Result<()>)>,
 }
 

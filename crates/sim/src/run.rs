@@ -14,13 +14,12 @@ use crate::faults::{Fault, Faults};
 use crate::history::{Op, OpId};
 use crate::node::Services;
 use crate::trace::{ALARMS, NOW};
-use crate::workload::{self, Workload};
+use crate::workload::{self, Temper, Workload};
 use crate::world::World;
 
 /// How long a healed cluster may take over each step towards full health.
 const PATIENCE: Duration = Duration::from_secs(40);
 const RETRY: Duration = Duration::from_millis(200);
-const CLIENTS_PER_NODE: usize = 2;
 
 pub struct Report {
     pub violations: Vec<Violation>,
@@ -119,9 +118,10 @@ impl Run {
             .process(node)
             .is_some_and(|process| process.has_joined() && !std::mem::replace(&mut process.has_clients, true))
         {
-            for _ in 0..CLIENTS_PER_NODE {
+            for temper in [Temper::Patient, Temper::Impatient, Temper::Reader] {
                 let seed = self.world.rng.u64(..);
-                self.clients.extend(self.world.spawn(node, |services| workload.client(services, seed).run()));
+                self.clients
+                    .extend(self.world.spawn(node, |services| workload.client(services, seed).run(temper)));
             }
         }
     }
@@ -166,8 +166,7 @@ impl Run {
         F: Future<Output = Result<T, String>> + Send + 'static,
     {
         let (deadline, members) = (NOW.get() + PATIENCE, self.members());
-        let (mut attempt, mut retry_at, mut why) =
-            (None::<JoinHandle<_>>, NOW.get(), "no node has joined".to_owned());
+        let (mut attempt, mut retry_at, mut why) = (None::<JoinHandle<_>>, NOW.get(), "no answer".to_owned());
         loop {
             match attempt.take_if(|attempt| attempt.is_finished()).and_then(FutureExt::now_or_never) {
                 Some(Ok(Ok(value))) => return Ok(value),

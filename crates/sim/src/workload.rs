@@ -11,7 +11,7 @@ use lg_tablet::protocol::PlanScan;
 use lg_txn::{Isolation, LeaseName, Locking, Reading, Session, Table, Terms, Wait};
 use lg_types::{Error, KeyRange, Mode, Result, TableId, Token};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::history::{History, Kind, OpId};
 use crate::node::Services;
@@ -44,6 +44,16 @@ struct Lease {
     token: Token,
     /// Those that it covers wherever they are.
     registers: Vec<i64>,
+}
+
+/// A node that is cut off soon has its patient clients stuck. The others go on asking it, which is
+/// how a deposed owner gets the chance to answer.
+#[derive(Clone, Copy)]
+pub enum Temper {
+    Patient,
+    /// Hangs up on a slow operation, wherever that has got to.
+    Impatient,
+    Reader,
 }
 
 pub struct Client {
@@ -91,22 +101,30 @@ impl Workload {
 }
 
 impl Client {
-    pub async fn run(mut self) {
+    pub async fn run(mut self, temper: Temper) {
         while !self.workload.is_over() {
             self.session = self.services.gateway.session(ROLE);
-            let (one, fixed) = (self.register(), self.fixed_register());
-            match self.rng.u8(..20) {
-                0..=5 => {
-                    let several = self.with_others(one);
-                    self.transfer(&several, None, None).await;
-                }
-                6..=9 => self.apply(fixed, None).await,
-                10..=11 => self.read(one, None).await,
-                12..=13 => drop(self.snapshot().await),
-                14..=17 => self.lease().await,
-                _ => self.borrow().await,
+            let (register, limit) = (self.register(), Duration::from_millis(self.rng.u64(200..1000)));
+            match temper {
+                Temper::Patient => self.do_something().await,
+                Temper::Impatient => drop(timeout(limit, self.do_something()).await),
+                Temper::Reader => drop(timeout(limit / 4, self.read(register, None)).await),
             }
             self.rest(self.workload.rest).await;
+        }
+    }
+
+    async fn do_something(&mut self) {
+        let (one, fixed) = (self.register(), self.fixed_register());
+        match self.rng.u8(..18) {
+            0..=5 => {
+                let several = self.with_others(one);
+                self.transfer(&several, None, None).await;
+            }
+            6..=9 => self.apply(fixed, None).await,
+            10..=11 => drop(self.snapshot().await),
+            12..=15 => self.lease().await,
+            _ => self.borrow().await,
         }
     }
 

@@ -20,11 +20,16 @@ use crate::trace::{NODE, NOW};
 /// Some day in 2027.
 const START: Duration = Duration::from_secs(1_800_000_000);
 
+/// From one node to another.
+pub type Link = (NodeId, NodeId);
+
 pub struct World {
     pub rng: fastrand::Rng,
     pub network: MemoryNetwork,
     pub sizes: Sizes,
     machines: Vec<Machine>,
+    /// Once for each fault that cuts it.
+    cut: Vec<Link>,
     /// How long each turn lasts.
     tick: Duration,
     /// Nodes that start get a wall clock that is wrong by up to this much.
@@ -54,7 +59,7 @@ impl World {
         let machines =
             (0..sizes.nodes).map(|_| Machine { disk: MemoryDisk::new(rng.u64(..)), process: None }).collect();
         let tick = Duration::from_millis(rng.u64(1..=3));
-        World { rng, network, sizes, machines, tick, skew: Duration::ZERO }
+        World { rng, network, sizes, machines, cut: Vec::new(), tick, skew: Duration::ZERO }
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -107,6 +112,23 @@ impl World {
     pub fn cut_power(&mut self, node: NodeId) {
         self.kill(node);
         self.machine(node).disk.crash();
+    }
+
+    pub fn cut(&mut self, links: &[Link]) {
+        tracing::info!("cutting {:?}", links.iter().map(|(from, to)| (from.0, to.0)).collect::<Vec<_>>());
+        links.iter().for_each(|&(from, to)| self.network.block(from, to));
+        self.cut.extend(links);
+    }
+
+    /// Undoes one [`World::cut`].
+    pub fn mend(&mut self, links: &[Link]) {
+        tracing::info!("mending {} links", links.len());
+        for link in links {
+            let index = self.cut.iter().position(|cut| cut == link).expect("it was cut");
+            self.cut.swap_remove(index);
+        }
+        self.network.heal();
+        self.cut.iter().for_each(|&(from, to)| self.network.block(from, to));
     }
 
     /// Runs `work` on a node that has joined.
