@@ -12,6 +12,13 @@ use crate::limit::Limit;
 /// Two full packets, less headers.
 const MIN_SHARE: u64 = 2700;
 const MAX_SHARE: u64 = 128 << 10;
+/// TCP's initial window, to which it also returns after an idle time.
+const FIRST_WINDOW: u64 = 14_000;
+const IDLE_MICROS: u64 = 200_000;
+/// A flow that queues this much longer than the typical one is held back on its own.
+const OUTLIER_MICROS: u64 = 4000;
+/// Timers can be this late, so shares that are this overdue may leave together.
+const CATCH_UP_MICROS: u64 = 1500;
 /// A flow that makes no progress for this long, beyond its travel time, is written off.
 const STALL_MICROS: u64 = 20_000;
 
@@ -23,6 +30,20 @@ pub(crate) struct Budget {
     /// Flows that want more, in order of turn: ordinary ones, then urgent ones.
     waiting: [VecDeque<NodeId>; 2],
     turns: u64,
+    /// When the shares given so far would have left, if the limit were spread over a round trip.
+    pace: u64,
+    /// There is room, but the next share is not due yet.
+    pub is_early: bool,
+}
+
+/// A flow's counters, and the delays of its path in microseconds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct News {
+    pub wanted: u64,
+    pub arrived: u64,
+    pub urgent: bool,
+    pub queueing: u64,
+    pub round_trip: u64,
 }
 
 #[derive(Default)]
@@ -31,6 +52,8 @@ struct Flow {
     allowed: u64,
     arrived: u64,
     urgent: bool,
+    /// The most that this flow alone may have in flight.
+    window: u64,
     /// This flow's part of `in_flight`.
     charged: u64,
     progress_at: u64,
@@ -41,18 +64,48 @@ struct Flow {
 
 impl Flow {
     fn wants_more(&self) -> bool {
-        self.wanted > self.allowed && !self.written_off
+        self.wanted > self.allowed && !self.written_off && self.room() >= MIN_SHARE
+    }
+
+    fn outstanding(&self) -> u64 {
+        self.allowed.min(self.wanted).saturating_sub(self.arrived)
+    }
+
+    fn room(&self) -> u64 {
+        self.window.saturating_sub(self.outstanding())
+    }
+
+    /// The limit follows the typical peer. On a path that is slower than the rest, such as a lossy one,
+    /// bytes would pile up in the socket, ahead of renewals, and hold the budget too.
+    fn fit_window(&mut self, arrived: u64, queueing: u64, limit: &Limit) {
+        let excess = queueing.saturating_sub(limit.queueing.saturating_add(OUTLIER_MICROS)) as f64;
+        self.window = if excess > 0.0 {
+            let part_queued = excess / (excess + limit.round_trip as f64);
+            self.window.min(self.outstanding()).saturating_sub((arrived as f64 * part_queued / 2.0) as u64)
+        } else {
+            // Slower than TCP's own window grows, and only while it is in use.
+            self.window.saturating_add(arrived / 2).min(self.window.max(self.outstanding().saturating_mul(2)))
+        }
+        .max(2 * MIN_SHARE);
     }
 }
 
 impl Budget {
     /// Records a flow's counters. `wanted` may fall, when a stream is cancelled.
-    pub fn update(&mut self, peer: NodeId, wanted: u64, arrived: u64, urgent: bool, now: u64) {
-        let flow = self.flows.entry(peer).or_default();
-        if arrived > flow.arrived || wanted <= arrived {
+    pub fn update(&mut self, peer: NodeId, news: News, now: u64) {
+        let flow = self.flows.entry(peer).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
+        if flow.wanted <= flow.arrived && now - flow.progress_at > IDLE_MICROS {
+            flow.window = FIRST_WINDOW;
+        }
+        let arrived = news.arrived.saturating_sub(flow.arrived);
+        if arrived > 0 {
+            self.limit.observe(arrived, news.queueing, news.round_trip, now);
+            flow.fit_window(arrived, news.queueing, &self.limit);
+        }
+        if arrived > 0 || news.wanted <= news.arrived {
             (flow.progress_at, flow.written_off) = (now, false);
         }
-        (flow.wanted, flow.arrived, flow.urgent) = (wanted, arrived, urgent);
+        (flow.wanted, flow.arrived, flow.urgent) = (news.wanted, news.arrived, news.urgent);
         self.settle(peer);
     }
 
@@ -68,10 +121,13 @@ impl Budget {
         let limit = self.limit.bytes();
         // Even shares keep every flow moving. One that idles between turns loses its TCP window.
         let flows = self.waiting.iter().map(VecDeque::len).sum::<usize>();
-        let share =
-            (limit / flows.max(4) as u64).min(self.limit.burst().max(8192)).clamp(MIN_SHARE, MAX_SHARE);
+        let share = (limit / flows.max(4) as u64).min(self.limit.burst()).clamp(MIN_SHARE, MAX_SHARE);
+        self.is_early = false;
         while self.is_contended() {
-            if self.in_flight > 0 && self.in_flight + share > limit {
+            let is_full = self.in_flight > 0 && self.in_flight + share > limit;
+            // On a long path the limit is many times the queue, so it must not leave in one burst.
+            self.is_early = !is_full && self.pace > now;
+            if is_full || self.is_early {
                 self.limit.was_reached();
                 break;
             }
@@ -85,7 +141,10 @@ impl Budget {
                 if flow.charged == 0 {
                     flow.progress_at = now;
                 }
-                flow.allowed = flow.wanted.min(flow.allowed.saturating_add(share));
+                let share = share.min(flow.wanted - flow.allowed).min(flow.room());
+                let spacing = share.saturating_mul(self.limit.round_trip) / limit;
+                self.pace = self.pace.max(now.saturating_sub(CATCH_UP_MICROS)).saturating_add(spacing);
+                flow.allowed += share;
                 let allowed = flow.allowed;
                 self.settle(peer);
                 return Some((peer, allowed));
@@ -113,8 +172,7 @@ impl Budget {
     /// Brings a flow's charge and its place in line up to date.
     fn settle(&mut self, peer: NodeId) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
-        let outstanding = flow.allowed.min(flow.wanted).saturating_sub(flow.arrived);
-        let charge = if flow.written_off { 0 } else { outstanding };
+        let charge = if flow.written_off { 0 } else { flow.outstanding() };
         self.in_flight = self.in_flight - flow.charged + charge;
         flow.charged = charge;
         if flow.wants_more() && !flow.waiting {
@@ -134,9 +192,13 @@ mod tests {
 
     fn with_six_senders() -> Budget {
         let mut budget = Budget::default();
-        (1..=4).for_each(|peer| budget.update(NodeId(peer), 1 << 30, 0, false, 0));
+        (1..=4).for_each(|peer| {
+            budget.update(NodeId(peer), News { wanted: 1 << 30, arrived: 0, ..News::default() }, 0)
+        });
         assert_eq!(allot_all(&mut budget, 0), [1, 2, 3, 4]);
-        (5..=6).for_each(|peer| budget.update(NodeId(peer), 1 << 30, 0, false, 0));
+        (5..=6).for_each(|peer| {
+            budget.update(NodeId(peer), News { wanted: 1 << 30, arrived: 0, ..News::default() }, 0)
+        });
         assert_eq!(allot_all(&mut budget, 0), []);
         budget
     }
@@ -144,7 +206,7 @@ mod tests {
     #[test]
     fn bytes_return_on_arrival_and_go_to_the_next_in_turn() {
         let mut budget = with_six_senders();
-        budget.update(NodeId(2), 1 << 30, 8192, false, 100);
+        budget.update(NodeId(2), News { wanted: 1 << 30, arrived: 8192, ..News::default() }, 100);
         assert_eq!(allot_all(&mut budget, 100), [1]);
     }
 
@@ -154,14 +216,14 @@ mod tests {
         budget.write_off(STALL_MICROS + 1);
         assert_eq!(allot_all(&mut budget, STALL_MICROS + 1), [5, 6, 5, 6]);
         budget.remove(NodeId(5));
-        budget.update(NodeId(1), 1 << 30, 8192, false, 30_000);
-        assert_eq!(allot_all(&mut budget, 30_000), [6, 1]);
+        budget.update(NodeId(1), News { wanted: 1 << 30, arrived: 8192, ..News::default() }, 30_000);
+        assert_eq!(allot_all(&mut budget, 30_000), [1, 1]);
     }
 
     #[test]
     fn a_cancelled_backlog_returns_its_grant() {
         let mut budget = with_six_senders();
-        budget.update(NodeId(3), 0, 0, false, 100);
+        budget.update(NodeId(3), News { wanted: 0, arrived: 0, ..News::default() }, 100);
         assert_eq!(allot_all(&mut budget, 100), [1]);
     }
 }

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::stream::Ends;
-use crate::{Lane, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Sender};
+use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Sender};
 
 pub(crate) enum Command {
     Call { to: NodeId, lane: Lane, method: u16, body: Vec<u8>, waiter: Option<Waiter> },
@@ -20,6 +20,7 @@ pub(crate) enum Command {
     Serve { method: u16, handler: Handler },
     SetAddress { node: NodeId, address: String },
     Stats(oneshot::Sender<Vec<LinkStats>>),
+    Totals(oneshot::Sender<[LaneStats; 4]>),
     Shutdown,
 }
 

@@ -41,7 +41,7 @@ impl Default for Limit {
     fn default() -> Limit {
         Limit {
             bytes: START,
-            peak_rate: 0.0,
+            peak_rate: START / 4.0 / BURST_MICROS,
             meter: (0, 0),
             queueing: 0,
             round_trip: 0,
@@ -85,7 +85,7 @@ impl Limit {
 
     /// The most that one peer should get at a time, so that its burst is short.
     pub fn burst(&self) -> u64 {
-        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 / 16.0)) as u64
+        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 / 64.0)) as u64
     }
 
     fn adjust(&mut self, now: u64) {
@@ -96,7 +96,7 @@ impl Limit {
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
 
         // Small limits aim at a longer queue, so nodes that share a link converge on equal shares.
-        let target = TARGET_MICROS * (1.0 + 2.0 * (FLOOR / self.bytes).sqrt());
+        let target = TARGET_MICROS * (1.0 + 2.0 * (FLOOR / self.bytes).sqrt()) + round_trip / 32.0;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;

@@ -19,7 +19,7 @@ use crate::frame::{self, Header, Kind, Violation};
 use crate::outbox::Outbox;
 use crate::pacing::{Budgets, Pacing};
 use crate::stream::{Delivery, Ends, cost};
-use crate::{Lane, LinkStats, MAX_MESSAGE_BYTES, NetError};
+use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError};
 
 /// How much one turn writes to one peer before the others, and new messages, get theirs.
 pub(crate) const TURN_BYTES: usize = 128 << 10;
@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub pool: Pool,
     /// For peers on other machines, then for those on this one, whose bytes never cross its link.
     pub budgets: [Budgets; 2],
+    /// By lane, the bytes sent and received on links that have ended.
+    pub past_bytes: [(u64, u64); 4],
     /// Microseconds since the transport started.
     pub now: u64,
 }
@@ -45,6 +47,7 @@ impl Shared {
             handlers: HashMap::default(),
             pool: Pool::default(),
             budgets: Default::default(),
+            past_bytes: [(0, 0); 4],
             now: 0,
         }
     }
@@ -122,6 +125,9 @@ impl Link {
     /// Fails every call and stream.
     pub fn fail(mut self, error: NetError, shared: &mut Shared) {
         self.session.alive.store(false, Relaxed);
+        for (past, lane) in shared.past_bytes.iter_mut().zip(self.lanes()) {
+            *past = (past.0 + lane.bytes_sent, past.1 + lane.bytes_received);
+        }
         self.disconnected(shared);
         self.outbox.fail_streams(&error);
         for (_, stream) in self.incoming {
@@ -367,17 +373,21 @@ impl Link {
         Tick::Nothing
     }
 
-    pub fn stats(&self, shared: &Shared) -> LinkStats {
-        let (budgets, delays) = (&shared.budgets[usize::from(self.state.nearby)], &self.state.pacing.delays);
+    pub fn lanes(&self) -> [LaneStats; 4] {
         let mut lanes = self.outbox.stats();
         lanes.iter_mut().zip(self.bytes_received).for_each(|(lane, bytes)| lane.bytes_received = bytes);
+        lanes
+    }
+
+    pub fn stats(&self, shared: &Shared) -> LinkStats {
+        let (budgets, delays) = (&shared.budgets[usize::from(self.state.nearby)], &self.state.pacing.delays);
         LinkStats {
             peer: self.session.peer,
             round_trip: Duration::from_micros(delays.round_trip()),
             network_delay: Duration::from_micros(delays.inbound),
             budget_in: budgets.inbound.limit.bytes(),
             budget_out: budgets.outbound.limit.bytes(),
-            lanes,
+            lanes: self.lanes(),
         }
     }
 }

@@ -9,7 +9,7 @@ use tokio::sync::{broadcast, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
 use crate::stream::Ends;
-use crate::{Call, Lane, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
+use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
 
 /// Cheap to clone, and usable from any thread and under any lock: its methods only queue work, and
 /// never run a handler or callback themselves.
@@ -139,6 +139,14 @@ impl Net {
     pub async fn links(&self) -> Vec<LinkStats> {
         let (sender, receiver) = oneshot::channel();
         self.send(Command::Stats(sender));
+        receiver.await.unwrap_or_default()
+    }
+
+    /// Each lane over all links, including this node's link to itself. Byte counts cover the whole run,
+    /// and the delay is the longest.
+    pub async fn totals(&self) -> [LaneStats; 4] {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Command::Totals(sender));
         receiver.await.unwrap_or_default()
     }
 

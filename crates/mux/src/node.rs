@@ -17,15 +17,17 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep};
 
 use self::handshake::{Event, Phase};
+use crate::budget::Budget;
 use crate::command::{Command, check_size};
 use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
 use crate::wire::Wire;
-use crate::{MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
+use crate::{LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
 
 /// A peer that lets this much pile up is cut off, which fails its calls and frees the memory.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 const TICK: Duration = Duration::from_secs(1);
 const WRITE_OFF_CHECK: Duration = Duration::from_millis(10);
+const NEXT_TIMER_TICK: Duration = Duration::from_micros(1);
 
 struct Node {
     id: NodeId,
@@ -61,6 +63,7 @@ struct Inputs {
     events: mpsc::UnboundedReceiver<Event>,
     tick: Option<Pin<Box<Sleep>>>,
     write_off: Option<Pin<Box<Sleep>>>,
+    pace: Option<Pin<Box<Sleep>>>,
     stopped: bool,
 }
 
@@ -88,8 +91,14 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         read_buffer: vec![0; TURN_BYTES + (32 << 10)],
         write_buffer: Vec::new(),
     };
-    let inputs =
-        Inputs { commands: command_queue, events: event_queue, tick: None, write_off: None, stopped: false };
+    let inputs = Inputs {
+        commands: command_queue,
+        events: event_queue,
+        tick: None,
+        write_off: None,
+        pace: None,
+        stopped: false,
+    };
     // A turn bounds its own work, and tokio's budget would cut it short between read and write.
     tokio::spawn(unconstrained(node.run(inputs)));
     net
@@ -153,19 +162,19 @@ impl Node {
             }
             self.allot();
         }
+        if inputs.pace.take_if(|pace| pace.as_mut().poll(cx).is_ready()).is_some() {
+            self.allot();
+        }
         self.arm_timers(inputs, cx);
     }
 
     /// Timers run only while there is something for them to do.
     fn arm_timers(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
-        let contended = self
-            .shared
-            .budgets
-            .iter()
-            .any(|both| both.inbound.is_contended() || both.outbound.is_contended());
+        let budgets = || self.shared.budgets.iter().flat_map(|both| [&both.inbound, &both.outbound]);
         let timers = [
             (&mut inputs.tick, !self.peers.is_empty(), TICK),
-            (&mut inputs.write_off, contended, WRITE_OFF_CHECK),
+            (&mut inputs.write_off, budgets().any(Budget::is_contended), WRITE_OFF_CHECK),
+            (&mut inputs.pace, budgets().any(|budget| budget.is_early), NEXT_TIMER_TICK),
         ];
         for (timer, needed, delay) in timers {
             if needed && timer.is_none() && timer.insert(Box::pin(sleep(delay))).as_mut().poll(cx).is_ready()
@@ -206,6 +215,18 @@ impl Node {
                 let mut links: Vec<_> = open.map(|peer| peer.link.stats(&self.shared)).collect();
                 links.sort_by_key(|link| link.peer);
                 let _ = reply.send(links);
+            }
+            Command::Totals(reply) => {
+                let past = |(bytes_sent, bytes_received)| LaneStats {
+                    bytes_sent,
+                    bytes_received,
+                    ..LaneStats::default()
+                };
+                let mut totals = self.shared.past_bytes.map(past);
+                for peer in self.peers.values() {
+                    totals.iter_mut().zip(peer.link.lanes()).for_each(|(total, lane)| total.add(&lane));
+                }
+                let _ = reply.send(totals);
             }
             Command::Shutdown => {}
         }

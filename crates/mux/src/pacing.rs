@@ -6,7 +6,7 @@
 
 use lg_types::NodeId;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, News};
 use crate::delay::Delays;
 use crate::frame::Report;
 
@@ -55,12 +55,8 @@ impl Pacing {
     pub fn account(&mut self, peer: NodeId, backlog: Backlog, budgets: &mut Budgets, now: u64) {
         let round_trip = self.delays.round_trip();
         let update = |budget: &mut Budget, seen: &mut (u64, u64), (wanted, arrived), urgent, queueing| {
-            if arrived > seen.1 {
-                budget.limit.observe(arrived - seen.1, queueing, round_trip, now);
-            }
-            if *seen != (wanted, arrived) {
-                *seen = (wanted, arrived);
-                budget.update(peer, wanted, arrived, urgent, now);
+            if std::mem::replace(seen, (wanted, arrived)) != (wanted, arrived) {
+                budget.update(peer, News { wanted, arrived, urgent, queueing, round_trip }, now);
             }
         };
         let inbound = (self.heard.wanted, self.received);

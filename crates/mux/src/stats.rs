@@ -32,3 +32,14 @@ pub struct LaneStats {
     /// What this node's streams may still send.
     pub credit: u64,
 }
+
+impl LaneStats {
+    pub(crate) fn add(&mut self, other: &LaneStats) {
+        self.bytes_sent += other.bytes_sent;
+        self.bytes_received += other.bytes_received;
+        self.bytes_queued += other.bytes_queued;
+        self.queue_delay = self.queue_delay.max(other.queue_delay);
+        self.streams += other.streams;
+        self.credit = self.credit.saturating_add(other.credit);
+    }
+}

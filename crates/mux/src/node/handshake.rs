@@ -194,8 +194,10 @@ impl Node {
         let Some(mut peer) = self.peers.remove(&id) else { return };
         if matches!(peer.link.state.closing, Closing::Offered | Closing::Agreed) {
             // Whatever was queued since the offer goes on a new connection.
-            peer.link.disconnected(&mut self.shared);
-            if !peer.link.is_idle() {
+            if peer.link.is_idle() {
+                peer.link.fail(NetError::Broken, &mut self.shared);
+            } else {
+                peer.link.disconnected(&mut self.shared);
                 peer.phase = self.dial(id);
                 self.peers.insert(id, peer);
             }
