@@ -19,6 +19,9 @@ pub use table::{Check, Column, Identity, Index, IndexKind, PrimaryKey, Table};
 pub const DATABASE: &str = "leasegrid";
 pub const SCHEMA: &str = "public";
 
+/// The hidden key of a table that has no primary key.
+pub const ROW_ID: &str = "leasegrid_rowid";
+
 /// PostgreSQL's name for an object's number. Each table, index, constraint, view, sequence and role has one.
 pub type Oid = u32;
 
@@ -56,8 +59,11 @@ pub struct Sequence {
     pub increment: i64,
     pub min: i64,
     pub max: i64,
-    /// How many values a node takes at a time.
+    /// How many values a session takes at a time.
     pub cache: i64,
+    /// Names the row that counts. A restart takes a new one, which begins at `first`.
+    pub counter: u64,
+    pub first: i64,
     /// The table and the column position that it is dropped with.
     pub owned_by: Option<(Oid, usize)>,
     pub access: Access,

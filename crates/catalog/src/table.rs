@@ -1,10 +1,10 @@
 //! A table with its columns, constraints and indexes.
 
-use lg_types::{Result, TableId, error};
+use lg_types::{Error, Result, TableId, error};
 use lg_value::{Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Oid};
+use crate::{Access, Oid, ROW_ID};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -93,6 +93,19 @@ impl Table {
     /// The columns that `*` stands for, with their positions.
     pub fn visible(&self) -> impl Iterator<Item = (usize, &Column)> {
         self.columns.iter().enumerate().filter(|(_, column)| !column.hidden)
+    }
+
+    /// These columns as `a, b`.
+    pub fn names(&self, columns: &[usize]) -> String {
+        columns.iter().map(|&column| self.columns[column].name.as_str()).collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn key_name(&self) -> &str {
+        self.primary_key.as_ref().map_or(ROW_ID, |key| &key.name)
+    }
+
+    pub fn no_such_constraint(&self, name: &str) -> Error {
+        error!(UNDEFINED_OBJECT, "constraint \"{name}\" of relation \"{}\" does not exist", self.name)
     }
 
     pub fn position(&self, name: &str) -> Result<usize> {

@@ -1,1 +1,26 @@
-//! The PostgreSQL protocol, the catalog and point statements.
+//! SQL on every node: sessions, the catalog, and the statements that need no query engine.
+//!
+//! A statement passes through `connection` (the protocol), `syntax` (text to a command), `plan` (a shared,
+//! cached plan), `session` (transaction blocks and retries) and `run` (rows, leases and writes). Transactions
+//! and leases themselves belong to `lg_txn`, and joins and aggregates to `lg_query`.
+
+mod activity;
+mod call;
+mod connection;
+mod ddl;
+mod heavy;
+mod plan;
+mod run;
+mod server;
+mod session;
+mod settings;
+mod statement;
+mod store;
+mod syntax;
+mod system;
+
+pub use lg_wire::Tls;
+pub use server::{Config, Server, start};
+
+/// The role that a new cluster has. Its password is one of the cluster's secrets.
+pub const ADMIN: &str = "leasegrid";

@@ -89,6 +89,10 @@ impl Session {
         !self.txn.tables.is_empty()
     }
 
+    pub fn attached_leases(&self) -> usize {
+        self.attached.len()
+    }
+
     /// Buffers a write, or a delete. The key must have been locked exclusively.
     pub fn write(&mut self, table: TableId, key: Key, row: Option<Row>) -> Result<()> {
         let size = |row: &Option<Row>| row.as_ref().map_or(0, |row| row.0.len());

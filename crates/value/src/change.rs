@@ -207,7 +207,12 @@ impl Over<'_> {
     fn duplicate(&self, constraint: &str, columns: &str) -> Result<Error> {
         let show = |&key: &usize| Ok(self.column(key)?.to_text(&self.layout.columns[key].ty, self.context()));
         let values = self.layout.key.iter().map(show).collect::<Result<Vec<_>>>()?.join(", ");
-        Ok(error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{constraint}\"")
-            .with_detail(format!("Key ({columns})=({values}) already exists.")))
+        Ok(duplicate_key(constraint, columns, &values))
     }
+}
+
+/// `columns` and `values` are each listed as `a, b`.
+pub fn duplicate_key(constraint: &str, columns: &str, values: &str) -> Error {
+    error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{constraint}\"")
+        .with_detail(format!("Key ({columns})=({values}) already exists."))
 }

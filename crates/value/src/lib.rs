@@ -22,7 +22,7 @@ mod value;
 pub use arithmetic::Arithmetic;
 pub use bigdecimal::BigDecimal;
 pub use cast::Coercion;
-pub use change::{Action, Change, ChangePlan, Conflict, Constraint, Outcome, Update, Write};
+pub use change::{Action, Change, ChangePlan, Conflict, Constraint, Outcome, Update, Write, duplicate_key};
 pub use expr::{Comparison, Env, Expr, Inputs, Kind};
 pub use function::{Function, quote_identifier, quote_literal};
 pub use layout::{Column, Layout};

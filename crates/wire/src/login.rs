@@ -38,10 +38,13 @@ impl Tls {
         }
         let certificates = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>();
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable)?;
-        let mut config = rustls::ServerConfig::builder()
-            .with_no_client_auth()
-            .with_single_cert(certificates.map_err(unusable)?, key)
-            .map_err(unusable)?;
+        let mut config =
+            rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+                .with_safe_default_protocol_versions()
+                .map_err(unusable)?
+                .with_no_client_auth()
+                .with_single_cert(certificates.map_err(unusable)?, key)
+                .map_err(unusable)?;
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         let mut scram = ScramServerAuth::new();
         scram.configure_certificate(chain.as_bytes()).map_err(unusable)?;
@@ -50,7 +53,12 @@ impl Tls {
 }
 
 pub enum Greeting {
-    Cancel { pid: u32, secret: u32 },
+    /// Keep `socket` until the cancel has been delivered.
+    Cancel {
+        pid: u32,
+        secret: u32,
+        socket: Writer,
+    },
     Login(Login),
 }
 
@@ -89,7 +97,7 @@ pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
         packet.as_ref().ok().and_then(|packet| packet.strip_prefix(&CANCEL_REQUEST.to_be_bytes()))
     {
         let mut fields = Fields(key);
-        return Ok(Greeting::Cancel { pid: fields.u32()?, secret: fields.u32()? });
+        return Ok(Greeting::Cancel { pid: fields.u32()?, secret: fields.u32()?, socket: writer });
     }
     reader.max_bytes = MAX_LOGIN_BYTES;
     let parameters = packet.and_then(|packet| parameters(&packet, &mut writer));

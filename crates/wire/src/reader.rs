@@ -91,9 +91,9 @@ impl Reader {
         }
     }
 
-    /// Whether anything at all has arrived beyond the frames taken so far.
-    pub fn is_empty(&self) -> bool {
-        self.buffer.is_empty()
+    /// Whether a Sync has arrived as the very next message.
+    pub fn sync_is_next(&self) -> bool {
+        self.buffer.first() == Some(&b'S')
     }
 }
 

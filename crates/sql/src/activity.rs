@@ -1,0 +1,276 @@
+//! What each session is doing, and how it is interrupted, from its own node or any other.
+//!
+//! A session's pid has its node in the high bits, so any node can pass a cancel on to the right one.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::task::AtomicWaker;
+use lg_mux::{Call, Lane};
+use lg_types::{Error, NodeId, Result, SqlState, error};
+use lg_wire::Reader;
+use parking_lot::Mutex;
+use ring::rand::SystemRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::server::Node;
+use crate::session::{Session, micros_since_1970};
+
+/// Sessions on one node. A superuser may use the spare ones beyond that.
+pub const MAX_CONNECTIONS: usize = 20_000;
+const SPARE_CONNECTIONS: usize = 100;
+
+/// With the node's 12 bits, a pid stays a positive 32-bit number.
+const SESSION_BITS: u32 = 19;
+
+/// How much of a statement's text is shown.
+const SHOWN_BYTES: usize = 1024;
+
+/// How long another node may take to answer a question about its sessions.
+pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Activity {
+    pub pid: u32,
+    pub secret: u32,
+    pub role: Arc<str>,
+    pub address: SocketAddr,
+    pub connected: i64,
+    doing: Mutex<Doing>,
+    cancelled: AtomicBool,
+    terminated: AtomicBool,
+    waker: AtomicWaker,
+}
+
+/// Times are in microseconds since 1970.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Doing {
+    pub application: String,
+    pub statement: Arc<str>,
+    pub statement_started: Option<i64>,
+    pub transaction_started: Option<i64>,
+    pub active: bool,
+    pub failed: bool,
+}
+
+impl Doing {
+    pub fn is_busy(&self) -> bool {
+        self.active || self.transaction_started.is_some()
+    }
+}
+
+pub fn shown(text: &str) -> &str {
+    &text[..text.floor_char_boundary(SHOWN_BYTES)]
+}
+
+impl Activity {
+    pub fn doing(&self) -> parking_lot::MutexGuard<'_, Doing> {
+        self.doing.lock()
+    }
+
+    pub fn statement(&self) -> Arc<str> {
+        self.doing().statement.clone()
+    }
+
+    /// A cancel that came between statements was meant for the last one.
+    pub fn start(&self, statement: Arc<str>) {
+        self.cancelled.store(false, SeqCst);
+        let mut doing = self.doing();
+        (doing.statement, doing.statement_started, doing.active) =
+            (statement, Some(micros_since_1970()), true);
+    }
+
+    pub fn interrupt(&self, terminate: bool) {
+        if terminate { &self.terminated } else { &self.cancelled }.store(true, SeqCst);
+        self.waker.wake();
+    }
+
+    fn interruption(&self, running: bool) -> Option<Error> {
+        if self.terminated.load(SeqCst) {
+            return Some(error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+        }
+        (running && self.cancelled.load(SeqCst))
+            .then(|| error!(QUERY_CANCELED, "canceling statement due to user request"))
+    }
+
+    /// Only a `running` statement can be cancelled.
+    pub fn interrupted(&self, running: bool) -> impl Future<Output = Error> {
+        poll_fn(move |context| {
+            self.waker.register(context.waker());
+            self.interruption(running).map_or(Poll::Pending, Poll::Ready)
+        })
+    }
+}
+
+/// Whether the connection ends with this error.
+pub fn is_fatal(error: &Error) -> bool {
+    use SqlState as S;
+    matches!(
+        error.state,
+        S::CONNECTION_FAILURE | S::ADMIN_SHUTDOWN | S::IDLE_IN_TRANSACTION_TIMEOUT | S::IDLE_SESSION_TIMEOUT
+    )
+}
+
+/// All that can end a running statement: a cancel, its timeout, and the client's going away.
+pub struct Watch<'a> {
+    pub reader: &'a mut Reader,
+    pub activity: &'a Activity,
+    pub deadline: Option<Instant>,
+}
+
+fn timed_out() -> Error {
+    error!(QUERY_CANCELED, "canceling statement due to statement timeout")
+}
+
+/// A cancel or a timeout.
+pub async fn cancelled(activity: &Activity, deadline: Option<Instant>) -> Error {
+    let Some(deadline) = deadline else { return activity.interrupted(true).await };
+    tokio::select! {
+        biased;
+        cause = activity.interrupted(true) => cause,
+        () = Box::pin(sleep_until(deadline)) => timed_out(),
+    }
+}
+
+impl Watch<'_> {
+    pub async fn tripped(&mut self) -> Error {
+        tokio::select! {
+            biased;
+            cause = cancelled(self.activity, self.deadline) => cause,
+            cause = self.reader.closed() => cause,
+        }
+    }
+
+    /// Drops `work` if the statement must end first.
+    pub async fn over<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            result = work => result,
+            cause = self.tripped() => Err(cause),
+        }
+    }
+
+    /// For a loop whose work is always ready.
+    pub fn check(&self) -> Result<()> {
+        let late = || self.deadline.filter(|deadline| *deadline <= Instant::now()).map(|_| timed_out());
+        self.activity.interruption(true).or_else(late).map_or(Ok(()), Err)
+    }
+}
+
+/// One node's sessions.
+#[derive(Default)]
+pub struct Sessions(Mutex<(BTreeMap<u32, Arc<Activity>>, u32)>);
+
+impl Sessions {
+    pub fn add(
+        &self,
+        node: NodeId,
+        role: &str,
+        superuser: bool,
+        address: SocketAddr,
+    ) -> Result<Arc<Activity>> {
+        let secret = ring::rand::generate(&SystemRandom::new())
+            .map_err(|_| Error::internal("the system gave no randomness"))?;
+        let (all, last) = &mut *self.0.lock();
+        if all.len() >= MAX_CONNECTIONS + if superuser { SPARE_CONNECTIONS } else { 0 } {
+            return Err(error!(TOO_MANY_CONNECTIONS, "this node already has {} connections", all.len()));
+        }
+        let pid = loop {
+            *last = (*last + 1) % (1 << SESSION_BITS);
+            let pid = u32::from(node.0) << SESSION_BITS | *last;
+            if !all.contains_key(&pid) {
+                break pid;
+            }
+        };
+        let (doing, cancelled, terminated, waker) = Default::default();
+        let (secret, connected) = (u32::from_be_bytes(secret.expose()), micros_since_1970());
+        let activity = Arc::new(Activity {
+            pid,
+            secret,
+            role: role.into(),
+            address,
+            connected,
+            doing,
+            cancelled,
+            terminated,
+            waker,
+        });
+        all.insert(pid, activity.clone());
+        Ok(activity)
+    }
+
+    pub fn remove(&self, pid: u32) {
+        self.0.lock().0.remove(&pid);
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.lock().0.len()
+    }
+
+    pub fn all(&self) -> Vec<Arc<Activity>> {
+        self.0.lock().0.values().cloned().collect()
+    }
+
+    /// Whether there is such a session.
+    pub fn signal(&self, signal: &Signal) -> Result<bool> {
+        let Some(target) = self.0.lock().0.get(&signal.pid).cloned() else { return Ok(false) };
+        match &signal.from {
+            Sender::Client { secret } if *secret == target.secret => {}
+            Sender::Role { name, superuser } if *superuser || **name == *target.role => {}
+            _ => {
+                return Err(error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "permission denied to signal another role's session"
+                ));
+            }
+        }
+        target.interrupt(signal.terminate);
+        Ok(true)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Signal {
+    pub pid: u32,
+    pub terminate: bool,
+    pub from: Sender,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Sender {
+    Client { secret: u32 },
+    Role { name: String, superuser: bool },
+}
+
+impl Call for Signal {
+    const METHOD: u16 = 0x700;
+    type Reply = Result<bool>;
+}
+
+impl Signal {
+    pub async fn send(&self, node: &Node) -> Result<bool> {
+        let target = NodeId((self.pid >> SESSION_BITS) as u16);
+        if !node.control.map().nodes.contains_key(&target) {
+            return Ok(false);
+        }
+        match timeout(PEER_TIMEOUT, node.net.call(target, Lane::Commit, self)).await {
+            Ok(Ok(answer)) => answer,
+            _ => Err(error!(SYSTEM_ERROR, "node {target}, which has that session, did not answer")),
+        }
+    }
+}
+
+impl Session {
+    pub async fn signal_backend(&mut self, pid: i64, terminate: bool) -> Result<bool> {
+        let Ok(pid) = u32::try_from(pid) else { return Ok(false) };
+        let from =
+            Sender::Role { name: self.role.to_string(), superuser: self.catalog().is_superuser(&self.role) };
+        Signal { pid, terminate, from }.send(&self.node).await
+    }
+}

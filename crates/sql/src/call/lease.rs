@@ -1,0 +1,276 @@
+//! The `lease_*` functions: from SQL arguments to keys and terms. The gateway keeps the rules.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_catalog::{Catalog, Privilege, Table};
+use lg_txn::{LeaseName, Terms};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, Timestamp, Token, error};
+use lg_value::typing::Typer;
+use lg_value::{Coercion, Expr, Kind, Type, Value, key};
+
+use super::{Call, Request, TERMS};
+use crate::run::MAX_KEY_BYTES;
+use crate::session::Session;
+use crate::syntax::relation_in_text;
+
+const DEFAULT_TTL: Duration = Duration::from_secs(3);
+const DEFAULT_WAIT: Duration = Duration::from_secs(5);
+
+/// The longest term, and the longest wait. A forgotten lease should not outlast the night.
+const MAX_TIME: Duration = Duration::from_secs(24 * 3600);
+
+/// Each lease's name is logged with it.
+const MAX_NAME_BYTES: usize = 256;
+
+/// The types of a table's key, if `table` is a literal that names one.
+pub(super) fn key_types(catalog: &Catalog, table: &Expr) -> Option<Vec<Type>> {
+    let Kind::Const(Value::Text(name)) = &table.kind else { return None };
+    let table = catalog.tables.get(&*relation_in_text(name).ok()?)?;
+    Some(table.key.iter().map(|&column| table.columns[column].ty.base()).collect())
+}
+
+/// Gives an untyped parameter the key's type, so that a driver knows how to send it. The value is converted
+/// when the call is made, since the table may be a parameter too.
+pub(super) fn bind_key(typer: &mut Typer, key: Expr, types: &[Type]) -> Result<Expr> {
+    let mut typed = |part: Expr, ty: Option<&Type>| match (&part.kind, &part.ty, ty) {
+        (Kind::Param(_), Type::Unknown, Some(ty)) => typer.coerce(part, ty, Coercion::Implicit),
+        _ => typer.settle(part),
+    };
+    if !matches!((&key.kind, &key.ty), (Kind::List, Type::Record(_))) {
+        return typed(key, types.first());
+    }
+    let parts = key
+        .args
+        .into_iter()
+        .enumerate()
+        .map(|(at, part)| typed(part, types.get(at)))
+        .collect::<Result<Vec<_>>>()?;
+    Ok(Expr::new(Kind::List, Type::Record(parts.iter().map(|part| part.ty.clone()).collect()), parts))
+}
+
+fn null_argument(name: &str) -> Error {
+    error!(NULL_NOT_ALLOWED, "a lease's {name} must not be NULL")
+}
+
+fn token(value: &Value) -> Result<Token> {
+    match *value {
+        Value::Int(token @ 1..) => Ok(Token(token as u64)),
+        Value::Int(other) => {
+            Err(error!(INVALID_PARAMETER_VALUE, "{other} is not a token: tokens are positive"))
+        }
+        _ => Err(null_argument("token")),
+    }
+}
+
+fn time(value: &Value, name: &str, least: Duration) -> Result<Option<Duration>> {
+    let Value::Interval(interval) = value else { return Ok(None) };
+    let time = u64::try_from(interval.span())
+        .ok()
+        .map(Duration::from_micros)
+        .filter(|time| (least..=MAX_TIME).contains(time));
+    time.map(Some)
+        .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "{name} must be between {least:?} and 24 hours"))
+}
+
+impl Request {
+    /// The key in argument `place`, and whether it is whole rather than a prefix.
+    fn key(&self, table: &Table, place: usize) -> Result<(Key, bool)> {
+        let (parts, types) = match (&self.args[place], &self.key_types[place - 1]) {
+            (Value::Array(parts), Type::Record(types)) => (&parts[..], &types[..]),
+            (part, ty) => (std::slice::from_ref(part), std::slice::from_ref(ty)),
+        };
+        if parts.is_empty() || parts.len() > table.key.len() {
+            let (name, key) = (&table.name, table.names(&table.key));
+            return Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "the key of \"{name}\" is ({key}), but {} values were given",
+                parts.len()
+            ));
+        }
+        let convert = |((part, from), &column): ((&Value, &Type), &usize)| {
+            let to = table.columns[column].ty.base();
+            let how = if from.is_string() { Coercion::Explicit } else { Coercion::Assignment };
+            match part {
+                Value::Null => Err(null_argument("key")),
+                Value::Int(_) if to == Type::Int8 => Ok(part.clone()),
+                Value::Float(_) | Value::Numeric(_) if to.is_integer() => {
+                    let rounded = part.clone().cast(from, &to, how, &self.context)?;
+                    let whole =
+                        rounded.clone().cast(&to, &from.base(), how, &self.context)?.compare(part).is_eq();
+                    if whole {
+                        Ok(rounded)
+                    } else {
+                        Err(error!(INVALID_PARAMETER_VALUE, "a key of type {to} has no fraction"))
+                    }
+                }
+                _ => part.clone().cast(from, &to, how, &self.context),
+            }
+        };
+        let key =
+            key::encode(&parts.iter().zip(types).zip(&table.key).map(convert).collect::<Result<Vec<_>>>()?);
+        if key.len() > MAX_KEY_BYTES {
+            return Err(error!(
+                LIMIT_EXCEEDED,
+                "a key of {} bytes is over the limit of {MAX_KEY_BYTES}",
+                key.len()
+            ));
+        }
+        Ok((key, parts.len() == table.key.len()))
+    }
+
+    fn span(&self, table: &Table) -> Result<Span> {
+        Ok(match self.key(table, 1)? {
+            (start, _)
+                if matches!(self.call, Call::AcquireRange | Call::TryAcquireRange | Call::RevokeRange) =>
+            {
+                Span::Range(KeyRange { start, end: Some(self.key(table, 2)?.0) })
+            }
+            (key, true) => Span::Key(key),
+            (prefix, false) => Span::Range(KeyRange::with_prefix(prefix)),
+        })
+    }
+
+    fn is_try(&self) -> bool {
+        matches!(self.call, Call::TryAcquire | Call::TryAcquireRange)
+    }
+
+    fn terms(&self) -> Result<Terms> {
+        let Some([mode, ttl, wait, attach, name]) = self.args.last_chunk::<TERMS>() else {
+            return Err(Error::internal("an acquire has no terms"));
+        };
+        let mode = match mode.as_str().unwrap_or("exclusive") {
+            mode if mode.eq_ignore_ascii_case("exclusive") => Mode::Exclusive,
+            mode if mode.eq_ignore_ascii_case("shared") => Mode::Shared,
+            other => {
+                return Err(error!(
+                    INVALID_PARAMETER_VALUE,
+                    "mode must be 'exclusive' or 'shared', not '{other}'"
+                ));
+            }
+        };
+        if name.as_str().is_some_and(|name| name.len() > MAX_NAME_BYTES) {
+            return Err(error!(LIMIT_EXCEEDED, "request_id can be at most {MAX_NAME_BYTES} bytes"));
+        }
+        Ok(Terms {
+            mode,
+            ttl: time(ttl, "ttl", Duration::from_millis(1))?.unwrap_or(DEFAULT_TTL),
+            wait: time(wait, "wait", Duration::ZERO)?.unwrap_or(if self.is_try() {
+                Duration::ZERO
+            } else {
+                DEFAULT_WAIT
+            }),
+            attach: attach.as_bool().unwrap_or(true),
+            name: name.as_str().map(str::to_owned),
+        })
+    }
+}
+
+impl Session {
+    /// Leasing takes the right to update, since even a shared lease holds writers up.
+    async fn leased_table(&mut self, name: &Value, privilege: Option<Privilege>) -> Result<Arc<Table>> {
+        let name = relation_in_text(name.as_str().ok_or_else(|| null_argument("table"))?)?;
+        let role = self.role.clone();
+        let find = |catalog: &Catalog| {
+            let table = catalog.table(&name)?.clone();
+            privilege
+                .map_or(Ok(()), |privilege| catalog.check_privilege(&role, &name, privilege))
+                .map(|()| table)
+        };
+        let table = self.in_catalog(find).await?;
+        if table.primary_key.is_none() {
+            return Err(error!(NOT_IN_PREREQUISITE_STATE, "table \"{name}\" has no primary key to lease by"));
+        }
+        Ok(table)
+    }
+
+    pub(super) async fn acquire_one(&mut self, request: &Request) -> Result<Value> {
+        match self.acquire_all(std::slice::from_ref(request)).await {
+            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && request.is_try() => Ok(Value::Null),
+            tokens => Ok(tokens?.pop().unwrap_or(Value::Null)),
+        }
+    }
+
+    /// Acquires all of these leases or none, and returns their tokens.
+    pub async fn acquire_all(&mut self, requests: &[Request]) -> Result<Vec<Value>> {
+        let Some(first) = requests.first() else { return Ok(Vec::new()) };
+        self.check_writable("lease_acquire()")?;
+        let alike = |other: &Request| {
+            other.args[0] == first.args[0] && other.args.last_chunk::<TERMS>() == first.args.last_chunk()
+        };
+        if !requests[1..].iter().all(alike) {
+            return Err(Error::unsupported(
+                "acquiring leases with different tables or terms in one statement",
+            ));
+        }
+        let table = self.leased_table(&first.args[0], Some(Privilege::Update)).await?;
+        let spans = requests.iter().map(|request| request.span(&table)).collect::<Result<_>>()?;
+        let tokens =
+            self.txn.acquire(lg_txn::Table::new(table.id, table.version), spans, &first.terms()?).await?;
+        self.progress.acted = true;
+        Ok(tokens.into_iter().map(|token| Value::Int(token.0 as i64)).collect())
+    }
+
+    /// Renews, releases or uses.
+    pub(super) async fn act_on_lease(&mut self, request: &Request) -> Result<Value> {
+        let name = match &request.args[..] {
+            [] => None,
+            [own] => Some(LeaseName::Token(token(own)?)),
+            [table, .., own] => {
+                let table = self.leased_table(table, None).await?;
+                Some(LeaseName::Keyed(table.id, request.key(&table, 1)?.0, token(own)?))
+            }
+        };
+        self.progress.acted = true;
+        match (request.call, name) {
+            (Call::Renew, Some(name)) => self.txn.renew(name).await.map(|()| Value::Bool(true)),
+            (Call::Release, Some(name)) => self.txn.release(name).await.map(Value::Bool),
+            (Call::Renew, None) => {
+                self.on_all_leases().await.renew_all().await.map(|count| Value::Int(count as i64))
+            }
+            (Call::Release, None) => {
+                self.on_all_leases().await.release_all().await.map(|count| Value::Int(count as i64))
+            }
+            (_, Some(LeaseName::Keyed(table, key, token))) => {
+                if self.progress.alone {
+                    self.warn(error!(
+                        NO_ACTIVE_TRANSACTION,
+                        "lease_use() lasts for one transaction: use it after BEGIN"
+                    ));
+                }
+                self.txn.use_lease(table, key, token).await.map(|()| Value::Bool(true))
+            }
+            _ => Err(Error::internal("lease_use() names no lease")),
+        }
+    }
+
+    async fn on_all_leases(&mut self) -> &mut lg_txn::Session {
+        self.lane.heavy_if_rows(self.txn.attached_leases() / 4).await;
+        &mut self.txn
+    }
+
+    /// Reads the clock that tokens come from, after lifting it to `floor`, as a restore must.
+    pub(super) fn raise_clock(&self, floor: i64) -> Result<i64> {
+        let (clock, floor) = (&self.node.host.clock, Timestamp(floor.max(0) as u64));
+        if !self.catalog().is_superuser(&self.role) {
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may call leasegrid_clock()"));
+        } else if floor > clock.now().plus(365 * MAX_TIME) {
+            return Err(error!(INVALID_PARAMETER_VALUE, "{floor} is more than a year ahead of the clock"));
+        }
+        clock.observe(floor);
+        Ok(clock.now().0 as i64)
+    }
+
+    pub(super) async fn revoke(&mut self, request: &Request) -> Result<Value> {
+        self.check_writable("lease_revoke()")?;
+        let table = self.leased_table(&request.args[0], None).await?;
+        if !self.catalog().acts_as(&self.role, &table.access.owner) {
+            return Err(error!(
+                INSUFFICIENT_PRIVILEGE,
+                "only a superuser or the owner of \"{}\" may revoke its leases", table.name
+            ));
+        }
+        self.progress.acted = true;
+        self.txn.revoke(table.id, request.span(&table)?).await.map(Value::Bool)
+    }
+}

@@ -1,0 +1,81 @@
+//! `pg_current_xact_id` and `pg_xact_status`: how a client learns the fate of a commit that gave no answer.
+//!
+//! A transaction that asks for its id leases a row with that number, and writes it when it commits. While
+//! the lease stands it is in progress. Once the lease is gone it can no longer commit, so whether the row
+//! exists is final.
+
+use std::time::Duration;
+
+use lg_txn::{Locking, Reading, Wait};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, Timestamp, error};
+use lg_value::Value;
+
+use crate::server::Node;
+use crate::session::Session;
+use crate::store::{self, Section};
+
+/// How long a transaction's fate can be asked, from when it took its id.
+const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
+
+/// Rows are kept this much longer, in case the node that removes them has a fast clock.
+const MARGIN: Duration = Duration::from_secs(3600);
+
+/// Each id has one chance in this many of starting a sweep, which removes up to ten times as many rows.
+const SWEEP_EVERY: u64 = 100;
+
+fn key(id: u64) -> lg_types::Key {
+    store::numbered_row(Section::Commits, id, 0).0
+}
+
+impl Session {
+    pub(super) async fn transaction_id(&mut self) -> Result<i64> {
+        if let Some(id) = self.transaction.id {
+            return Ok(id);
+        }
+        self.node.store.initialize().await?;
+        let id = self.node.host.clock.now().0;
+        self.txn.lock(store::TABLE, vec![Span::Key(key(id))], Locking::without_rows(Mode::Exclusive)).await?;
+        if self.node.host.random().is_multiple_of(SWEEP_EVERY) {
+            let node = self.node.clone();
+            tokio::spawn(async move { sweep(&node).await });
+        }
+        self.progress.acted = true;
+        Ok(*self.transaction.id.insert(id as i64))
+    }
+
+    /// Done only at the commit, where no savepoint can undo it.
+    pub fn record_commit(&mut self, id: i64) -> Result<()> {
+        let (key, row) = store::numbered_row(Section::Commits, id as u64, 0);
+        self.txn.write(store::TABLE.id, key, Some(row))
+    }
+
+    pub(super) async fn transaction_status(&mut self, id: i64) -> Result<Value> {
+        let (now, given) = (self.node.host.clock.now(), Timestamp(id.max(0) as u64));
+        if given > now.plus(MARGIN) {
+            return Err(error!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future"));
+        } else if given < now.minus(REMEMBERED) {
+            return Ok(Value::Null);
+        }
+        let mut apart = self.node.gateway.session(&self.role);
+        let locking = Locking::new(Mode::Shared, Wait::For(Duration::ZERO));
+        let status = match apart.lock(store::TABLE, vec![Span::Key(key(given.0))], locking).await {
+            Ok(locked) if locked.rows.is_empty() => "aborted",
+            Ok(_) => "committed",
+            Err(held) if held.state == SqlState::LOCK_NOT_AVAILABLE => "in progress",
+            Err(error) => return Err(error),
+        };
+        Ok(Value::Text(status.into()))
+    }
+}
+
+async fn sweep(node: &Node) -> Result<()> {
+    let old = KeyRange { start: key(0), end: Some(key(node.host.clock.now().minus(REMEMBERED + MARGIN).0)) };
+    let mut txn = node.gateway.session(crate::ADMIN);
+    let reading = Reading { limit: Some(10 * SWEEP_EVERY as usize), ..Reading::default() };
+    let rows = txn.scan(store::TABLE, vec![Span::Range(old)], reading).await?.all().await?;
+    let spans = rows.into_iter().map(|(key, _)| Span::Key(key)).collect();
+    for (key, _) in txn.lock(store::TABLE, spans, Locking::new(Mode::Exclusive, Wait::Skip)).await?.rows {
+        txn.write(store::TABLE.id, key, None)?;
+    }
+    txn.commit().await
+}

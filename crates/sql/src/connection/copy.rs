@@ -1,0 +1,121 @@
+//! `COPY` to and from the client. Rows that come in are inserted like any others, in the same transaction.
+
+use lg_copy::{Direction, Format, Options};
+use lg_types::{Result, error};
+use lg_wire::{Frame, Message, framed};
+
+use super::{Connection, patiently, watch};
+use crate::activity::{Watch, cancelled};
+use crate::run::{Arguments, Count, Output};
+use crate::statement::Bound;
+use crate::syntax::CopyOption;
+
+/// Enough to keep several owners busy with one round of leases.
+const BATCH_ROWS: usize = 8192;
+
+/// One message can hold far more than a batch.
+const CHUNK_BYTES: usize = 64 << 10;
+
+impl Connection {
+    pub(super) async fn copy_in(
+        &mut self,
+        table: &str,
+        columns: &[String],
+        options: &[CopyOption],
+    ) -> Result<Output> {
+        self.session.transaction.check_not_failed()?;
+        // Its rows cannot be asked for again, so it must not start from an old plan.
+        watch!(self).over(self.session.node.store.refresh()).await?;
+        self.session.begin_write("COPY FROM").await?;
+        let (insert, columns) =
+            self.session.planner(&self.session.catalog(), &[]).copy_from(table, columns)?;
+        let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
+        self.writer.copy_in(options.format == Format::Binary, columns.len());
+        self.flush().await?;
+        self.session.lane.heavy().await;
+        let (mut reader, arguments) =
+            (lg_copy::Reader::new(options, table, context), Arguments { params: Vec::new(), context });
+        let (mut given, mut given_bytes, mut count, mut data) = (Vec::new(), 0, 0, bytes::Bytes::new());
+        loop {
+            if data.is_empty() {
+                match self.next_copy_data().await? {
+                    Some(frame) => data = frame.body,
+                    None => break,
+                }
+            }
+            let chunk = data.split_to(data.len().min(CHUNK_BYTES));
+            reader.feed(&chunk, &mut given)?;
+            given_bytes += chunk.len();
+            if given.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES {
+                (count, given_bytes) = (count + given.len() as u64, 0);
+                watch!(self)
+                    .over(self.session.insert_given(&insert, std::mem::take(&mut given), &arguments))
+                    .await?;
+            }
+        }
+        reader.finish(&mut given)?;
+        count += given.len() as u64;
+        watch!(self).over(self.session.insert_given(&insert, given, &arguments)).await?;
+        Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
+    }
+
+    async fn next_copy_data(&mut self) -> Result<Option<Frame>> {
+        loop {
+            let frame = match self.reader.buffered()? {
+                Some(frame) => frame,
+                None => tokio::select! {
+                    biased;
+                    cause = cancelled(&self.activity, self.deadline) => return Err(cause),
+                    frame = patiently(&self.session, self.idle.as_mut(), self.reader.next()) => frame?,
+                },
+            };
+            match frame.parse()? {
+                Message::CopyData => return Ok(Some(frame)),
+                Message::CopyDone => return Ok(None),
+                Message::CopyFail(cause) => {
+                    return Err(error!(QUERY_CANCELED, "COPY from stdin failed: {cause}"));
+                }
+                // Clients send these before they know that a statement is a COPY.
+                Message::Flush | Message::Sync => {}
+                _ => {
+                    return Err(error!(
+                        PROTOCOL_VIOLATION,
+                        "unexpected message type {} during COPY from stdin", frame.tag
+                    ));
+                }
+            }
+        }
+    }
+
+    pub(super) async fn copy_out(
+        &mut self,
+        bound: &mut Bound<'_>,
+        options: &[CopyOption],
+        last: bool,
+    ) -> Result<Output> {
+        Options::new(options, &bound.own_columns(), Direction::To)?;
+        let (mut output, columns) = (self.execute_apart(bound, last).await?, bound.own_columns());
+        let options = Options::new(options, &columns, Direction::To)?;
+        self.writer.copy_out(options.format == Format::Binary, columns.len());
+        let encoder = lg_copy::Writer::new(options, self.session.output_context());
+        // Clients expect each text row in a message of its own, and the binary header with the first row.
+        let (mut header, mut trailer) = (Vec::new(), Vec::new());
+        encoder.header(&mut header);
+        encoder.trailer(&mut trailer);
+        if trailer.is_empty() && !header.is_empty() {
+            framed(self.writer.buffer(), b'd', |out| out.append(&mut header));
+        }
+        let encode = |out: &mut Vec<u8>, row: &[_]| {
+            framed(out, b'd', |out| {
+                out.append(&mut header);
+                encoder.row(row, out);
+            });
+        };
+        let count = self.send(&mut output, None, encode).await?;
+        if !trailer.is_empty() {
+            framed(self.writer.buffer(), b'd', |out| out.extend(header.iter().chain(&trailer)));
+        }
+        self.writer.copy_done();
+        Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
+    }
+}

@@ -1,0 +1,198 @@
+//! Runs a bound statement and sends what it returns, no faster than the client reads.
+
+use lg_types::{Result, error};
+use lg_value::{Context, Value};
+use lg_wire::{Field, Formats, Writer};
+
+use super::{Connection, patiently, watch};
+use crate::activity::{Watch, cancelled};
+use crate::plan::Columns;
+use crate::run::{Count, Output};
+use crate::session::State;
+use crate::statement::{Bound, Kind, Purpose};
+use crate::syntax::Command;
+
+pub(super) fn describe(writer: &mut Writer, columns: Option<&Columns>, formats: &Formats) {
+    let Some(columns) = columns else { return writer.no_data() };
+    writer.row_description(columns.iter().enumerate().map(|(position, (name, ty))| Field {
+        name,
+        type_oid: ty.oid(),
+        type_size: ty.size(),
+        type_modifier: ty.modifier(),
+        binary: formats.is_binary(position),
+    }));
+}
+
+fn data_row(out: &mut Vec<u8>, row: &[Value], columns: &Columns, formats: &Formats, context: &Context) {
+    let values = row.iter().map(|value| (!value.is_null()).then_some(value));
+    lg_wire::data_row(out, values, |position, value, out| match &columns[position] {
+        (_, ty) if formats.is_binary(position) => value.write_binary(ty, out),
+        (_, ty) => value.write_text(ty, context, out),
+    });
+}
+
+impl Connection {
+    /// Sends up to `limit` rows, and returns the rest. With `last`, the request ends after this statement.
+    pub(super) async fn run(
+        &mut self,
+        bound: &mut Bound<'_>,
+        formats: &Formats,
+        limit: Option<u64>,
+        last: bool,
+    ) -> Result<Output> {
+        let (statement, describes) = (bound.statement.clone(), bound.simple.is_some());
+        let mut output = match &statement.kind {
+            Kind::Utility(Command::Empty) => {
+                self.writer.empty_query();
+                return Ok(Output::done(""));
+            }
+            Kind::Utility(Command::Fetch { name, count, skip }) => {
+                Box::pin(self.fetch(name, *count, *skip, (!describes).then_some(formats))).await?
+            }
+            Kind::Utility(Command::CopyFrom { table, columns, options }) => {
+                Box::pin(self.copy_in(table, columns, options)).await?
+            }
+            Kind::Utility(Command::Execute { name, arguments }) => {
+                let mut named = watch!(self).over(Box::pin(self.session.bind_named(name, arguments))).await?;
+                bound.statement = named.statement.clone();
+                self.execute_apart(&mut named, last).await?
+            }
+            Kind::Planned(planning) if let Purpose::Declare { name, binary, hold } = &planning.purpose => {
+                if !hold && last {
+                    self.session.check_in_block("DECLARE CURSOR")?;
+                }
+                let state = State::Running(self.execute_apart(bound, false).await?);
+                self.session.portals.open(
+                    name,
+                    state,
+                    Some(bound.own_columns()),
+                    Formats::All { binary: *binary },
+                    *hold,
+                )?;
+                Output::done("DECLARE CURSOR")
+            }
+            Kind::Planned(planning) if let Purpose::Copy(options) = &planning.purpose => {
+                Box::pin(self.copy_out(bound, options, last)).await?
+            }
+            _ => self.session.execute(bound, last, &mut watch!(self)).await?,
+        };
+        let columns = bound.statement.columns.as_deref();
+        if describes && columns.is_some() {
+            describe(&mut self.writer, columns, formats);
+        }
+        self.finish(&mut output, columns, formats, limit, last).await?;
+        Ok(output)
+    }
+
+    /// For the rarer callers, which would each make the common future larger.
+    pub(super) async fn execute_apart(&mut self, bound: &mut Bound<'_>, last: bool) -> Result<Output> {
+        Box::pin(self.session.execute(bound, last, &mut watch!(self))).await
+    }
+
+    /// Sends an output's rows, then its tag, unless `limit` comes first.
+    pub(super) async fn finish(
+        &mut self,
+        output: &mut Output,
+        columns: Option<&Columns>,
+        formats: &Formats,
+        limit: Option<u64>,
+        last: bool,
+    ) -> Result<()> {
+        let (context, mut sent) = (self.session.output_context(), 0);
+        if let Some(columns) = columns {
+            sent =
+                self.send(output, limit, |out, row| data_row(out, row, columns, formats, &context)).await?;
+        }
+        if Some(sent) == limit && (!output.rows.is_empty() || output.more.is_some()) {
+            self.writer.portal_suspended();
+            return Ok(());
+        }
+        if last {
+            self.end_implicit().await?;
+        }
+        self.send_notices();
+        let count = match output.count {
+            Count::None => None,
+            Count::Affected(rows) => Some(rows),
+            Count::Returned => Some(sent),
+        };
+        self.writer.command_complete(output.command, count);
+        Ok(())
+    }
+
+    /// Passes up to `limit` rows through `encode`, and counts them.
+    pub(super) async fn send(
+        &mut self,
+        output: &mut Output,
+        limit: Option<u64>,
+        mut encode: impl FnMut(&mut Vec<u8>, &[Value]),
+    ) -> Result<u64> {
+        let mut sent = 0;
+        while Some(sent) != limit {
+            let Some(row) = output.rows.pop_front() else {
+                if output.more.is_none() {
+                    break;
+                }
+                Box::pin(self.refill(output)).await?;
+                continue;
+            };
+            encode(self.writer.buffer(), &row);
+            sent += 1;
+            if self.writer.is_full() {
+                Box::pin(self.send_some()).await?;
+            }
+        }
+        Ok(sent)
+    }
+
+    async fn refill(&mut self, output: &mut Output) -> Result<()> {
+        let Some(stream) = &mut output.more else { return Ok(()) };
+        self.session.lane.pause().await;
+        watch!(self).check()?;
+        match watch!(self).over(self.session.next_rows(stream)).await? {
+            Some(rows) => output.rows = rows.into(),
+            None => output.more = None,
+        }
+        Ok(())
+    }
+
+    async fn send_some(&mut self) -> Result<()> {
+        self.session.lane.heavy().await;
+        watch!(self).check()?;
+        tokio::select! {
+            biased;
+            cause = cancelled(&self.activity, self.deadline) => Err(cause),
+            sent = patiently(&self.session, self.idle.as_mut(), self.writer.flush()) => sent,
+        }
+    }
+
+    /// `FETCH` or `MOVE`. Without `formats` it uses the cursor's own, and describes the rows first.
+    async fn fetch(
+        &mut self,
+        name: &str,
+        count: Option<u64>,
+        skip: bool,
+        formats: Option<&Formats>,
+    ) -> Result<Output> {
+        self.session.transaction.check_not_failed()?;
+        let mut cursor = self.session.portals.take(name)?;
+        if let State::Bound(bound) = &mut cursor.state {
+            cursor.state = State::Running(self.execute_apart(bound, false).await?);
+        }
+        let (State::Running(output), Some(columns)) = (&mut cursor.state, &cursor.columns) else {
+            return Err(error!(NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" has no rows to fetch"));
+        };
+        if !skip && formats.is_none() {
+            describe(&mut self.writer, Some(columns), &cursor.formats);
+        }
+        let (formats, context) = (formats.unwrap_or(&cursor.formats), self.session.output_context());
+        let encode = |out: &mut Vec<u8>, row: &[Value]| {
+            if !skip {
+                data_row(out, row, columns, formats, &context);
+            }
+        };
+        let moved = self.send(output, count, encode).await?;
+        self.session.portals.put_back(name, cursor);
+        Ok(Output::rows(if skip { "MOVE" } else { "FETCH" }, Count::Affected(moved), Vec::new()))
+    }
+}

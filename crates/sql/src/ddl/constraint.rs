@@ -1,0 +1,291 @@
+//! Primary keys, unique constraints, checks and indexes.
+
+use lg_bind::identifier;
+use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Table};
+use lg_types::{Error, Result, TableId, error};
+use lg_value::Kind;
+use lg_value::typing::Typer;
+use sqlparser::ast;
+
+use super::column::{hide_column, row_id_column};
+use super::{Editor, check_name, free_name};
+use crate::plan::Names;
+use crate::run::index;
+use crate::syntax::{expression_text, refuse, relation_name};
+
+const MAX_KEY_COLUMNS: usize = 32;
+
+/// A constraint or index, as a statement asks for it.
+pub(super) struct Declared {
+    name: Option<String>,
+    columns: Vec<String>,
+    rule: Rule,
+}
+
+enum Rule {
+    PrimaryKey,
+    Index(IndexKind),
+    Check(Box<ast::Expr>),
+}
+
+/// An index can be read in either direction, so the one that is declared does not matter.
+fn column_names(columns: &[ast::IndexColumn]) -> Result<Vec<String>> {
+    let name = |column: &ast::IndexColumn| match (&column.column.expr, &column.operator_class) {
+        (ast::Expr::Identifier(name), None) => Ok(identifier(name)),
+        _ => Err(Error::unsupported("an index on an expression, or with an operator class,")),
+    };
+    columns.iter().map(name).collect()
+}
+
+fn refuse_variants(
+    characteristics: Option<ast::ConstraintCharacteristics>,
+    include: &[ast::Ident],
+) -> Result<()> {
+    let deferred = |own: ast::ConstraintCharacteristics| {
+        own.deferrable == Some(true)
+            || own.initially == Some(ast::DeferrableInitial::Deferred)
+            || own.enforced == Some(false)
+    };
+    refuse([
+        (characteristics.is_some_and(deferred), "a deferrable constraint"),
+        (!include.is_empty(), "INCLUDE"),
+    ])
+}
+
+impl Declared {
+    pub fn of(constraint: &ast::TableConstraint) -> Result<Declared> {
+        let (name, columns, rule) = match constraint {
+            ast::TableConstraint::PrimaryKey(key) => {
+                refuse_variants(key.characteristics, &key.include)?;
+                (&key.name, column_names(&key.columns)?, Rule::PrimaryKey)
+            }
+            ast::TableConstraint::Unique(unique) => {
+                refuse_variants(unique.characteristics, &unique.include)?;
+                refuse([(
+                    unique.nulls_distinct == ast::NullsDistinctOption::NotDistinct,
+                    "NULLS NOT DISTINCT",
+                )])?;
+                (&unique.name, column_names(&unique.columns)?, Rule::Index(IndexKind::Constraint))
+            }
+            ast::TableConstraint::Check(check) if check.enforced != Some(false) => {
+                (&check.name, Vec::new(), Rule::Check(check.expr.clone()))
+            }
+            ast::TableConstraint::ForeignKey(_) => return Err(Error::unsupported("a foreign key")),
+            other => return Err(Error::unsupported(format_args!("the constraint {other}"))),
+        };
+        Ok(Declared { name: name.as_ref().map(identifier), columns, rule })
+    }
+
+    pub fn on_column(self, column: &str, name: Option<&ast::Ident>) -> Declared {
+        Declared { name: name.map(identifier).or(self.name), columns: vec![column.into()], ..self }
+    }
+
+    pub fn is_primary_key(&self) -> bool {
+        matches!(self.rule, Rule::PrimaryKey)
+    }
+
+    fn positions(&self, table: &Table) -> Result<Vec<usize>> {
+        let positions = self.columns.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()?;
+        for (place, column) in positions.iter().map(|&position| &table.columns[position]).enumerate() {
+            if positions[..place].contains(&positions[place]) {
+                return Err(error!(DUPLICATE_COLUMN, "column \"{}\" appears twice in a key", column.name));
+            } else if !column.ty.is_ordered() {
+                return Err(Error::unsupported(format_args!("a key or index on the type {}", column.ty)));
+            } else if place == MAX_KEY_COLUMNS {
+                return Err(error!(
+                    TOO_MANY_COLUMNS,
+                    "a key or index can have at most {MAX_KEY_COLUMNS} columns"
+                ));
+            }
+        }
+        Ok(positions)
+    }
+}
+
+impl Editor<'_> {
+    /// The declared name, or one made of the table's, `columns` and `suffix`.
+    fn index_name(
+        &mut self,
+        table: &Table,
+        declared: Option<String>,
+        columns: &[String],
+        suffix: &str,
+    ) -> Result<String> {
+        if let Some(name) = declared {
+            check_constraint_name(table, &name)?;
+            return self.name_is_free(&name, false).map(|_| name);
+        }
+        let parts: Vec<_> = [&table.name].into_iter().chain(columns).map(String::as_str).collect();
+        Ok(free_name(&parts, suffix, |name| self.catalog.has_relation(name)))
+    }
+
+    /// Changes only the definition.
+    pub(super) fn set_primary_key(&mut self, table: &mut Table, declared: Declared) -> Result<()> {
+        if table.primary_key.is_some() {
+            return Err(error!(
+                INVALID_TABLE_DEFINITION,
+                "multiple primary keys for table \"{}\" are not allowed", table.name
+            ));
+        }
+        let key = declared.positions(table)?;
+        key.iter().for_each(|&column| table.columns[column].not_null = true);
+        std::mem::replace(&mut table.key, key).into_iter().for_each(|row_id| hide_column(table, row_id));
+        let name = self.index_name(table, declared.name, &[], "pkey")?;
+        table.primary_key = Some(PrimaryKey { oid: self.new_oid(), name });
+        Ok(())
+    }
+
+    /// The table is leased, and its rows must obey the constraint already.
+    pub(super) async fn add_constraint(&mut self, table: &mut Table, declared: Declared) -> Result<()> {
+        match declared.rule {
+            Rule::PrimaryKey => {
+                let old = table.clone();
+                self.set_primary_key(table, declared)?;
+                self.rewrite(&old, table, None).await
+            }
+            Rule::Index(kind) => {
+                let (columns, suffix) =
+                    (declared.positions(table)?, if kind == IndexKind::Constraint { "key" } else { "idx" });
+                let name = self.index_name(table, declared.name, &declared.columns, suffix)?;
+                let mut new = Index { oid: self.new_oid(), name, id: TableId(0), columns, kind };
+                new.id = self.new_storage(index::layout(table, &new)).await?;
+                table.indexes.push(new);
+                self.fill_index(table).await
+            }
+            Rule::Check(condition) => {
+                let check = self.check(table, declared.name, &condition)?;
+                table.checks.push(check);
+                self.validate(table).await
+            }
+        }
+    }
+
+    fn check(&mut self, table: &Table, name: Option<String>, condition: &ast::Expr) -> Result<Check> {
+        let (text, mut columns, mut external) = (expression_text(condition)?, Vec::new(), false);
+        Names::new(&mut Typer::default(), &self.catalog, Some(table)).condition(condition, "CHECK")?.any(
+            &mut |part| {
+                match part.kind {
+                    Kind::Column(column) if !columns.contains(&column) => columns.push(column),
+                    Kind::External(_) => external = true,
+                    _ => {}
+                }
+                false
+            },
+        );
+        refuse([(external, "a session's function in CHECK")])?;
+        let only = (columns.len() == 1).then(|| table.columns[columns[0]].name.as_str());
+        let parts: Vec<_> = [table.name.as_str()].into_iter().chain(only).collect();
+        let name = name.unwrap_or_else(|| {
+            free_name(&parts, "check", |name| check_constraint_name(table, name).is_err())
+        });
+        check_constraint_name(table, &name)?;
+        Ok(Check { oid: self.new_oid(), name, condition: text, columns })
+    }
+
+    pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
+        refuse_variants(None, &create.include)?;
+        refuse([
+            (create.concurrently, "CREATE INDEX CONCURRENTLY"),
+            (create.predicate.is_some(), "a partial index"),
+            (create.nulls_distinct == Some(false), "NULLS NOT DISTINCT"),
+            (
+                !matches!(create.using, None | Some(ast::IndexType::BTree | ast::IndexType::Hash)),
+                "this kind of index",
+            ),
+            (
+                !create.index_options.is_empty() || !create.alter_options.is_empty() || create.r#async,
+                "this form of CREATE INDEX",
+            ),
+            (
+                create.with.iter().any(|option| !option.to_string().to_lowercase().starts_with("fillfactor")),
+                "this index option",
+            ),
+        ])?;
+        let (name, table) =
+            (create.name.as_ref().map(relation_name).transpose()?, relation_name(&create.table_name)?);
+        self.check_owner(&table)?;
+        if name.as_ref().map_or(Ok(true), |name| self.name_is_free(name, create.if_not_exists))? {
+            let rule = Rule::Index(if create.unique { IndexKind::Unique } else { IndexKind::Plain });
+            let mut table = self.lease_table(&table).await?;
+            self.add_constraint(&mut table, Declared { name, columns: column_names(&create.columns)?, rule })
+                .await?;
+            self.put_table(&table);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn drop_index(&mut self, table: &mut Table, position: usize) -> Result<()> {
+        self.retire_index(table, position).await?;
+        table.indexes.remove(position);
+        Ok(())
+    }
+
+    pub(super) async fn drop_primary_key(&mut self, table: &mut Table) -> Result<()> {
+        let old = table.clone();
+        row_id_column(table);
+        self.rewrite(&old, table, Some((old.columns.len(), crate::call::row_id()))).await
+    }
+
+    pub(super) async fn drop_constraint(
+        &mut self,
+        table: &mut Table,
+        name: &str,
+        if_exists: bool,
+    ) -> Result<()> {
+        if table.primary_key.as_ref().is_some_and(|key| key.name == name) {
+            self.drop_primary_key(table).await
+        } else if let Some(position) =
+            table.indexes.iter().position(|own| own.name == name && own.kind == IndexKind::Constraint)
+        {
+            self.drop_index(table, position).await
+        } else if table.checks.extract_if(.., |check| check.name == name).count() == 0 {
+            self.missing(table.no_such_constraint(name), if_exists)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Renames a check, an index or the primary key.
+    pub(super) fn rename_constraint(&mut self, table: &mut Table, old: &str, new: String) -> Result<()> {
+        check_constraint_name(table, &new)?;
+        if !table.checks.iter().any(|check| check.name == old) {
+            self.name_is_free(&new, false)?;
+        }
+        let missing = table.no_such_constraint(old);
+        let keys = table
+            .primary_key
+            .iter_mut()
+            .map(|key| &mut key.name)
+            .chain(table.indexes.iter_mut().map(|own| &mut own.name));
+        *keys
+            .chain(table.checks.iter_mut().map(|check| &mut check.name))
+            .find(|name| *name == old)
+            .ok_or(missing)? = new;
+        Ok(())
+    }
+
+    pub(super) async fn rename_index(&mut self, old: &ast::ObjectName, new: &ast::ObjectName) -> Result<()> {
+        let old = relation_name(old)?;
+        let name = self
+            .catalog
+            .table_with_index(&old)
+            .ok_or_else(|| lg_catalog::no_such_relation(&old))?
+            .name
+            .clone();
+        self.check_owner(&name)?;
+        let mut table = self.lease_table(&name).await?;
+        self.rename_constraint(&mut table, &old, relation_name(new)?)?;
+        self.put_table(&table);
+        Ok(())
+    }
+}
+
+fn check_constraint_name(table: &Table, name: &str) -> Result<()> {
+    if table.checks.iter().any(|check| check.name == name) {
+        return Err(error!(
+            DUPLICATE_OBJECT,
+            "constraint \"{name}\" for relation \"{}\" already exists", table.name
+        ));
+    }
+    check_name(name)
+}

@@ -1,0 +1,112 @@
+//! `CREATE SEQUENCE` and `ALTER SEQUENCE`.
+
+use std::sync::Arc;
+
+use lg_catalog::{Sequence, Table, no_such_relation};
+use lg_types::{Result, error};
+use lg_value::Type;
+
+use super::Editor;
+use crate::syntax::{SequenceOption, refuse};
+
+fn range_of(ty: &Type) -> Result<(i64, i64)> {
+    match ty {
+        Type::Int2 => Ok((i16::MIN.into(), i16::MAX.into())),
+        Type::Int4 => Ok((i32::MIN.into(), i32::MAX.into())),
+        Type::Int8 => Ok((i64::MIN, i64::MAX)),
+        _ => {
+            Err(error!(INVALID_PARAMETER_VALUE, "a sequence or identity must be smallint, integer or bigint"))
+        }
+    }
+}
+
+impl Editor<'_> {
+    pub(super) fn create_sequence(
+        &mut self,
+        name: &str,
+        options: &[SequenceOption],
+        column: Option<(&Table, usize)>,
+    ) -> Result<()> {
+        let sequence = Sequence {
+            oid: self.new_oid(),
+            name: name.into(),
+            ty: Type::Int8,
+            start: 1,
+            increment: 1,
+            min: 1,
+            max: i64::MAX,
+            cache: 1,
+            counter: 0,
+            first: 1,
+            owned_by: column.map(|(table, position)| (table.oid, position)),
+            access: lg_catalog::Access {
+                owner: column.map_or(&*self.session.role, |(table, _)| &table.access.owner).into(),
+                ..Default::default()
+            },
+        };
+        self.put_sequence(sequence, options, true)
+    }
+
+    pub(super) fn alter_sequence(&mut self, name: &str, options: &[SequenceOption]) -> Result<()> {
+        self.check_owner(name)?;
+        let sequence =
+            Sequence::clone(self.catalog.sequences.get(name).ok_or_else(|| no_such_relation(name))?);
+        self.put_sequence(sequence, options, false)
+    }
+
+    fn put_sequence(&mut self, mut sequence: Sequence, options: &[SequenceOption], new: bool) -> Result<()> {
+        let (was_ascending, (old_least, old_most)) = (sequence.increment > 0, range_of(&sequence.ty)?);
+        let mut min = Some(sequence.min).filter(|&min| !new && min != old_least);
+        let mut max = Some(sequence.max).filter(|&max| !new && max != old_most);
+        let (mut start, mut restart) = ((!new).then_some(sequence.start), new.then_some(None));
+        for option in options {
+            match option {
+                SequenceOption::Type(ty) => sequence.ty = ty.clone(),
+                SequenceOption::Increment(step) => sequence.increment = *step,
+                SequenceOption::Min(value) => min = *value,
+                SequenceOption::Max(value) => max = *value,
+                SequenceOption::Start(value) => start = Some(*value),
+                SequenceOption::Restart(value) => restart = Some(*value),
+                SequenceOption::Cache(count) => sequence.cache = *count,
+                SequenceOption::OwnedBy(None) => sequence.owned_by = None,
+                SequenceOption::OwnedBy(Some((table, column))) => {
+                    self.check_owner(table)?;
+                    let table = self.catalog.table(table)?;
+                    sequence.owned_by = Some((table.oid, table.position(column)?));
+                }
+            }
+        }
+        let (ascending, (least, most)) = (sequence.increment > 0, range_of(&sequence.ty)?);
+        refuse([(ascending != was_ascending && restart.is_none(), "reversing a sequence without RESTART")])?;
+        (sequence.min, sequence.max) = (
+            min.unwrap_or(if ascending { 1 } else { least }),
+            max.unwrap_or(if ascending { most } else { -1 }),
+        );
+        sequence.start = start.unwrap_or(if ascending { sequence.min } else { sequence.max });
+        if let Some(first) = restart {
+            // A new counter, so that a rollback finds the old one as it was.
+            (sequence.counter, sequence.first) =
+                (self.session.node.host.random(), first.unwrap_or(sequence.start));
+        }
+        let ordered = |value| [least, sequence.min, value, sequence.max, most].is_sorted();
+        if sequence.increment == 0
+            || sequence.cache < 1
+            || !ordered(sequence.start)
+            || restart.is_some() && !ordered(sequence.first)
+        {
+            return Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "a sequence must move, cache at least 1, and start between limits that fit its type"
+            ));
+        }
+        self.catalog.sequences.insert(sequence.name.clone(), Arc::new(sequence));
+        Ok(())
+    }
+
+    /// The names of the sequences that belong to one of the table's columns, or to any.
+    pub(super) fn sequences_of(&self, table: &Table, column: Option<usize>) -> Vec<String> {
+        let belongs = |(oid, position)| oid == table.oid && column.is_none_or(|column| column == position);
+        let owned = self.catalog.sequences.values().filter(|sequence| sequence.owned_by.is_some_and(belongs));
+        owned.map(|sequence| sequence.name.clone()).collect()
+    }
+}

@@ -1,0 +1,142 @@
+//! The stored side of a change to a table: making storage, retiring it, and passing over its rows.
+
+use std::sync::Arc;
+
+use lg_catalog::Table;
+use lg_txn::{Locking, Reading};
+use lg_types::{Key, KeyRange, Mode, Result, Span, TableId};
+use lg_value::{Expr, Layout};
+
+use super::Editor;
+use crate::plan::{Stored, Writing, constraints};
+use crate::run::{Arguments, Edit, Values, index};
+
+/// A table's latest rows, with the transaction's own writes, as its definition was when this began.
+pub(super) struct Rows {
+    scan: lg_txn::Scan,
+    layout: Layout,
+}
+
+impl Rows {
+    async fn next(&mut self) -> Result<Option<Vec<(Key, Values)>>> {
+        let Some(page) = self.scan.next(usize::MAX).await? else { return Ok(None) };
+        page.into_iter()
+            .map(|(key, row)| Ok((key, self.layout.decode(&row)?)))
+            .collect::<Result<_>>()
+            .map(Some)
+    }
+}
+
+fn everything() -> Vec<Span> {
+    vec![Span::Range(KeyRange::default())]
+}
+
+impl Editor<'_> {
+    async fn lease_whole(&mut self, id: TableId) -> Result<()> {
+        let locking = Locking { wait: self.session.patience(), ..Locking::without_rows(Mode::Exclusive) };
+        self.session.txn.lock(lg_txn::Table::system(id), everything(), locking).await.map(drop)
+    }
+
+    /// Waits for every lease on the table, and returns its definition to change.
+    pub(super) async fn lease_table(&mut self, name: &str) -> Result<Table> {
+        if self.catalog.has_relation(name) && !self.catalog.tables.contains_key(name) {
+            return Err(lg_types::error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"));
+        }
+        let mut table = Table::clone(self.catalog.table(name)?);
+        self.lease_whole(table.id).await?;
+        table.version += 1;
+        self.session.txn.set_layout(table.id, table.layout());
+        Ok(table)
+    }
+
+    pub(super) fn put_table(&mut self, table: &Table) {
+        self.session.txn.set_layout(table.id, table.layout());
+        self.catalog.tables.insert(table.name.clone(), Arc::new(table.clone()));
+    }
+
+    pub(super) async fn new_storage(&mut self, layout: Layout) -> Result<TableId> {
+        let id = self.session.node.gateway.create_table().await?;
+        self.session.transaction.draft.iter_mut().for_each(|draft| draft.created.push(id));
+        self.lease_whole(id).await?;
+        self.session.txn.set_layout(id, layout);
+        Ok(id)
+    }
+
+    /// An index that is no longer kept up must refuse readers at once, though it is destroyed only later.
+    pub(super) async fn retire_index(&mut self, table: &Table, position: usize) -> Result<()> {
+        let (id, layout) = (table.indexes[position].id, index::layout(table, &table.indexes[position]));
+        self.lease_whole(id).await?;
+        self.session.txn.set_layout(id, Layout { version: layout.version + 1, ..layout });
+        Ok(())
+    }
+
+    /// Moves a leased table and its indexes to empty storage. `old` is its definition as it is stored.
+    pub(super) async fn replace_storage(&mut self, old: &Table, table: &mut Table) -> Result<()> {
+        for position in 0..old.indexes.len() {
+            self.retire_index(old, position).await?;
+        }
+        table.id = self.new_storage(table.layout()).await?;
+        for position in 0..table.indexes.len() {
+            table.indexes[position].id =
+                self.new_storage(index::layout(table, &table.indexes[position])).await?;
+        }
+        Ok(())
+    }
+
+    async fn rows(&mut self, table: &Table) -> Result<Rows> {
+        let scan =
+            self.session.txn.scan(lg_txn::Table::system(table.id), everything(), Reading::default()).await?;
+        Ok(Rows { scan, layout: table.layout() })
+    }
+
+    fn writing(&mut self, table: &Table) -> Result<(Writing, Arguments)> {
+        let (stored, constraints) =
+            (Stored::new(&Arc::new(table.clone())), constraints(&self.catalog, table, |_| true)?);
+        let arguments = Arguments { params: Vec::new(), context: self.session.context() };
+        Ok((Writing { stored, constraints, returning: None, at_owner: None }, arguments))
+    }
+
+    /// Copies the rows of `old` to new storage for `table`. `computed` gives a column's value over the old row.
+    pub(super) async fn rewrite(
+        &mut self,
+        old: &Table,
+        table: &mut Table,
+        computed: Option<(usize, Expr)>,
+    ) -> Result<()> {
+        // The expression may call for a sequence that this statement made.
+        self.publish();
+        self.replace_storage(old, table).await?;
+        let (mut rows, (writing, arguments)) = (self.rows(old).await?, self.writing(table)?);
+        while let Some(page) = rows.next().await? {
+            let mut edits = Vec::with_capacity(page.len());
+            for (rows_left, (_, mut row)) in (1..=page.len()).rev().zip(page) {
+                row.resize(table.columns.len(), lg_value::Value::Null);
+                if let Some((column, value)) = &computed {
+                    row[*column] = self.session.evaluate(value, arguments.over(&row), rows_left).await?;
+                }
+                edits.push(Edit { old: None, new: Some(row) });
+            }
+            self.session.write(&writing, &edits, &arguments).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the table's last index its entries.
+    pub(super) async fn fill_index(&mut self, table: &Table) -> Result<()> {
+        let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table)?);
+        while let Some(page) = rows.next().await? {
+            let edits: Vec<_> = page.into_iter().map(|(_, row)| Edit { old: None, new: Some(row) }).collect();
+            self.session.write_index(&writing, table.indexes.len() - 1, &edits, &arguments).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks every row against the table's `NOT NULL` and `CHECK` constraints.
+    pub(super) async fn validate(&mut self, table: &Table) -> Result<()> {
+        let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table)?);
+        while let Some(page) = rows.next().await? {
+            page.iter().try_for_each(|(_, row)| writing.check(row, &arguments))?;
+        }
+        Ok(())
+    }
+}

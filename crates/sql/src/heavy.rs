@@ -1,0 +1,120 @@
+//! Keeps long computations off the core thread, which also carries lease renewals.
+//!
+//! A connection is one future. When it meets a large statement, page or COPY it calls [`Lane::heavy`], and
+//! the whole future moves to a worker thread until that request is done. Its code is the same on both, and
+//! may keep borrowing its own state, which handing closures to a pool would not allow.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
+use std::task::Poll;
+
+use lg_types::Key;
+use lg_value::Row;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// Text or rows up to this size take well under 100 µs.
+pub const LIGHT_TEXT_BYTES: usize = 1000;
+pub const LIGHT_ROWS: usize = 128;
+pub const LIGHT_BYTES: usize = 32 << 10;
+
+/// The stacks are for deeply nested statements; untouched pages cost nothing.
+static WORKERS: LazyLock<Runtime> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, 4);
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).thread_name("sql").thread_stack_size(64 << 20);
+    builder.build().expect("the SQL worker threads start")
+});
+
+/// Where one connection runs.
+#[derive(Clone, Default)]
+pub struct Lane(Arc<AtomicBool>);
+
+impl Lane {
+    pub async fn heavy(&self) {
+        self.switch(true).await;
+    }
+
+    pub async fn heavy_if(&self, large: bool) {
+        if large {
+            self.heavy().await;
+        }
+    }
+
+    pub async fn heavy_if_rows(&self, rows: usize) {
+        self.heavy_if(rows > LIGHT_ROWS).await;
+    }
+
+    pub async fn heavy_if_page(&self, rows: &[(Key, Row)]) {
+        self.heavy_if(
+            rows.len() > LIGHT_ROWS || rows.iter().map(|(_, row)| row.0.len()).sum::<usize>() > LIGHT_BYTES,
+        )
+        .await;
+    }
+
+    /// Lets other connections, and a cancel, have their turn during a long computation.
+    pub async fn pause(&self) {
+        if self.0.load(Relaxed) {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    pub async fn light(&self) {
+        self.switch(false).await;
+    }
+
+    async fn switch(&self, heavy: bool) {
+        if self.0.load(Relaxed) != heavy {
+            self.0.store(heavy, Relaxed);
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Runs `work` to its end, on whichever thread it asks for.
+    pub async fn drive(self, mut work: Work) {
+        loop {
+            let Some(unfinished) = self.clone().while_on(false, work, None).await else { return };
+            let away = WORKERS.spawn(self.clone().while_on(true, unfinished, Some(Handle::current())));
+            let Ok(Some(unfinished)) = away.await else { return };
+            work = unfinished;
+        }
+    }
+
+    /// Tasks and timers that `work` starts while away still belong to its `home` runtime.
+    async fn while_on(self, heavy: bool, mut work: Work, home: Option<Handle>) -> Option<Work> {
+        let finished = poll_fn(|context| {
+            let _home = home.as_ref().map(Handle::enter);
+            match work.as_mut().poll(context) {
+                Poll::Ready(()) => Poll::Ready(true),
+                Poll::Pending if self.0.load(Relaxed) != heavy => Poll::Ready(false),
+                Poll::Pending => Poll::Pending,
+            }
+        });
+        (!finished.await).then_some(work)
+    }
+}
+
+type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+#[cfg(test)]
+mod tests {
+    use std::thread::current;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn heavy_work_leaves_the_thread_but_its_tasks_do_not() {
+        let (lane, home) = (Lane::default(), current().id());
+        let (report, threads) = tokio::sync::oneshot::channel();
+        let work = async move |lane: Lane| {
+            lane.heavy().await;
+            let (away, spawned) = (current().id(), tokio::spawn(async { current().id() }).await.unwrap());
+            lane.light().await;
+            report.send([away, spawned, current().id()].map(|thread| thread == home)).unwrap();
+        };
+        lane.clone().drive(Box::pin(work(lane))).await;
+        assert_eq!(threads.await.unwrap(), [false, true, true]);
+    }
+}

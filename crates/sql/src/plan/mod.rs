@@ -1,0 +1,273 @@
+//! Plans for `SELECT`, `INSERT`, `UPDATE` and `DELETE`.
+//!
+//! A statement that finds its rows by key or index is a [`Lookup`], and never enters the query engine. Any
+//! other `SELECT` is the engine's. Any other write or locking read is a [`Search`]: the engine finds keys at
+//! a snapshot, and the session leases them and checks the rows again. Plans are immutable and shared.
+
+mod insert;
+mod lift;
+mod modify;
+mod path;
+mod scope;
+mod search;
+mod select;
+
+use std::sync::Arc;
+
+use lg_catalog::{Catalog, Privilege, Table};
+use lg_query::{Engine, Prepared, System};
+use lg_types::{Error, Mode, Result, error};
+use lg_value::typing::Typer;
+use lg_value::{ChangePlan, Constraint, Expr, Layout, Type};
+use sqlparser::ast;
+
+pub use lift::{any_expr, rewrite};
+pub use path::{Path, Reach};
+pub use scope::{Names, constraints};
+
+use crate::syntax::{Data, relation_name};
+
+pub type Columns = Vec<(String, Type)>;
+
+/// PostgreSQL's limit, which also keeps a count inside the protocol's 16 bits.
+pub const MAX_RESULT_COLUMNS: usize = 1664;
+
+pub struct Plan {
+    /// Locking subqueries, which run first. Each one's result becomes one more parameter.
+    pub subplans: Vec<Subplan>,
+    pub body: Body,
+}
+
+pub struct Subplan {
+    pub select: Arc<Select>,
+    /// All of its rows as an array, rather than its only one.
+    pub many: bool,
+}
+
+pub enum Body {
+    Select(Arc<Select>),
+    Insert(Box<Insert>),
+    Modify(Box<Modify>),
+}
+
+pub struct Select {
+    pub source: Source,
+    pub lock: Option<RowLock>,
+    /// `None` passes the source's rows on as they are.
+    pub output: Option<Vec<Expr>>,
+    pub offset: Option<Expr>,
+    pub limit: Option<Expr>,
+}
+
+pub enum Source {
+    /// One row of no columns.
+    Unit,
+    Lookup(Lookup),
+    Query(Arc<Prepared>),
+    Search(Search),
+}
+
+#[derive(Clone, Copy)]
+pub struct RowLock {
+    pub mode: Mode,
+    pub if_taken: Option<ast::NonBlock>,
+}
+
+/// A table, with its layout worked out once.
+#[derive(Clone)]
+pub struct Stored {
+    pub table: Arc<Table>,
+    pub layout: Arc<Layout>,
+}
+
+pub struct Lookup {
+    pub stored: Stored,
+    /// The position of the index that `paths` run through, unless they run through the table itself.
+    pub index: Option<usize>,
+    /// Between them they reach every row that passes `filter`.
+    pub paths: Vec<Path>,
+    /// `None` if the paths reach no other row.
+    pub filter: Option<Expr>,
+    /// The whole of `WHERE`, for a row that may have changed since it was reached.
+    pub condition: Option<Expr>,
+    pub reverse: bool,
+}
+
+/// Its rows are the first target's latest columns, followed by the query's.
+pub struct Search {
+    pub query: Arc<Prepared>,
+    pub targets: Vec<Target>,
+    /// The part of the condition that needs nothing but the first target's row.
+    pub filter: Option<Expr>,
+}
+
+/// A table whose rows a search leases.
+pub struct Target {
+    pub stored: Stored,
+    /// Where the query's rows have its key.
+    pub key: Vec<usize>,
+    /// Columns that the engine relied on, and where its rows have them. If one has changed by the time its
+    /// row is leased, the search runs again.
+    pub watched: Vec<(usize, usize)>,
+}
+
+/// What every write to a table needs.
+pub struct Writing {
+    pub stored: Stored,
+    pub constraints: Vec<Constraint>,
+    /// Over the new row, or the deleted one.
+    pub returning: Option<Vec<Expr>>,
+    /// The whole statement, in a form that one row's owner can run, if it has one.
+    pub at_owner: Option<Arc<ChangePlan>>,
+}
+
+pub struct Insert {
+    pub writing: Writing,
+    pub source: Arc<Select>,
+    /// Each row of the source yields one row for each of these, which have an expression for every column.
+    pub rows: Vec<Vec<Expr>>,
+    pub on_conflict: Option<OnConflict>,
+}
+
+pub struct OnConflict {
+    /// Positions of unique indexes. `None` is the primary key.
+    pub arbiters: Vec<Option<usize>>,
+    /// Over the existing row followed by `excluded`. `None` does nothing.
+    pub update: Option<lg_value::Update>,
+}
+
+pub struct Modify {
+    pub writing: Writing,
+    pub source: Source,
+    /// `None` deletes.
+    pub set: Option<Vec<(usize, Expr)>>,
+}
+
+impl Stored {
+    pub fn new(table: &Arc<Table>) -> Stored {
+        Stored { table: table.clone(), layout: Arc::new(table.layout()) }
+    }
+
+    pub fn storage(&self) -> lg_txn::Table {
+        lg_txn::Table::new(self.table.id, self.table.version)
+    }
+}
+
+impl Plan {
+    /// What to call it when a read-only transaction refuses it.
+    pub fn write_command(&self) -> Option<&'static str> {
+        match &self.body {
+            Body::Select(select) if select.lock.is_none() && self.subplans.is_empty() => None,
+            Body::Select(_) => Some("SELECT FOR UPDATE"),
+            Body::Insert(_) => Some("INSERT"),
+            Body::Modify(modify) => Some(modify.command()),
+        }
+    }
+}
+
+impl Modify {
+    pub fn command(&self) -> &'static str {
+        if self.set.is_some() { "UPDATE" } else { "DELETE" }
+    }
+}
+
+pub struct Planner<'a> {
+    pub catalog: &'a Arc<Catalog>,
+    pub role: &'a str,
+    /// `None` allows only the plans that do without it.
+    pub engine: Option<&'a Engine>,
+    pub system: Arc<dyn System>,
+    pub typer: Typer,
+    /// The tables and views that the engine's queries have named so far.
+    pub relations: Vec<String>,
+}
+
+pub struct Planned {
+    pub plan: Plan,
+    pub params: Vec<Type>,
+    /// `None` if it returns no rows.
+    pub columns: Option<Columns>,
+}
+
+impl Planner<'_> {
+    pub async fn plan(&mut self, data: Data) -> Result<Planned> {
+        let Data { mut statement, overriding_identity } = data;
+        let own_params = lift::count_params(&statement)?.max(self.typer.params.len());
+        self.typer.params.resize(own_params, Type::Unknown);
+        let subplans = self.lift_locking_subqueries(&mut statement).await?;
+        let mut with = None;
+        if let ast::Statement::Query(query) = &mut statement
+            && let ast::SetExpr::Insert(write) | ast::SetExpr::Update(write) | ast::SetExpr::Delete(write) =
+                &*query.body
+        {
+            with = query.with.take();
+            statement = write.clone();
+        }
+        let (body, columns) = match statement {
+            ast::Statement::Query(query) => {
+                let (select, columns) = self.select(*query).await?;
+                (Body::Select(Arc::new(select)), Some(columns))
+            }
+            ast::Statement::Insert(insert) => self.insert(insert, with, overriding_identity).await?,
+            ast::Statement::Update(update) => self.update(update, with).await?,
+            ast::Statement::Delete(delete) => self.delete(delete, with).await?,
+            _ => return Err(Error::unsupported("this statement")),
+        };
+        if columns.as_ref().is_some_and(|columns| columns.len() > MAX_RESULT_COLUMNS) {
+            return Err(error!(TOO_MANY_COLUMNS, "a result can have at most {MAX_RESULT_COLUMNS} columns"));
+        }
+        let mut params = self.typer.clone().finish();
+        params.truncate(own_params);
+        Ok(Planned { plan: Plan { subplans, body }, params, columns })
+    }
+
+    /// Has the engine plan `query`, and checks that the role may read all that it names.
+    pub async fn engine_query(&mut self, query: ast::Query) -> Result<Arc<Prepared>> {
+        let engine = self.engine.ok_or_else(|| Error::unsupported("a query here"))?;
+        let named = lift::params_in(&query);
+        let (catalog, system, declared) =
+            (self.catalog.clone(), self.system.clone(), self.typer.params.clone());
+        let prepared = engine.prepare(query, catalog, system, declared).await?;
+        for (position, (own, inferred)) in self.typer.params.iter_mut().zip(&prepared.params).enumerate() {
+            if named.contains(&position) {
+                *own = inferred.clone();
+            }
+        }
+        prepared.relations.iter().try_for_each(|relation| self.check_readable(self.role, relation))?;
+        self.relations.extend(prepared.relations.iter().cloned());
+        Ok(prepared)
+    }
+
+    /// A view reads with its owner's privileges.
+    fn check_readable(&self, role: &str, relation: &str) -> Result<()> {
+        self.catalog.check_privilege(role, relation, Privilege::Select)?;
+        let Some(view) = self.catalog.views.get(relation) else { return Ok(()) };
+        view.reads.iter().try_for_each(|inner| self.check_readable(&view.access.owner, inner))
+    }
+
+    pub fn table(&self, name: &str, privilege: Privilege) -> Result<Stored> {
+        if self.catalog.views.contains_key(name) {
+            return Err(Error::unsupported("writing or locking through a view"));
+        }
+        let table = self.catalog.table(name)?;
+        self.catalog.check_privilege(self.role, name, privilege)?;
+        Ok(Stored::new(table))
+    }
+
+    /// A stored table's name and what the statement calls it, if `factor` is only that.
+    fn plain_table(&self, factor: &ast::TableFactor) -> Result<(String, String)> {
+        let ast::TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } =
+            factor
+        else {
+            return Err(Error::unsupported("writing or locking anything but a table"));
+        };
+        let name = relation_name(name)?;
+        match alias {
+            Some(alias) if !alias.columns.is_empty() => {
+                Err(Error::unsupported("column aliases for a written or locked table"))
+            }
+            Some(alias) => Ok((name, lg_bind::identifier(&alias.name))),
+            None => Ok((name.clone(), name)),
+        }
+    }
+}

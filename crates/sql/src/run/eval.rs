@@ -1,0 +1,150 @@
+//! Evaluates expressions that may call the session, as `nextval` and `lease_acquire` do.
+//!
+//! Evaluation cannot wait, and those calls must. So an attempt stops at the first call that has no answer
+//! yet; the session makes the call, and tries again with one more answer. A call in a branch of `CASE` that
+//! is not taken is therefore never made.
+
+use std::cell::Cell;
+
+use lg_types::{Error, Result, SqlState};
+use lg_value::{Context, Env, Expr, Inputs, Kind, Value};
+
+use super::{Arguments, Values};
+use crate::call::{Call, Request};
+use crate::session::Session;
+
+struct Attempt<'a> {
+    inputs: Inputs<'a>,
+    answers: Cell<&'a [(usize, Value)]>,
+    unanswered: Cell<Option<(usize, Request)>>,
+}
+
+enum Step {
+    Done(Value),
+    Asks(usize, Request),
+}
+
+impl Env for Attempt<'_> {
+    fn column(&self, position: usize) -> Result<Value> {
+        self.inputs.column(position)
+    }
+
+    fn params(&self) -> &[Value] {
+        self.inputs.params
+    }
+
+    fn context(&self) -> &Context {
+        self.inputs.context
+    }
+
+    fn external(&self, id: usize, args: &[Expr]) -> Result<Value> {
+        let values = args.iter().map(|arg| arg.eval(self)).collect::<Result<_>>()?;
+        if let [(answered, answer), rest @ ..] = self.answers.get()
+            && *answered == id
+        {
+            self.answers.set(rest);
+            return Ok(answer.clone());
+        }
+        self.unanswered.set(Some((id, Request::new(Call::numbered(id)?, args, values, &self.inputs)?)));
+        Err(Error::new(SqlState::INTERNAL_ERROR, String::new()))
+    }
+}
+
+fn attempt(expr: &Expr, inputs: Inputs, answers: &mut Vec<(usize, Value)>) -> Result<Step> {
+    let attempt = Attempt { inputs, answers: Cell::new(answers), unanswered: Cell::new(None) };
+    let result = expr.eval(&attempt);
+    let Some((id, request)) = attempt.unanswered.take() else { return result.map(Step::Done) };
+    // Answers are left over only if `random()` chose another branch this time.
+    answers.truncate(answers.len() - attempt.answers.get().len());
+    Ok(Step::Asks(id, request))
+}
+
+fn count_calls(exprs: &[Expr]) -> usize {
+    exprs
+        .iter()
+        .map(|expr| usize::from(matches!(expr.kind, Kind::External(_))) + count_calls(&expr.args))
+        .sum()
+}
+
+/// Whether the only call in this select list acquires a lease, so that all its rows can acquire together.
+pub fn acquires_together(exprs: &[Expr]) -> bool {
+    let acquires = |expr: &Expr| matches!(expr.kind, Kind::External(id) if Call::numbered(id).is_ok_and(Call::is_acquire));
+    exprs.iter().any(|expr| expr.any(&mut { acquires })) && count_calls(exprs) == 1
+}
+
+impl Session {
+    /// `rows_left` counts this row and those like it that follow, for which a sequence is asked at once.
+    pub async fn evaluate(&mut self, expr: &Expr, inputs: Inputs<'_>, rows_left: usize) -> Result<Value> {
+        let mut answers = Vec::new();
+        loop {
+            match attempt(expr, inputs, &mut answers)? {
+                Step::Done(value) => return Ok(value),
+                Step::Asks(id, request) => answers.push((id, self.call(request, rows_left).await?)),
+            }
+        }
+    }
+
+    pub async fn evaluate_all(
+        &mut self,
+        exprs: &[Expr],
+        inputs: Inputs<'_>,
+        rows_left: usize,
+    ) -> Result<Values> {
+        let mut values = Vec::with_capacity(exprs.len());
+        for expr in exprs {
+            values.push(match expr.kind {
+                Kind::Column(position) => inputs.column(position)?,
+                _ => self.evaluate(expr, inputs, rows_left).await?,
+            });
+        }
+        Ok(values)
+    }
+
+    /// Replaces each row by the values of `exprs` over it.
+    pub async fn project(
+        &mut self,
+        exprs: &[Expr],
+        rows: &mut [Values],
+        arguments: &Arguments,
+    ) -> Result<()> {
+        if rows.len() > 1 && acquires_together(exprs) {
+            return Box::pin(self.project_acquiring(exprs, rows, arguments)).await;
+        }
+        for (rows_left, row) in (1..=rows.len()).rev().zip(rows) {
+            *row = self.evaluate_all(exprs, arguments.over(row), rows_left).await?;
+        }
+        Ok(())
+    }
+
+    async fn project_acquiring(
+        &mut self,
+        exprs: &[Expr],
+        rows: &mut [Values],
+        arguments: &Arguments,
+    ) -> Result<()> {
+        let (mut requests, mut askers, mut results) = (Vec::new(), Vec::new(), Vec::new());
+        for (row_number, row) in rows.iter().enumerate() {
+            let mut result = Vec::with_capacity(exprs.len());
+            for (column, expr) in exprs.iter().enumerate() {
+                result.push(match attempt(expr, arguments.over(row), &mut Vec::new())? {
+                    Step::Done(value) => value,
+                    Step::Asks(id, request) => {
+                        requests.push(request);
+                        askers.push((row_number, column, id));
+                        Value::Null
+                    }
+                });
+            }
+            results.push(result);
+        }
+        for ((row, column, id), token) in askers.into_iter().zip(self.acquire_all(&requests).await?) {
+            if let Step::Done(value) =
+                attempt(&exprs[column], arguments.over(&rows[row]), &mut vec![(id, token)])?
+            {
+                results[row][column] = value;
+            }
+        }
+        rows.swap_with_slice(&mut results);
+        Ok(())
+    }
+}

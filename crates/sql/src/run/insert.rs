@@ -1,0 +1,167 @@
+//! Runs `INSERT`, with or without `ON CONFLICT`.
+
+use lg_txn::Locking;
+use lg_types::{HashSet, Key, Mode, Result, error};
+use lg_value::{Expr, Kind, Row, Value};
+
+use super::modify::Written;
+use super::read::passes;
+use super::{Arguments, BATCH_ROWS, Edit, Output, Values, index};
+use crate::plan::{Insert, OnConflict, Stored, Writing};
+use crate::session::Session;
+
+/// The key that `row` needs in the table or a unique index, if only one row may have it.
+fn claim(stored: &Stored, arbiter: Option<usize>, row: &[Value]) -> Option<(lg_txn::Table, Key)> {
+    match arbiter.map(|position| &stored.table.indexes[position]) {
+        Some(index) => Some((index::storage(index), index::unique_key(index, row)?)),
+        None => Some((stored.storage(), stored.layout.key_of(row))),
+    }
+}
+
+impl Session {
+    pub(super) async fn insert(&mut self, insert: &Insert, arguments: &Arguments) -> Result<Output> {
+        let mut source = self.select(&insert.source, arguments).await?;
+        let (mut written, mut touched, mut pending) =
+            (Written::default(), HashSet::default(), Vec::from(source.rows));
+        loop {
+            while pending.len() < 4 * BATCH_ROWS
+                && let Some(stream) = &mut source.more
+            {
+                match self.next_rows(stream).await? {
+                    Some(rows) => pending.extend(rows),
+                    None => source.more = None,
+                }
+            }
+            let rows = self.proposed_rows(insert, &std::mem::take(&mut pending), arguments).await?;
+            match &insert.on_conflict {
+                Some(on_conflict) => {
+                    self.upsert(&insert.writing, on_conflict, rows, arguments, &mut written, &mut touched)
+                        .await?
+                }
+                None => {
+                    for row in &rows {
+                        self.returning(&insert.writing, row, arguments, &mut written).await?;
+                    }
+                    self.insert_rows(&insert.writing, rows, arguments).await?;
+                }
+            }
+            if source.more.is_none() {
+                return Ok(written.output("INSERT 0"));
+            }
+        }
+    }
+
+    /// Whole rows, with their defaults and casts, from those of the insert's source.
+    async fn proposed_rows(
+        &mut self,
+        insert: &Insert,
+        given: &[Values],
+        arguments: &Arguments,
+    ) -> Result<Vec<Values>> {
+        let count = given.len() * insert.rows.len();
+        self.lane.heavy_if_rows(count).await;
+        let mut rows = Vec::with_capacity(count);
+        for given in given {
+            for template in &insert.rows {
+                rows.push(self.evaluate_all(template, arguments.over(given), count - rows.len()).await?);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Inserts rows that came from the client instead of the insert's source.
+    pub async fn insert_given(
+        &mut self,
+        insert: &Insert,
+        given: Vec<Values>,
+        arguments: &Arguments,
+    ) -> Result<()> {
+        let in_place = |(place, value): (usize, &Expr)| value.kind == Kind::Column(place);
+        let whole = insert.rows[0].iter().enumerate().all(in_place);
+        let rows = if whole { given } else { self.proposed_rows(insert, &given, arguments).await? };
+        self.insert_rows(&insert.writing, rows, arguments).await
+    }
+
+    async fn insert_rows(
+        &mut self,
+        writing: &Writing,
+        rows: Vec<Values>,
+        arguments: &Arguments,
+    ) -> Result<()> {
+        let edits: Vec<_> = rows.into_iter().map(|row| Edit { old: None, new: Some(row) }).collect();
+        self.write(writing, &edits, arguments).await
+    }
+
+    async fn upsert(
+        &mut self,
+        writing: &Writing,
+        on_conflict: &OnConflict,
+        rows: Vec<Values>,
+        arguments: &Arguments,
+        written: &mut Written,
+        touched: &mut HashSet<Key>,
+    ) -> Result<()> {
+        let (stored, locking) = (&writing.stored, Locking::new(Mode::Exclusive, self.patience()));
+        rows.iter().try_for_each(|row| writing.check(row, arguments))?;
+        // With these held, the rows below are decided without further round trips.
+        for &arbiter in &on_conflict.arbiters {
+            let (storage, keys): (Vec<_>, Vec<_>) =
+                rows.iter().filter_map(|row| claim(stored, arbiter, row)).unzip();
+            if let Some(&storage) = storage.first() {
+                self.lease_keys(storage, keys.iter(), locking).await?;
+            }
+        }
+        for proposed in rows {
+            let (old, new) =
+                match (self.conflict(stored, &on_conflict.arbiters, &proposed).await?, &on_conflict.update) {
+                    (None, _) => (None, proposed),
+                    (Some(_), None) => continue,
+                    (Some(key), Some(update)) => {
+                        if touched.contains(&key) {
+                            return Err(error!(
+                                CARDINALITY_VIOLATION,
+                                "ON CONFLICT DO UPDATE command cannot affect row a second time"
+                            ));
+                        }
+                        let missing = || lg_types::Error::internal("an index entry has no row");
+                        let old = stored
+                            .layout
+                            .decode(&self.lease_key(stored.storage(), &key).await?.ok_or_else(missing)?)?;
+                        let both = [&old[..], &proposed].concat();
+                        if !passes(&update.filter, &both, arguments)? {
+                            continue;
+                        }
+                        let mut new = self.updated(&update.set, &both, arguments, 1).await?;
+                        new.truncate(old.len());
+                        (Some((key, old)), new)
+                    }
+                };
+            touched.insert(stored.layout.key_of(&new));
+            self.returning(writing, &new, arguments, written).await?;
+            self.write(writing, &[Edit { old, new: Some(new) }], arguments).await?;
+        }
+        Ok(())
+    }
+
+    /// The key of a row that `proposed` clashes with.
+    async fn conflict(
+        &mut self,
+        stored: &Stored,
+        arbiters: &[Option<usize>],
+        proposed: &[Value],
+    ) -> Result<Option<Key>> {
+        for &arbiter in arbiters {
+            if let Some((storage, key)) = claim(stored, arbiter, proposed)
+                && let Some(found) = self.lease_key(storage, &key).await?
+            {
+                return Ok(Some(if arbiter.is_some() { index::row_key(&found)? } else { key }));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn lease_key(&mut self, storage: lg_txn::Table, key: &Key) -> Result<Option<Row>> {
+        let locking = Locking::new(Mode::Exclusive, self.patience());
+        Ok(self.lease_keys(storage, [key].into_iter(), locking).await?.pop().map(|(_, row)| row))
+    }
+}

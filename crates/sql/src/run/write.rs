@@ -1,0 +1,140 @@
+//! Buffers changes to rows together with their index entries, and keeps keys unique.
+
+use lg_txn::Locking;
+use lg_types::{Error, HashSet, Key, Mode, Result, error};
+use lg_value::{Row, Value};
+
+use super::read::find;
+use super::{Arguments, Values, index};
+use crate::plan::Writing;
+use crate::session::Session;
+
+/// Keys travel with every lease and beside every shard.
+pub const MAX_KEY_BYTES: usize = 4096;
+
+/// A row moves through its owner's thread in one piece.
+const MAX_ROW_BYTES: usize = 16 << 20;
+
+/// One row's change. The old row is leased already.
+pub struct Edit {
+    pub old: Option<(Key, Values)>,
+    pub new: Option<Values>,
+}
+
+/// The keys that some edits free and fill, in a table or in one of its indexes.
+#[derive(Default)]
+struct Moves<'a> {
+    freed: Vec<Key>,
+    /// Each with the row that it is for.
+    filled: Vec<(Key, Row, &'a [Value])>,
+}
+
+pub(super) fn check_size(key: &Key, row: &Row) -> Result<()> {
+    match (key.len(), row.0.len()) {
+        (bytes, _) if bytes > MAX_KEY_BYTES => {
+            Err(error!(LIMIT_EXCEEDED, "a key of {bytes} bytes is over the limit of {MAX_KEY_BYTES}"))
+        }
+        (_, bytes) if bytes > MAX_ROW_BYTES => {
+            Err(error!(LIMIT_EXCEEDED, "a row of {bytes} bytes is over the limit of {MAX_ROW_BYTES}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Writing {
+    pub fn check(&self, row: &[Value], arguments: &Arguments) -> Result<()> {
+        self.constraints
+            .iter()
+            .try_for_each(|constraint| constraint.check(&self.stored.table.name, &arguments.over(row)))
+    }
+
+    fn duplicate(&self, constraint: &str, columns: &[usize], row: &[Value], arguments: &Arguments) -> Error {
+        let table = &self.stored.table;
+        let values: Vec<_> =
+            columns.iter().map(|&at| row[at].to_text(&table.columns[at].ty, &arguments.context)).collect();
+        lg_value::duplicate_key(constraint, &table.names(columns), &values.join(", "))
+    }
+}
+
+impl Session {
+    pub async fn write(&mut self, writing: &Writing, edits: &[Edit], arguments: &Arguments) -> Result<()> {
+        let (stored, mut moves) = (&writing.stored, Moves::default());
+        for Edit { old, new } in edits {
+            let old = old.as_ref().map(|(key, _)| key);
+            let Some(new) = new else {
+                moves.freed.extend(old.cloned());
+                continue;
+            };
+            writing.check(new, arguments)?;
+            let (key, row) = (stored.layout.key_of(new), Row::encode(new));
+            check_size(&key, &row)?;
+            if old == Some(&key) {
+                self.buffer(stored.storage(), key, Some(row))?;
+            } else {
+                moves.freed.extend(old.cloned());
+                moves.filled.push((key, row, new));
+            }
+        }
+        if !moves.freed.is_empty() || !moves.filled.is_empty() {
+            let duplicate =
+                |row: &[Value]| writing.duplicate(stored.table.key_name(), &stored.table.key, row, arguments);
+            Box::pin(self.make_moves(stored.storage(), moves, true, duplicate)).await?;
+        }
+        for position in 0..stored.table.indexes.len() {
+            Box::pin(self.write_index(writing, position, edits, arguments)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn write_index(
+        &mut self,
+        writing: &Writing,
+        position: usize,
+        edits: &[Edit],
+        arguments: &Arguments,
+    ) -> Result<()> {
+        let (index, mut moves) = (&writing.stored.table.indexes[position], Moves::default());
+        for Edit { old, new } in edits {
+            let old = old.as_ref().map(|(key, values)| index::entry(index, values, key));
+            let entry =
+                new.as_ref().map(|values| index::entry(index, values, &writing.stored.layout.key_of(values)));
+            if old != entry {
+                moves.freed.extend(old.map(|(key, _)| key));
+                if let Some(((key, row), values)) = entry.zip(new.as_deref()) {
+                    check_size(&key, &row)?;
+                    moves.filled.push((key, row, values));
+                }
+            }
+        }
+        let duplicate = |row: &[Value]| writing.duplicate(&index.name, &index.columns, row, arguments);
+        self.make_moves(index::storage(index), moves, index.is_unique(), duplicate).await
+    }
+
+    /// Frees keys before it fills any, so that rows may trade places.
+    async fn make_moves(
+        &mut self,
+        storage: lg_txn::Table,
+        Moves { freed, filled }: Moves<'_>,
+        may_clash: bool,
+        duplicate: impl Fn(&[Value]) -> Error,
+    ) -> Result<()> {
+        let locking =
+            Locking { fetch: may_clash, any_order: true, ..Locking::new(Mode::Exclusive, self.patience()) };
+        let keys: Vec<_> = freed.iter().chain(filled.iter().map(|(key, ..)| key)).collect();
+        let existing = self.lease_keys(storage, keys.into_iter(), locking).await?;
+        let (vacated, mut taken): (HashSet<_>, _) = (freed.iter().collect(), HashSet::default());
+        for (key, _, row) in filled.iter().filter(|_| may_clash) {
+            if find(&existing, key).is_some() && !vacated.contains(key) || !taken.insert(key) {
+                return Err(duplicate(row));
+            }
+        }
+        freed.into_iter().try_for_each(|key| self.buffer(storage, key, None))?;
+        filled.into_iter().try_for_each(|(key, row, _)| self.buffer(storage, key, Some(row)))
+    }
+
+    fn buffer(&mut self, storage: lg_txn::Table, key: Key, row: Option<Row>) -> Result<()> {
+        self.progress.wrote = true;
+        self.transaction.rows_written += 1 + row.as_ref().map_or(0, |row| row.0.len() >> 10);
+        self.txn.write(storage.id, key, row)
+    }
+}

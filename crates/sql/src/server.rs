@@ -1,0 +1,264 @@
+//! Accepts clients, and logs them in.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_catalog::DATABASE;
+use lg_mux::Net;
+use lg_query::Engine;
+use lg_txn::Gateway;
+use lg_types::cluster::Control;
+use lg_types::{Error, Host, Result, error};
+use lg_wire::{Greeting, Login, Severity, Tls};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OnceCell, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::ADMIN;
+use crate::activity::{PEER_TIMEOUT, Sender, Sessions, Signal};
+use crate::connection::Connection;
+use crate::heavy::Lane;
+use crate::session::Session;
+use crate::settings::Settings;
+use crate::store::Store;
+
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Past this many logins under way the oldest is dropped, so silent strangers cannot keep clients out.
+const MAX_LOGINS: usize = 10_000;
+
+/// How long running transactions have to end when the node stops.
+const STOP_GRACE: Duration = Duration::from_secs(3);
+
+pub struct Config {
+    pub host: Arc<Host>,
+    pub net: Net,
+    pub control: Arc<dyn Control>,
+    pub gateway: Arc<Gateway>,
+    pub engine: Arc<Engine>,
+    pub listener: TcpListener,
+    /// The password of [`ADMIN`], which can log in even while the catalog cannot be read.
+    pub admin_password: String,
+    pub tls: Tls,
+}
+
+/// What a node's sessions share.
+pub struct Node {
+    pub host: Arc<Host>,
+    pub net: Net,
+    pub control: Arc<dyn Control>,
+    pub gateway: Arc<Gateway>,
+    pub engine: Arc<Engine>,
+    pub store: Arc<Store>,
+    pub sessions: Sessions,
+    tls: Tls,
+    admin_password: String,
+    admin_verifier: OnceCell<String>,
+    /// By order of arrival. Dropping a sender ends that login.
+    logins: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+}
+
+pub struct Server {
+    node: Arc<Node>,
+    accepting: JoinHandle<()>,
+}
+
+/// Serves SQL on the current runtime.
+pub fn start(config: Config) -> Server {
+    let Config { host, net, control, gateway, engine, listener, admin_password, tls } = config;
+    let (store, (sessions, admin_verifier, logins)) = (Store::start(gateway.clone()), Default::default());
+    let node = Arc::new(Node {
+        host,
+        net,
+        control,
+        gateway,
+        engine,
+        store,
+        sessions,
+        tls,
+        admin_password,
+        admin_verifier,
+        logins,
+    });
+    let own = node.clone();
+    node.net.serve(move |_, signal: Signal, responder| responder.reply(&own.sessions.signal(&signal)));
+    crate::ddl::serve(&node);
+    crate::system::serve(&node);
+    Server { accepting: tokio::spawn(accept(node.clone(), listener)), node }
+}
+
+impl Server {
+    pub fn connections(&self) -> usize {
+        self.node.sessions.count()
+    }
+
+    /// Takes no more clients, and ends each session once it is outside a transaction, or soon anyway.
+    pub async fn stop(self) {
+        self.accepting.abort();
+        let started = tokio::time::Instant::now();
+        while let sessions = self.node.sessions.all()
+            && !sessions.is_empty()
+            && started.elapsed() < 2 * STOP_GRACE
+        {
+            for session in sessions {
+                let busy = { session.doing().is_busy() };
+                if !busy || started.elapsed() > STOP_GRACE {
+                    session.interrupt(true);
+                }
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+async fn accept(node: Arc<Node>, listener: TcpListener) {
+    for arrival in 0.. {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                let lane = Lane::default();
+                tokio::spawn(lane.clone().drive(Box::pin(serve(
+                    node.clone(),
+                    lane,
+                    socket,
+                    address,
+                    arrival,
+                ))));
+            }
+            Err(cause) => {
+                tracing::warn!(%cause, "a SQL connection could not be accepted");
+                node.logins.lock().pop_first();
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve(node: Arc<Node>, lane: Lane, socket: TcpStream, address: SocketAddr, arrival: u64) {
+    let (keep, dropped) = oneshot::channel();
+    {
+        let mut logins = node.logins.lock();
+        logins.insert(arrival, keep);
+        if logins.len() > MAX_LOGINS {
+            logins.pop_first();
+        }
+    }
+    let connection = tokio::select! {
+        connection = Box::pin(timeout(LOGIN_TIMEOUT, log_in(&node, lane, socket, address))) => connection.ok().flatten(),
+        _ = dropped => None,
+    };
+    node.logins.lock().remove(&arrival);
+    if let Some(connection) = connection {
+        connection.serve().await;
+    }
+}
+
+async fn log_in(
+    node: &Arc<Node>,
+    lane: Lane,
+    socket: TcpStream,
+    address: SocketAddr,
+) -> Option<Box<Connection>> {
+    socket.set_nodelay(true).ok()?;
+    // A client whose machine has vanished would otherwise keep its session for ever.
+    let keepalive = socket2::TcpKeepalive::new()
+        .with_time(Duration::from_secs(60))
+        .with_interval(Duration::from_secs(10));
+    socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive).ok()?;
+    let mut login = match lg_wire::greet(socket, &node.tls).await.ok()? {
+        Greeting::Login(login) => login,
+        Greeting::Cancel { pid, secret, socket } => {
+            // The sender is told nothing, but waits for the socket to close before its next statement.
+            let _ = Signal { pid, terminate: false, from: Sender::Client { secret } }.send(node).await;
+            drop(socket);
+            return None;
+        }
+    };
+    match admit(node, lane, &mut login, address).await {
+        Ok(session) => Some(Box::new(Connection::new(login.reader, login.writer, session))),
+        Err(error) => {
+            tracing::debug!(%address, error = ?error.message, "a login failed");
+            login.writer.report(Severity::Fatal, &error);
+            login.writer.flush().await.ok().and(None)
+        }
+    }
+}
+
+async fn admit(node: &Arc<Node>, lane: Lane, login: &mut Login, address: SocketAddr) -> Result<Session> {
+    let parameters = login.parameters.clone()?;
+    let named =
+        |wanted: &str| parameters.iter().find(|(name, _)| name == wanted).map(|(_, value)| value.as_str());
+    if !login.encrypted && !address.ip().to_canonical().is_loopback() {
+        return Err(error!(
+            INVALID_AUTHORIZATION,
+            "clients on other machines must use TLS: connect with sslmode=require"
+        ));
+    }
+    let name = named("user").ok_or_else(|| error!(INVALID_AUTHORIZATION, "no user name was given"))?;
+    node.store.mark_in_use();
+    if name != ADMIN {
+        // While the catalog cannot be read, roles stay as they were last known.
+        let _ = timeout(PEER_TIMEOUT, node.store.refresh()).await;
+    }
+    let role = node.store.known().catalog.roles.get(name).cloned();
+    let verifier = match role.as_ref().and_then(|role| role.verifier.clone()) {
+        _ if name == ADMIN => node.admin_verifier().await,
+        Some(verifier) => verifier,
+        None => lg_wire::decoy_verifier(&node.admin_password, name),
+    };
+    login.authenticate(name, &verifier).await?;
+    let role = role
+        .filter(|role| role.login)
+        .ok_or_else(|| error!(INVALID_AUTHORIZATION, "role \"{name}\" is not permitted to log in"))?;
+    if let Some(other) = named("database").filter(|database| ![DATABASE, "postgres", ""].contains(database)) {
+        return Err(error!(INVALID_DATABASE_NAME, "database \"{other}\" does not exist")
+            .with_detail(format!("The only database is \"{DATABASE}\".")));
+    }
+    let settings = startup_settings(&parameters)?;
+    Ok(Session::new(
+        node.clone(),
+        lane,
+        node.sessions.add(node.host.node, name, role.superuser, address)?,
+        settings,
+    ))
+}
+
+impl Node {
+    async fn admin_verifier(&self) -> String {
+        let password = self.admin_password.clone();
+        self.admin_verifier
+            .get_or_init(|| self.host.blocking(move || lg_wire::verifier(&password)))
+            .await
+            .clone()
+    }
+}
+
+fn startup_settings(parameters: &[(String, String)]) -> Result<Settings> {
+    let mut settings = Settings::default();
+    for (name, value) in parameters {
+        match name.as_str() {
+            "user" | "database" => {}
+            "replication" if crate::settings::boolean(name, value) == Ok(false) => {}
+            "replication" => return Err(Error::unsupported("a replication connection")),
+            // `-c name=value` or `--name=value`, where a backslash keeps a space.
+            "options" => {
+                for option in value.replace("\\ ", "\0").split_whitespace().filter(|word| *word != "-c") {
+                    let setting = option
+                        .strip_prefix("-c")
+                        .or(option.strip_prefix("--"))
+                        .unwrap_or(option)
+                        .split_once('=');
+                    let (name, value) = setting.ok_or_else(|| {
+                        error!(SYNTAX_ERROR, "invalid option \"{option}\": expected -c name=value")
+                    })?;
+                    settings.set(&name.replace('-', "_"), &value.replace('\0', " "))?;
+                }
+            }
+            _ => settings.set(name, value)?,
+        }
+    }
+    Ok(settings)
+}

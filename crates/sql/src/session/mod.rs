@@ -1,0 +1,260 @@
+//! One client's state, and the running of one statement: which catalog it sees, when it commits, and when
+//! it is tried again.
+
+mod portal;
+mod transaction;
+mod utility;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use lg_catalog::Catalog;
+use lg_types::{Error, Result, SqlState, error};
+use lg_value::Context;
+use lg_wire::Severity;
+
+pub use portal::{Portals, State};
+pub use transaction::{Block, Transaction, micros_since_1970};
+
+use crate::activity::{Activity, Watch};
+use crate::call::{Facts, Reserved};
+use crate::heavy::Lane;
+use crate::run::Output;
+use crate::server::Node;
+use crate::settings::Settings;
+use crate::statement::{Bound, Kind, Planning, Purpose, Statement};
+use crate::syntax::Command;
+
+/// Each try follows a change to the catalog or the loss of an owner, so this many mean that something is wrong.
+const MAX_TRIES: usize = 10;
+
+/// Of named statements, and of portals and cursors.
+const MAX_NAMED: usize = 10_000;
+
+pub struct Session {
+    pub node: Arc<Node>,
+    pub role: Arc<str>,
+    pub lane: Lane,
+    pub activity: Arc<Activity>,
+    pub txn: lg_txn::Session,
+    pub transaction: Transaction,
+    pub progress: Progress,
+    pub settings: Arc<Settings>,
+    /// What `RESET` goes back to.
+    initial: Arc<Settings>,
+    /// In order of use.
+    pub sequences: Vec<Reserved>,
+    pub statements: HashMap<String, Arc<Statement>>,
+    pub portals: Portals,
+    /// Still to be sent.
+    pub notices: Vec<(Severity, Error)>,
+}
+
+/// What the running statement has done, which decides whether it can be tried again.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// It is a transaction by itself.
+    pub alone: bool,
+    pub wrote: bool,
+    /// It made a call that a rollback does not undo.
+    pub acted: bool,
+}
+
+impl Session {
+    pub fn new(node: Arc<Node>, lane: Lane, activity: Arc<Activity>, settings: Settings) -> Session {
+        let (role, settings) = (activity.role.clone(), Arc::new(settings));
+        Session {
+            txn: node.gateway.session(&role),
+            node,
+            role,
+            lane,
+            activity,
+            transaction: Transaction::default(),
+            progress: Progress::default(),
+            initial: settings.clone(),
+            settings,
+            sequences: Vec::new(),
+            statements: HashMap::new(),
+            portals: Portals::default(),
+            notices: Vec::new(),
+        }
+    }
+
+    pub fn notice(&mut self, message: String) {
+        if !self.settings.hide_notices {
+            self.notices.push((Severity::Notice, Error::new(SqlState::SUCCESS, message)));
+        }
+    }
+
+    pub fn warn(&mut self, warning: Error) {
+        if !self.settings.hide_warnings {
+            self.notices.push((Severity::Warning, warning));
+        }
+    }
+
+    pub fn context(&mut self) -> Context {
+        self.start_transaction();
+        self.output_context()
+    }
+
+    /// Enough to print values with, also once their transaction has ended.
+    pub fn output_context(&self) -> Context {
+        Context { now: self.transaction.now, zone: self.settings.zone }
+    }
+
+    pub fn facts(&self) -> Facts {
+        let (isolation, read_only) = (self.transaction.level, self.transaction.read_only);
+        let superuser = self.catalog().is_superuser(&self.role);
+        Facts {
+            pid: self.activity.pid,
+            role: self.role.clone(),
+            superuser,
+            settings: self.settings.clone(),
+            isolation,
+            read_only,
+        }
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.transaction.catalog().map_or_else(|| self.node.store.known().catalog.clone(), Arc::clone)
+    }
+
+    /// Whether `catalog` is the one that [`Session::catalog`] returns.
+    pub fn plans_from(&self, catalog: &Arc<Catalog>) -> bool {
+        self.transaction
+            .catalog()
+            .map_or_else(|| self.node.store.is_current(catalog), |own| Arc::ptr_eq(own, catalog))
+    }
+
+    /// Whether `error` may be due to an old `catalog`, which has now been replaced.
+    pub async fn may_be_outdated(&self, error: &Error, catalog: &Arc<Catalog>) -> Result<bool> {
+        if !error.state.as_str().starts_with("42") || self.transaction.catalog().is_some() {
+            return Ok(false);
+        }
+        Ok(!Arc::ptr_eq(&self.node.store.refresh().await?, catalog))
+    }
+
+    /// Finds something in the catalog, or else in a fresh copy.
+    pub async fn in_catalog<T>(&self, find: impl Fn(&Catalog) -> Result<T>) -> Result<T> {
+        loop {
+            let catalog = self.catalog();
+            match find(&catalog) {
+                Err(error) if Box::pin(self.may_be_outdated(&error, &catalog)).await? => {}
+                found => return found,
+            }
+        }
+    }
+
+    pub fn keep_statement(&mut self, name: &str, statement: Arc<Statement>) -> Result<()> {
+        if !name.is_empty() && self.statements.contains_key(name) {
+            return Err(error!(DUPLICATE_STATEMENT, "prepared statement \"{name}\" already exists"));
+        } else if self.statements.len() >= MAX_NAMED {
+            return Err(error!(
+                LIMIT_EXCEEDED,
+                "a connection can have at most {MAX_NAMED} prepared statements"
+            ));
+        }
+        self.statements.insert(name.into(), statement);
+        Ok(())
+    }
+
+    /// A prepared statement, planned for the present catalog.
+    pub async fn named_statement(&mut self, name: &str) -> Result<Arc<Statement>> {
+        let missing = || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
+        let statement = self.statements.get(name).ok_or_else(missing)?.clone();
+        if !matches!(&statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog)) {
+            return Ok(statement);
+        }
+        let statement = Box::pin(self.prepare_again(&statement)).await?;
+        self.statements.insert(name.into(), statement.clone());
+        Ok(statement)
+    }
+
+    /// Runs a statement up to its first rows. With `last`, no other follows it in an implicit transaction.
+    pub async fn execute(
+        &mut self,
+        bound: &mut Bound<'_>,
+        last: bool,
+        watch: &mut Watch<'_>,
+    ) -> Result<Output> {
+        let alone = last && self.transaction.block == Block::None && !self.transaction.has_run;
+        self.progress = Progress { alone, ..Progress::default() };
+        let statement = bound.statement.clone();
+        let Kind::Utility(command) = &statement.kind else {
+            return self.run_with_retries(bound, watch).await;
+        };
+        self.check_not_failed(command)?;
+        self.start_transaction();
+        match command {
+            // A commit is never interrupted, as that would leave its outcome unknown.
+            Command::Transaction(control) => self.control(control).await,
+            _ => watch.over(Box::pin(self.utility(command))).await,
+        }
+    }
+
+    async fn run_with_retries(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
+        self.transaction.check_not_failed()?;
+        self.node.store.mark_in_use();
+        let (first, mut tries) = (self.transaction.is_blank(), 0);
+        loop {
+            let error = match self.try_plan(bound, watch).await {
+                Ok(output) => return Ok(output),
+                Err(error) => error,
+            };
+            let (stale, Progress { alone, wrote, acted }) =
+                (error.state == SqlState::STALE_PLAN, self.progress);
+            let lost_lease =
+                error.state == SqlState::SERIALIZATION_FAILURE && self.settings.isolation.is_read_committed();
+            tries += 1;
+            if acted || tries == MAX_TRIES {
+                return Err(error);
+            } else if alone && (stale || lost_lease) || first && stale {
+                Box::pin(self.restart_transaction()).await;
+            } else if !stale || wrote || self.transaction.catalog().is_some() {
+                return Err(error);
+            }
+            self.progress.wrote = false;
+            if stale {
+                watch.over(Box::pin(self.node.store.refresh())).await?;
+            }
+        }
+    }
+
+    async fn try_plan(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
+        if matches!(&bound.statement.kind, Kind::Planned(Planning { reads_views: true, .. })) {
+            watch.over(Box::pin(self.node.store.refresh())).await?;
+        }
+        self.begin_work();
+        while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog))
+        {
+            watch.over(Box::pin(self.rebind(bound))).await?;
+        }
+        bound.arguments.context = self.context();
+        let (Kind::Planned(Planning { plan, purpose, .. }), arguments) =
+            (&bound.statement.kind, &bound.arguments)
+        else {
+            return Err(Error::internal("a statement lost its plan"));
+        };
+        if let Some(command) =
+            plan.write_command().filter(|_| !matches!(purpose, Purpose::Explain { analyze: false }))
+        {
+            self.check_writable(command)?;
+            if self.portals.would_see_writes() {
+                watch.over(Box::pin(self.settle_portals(false))).await?;
+            }
+        }
+        let output = match *purpose {
+            Purpose::Explain { analyze } => {
+                watch.over(Box::pin(self.explain(plan, analyze, arguments))).await?
+            }
+            Purpose::Send if self.progress.alone && plan.runs_at_owner() => {
+                self.apply(plan, arguments, watch.tripped()).await?
+            }
+            _ => watch.over(self.run(plan, arguments)).await?,
+        };
+        if self.progress.alone && output.more.is_none() {
+            self.commit().await?;
+        }
+        Ok(output)
+    }
+}

@@ -1,0 +1,124 @@
+//! Portals and cursors: statements that are bound, and perhaps partly read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lg_types::{Result, error};
+use lg_wire::Formats;
+
+use super::{MAX_NAMED, Session};
+use crate::plan::Columns;
+use crate::run::Output;
+use crate::statement::Bound;
+
+pub struct Portal {
+    pub state: State,
+    pub columns: Option<Arc<Columns>>,
+    pub formats: Formats,
+    /// It outlives its transaction, if that commits.
+    pub hold: bool,
+    /// Its place among all that the session has opened, from 1.
+    pub number: u64,
+}
+
+pub enum State {
+    Bound(Bound<'static>),
+    Running(Output),
+}
+
+#[derive(Default)]
+pub struct Portals {
+    /// Kept apart, as nearly every statement passes through it.
+    unnamed: Option<Portal>,
+    named: BTreeMap<String, Portal>,
+    opened: u64,
+    /// How many had been opened when the last transaction ended.
+    before_transaction: u64,
+}
+
+impl Portals {
+    pub fn open(
+        &mut self,
+        name: &str,
+        state: State,
+        columns: Option<Arc<Columns>>,
+        formats: Formats,
+        hold: bool,
+    ) -> Result<()> {
+        if self.named.contains_key(name) {
+            return Err(error!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists"));
+        } else if self.named.len() >= MAX_NAMED {
+            return Err(error!(LIMIT_EXCEEDED, "a connection can have at most {MAX_NAMED} cursors"));
+        }
+        self.opened += 1;
+        self.put_back(name, Portal { state, columns, formats, hold, number: self.opened });
+        Ok(())
+    }
+
+    pub fn get(&self, name: &str) -> Result<&Portal> {
+        (if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) })
+            .ok_or_else(|| missing(name))
+    }
+
+    pub fn take(&mut self, name: &str) -> Result<Portal> {
+        (if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) })
+            .ok_or_else(|| missing(name))
+    }
+
+    /// Drops it instead, if its transaction has ended meanwhile.
+    pub fn put_back(&mut self, name: &str, portal: Portal) {
+        match name {
+            _ if !portal.hold && portal.number <= self.before_transaction => {}
+            "" => self.unnamed = Some(portal),
+            _ => drop(self.named.insert(name.into(), portal)),
+        }
+    }
+
+    pub fn opened(&self) -> u64 {
+        self.opened
+    }
+
+    pub fn close_since(&mut self, opened: u64) {
+        self.named.retain(|_, portal| portal.number <= opened);
+    }
+
+    pub(super) fn end_transaction(&mut self, committed: bool) {
+        let before = std::mem::replace(&mut self.before_transaction, self.opened);
+        self.named.retain(|_, portal| portal.hold && (committed || portal.number <= before));
+        self.unnamed = None;
+    }
+
+    pub(super) fn any_to_hold(&self) -> bool {
+        self.named.values().any(|portal| portal.must_settle(true))
+    }
+
+    pub(super) fn would_see_writes(&self) -> bool {
+        self.named.values().any(|portal| portal.must_settle(false))
+    }
+}
+
+fn missing(name: &str) -> lg_types::Error {
+    error!(INVALID_CURSOR_NAME, "cursor \"{name}\" does not exist")
+}
+
+impl Portal {
+    fn must_settle(&self, committing: bool) -> bool {
+        let State::Running(Output { more: Some(stream), .. }) = &self.state else { return false };
+        if committing { self.hold } else { stream.sees_later_writes() }
+    }
+}
+
+impl Session {
+    /// Reads ahead to the end of the cursors that a commit, or else a write, would disturb.
+    pub(super) async fn settle_portals(&mut self, committing: bool) -> Result<()> {
+        while let Some((name, mut portal)) =
+            { self.portals.named.extract_if(.., |_, portal| portal.must_settle(committing)).next() }
+        {
+            if let State::Running(output) = &mut portal.state {
+                self.drain(output).await?;
+            }
+            self.portals.put_back(&name, portal);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,351 @@
+//! Transaction blocks and savepoints, as PostgreSQL has them.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use lg_catalog::Catalog;
+use lg_types::{Result, error};
+use lg_wire::Status;
+
+use super::Session;
+use crate::ddl::Draft;
+use crate::run::Output;
+use crate::settings::{Isolation, Settings};
+use crate::syntax::{Command, Modes, TransactionControl};
+
+/// How long a transaction may keep leases while its client is silent, unless the client says otherwise.
+const IDLE_WITH_LEASES: Duration = Duration::from_secs(60);
+
+const MAX_SAVEPOINTS: usize = 100_000;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Block {
+    /// No `BEGIN`: the transaction ends with the request.
+    #[default]
+    None,
+    Open,
+    Failed,
+}
+
+#[derive(Default)]
+pub struct Transaction {
+    pub block: Block,
+    pub started: bool,
+    /// When it started, in microseconds since 1970.
+    pub now: i64,
+    pub level: Isolation,
+    pub read_only: bool,
+    /// A statement has read or written, so its level is fixed.
+    pub has_run: bool,
+    /// It ran `LOCK TABLE`, which takes no snapshot.
+    pub holds_tables: bool,
+    /// From `pg_current_xact_id`.
+    pub id: Option<i64>,
+    /// Roughly, the work that its commit will be.
+    pub rows_written: usize,
+    pub draft: Option<Draft>,
+    /// A catalog no newer than its snapshot, in which a later index or table would seem empty.
+    pinned: Option<Arc<Catalog>>,
+    savepoints: Vec<Savepoint>,
+    /// Once a setting has changed: those that a rollback restores, and those that a commit leaves.
+    pub(super) settings: Option<(Arc<Settings>, Arc<Settings>)>,
+}
+
+struct Savepoint {
+    name: String,
+    writes: lg_txn::Savepoint,
+    draft: Option<Arc<Catalog>>,
+    settings: Arc<Settings>,
+    lasting_settings: Arc<Settings>,
+    read_only: bool,
+    portals: u64,
+}
+
+impl Transaction {
+    pub fn isolation(&self) -> lg_txn::Isolation {
+        match self.level {
+            Isolation::ReadUncommitted | Isolation::ReadCommitted => lg_txn::Isolation::ReadCommitted,
+            Isolation::RepeatableRead => lg_txn::Isolation::RepeatableRead,
+            Isolation::Serializable => lg_txn::Isolation::Serializable,
+        }
+    }
+
+    /// Its own catalog, if it does not follow the node's.
+    pub fn catalog(&self) -> Option<&Arc<Catalog>> {
+        self.draft.as_ref().map(|draft| &draft.current).or(self.pinned.as_ref())
+    }
+
+    /// Nothing would be lost by starting it again.
+    pub fn is_blank(&self) -> bool {
+        !self.has_run && !self.holds_tables && !self.has_savepoints()
+    }
+
+    fn has_savepoints(&self) -> bool {
+        !self.savepoints.is_empty()
+    }
+
+    pub fn check_not_failed(&self) -> Result<()> {
+        match self.block {
+            Block::Failed => Err(error!(
+                IN_FAILED_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        match self.block {
+            Block::None => Status::Idle,
+            Block::Open => Status::InTransaction,
+            Block::Failed => Status::Failed,
+        }
+    }
+}
+
+pub fn micros_since_1970() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+}
+
+impl Session {
+    pub fn start_transaction(&mut self) {
+        let transaction = &mut self.transaction;
+        if !transaction.started {
+            (transaction.started, transaction.now) = (true, micros_since_1970());
+            (transaction.level, transaction.read_only) = (self.settings.isolation, self.settings.read_only);
+        }
+    }
+
+    /// Comes before each statement that reads or writes.
+    pub fn begin_work(&mut self) {
+        self.start_transaction();
+        if !std::mem::replace(&mut self.transaction.has_run, true) {
+            self.txn.set_isolation(self.transaction.isolation());
+            self.transaction.pinned =
+                (self.transaction.level == Isolation::RepeatableRead).then(|| self.catalog());
+        }
+    }
+
+    /// As [`Session::begin_work`], for a write that has no plan.
+    pub async fn begin_write(&mut self, command: &str) -> Result<()> {
+        self.begin_work();
+        self.check_writable(command)?;
+        self.settle_portals(false).await
+    }
+
+    /// Undoes the transaction's first statement, snapshot and all.
+    pub(super) async fn restart_transaction(&mut self) {
+        self.txn.rollback().await;
+        (self.transaction.has_run, self.transaction.pinned) = (false, None);
+    }
+
+    pub fn check_not_failed(&self, command: &Command) -> Result<()> {
+        use TransactionControl::{Commit, Rollback, RollbackTo};
+        match command {
+            Command::Empty | Command::Transaction(Commit { .. } | Rollback { .. } | RollbackTo(_)) => Ok(()),
+            _ => self.transaction.check_not_failed(),
+        }
+    }
+
+    pub fn check_writable(&self, command: &str) -> Result<()> {
+        if self.transaction.read_only {
+            return Err(error!(READ_ONLY_TRANSACTION, "cannot execute {command} in a read-only transaction"));
+        }
+        Ok(())
+    }
+
+    pub fn check_in_block(&self, command: &str) -> Result<()> {
+        match self.transaction.block {
+            Block::None => {
+                Err(error!(NO_ACTIVE_TRANSACTION, "{command} can only be used in transaction blocks"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// How long the client may stay silent now.
+    pub fn idle_limit(&self) -> Option<Duration> {
+        if self.transaction.block == Block::None && !self.transaction.has_run {
+            return self.settings.idle_session_timeout;
+        }
+        self.settings
+            .idle_in_transaction_timeout
+            .unwrap_or_else(|| self.txn.holds_leases().then_some(IDLE_WITH_LEASES))
+    }
+
+    pub(super) fn set_modes(&mut self, modes: Modes) -> Result<()> {
+        let transaction = &mut self.transaction;
+        let too_late = transaction.has_run || transaction.has_savepoints();
+        if too_late && modes.isolation.is_some_and(|level| level != transaction.level) {
+            return Err(error!(
+                ACTIVE_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query"
+            ));
+        } else if too_late && transaction.read_only && modes.read_only == Some(false) {
+            return Err(error!(
+                ACTIVE_TRANSACTION,
+                "transaction read-write mode must be set before any query"
+            ));
+        }
+        transaction.level = modes.isolation.unwrap_or(transaction.level);
+        transaction.read_only = modes.read_only.unwrap_or(transaction.read_only);
+        Ok(())
+    }
+
+    pub(super) async fn control(&mut self, control: &TransactionControl) -> Result<Output> {
+        let (command, chain) = match control {
+            TransactionControl::Begin { modes, tag } => {
+                if std::mem::replace(&mut self.transaction.block, Block::Open) == Block::Open {
+                    self.warn(error!(ACTIVE_TRANSACTION, "there is already a transaction in progress"));
+                }
+                return self.set_modes(*modes).map(|()| Output::done(tag));
+            }
+            TransactionControl::Savepoint(name) => {
+                return self.savepoint(name).map(|()| Output::done("SAVEPOINT"));
+            }
+            TransactionControl::Release(name) => {
+                let position = self.find_savepoint(name, "RELEASE SAVEPOINT")?;
+                self.transaction.savepoints.truncate(position);
+                return Ok(Output::done("RELEASE"));
+            }
+            TransactionControl::RollbackTo(name) => {
+                self.lane.heavy_if_rows(self.transaction.rows_written).await;
+                return self.rollback_to(name).map(|()| Output::done("ROLLBACK"));
+            }
+            TransactionControl::Commit { chain } if self.transaction.block != Block::Failed => {
+                ("COMMIT", *chain)
+            }
+            TransactionControl::Commit { chain } | TransactionControl::Rollback { chain } => {
+                ("ROLLBACK", *chain)
+            }
+        };
+        if chain {
+            self.check_in_block("AND CHAIN")?;
+        } else if self.transaction.block == Block::None {
+            self.warn(error!(NO_ACTIVE_TRANSACTION, "there is no transaction in progress"));
+        }
+        let modes =
+            Modes { isolation: Some(self.transaction.level), read_only: Some(self.transaction.read_only) };
+        if command == "COMMIT" {
+            self.commit().await?
+        } else {
+            Box::pin(self.rollback()).await
+        }
+        if chain {
+            self.start_transaction();
+            self.transaction.block = Block::Open;
+            self.set_modes(modes)?;
+        }
+        Ok(Output::done(command))
+    }
+
+    fn savepoint(&mut self, name: &str) -> Result<()> {
+        self.check_in_block("SAVEPOINT")?;
+        let transaction = &mut self.transaction;
+        if transaction.savepoints.len() >= MAX_SAVEPOINTS {
+            return Err(error!(LIMIT_EXCEEDED, "a transaction can have at most {MAX_SAVEPOINTS} savepoints"));
+        }
+        transaction.savepoints.push(Savepoint {
+            name: name.into(),
+            writes: self.txn.savepoint(),
+            draft: transaction.draft.as_ref().map(|draft| draft.current.clone()),
+            settings: self.settings.clone(),
+            lasting_settings: transaction
+                .settings
+                .as_ref()
+                .map_or(&self.settings, |(_, lasting)| lasting)
+                .clone(),
+            read_only: transaction.read_only,
+            portals: self.portals.opened(),
+        });
+        Ok(())
+    }
+
+    fn find_savepoint(&self, name: &str, command: &str) -> Result<usize> {
+        self.check_in_block(command)?;
+        let position = self.transaction.savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        position.ok_or_else(|| error!(INVALID_SAVEPOINT, "savepoint \"{name}\" does not exist"))
+    }
+
+    fn rollback_to(&mut self, name: &str) -> Result<()> {
+        let (position, transaction) =
+            (self.find_savepoint(name, "ROLLBACK TO SAVEPOINT")?, &mut self.transaction);
+        transaction.savepoints.truncate(position + 1);
+        let savepoint = &transaction.savepoints[position];
+        self.txn.rollback_to(savepoint.writes);
+        if let Some(draft) = &mut transaction.draft {
+            draft.current = savepoint.draft.as_ref().unwrap_or(&draft.base).clone();
+        }
+        if let Some((_, lasting)) = &mut transaction.settings {
+            (self.settings, *lasting) = (savepoint.settings.clone(), savepoint.lasting_settings.clone());
+        }
+        self.portals.close_since(savepoint.portals);
+        (transaction.block, transaction.read_only) = (Block::Open, savepoint.read_only);
+        Ok(())
+    }
+
+    /// Ends the transaction, whatever the result.
+    pub async fn commit(&mut self) -> Result<()> {
+        self.lane.heavy_if_rows(self.transaction.rows_written).await;
+        let result = match &self.transaction {
+            Transaction { id: None, draft: None, .. } if !self.portals.any_to_hold() => {
+                match self.transaction.block {
+                    Block::None => self.txn.commit_statement().await,
+                    _ => self.txn.commit().await,
+                }
+            }
+            _ => Box::pin(self.commit_with_extras()).await,
+        };
+        self.end_transaction(result.is_ok());
+        result
+    }
+
+    async fn commit_with_extras(&mut self) -> Result<()> {
+        let ready = self
+            .settle_portals(true)
+            .await
+            .and_then(|()| self.transaction.id.map_or(Ok(()), |id| self.record_commit(id)));
+        match (ready, self.transaction.draft.take()) {
+            (Ok(()), None) => self.txn.commit().await,
+            (Ok(()), Some(draft)) => self.commit_draft(draft).await,
+            (Err(error), draft) => {
+                self.transaction.draft = draft;
+                self.discard_work().await;
+                Err(error)
+            }
+        }
+    }
+
+    pub async fn rollback(&mut self) {
+        self.discard_work().await;
+        self.end_transaction(false);
+    }
+
+    /// After an error. A block stays, failed; its leases go at once unless a savepoint could revive it.
+    pub async fn fail(&mut self) {
+        self.sequences.iter_mut().for_each(|reserved| reserved.forget_surplus());
+        if self.transaction.block == Block::None {
+            return self.rollback().await;
+        }
+        self.transaction.block = Block::Failed;
+        if !self.transaction.has_savepoints() {
+            self.discard_work().await;
+        }
+    }
+
+    async fn discard_work(&mut self) {
+        self.lane.heavy_if_rows(self.transaction.rows_written).await;
+        self.txn.rollback().await;
+        if let Some(draft) = self.transaction.draft.take() {
+            draft.abandon(&self.node);
+        }
+    }
+
+    fn end_transaction(&mut self, committed: bool) {
+        if let Some((before, lasting)) = std::mem::take(&mut self.transaction).settings {
+            self.settings = if committed { lasting } else { before };
+        }
+        self.portals.end_transaction(committed);
+        self.sequences.iter_mut().for_each(|reserved| reserved.forget_surplus());
+    }
+}

@@ -1,0 +1,171 @@
+//! The statements that steer a session rather than touch rows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_catalog::Privilege;
+use lg_txn::{Locking, Wait};
+use lg_types::{Error, KeyRange, Mode, Result, Span, error};
+use lg_value::typing::Typer;
+use lg_value::{Coercion, Value};
+use sqlparser::ast;
+
+use super::{Block, Session};
+use crate::plan::Names;
+use crate::run::{Arguments, Count, Output};
+use crate::settings::{self, Isolation, Settings};
+use crate::statement::Bound;
+use crate::syntax::{Command, Modes};
+
+impl Session {
+    pub(super) async fn utility(&mut self, command: &Command) -> Result<Output> {
+        let tag = match command {
+            Command::Set { name, value, local } => {
+                if *local && self.progress.alone {
+                    self.warn(error!(
+                        NO_ACTIVE_TRANSACTION,
+                        "SET LOCAL can only be used in transaction blocks"
+                    ));
+                }
+                self.set(name, value.as_deref(), *local).map(|()| "SET")?
+            }
+            Command::SetTransaction { modes, session } => {
+                self.set_transaction(*modes, *session).map(|()| "SET")?
+            }
+            Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
+            Command::Reset(None) => self.reset_all().map(|()| "RESET")?,
+            Command::Show(name) => return self.show(name.as_deref()),
+            Command::Prepare { name, types, text } => {
+                let statement = self.prepare(text, types).await?;
+                self.keep_statement(name, statement).map(|()| "PREPARE")?
+            }
+            Command::Deallocate(Some(name)) => {
+                let missing =
+                    || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
+                self.statements.remove(name).ok_or_else(missing).map(|_| "DEALLOCATE")?
+            }
+            Command::Deallocate(None) => {
+                self.statements.retain(|name, _| name.is_empty());
+                "DEALLOCATE ALL"
+            }
+            Command::Close(Some(name)) => self.portals.take(name).map(|_| "CLOSE CURSOR")?,
+            Command::Close(None) => {
+                self.portals.close_since(0);
+                "CLOSE CURSOR ALL"
+            }
+            // Attached leases stay attached: a later write of their keys must still be fenced.
+            Command::DiscardAll if self.transaction.block == Block::None => {
+                self.portals.close_since(0);
+                self.statements.retain(|name, _| name.is_empty());
+                self.sequences.clear();
+                self.reset_all().map(|()| "DISCARD ALL")?
+            }
+            Command::DiscardAll => {
+                return Err(error!(ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block"));
+            }
+            Command::Lock { tables, mode, nowait } => {
+                self.lock_tables(tables, *mode, *nowait).await.map(|()| "LOCK TABLE")?
+            }
+            Command::Hint { tag, tables } => {
+                self.in_catalog(|catalog| tables.iter().try_for_each(|name| catalog.table(name).map(drop)))
+                    .await?;
+                tag
+            }
+            Command::Define(statement) => return self.define(statement).await,
+            Command::Admin(admin) => self.administer(admin).await?,
+            _ => return Err(Error::internal("this command belongs to the connection")),
+        };
+        Ok(Output::done(tag))
+    }
+
+    /// A value of `None` resets.
+    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let (name, initial) = (name.to_ascii_lowercase(), self.initial.clone());
+        match (name.as_str(), value) {
+            ("transaction_isolation", Some(level)) => {
+                let isolation = Some(Isolation::parse(level).ok_or_else(|| settings::invalid(&name, level))?);
+                self.set_modes(Modes { isolation, read_only: None })
+            }
+            ("transaction_read_only", Some(on)) => {
+                self.set_modes(Modes { isolation: None, read_only: Some(settings::boolean(&name, on)?) })
+            }
+            (_, Some(value)) => self.change_settings(local, |settings| settings.set(&name, value)),
+            (_, None) => self.change_settings(local, |settings| settings.reset(&name, &initial)),
+        }
+    }
+
+    fn reset_all(&mut self) -> Result<()> {
+        let initial = self.initial.clone();
+        self.change_settings(false, |settings| {
+            settings.clone_from(&initial);
+            Ok(())
+        })
+    }
+
+    fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        let (_, lasting) =
+            self.transaction.settings.get_or_insert_with(|| (self.settings.clone(), self.settings.clone()));
+        change(Arc::make_mut(&mut self.settings))?;
+        if local { Ok(()) } else { change(Arc::make_mut(lasting)) }
+    }
+
+    fn set_transaction(&mut self, modes: Modes, session: bool) -> Result<()> {
+        if !session {
+            if self.progress.alone {
+                self.warn(error!(
+                    NO_ACTIVE_TRANSACTION,
+                    "SET TRANSACTION can only be used in transaction blocks"
+                ));
+            }
+            return self.set_modes(modes);
+        }
+        let isolation = modes.isolation.map(|level| ("default_transaction_isolation", level.name()));
+        let read_only = modes.read_only.map(|on| ("default_transaction_read_only", settings::on_off(on)));
+        isolation
+            .into_iter()
+            .chain(read_only)
+            .try_for_each(|(name, value)| self.set(name, Some(value), false))
+    }
+
+    fn show(&self, name: Option<&str>) -> Result<Output> {
+        let (facts, text) = (self.facts(), |text: &str| Value::Text(text.into()));
+        let rows = match name {
+            Some(name) => vec![vec![text(facts.setting(name)?)]],
+            None => settings::names()
+                .map(|name| Ok(vec![text(name), text(facts.setting(name)?), text("")]))
+                .collect::<Result<_>>()?,
+        };
+        Ok(Output::rows("SHOW", Count::None, rows))
+    }
+
+    async fn lock_tables(&mut self, tables: &[String], mode: Mode, nowait: bool) -> Result<()> {
+        self.check_in_block("LOCK TABLE")?;
+        self.check_writable("LOCK TABLE")?;
+        self.node.store.refresh().await?;
+        let wait = if nowait { Wait::For(Duration::ZERO) } else { self.patience() };
+        for name in tables {
+            let stored = self.planner(&self.catalog(), &[]).table(name, Privilege::Update)?;
+            let locking = Locking { wait, ..Locking::without_rows(mode) };
+            self.txn.lock(stored.storage(), vec![Span::Range(KeyRange::default())], locking).await?;
+        }
+        self.transaction.holds_tables = true;
+        Ok(())
+    }
+
+    /// `EXECUTE name (arguments)`.
+    pub async fn bind_named(&mut self, name: &str, given: &[ast::Expr]) -> Result<Bound<'static>> {
+        self.transaction.check_not_failed()?;
+        let (statement, catalog) = (self.named_statement(name).await?, self.catalog());
+        if given.len() != statement.params.len() {
+            return Err(error!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\""));
+        }
+        let (mut typer, none) = (Typer::default(), Arguments { params: Vec::new(), context: self.context() });
+        let mut arguments = none.clone();
+        for (expr, ty) in given.iter().zip(&statement.params) {
+            let bound = lg_bind::bind(&mut Names::new(&mut typer, &catalog, None), expr)?;
+            let converted = typer.coerce(bound, ty, Coercion::Assignment)?;
+            arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
+        }
+        Ok(Bound { statement, arguments, simple: None })
+    }
+}

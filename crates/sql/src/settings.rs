@@ -1,0 +1,311 @@
+//! What `SET` and `SHOW` name.
+//!
+//! A setting either acts, is a hint that cannot change a result, or has one fixed value and refuses others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lg_types::{Error, Result, error};
+use lg_value::Zone;
+
+/// The PostgreSQL release whose behaviour clients may expect.
+pub const SERVER_VERSION: &str = "16.0";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    ReadUncommitted,
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+impl Isolation {
+    pub const NAMES: [&str; 4] = ["read uncommitted", "read committed", "repeatable read", "serializable"];
+
+    pub fn parse(name: &str) -> Option<Isolation> {
+        use Isolation::*;
+        let all = [ReadUncommitted, ReadCommitted, RepeatableRead, Serializable];
+        all.into_iter().find(|level| level.name().eq_ignore_ascii_case(name))
+    }
+
+    pub fn is_read_committed(self) -> bool {
+        matches!(self, Isolation::ReadUncommitted | Isolation::ReadCommitted)
+    }
+
+    pub fn name(self) -> &'static str {
+        Isolation::NAMES[self as usize]
+    }
+}
+
+enum Rule {
+    /// Checked, and acted on, by [`Settings::set`].
+    Acts,
+    Hint,
+    /// Accepts only the default and these other spellings.
+    Fixed(&'static [&'static str]),
+    ReadOnly,
+}
+
+const ON: Rule = Rule::Fixed(&["true", "yes", "1"]);
+const OFF: Rule = Rule::Fixed(&["false", "no", "0"]);
+
+/// Names, defaults and rules.
+const KNOWN: &[(&str, &str, Rule)] = &[
+    ("application_name", "", Rule::Acts),
+    ("bytea_output", "hex", Rule::Fixed(&[])),
+    ("check_function_bodies", "on", Rule::Hint),
+    ("client_encoding", "UTF8", Rule::Fixed(&["utf-8", "'utf-8'", "unicode", "sql_ascii"])),
+    ("client_min_messages", "notice", Rule::Acts),
+    ("DateStyle", "ISO, MDY", Rule::Fixed(&["iso", "iso,mdy"])),
+    ("default_table_access_method", "heap", Rule::Fixed(&[])),
+    ("default_tablespace", "", Rule::Fixed(&[])),
+    ("default_transaction_deferrable", "off", OFF),
+    ("default_transaction_isolation", "read committed", Rule::Acts),
+    ("default_transaction_read_only", "off", Rule::Acts),
+    ("enable_indexscan", "on", Rule::Hint),
+    ("enable_seqscan", "on", Rule::Hint),
+    ("extra_float_digits", "1", Rule::Fixed(&["2", "3"])),
+    ("idle_in_transaction_session_timeout", "1min", Rule::Acts),
+    ("idle_session_timeout", "0", Rule::Acts),
+    ("in_hot_standby", "off", Rule::ReadOnly),
+    ("integer_datetimes", "on", Rule::ReadOnly),
+    ("IntervalStyle", "postgres", Rule::Fixed(&[])),
+    ("jit", "off", Rule::Hint),
+    ("lc_collate", "C", Rule::ReadOnly),
+    ("lc_ctype", "C.UTF-8", Rule::ReadOnly),
+    ("leasegrid.workers", "0", Rule::Acts),
+    ("lock_timeout", "0", Rule::Acts),
+    ("maintenance_work_mem", "64MB", Rule::Hint),
+    ("max_connections", "20000", Rule::ReadOnly),
+    ("max_identifier_length", "63", Rule::ReadOnly),
+    ("max_index_keys", "32", Rule::ReadOnly),
+    ("max_parallel_workers_per_gather", "2", Rule::Hint),
+    ("password_encryption", "scram-sha-256", Rule::Fixed(&[])),
+    ("plan_cache_mode", "auto", Rule::Hint),
+    ("role", "none", Rule::Fixed(&[])),
+    ("row_security", "on", Rule::Hint),
+    ("search_path", "\"$user\", public", Rule::Acts),
+    ("server_encoding", "UTF8", Rule::ReadOnly),
+    ("server_version", SERVER_VERSION, Rule::ReadOnly),
+    ("server_version_num", "160000", Rule::ReadOnly),
+    ("session_authorization", "default", Rule::Fixed(&[])),
+    ("standard_conforming_strings", "on", ON),
+    ("statement_timeout", "0", Rule::Acts),
+    // Every commit is durable before it is acknowledged, which each of its values allows.
+    ("synchronous_commit", "on", Rule::Hint),
+    ("TimeZone", "UTC", Rule::Acts),
+    ("transaction_deferrable", "off", OFF),
+    ("transaction_timeout", "0", Rule::Fixed(&[])),
+    ("work_mem", "4MB", Rule::Hint),
+    ("xmloption", "content", Rule::Hint),
+];
+
+/// Clients are told these at login, and whenever they change.
+pub const REPORTED: [&str; 11] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
+    "integer_datetimes",
+    "IntervalStyle",
+    "server_encoding",
+    "server_version",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+/// Bounds what a session can keep in settings of its own naming.
+const MAX_SETTINGS: usize = 1000;
+const MAX_VALUE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// What has been set, by name in lower case.
+    values: BTreeMap<String, String>,
+    pub zone: Zone,
+    pub isolation: Isolation,
+    pub read_only: bool,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_session_timeout: Option<Duration>,
+    /// `None` until it is set: then the default holds, but only while the transaction has leases.
+    pub idle_in_transaction_timeout: Option<Option<Duration>>,
+    pub workers: Option<usize>,
+    pub hide_notices: bool,
+    pub hide_warnings: bool,
+}
+
+fn known(name: &str) -> Option<&'static (&'static str, &'static str, Rule)> {
+    KNOWN.iter().find(|(own, ..)| own.eq_ignore_ascii_case(name))
+}
+
+pub fn unknown(name: &str) -> Error {
+    error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+pub fn invalid(name: &str, value: &str) -> Error {
+    error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{name}\": \"{value}\"")
+}
+
+/// A setting's name as `SHOW` heads it.
+pub fn heading(name: &str) -> &str {
+    known(name).map_or(name, |(own, ..)| own)
+}
+
+pub fn names() -> impl Iterator<Item = &'static str> {
+    KNOWN.iter().map(|(name, ..)| *name)
+}
+
+pub fn boolean(name: &str, value: &str) -> Result<bool> {
+    match value.to_ascii_lowercase().as_str() {
+        "on" | "true" | "yes" | "t" | "1" => Ok(true),
+        "off" | "false" | "no" | "f" | "0" => Ok(false),
+        _ => Err(invalid(name, value)),
+    }
+}
+
+pub fn on_off(on: bool) -> &'static str {
+    if on { "on" } else { "off" }
+}
+
+const UNITS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+/// A timeout, where zero is none, and how it is shown.
+fn timeout(name: &str, value: &str) -> Result<(Option<Duration>, String)> {
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let unit = UNITS.iter().find(|(own, _)| *own == unit.trim() || unit.is_empty() && *own == "ms");
+    let millis = number.trim().parse::<f64>().ok().zip(unit).map(|(number, (_, unit))| number * *unit as f64);
+    let millis = millis.filter(|millis| (0.0..=f64::from(i32::MAX)).contains(millis));
+    let millis = millis.ok_or_else(|| invalid(name, value))?.round() as u64;
+    Ok(match UNITS.iter().find(|(_, unit)| millis > 0 && millis.is_multiple_of(*unit)) {
+        Some((name, unit)) => (Some(Duration::from_millis(millis)), format!("{}{name}", millis / unit)),
+        None => (None, "0".into()),
+    })
+}
+
+impl Settings {
+    pub fn get(&self, name: &str) -> Option<&str> {
+        let set = self.values.get(&name.to_ascii_lowercase()).map(String::as_str);
+        set.or_else(|| known(name).map(|(_, default, _)| *default))
+    }
+
+    /// Gives `name` the value that it has in `initial`.
+    pub fn reset(&mut self, name: &str, initial: &Settings) -> Result<()> {
+        self.set(name, initial.get(name).unwrap_or_default())?;
+        if name == "idle_in_transaction_session_timeout" {
+            self.idle_in_transaction_timeout = initial.idle_in_transaction_timeout;
+        }
+        Ok(())
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        if self.values.len() >= MAX_SETTINGS && !self.values.contains_key(&name)
+            || name.len() + value.len() > MAX_VALUE_BYTES
+        {
+            return Err(error!(
+                LIMIT_EXCEEDED,
+                "a session has at most {MAX_SETTINGS} settings of {MAX_VALUE_BYTES} bytes"
+            ));
+        }
+        let shown = match known(&name) {
+            Some((_, _, Rule::Acts)) => self.act(&name, value)?,
+            Some((_, _, Rule::Hint)) => value.to_owned(),
+            Some((_, default, Rule::Fixed(others))) => {
+                if !others.iter().chain([default]).any(|allowed| allowed.eq_ignore_ascii_case(value)) {
+                    return Err(Error::unsupported(format_args!("{name} = \"{value}\"")));
+                }
+                return Ok(());
+            }
+            Some((_, _, Rule::ReadOnly)) => {
+                return Err(error!(CANT_CHANGE_PARAMETER, "parameter \"{name}\" cannot be changed"));
+            }
+            None if name.contains('.') && !name.starts_with("leasegrid.") => value.to_owned(),
+            None => return Err(unknown(&name)),
+        };
+        self.values.insert(name, shown);
+        Ok(())
+    }
+
+    /// Returns the value as it is shown.
+    fn act(&mut self, name: &str, value: &str) -> Result<String> {
+        let mut shown = value.to_owned();
+        match name {
+            "statement_timeout" => (self.statement_timeout, shown) = timeout(name, value)?,
+            "lock_timeout" => (self.lock_timeout, shown) = timeout(name, value)?,
+            "idle_session_timeout" => (self.idle_session_timeout, shown) = timeout(name, value)?,
+            "idle_in_transaction_session_timeout" => {
+                let limit;
+                (limit, shown) = timeout(name, value)?;
+                self.idle_in_transaction_timeout = Some(limit);
+            }
+            "timezone" => {
+                self.zone = Zone::parse(value)?;
+                shown = self.zone.to_string();
+            }
+            "default_transaction_isolation" => {
+                self.isolation = Isolation::parse(value).ok_or_else(|| invalid(name, value))?;
+                shown = self.isolation.name().into();
+            }
+            "default_transaction_read_only" => {
+                self.read_only = boolean(name, value)?;
+                shown = on_off(self.read_only).into();
+            }
+            "leasegrid.workers" => {
+                let workers = value.parse().ok().filter(|&workers| workers <= lg_query::MAX_WORKERS);
+                self.workers =
+                    Some(workers.ok_or_else(|| invalid(name, value))?).filter(|&workers| workers > 0);
+            }
+            "client_min_messages" => {
+                shown = value.to_ascii_lowercase();
+                (self.hide_notices, self.hide_warnings) =
+                    match shown.trim_end_matches(['1', '2', '3', '4', '5']) {
+                        "debug" | "log" | "info" | "notice" => (false, false),
+                        "warning" => (true, false),
+                        "error" => (true, true),
+                        _ => return Err(invalid(name, value)),
+                    };
+            }
+            "search_path" => {
+                let mut schemas = value.split(',').map(|schema| schema.trim().trim_matches('"'));
+                if !schemas.all(|schema| ["", "$user", "public", "pg_catalog"].contains(&schema)) {
+                    return Err(Error::unsupported("a search_path with schemas other than public"));
+                }
+            }
+            _ => {}
+        }
+        Ok(shown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_take_units_and_show_in_the_largest_whole_one() {
+        let mut settings = Settings::default();
+        for (given, shown) in [("60000", "1min"), ("1.5 s", "1500ms"), ("0s", "0")] {
+            settings.set("Lock_Timeout", given).unwrap();
+            assert_eq!(settings.get("lock_timeout"), Some(shown));
+        }
+        assert_eq!(settings.lock_timeout, None);
+        for bad in ["-1", "soon", "5 weeks", "99999d"] {
+            assert!(settings.set("lock_timeout", bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn every_setting_that_can_change_accepts_its_default() {
+        for (name, default, rule) in KNOWN {
+            assert_eq!(
+                Settings::default().set(name, default).is_err(),
+                matches!(rule, Rule::ReadOnly),
+                "{name}"
+            );
+        }
+    }
+}

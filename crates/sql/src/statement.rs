@@ -1,0 +1,311 @@
+//! Prepared statements, and the cache that a node's sessions share them through.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use lg_catalog::Catalog;
+use lg_types::{Result, error};
+use lg_value::typing::Typer;
+use lg_value::{Type, Value};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::heavy::LIGHT_TEXT_BYTES;
+use crate::plan::{Columns, Plan, Planned, Planner};
+use crate::run::Arguments;
+use crate::session::Session;
+use crate::settings;
+use crate::syntax::{self, Command, CopyOption, Data, Shape};
+
+/// The text of the cached statements. Their plans take some tens of times as much.
+const CACHE_BYTES: u64 = 1 << 20;
+
+/// Longer statements are seldom repeated.
+const MAX_CACHED_BYTES: usize = 32 << 10;
+
+pub struct Statement {
+    pub text: Arc<str>,
+    pub params: Vec<Type>,
+    /// `None` if it sends no rows, or if that depends on a cursor or another statement.
+    pub columns: Option<Arc<Columns>>,
+    pub kind: Kind,
+}
+
+pub enum Kind {
+    Planned(Planning),
+    Utility(Command),
+}
+
+pub struct Planning {
+    pub plan: Plan,
+    pub purpose: Purpose,
+    /// What it was planned from.
+    pub catalog: Arc<Catalog>,
+    /// The plan's own result.
+    pub columns: Arc<Columns>,
+    /// A view's definition has no tablet that could refuse a stale plan.
+    pub reads_views: bool,
+}
+
+/// What becomes of a plan's rows.
+pub enum Purpose {
+    Send,
+    Explain { analyze: bool },
+    Declare { name: String, binary: bool, hold: bool },
+    Copy(Vec<CopyOption>),
+}
+
+/// A statement with its parameters.
+pub struct Bound<'a> {
+    pub statement: Arc<Statement>,
+    pub arguments: Arguments,
+    /// The client's own text, if it was never told the statement's types.
+    pub simple: Option<&'a str>,
+}
+
+impl Bound<'_> {
+    /// The columns of its plan, whatever becomes of them.
+    pub fn own_columns(&self) -> Arc<Columns> {
+        if let Kind::Planned(planning) = &self.statement.kind {
+            planning.columns.clone()
+        } else {
+            Arc::default()
+        }
+    }
+}
+
+/// The text, the declared types, the role, and whether the text is a [`Shape`].
+type Request<'a> = (&'a str, &'a [Type], &'a str, bool);
+
+struct Entry {
+    text: Arc<str>,
+    declared: Vec<Type>,
+    role: Arc<str>,
+    shape: bool,
+    /// `None` for a shape that needs its literals.
+    statement: Option<Arc<Statement>>,
+}
+
+#[derive(Clone)]
+struct ByText;
+
+impl Weighter<u64, Arc<Entry>> for ByText {
+    fn weight(&self, _: &u64, entry: &Arc<Entry>) -> u64 {
+        100 + entry.text.len() as u64
+    }
+}
+
+/// Keyed by a hash, so that a search needs no copy of the text.
+pub struct Plans(Cache<u64, Arc<Entry>, ByText>);
+
+impl Default for Plans {
+    fn default() -> Plans {
+        Plans(Cache::with_weighter(64, CACHE_BYTES, ByText))
+    }
+}
+
+fn hash(request: Request) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(request)
+}
+
+impl Plans {
+    fn get(&self, request: Request) -> Option<Option<Arc<Statement>>> {
+        let entry = self.0.get(&hash(request))?;
+        ((&*entry.text, &entry.declared[..], &*entry.role, entry.shape) == request)
+            .then(|| entry.statement.clone())
+    }
+
+    fn insert(&self, request @ (text, declared, role, shape): Request, statement: Option<Arc<Statement>>) {
+        let entry =
+            Entry { text: text.into(), declared: declared.into(), role: role.into(), shape, statement };
+        self.0.insert(hash(request), Arc::new(entry));
+    }
+}
+
+fn text_column(name: &str) -> (String, Type) {
+    (name.into(), Type::Text)
+}
+
+impl Session {
+    /// `declared` has `Type::Unknown` for the parameters whose types are left to us.
+    pub async fn prepare(&mut self, text: &str, declared: &[Type]) -> Result<Arc<Statement>> {
+        if let Some(Some(statement)) = self.cached(text, declared, false) {
+            return Ok(statement);
+        }
+        Box::pin(self.prepare_anew(text, declared)).await
+    }
+
+    /// A statement of the simple protocol. It shares one plan with all that differ only in their literals.
+    pub async fn prepare_simple<'a>(&mut self, text: &'a str) -> Result<Bound<'a>> {
+        if let Some(shape) = shape_of(text) {
+            let statement = match self.cached(&shape.text, &shape.types, true) {
+                Some(known) => known,
+                None => Box::pin(self.prepare_shape(&shape)).await,
+            };
+            if let Some(statement) = statement {
+                let context = self.context();
+                let values = shape
+                    .literals()
+                    .zip(&statement.params)
+                    .map(|(text, ty)| Value::parse(&text, ty, &context));
+                let arguments = Arguments { params: values.collect::<Result<_>>()?, context };
+                return Ok(Bound { statement, arguments, simple: Some(text) });
+            }
+        }
+        let statement = self.prepare(text, &[]).await?;
+        if !statement.params.is_empty() {
+            return Err(error!(UNDEFINED_PARAMETER, "there is no parameter ${}", statement.params.len()));
+        }
+        Ok(Bound { statement, arguments: Arguments::default(), simple: Some(text) })
+    }
+
+    /// So that a script with a mistake in it runs none of its statements.
+    pub async fn check_syntax(&self, text: &str) -> Result<()> {
+        let known_shape =
+            |shape: Shape| matches!(self.cached(&shape.text, &shape.types, true), Some(Some(_)));
+        if self.cached(text, &[], false).is_none() && !shape_of(text).is_some_and(known_shape) {
+            self.parse(text).await?;
+        }
+        Ok(())
+    }
+
+    /// Plans `bound` again, for the session's present catalog.
+    pub async fn rebind(&mut self, bound: &mut Bound<'_>) -> Result<()> {
+        match bound.simple {
+            Some(text) => *bound = self.prepare_simple(text).await?,
+            None => bound.statement = self.prepare_again(&bound.statement).await?,
+        }
+        Ok(())
+    }
+
+    /// For a client that was told the types of `old`.
+    pub async fn prepare_again(&mut self, old: &Statement) -> Result<Arc<Statement>> {
+        let new = self.prepare(&old.text, &old.params).await?;
+        let types = |statement: &Statement| {
+            statement.columns.iter().flat_map(|all| all.iter()).map(|(_, ty)| ty.oid()).collect::<Vec<_>>()
+        };
+        if types(&new) == types(old) {
+            Ok(new)
+        } else {
+            Err(error!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))
+        }
+    }
+
+    fn cached(&self, text: &str, declared: &[Type], shape: bool) -> Option<Option<Arc<Statement>>> {
+        let known = self.node.store.known();
+        let usable = text.len() <= MAX_CACHED_BYTES && self.plans_from(&known.catalog);
+        usable.then(|| known.plans.get((text, declared, &self.role, shape)))?
+    }
+
+    fn cache(
+        &self,
+        catalog: &Arc<Catalog>,
+        text: &str,
+        declared: &[Type],
+        shape: bool,
+        statement: Option<Arc<Statement>>,
+    ) {
+        let known = self.node.store.known();
+        if text.len() <= MAX_CACHED_BYTES && Arc::ptr_eq(&known.catalog, catalog) {
+            known.plans.insert((text, declared, &self.role, shape), statement);
+        }
+    }
+
+    async fn parse(&self, text: &str) -> Result<Command> {
+        // The parser backtracks, so brackets can cost far more than their length.
+        let brackets = memchr::memchr2_iter(b'(', b'[', text.as_bytes()).count();
+        self.lane.heavy_if(text.len() > LIGHT_TEXT_BYTES || brackets > 6).await;
+        syntax::parse(text)
+    }
+
+    async fn prepare_shape(&mut self, shape: &Shape<'_>) -> Option<Arc<Statement>> {
+        let catalog = self.catalog();
+        let statement = match self.parse(&shape.text).await {
+            Ok(command) => self.statement(&shape.text, command, &shape.types, &catalog, false).await.ok(),
+            Err(_) => None,
+        };
+        self.cache(&catalog, &shape.text, &shape.types, true, statement.clone());
+        statement
+    }
+
+    async fn prepare_anew(&mut self, text: &str, declared: &[Type]) -> Result<Arc<Statement>> {
+        loop {
+            let (command, catalog) = (self.parse(text).await?, self.catalog());
+            // These may hold a password.
+            let keep = !matches!(command, Command::Admin(_));
+            self.check_not_failed(&command)?;
+            match self.statement(text, command, declared, &catalog, true).await {
+                Ok(statement) if keep => {
+                    self.cache(&catalog, text, declared, false, Some(statement.clone()));
+                    return Ok(statement);
+                }
+                Err(error) if self.may_be_outdated(&error, &catalog).await? => {}
+                result => return result,
+            }
+        }
+    }
+
+    pub fn planner<'a>(&'a self, catalog: &'a Arc<Catalog>, declared: &[Type]) -> Planner<'a> {
+        let (engine, system, typer) =
+            (Some(&*self.node.engine), self.system(), Typer { params: declared.into() });
+        Planner { catalog, role: &self.role, engine, system, typer, relations: Vec::new() }
+    }
+
+    async fn statement(
+        &self,
+        text: &str,
+        command: Command,
+        declared: &[Type],
+        catalog: &Arc<Catalog>,
+        may_use_engine: bool,
+    ) -> Result<Arc<Statement>> {
+        let (data, purpose): (Box<Data>, _) = match command {
+            Command::Data(data) => (data, Purpose::Send),
+            Command::Explain { analyze, data } => (data, Purpose::Explain { analyze }),
+            Command::Declare { name, binary, hold, data } => (data, Purpose::Declare { name, binary, hold }),
+            Command::CopyTo { data, options } => (data, Purpose::Copy(options)),
+            utility => {
+                let columns = match &utility {
+                    Command::Show(Some(name)) => Some(vec![text_column(settings::heading(name))]),
+                    Command::Show(None) => Some(["name", "setting", "description"].map(text_column).into()),
+                    _ => None,
+                };
+                let (params, columns) = (Typer { params: declared.into() }.finish(), columns.map(Arc::new));
+                return Ok(Arc::new(Statement {
+                    text: text.into(),
+                    params,
+                    columns,
+                    kind: Kind::Utility(utility),
+                }));
+            }
+        };
+        let mut planner = self.planner(catalog, declared);
+        planner.engine = planner.engine.filter(|_| may_use_engine);
+        let Planned { plan, params, columns: own } = planner.plan(*data).await?;
+        let own = own.map(Arc::new);
+        let columns = match purpose {
+            Purpose::Send => own.clone(),
+            Purpose::Explain { .. } => Some(Arc::new(vec![text_column("QUERY PLAN")])),
+            _ if own.is_none() => {
+                return Err(error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "a cursor or COPY needs a statement that returns rows"
+                ));
+            }
+            _ => None,
+        };
+        let reads_views = planner.relations.iter().any(|name| catalog.views.contains_key(name));
+        let planning = Planning {
+            plan,
+            purpose,
+            catalog: catalog.clone(),
+            columns: own.unwrap_or_default(),
+            reads_views,
+        };
+        Ok(Arc::new(Statement { text: text.into(), params, columns, kind: Kind::Planned(planning) }))
+    }
+}
+
+fn shape_of(text: &str) -> Option<Shape<'_>> {
+    (text.len() <= MAX_CACHED_BYTES / 2).then(|| Shape::of(text))?
+}

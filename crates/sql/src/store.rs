@@ -1,0 +1,285 @@
+//! The catalog as rows of an ordinary table (docs/formats/catalog.md), and each node's copy of it.
+//!
+//! Statements plan from the copy and never wait for the catalog's owner. A stale copy is harmless: a table's
+//! tablets refuse a plan made for another version, and a name that is not found is looked up afresh. Roles
+//! and views have no tablets, so a change is also announced to every node, and a copy in use is checked
+//! every second in case that was missed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use lg_catalog::{Catalog, Role};
+use lg_txn::{Gateway, Locking, Reading};
+use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
+use lg_value::{Column, Expr, Layout, Row, Type, Value, key};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::ADMIN;
+use crate::statement::Plans;
+
+pub const TABLE: lg_txn::Table = lg_txn::Table { id: TableId::CATALOG, version: None };
+
+const FORMAT: i64 = 1;
+const RECHECK: Duration = Duration::from_secs(1);
+
+/// The first column of the key. The second is a name.
+#[derive(Clone, Copy)]
+pub enum Section {
+    /// Two rows, `format` and `version`.
+    Header,
+    Tables,
+    Views,
+    Sequences,
+    Roles,
+    /// Definitions end here.
+    Counters,
+    Commits,
+}
+
+const DEFINITION: usize = 2;
+pub const NUMBER: usize = 3;
+
+pub fn number() -> Expr {
+    Expr::column(NUMBER, Type::Int8)
+}
+
+fn layout() -> Layout {
+    let columns =
+        [Type::Int2, Type::Text, Type::Bytea, Type::Int8].map(|ty| Column { ty, missing: Value::Null });
+    Layout { version: 1, columns: columns.into(), key: vec![0, 1], require_lease: false }
+}
+
+fn row(section: Section, name: &str, definition: Value, number: Value) -> (Key, Row) {
+    let values = [Value::Int(section as i64), Value::Text(name.into()), definition, number];
+    (key::encode(&values[..DEFINITION]), Row::encode(&values))
+}
+
+/// Names of a fixed width sort as their numbers do.
+pub fn numbered_row(section: Section, name: u64, number: i64) -> (Key, Row) {
+    row(section, &format!("{name:016x}"), Value::Null, Value::Int(number))
+}
+
+fn header(name: &str, number: i64) -> (Key, Row) {
+    row(Section::Header, name, Value::Null, Value::Int(number))
+}
+
+pub fn number_in(row: Option<&Row>) -> Result<Option<i64>> {
+    Ok(row.map(|row| row.get(NUMBER)).transpose()?.flatten().and_then(|number| number.as_int()))
+}
+
+fn version_in(row: Option<&Row>) -> Result<u64> {
+    Ok(number_in(row)?.unwrap_or(0) as u64)
+}
+
+/// One version of the catalog, and the plans made from it.
+pub struct Known {
+    pub catalog: Arc<Catalog>,
+    pub plans: Plans,
+}
+
+pub struct Store {
+    gateway: Arc<Gateway>,
+    known: ArcSwap<Known>,
+    /// When the last successful check began. Held during a check, so that callers share them.
+    checked: tokio::sync::Mutex<Option<Instant>>,
+    in_use: Notify,
+}
+
+impl Store {
+    pub fn start(gateway: Arc<Gateway>) -> Arc<Store> {
+        let known = ArcSwap::from_pointee(Known { catalog: Arc::new(empty()), plans: Plans::default() });
+        let store = Arc::new(Store { gateway, known, checked: Default::default(), in_use: Notify::new() });
+        let watcher = store.clone();
+        tokio::spawn(async move {
+            loop {
+                watcher.in_use.notified().await;
+                if let Err(error) = watcher.refresh().await {
+                    tracing::debug!(%error, "the catalog could not be checked");
+                }
+                tokio::time::sleep(RECHECK).await;
+            }
+        });
+        store
+    }
+
+    pub fn known(&self) -> Arc<Known> {
+        self.known.load_full()
+    }
+
+    pub fn is_current(&self, catalog: &Arc<Catalog>) -> bool {
+        Arc::ptr_eq(&self.known.load().catalog, catalog)
+    }
+
+    /// Has the copy checked soon.
+    pub fn mark_in_use(&self) {
+        self.in_use.notify_one();
+    }
+
+    /// Brings the copy up to every change committed before this call.
+    pub async fn refresh(&self) -> Result<Arc<Catalog>> {
+        let asked = Instant::now();
+        let mut checked = self.checked.lock().await;
+        if checked.is_none_or(|began| began <= asked) {
+            let (began, mut txn) = (Instant::now(), self.gateway.session(ADMIN));
+            if version_in(txn.get(TABLE, header("version", 0).0).await?.as_ref())?
+                != self.known().catalog.version
+            {
+                let definitions = KeyRange {
+                    start: Key::default(),
+                    end: Some(key::encode([&Value::Int(Section::Counters as i64)])),
+                };
+                let rows =
+                    txn.scan(TABLE, vec![Span::Range(definitions)], Reading::default()).await?.all().await?;
+                let catalog = Arc::new(self.gateway.host.blocking(move || decode(&rows)).await?);
+                self.known.store(Arc::new(Known { catalog, plans: Plans::default() }));
+            }
+            *checked = Some(began);
+        }
+        Ok(self.known().catalog.clone())
+    }
+
+    /// A node that has had no client has no copy to keep up.
+    pub async fn refresh_if_loaded(&self) -> Result<()> {
+        let loaded = self.checked.lock().await.is_some();
+        if loaded { self.refresh().await.map(drop) } else { Ok(()) }
+    }
+
+    /// Gives a new cluster's catalog its layout.
+    pub async fn initialize(&self) -> Result<()> {
+        if self.known().catalog.version > 0 || self.refresh().await?.version > 0 {
+            return Ok(());
+        }
+        let mut txn = self.gateway.session(ADMIN);
+        let locking = Locking::new(Mode::Exclusive, lg_txn::Wait::For(RECHECK));
+        match txn.lock(TABLE, vec![Span::Range(KeyRange::default())], locking).await {
+            Ok(locked) if locked.rows.is_empty() => {
+                txn.set_layout(TABLE.id, layout());
+                for (key, row) in [header("format", FORMAT), header("version", 1)] {
+                    txn.write(TABLE.id, key, Some(row))?;
+                }
+                txn.commit().await?;
+            }
+            // Another node came first, and its client may hold part of the catalog for long.
+            Err(error) if error.state != lg_types::SqlState::LOCK_NOT_AVAILABLE => return Err(error),
+            _ => drop(txn),
+        }
+        Box::pin(self.initialize()).await
+    }
+
+    /// Takes the lease that every change to the catalog needs, and returns the catalog as it then is.
+    pub async fn lock(&self, txn: &mut lg_txn::Session, wait: lg_txn::Wait) -> Result<Arc<Catalog>> {
+        self.initialize().await?;
+        let locked = txn
+            .lock(TABLE, vec![Span::Key(header("version", 0).0)], Locking::new(Mode::Exclusive, wait))
+            .await?;
+        let catalog = self.known().catalog.clone();
+        if catalog.version == version_in(locked.rows.first().map(|(_, row)| row))? {
+            Ok(catalog)
+        } else {
+            self.refresh().await
+        }
+    }
+}
+
+/// Writes what differs between two catalogs.
+pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<()> {
+    let (key, version) = header("version", new.version as i64);
+    let mut writes = vec![(key, Some(version))];
+    differences(Section::Tables, &old.tables, &new.tables, &mut writes)?;
+    differences(Section::Views, &old.views, &new.views, &mut writes)?;
+    differences(Section::Sequences, &old.sequences, &new.sequences, &mut writes)?;
+    differences(Section::Roles, &old.roles, &new.roles, &mut writes)?;
+    let unused =
+        old.sequences.values().filter(|old| new.sequences.values().all(|new| new.counter != old.counter));
+    writes.extend(unused.map(|sequence| (numbered_row(Section::Counters, sequence.counter, 0).0, None)));
+    let spans = writes.iter().map(|(key, _)| Span::Key(key.clone())).collect();
+    txn.lock(TABLE, spans, Locking::without_rows(Mode::Exclusive)).await?;
+    writes.into_iter().try_for_each(|(key, row)| txn.write(TABLE.id, key, row))
+}
+
+fn differences<T: Serialize>(
+    section: Section,
+    old: &BTreeMap<String, Arc<T>>,
+    new: &BTreeMap<String, Arc<T>>,
+    writes: &mut Vec<(Key, Option<Row>)>,
+) -> Result<()> {
+    let gone = old.keys().filter(|name| !new.contains_key(*name));
+    writes.extend(gone.map(|name| (row(section, name, Value::Null, Value::Null).0, None)));
+    for (name, definition) in
+        new.iter().filter(|(name, new)| !old.get(*name).is_some_and(|old| Arc::ptr_eq(old, new)))
+    {
+        let bytes = postcard::to_stdvec(definition).map_err(lg_types::Error::internal)?;
+        let (key, row) = row(section, name, Value::Bytes(bytes), Value::Null);
+        writes.push((key, Some(row)));
+    }
+    Ok(())
+}
+
+/// The administrator is not stored: its password is one of the cluster's secrets.
+fn empty() -> Catalog {
+    let admin =
+        Role { oid: 10, name: ADMIN.into(), superuser: true, login: true, create: true, ..Role::default() };
+    Catalog { roles: [(ADMIN.into(), Arc::new(admin))].into(), ..Catalog::default() }
+}
+
+fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
+    fn add<T: DeserializeOwned>(all: &mut BTreeMap<String, Arc<T>>, name: &str, bytes: &[u8]) -> Result<()> {
+        let definition = postcard::from_bytes(bytes)
+            .map_err(|_| error!(DATA_CORRUPTED, "the definition of \"{name}\" is damaged"))?;
+        all.insert(name.into(), Arc::new(definition));
+        Ok(())
+    }
+    let mut catalog = empty();
+    for (_, row) in rows {
+        let values = row.decode()?;
+        match (values.first().and_then(Value::as_int), &values[1.min(values.len())..]) {
+            (Some(0), [Value::Text(name), _, Value::Int(version)]) if name == "version" => {
+                catalog.version = *version as u64
+            }
+            (Some(0), [_, _, Value::Int(FORMAT)]) => {}
+            (Some(0), [_, _, Value::Int(other)]) => {
+                return Err(error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "the catalog has format {other}, and this release reads format {FORMAT}"
+                ));
+            }
+            (Some(1), [Value::Text(name), Value::Bytes(bytes), _]) => add(&mut catalog.tables, name, bytes)?,
+            (Some(2), [Value::Text(name), Value::Bytes(bytes), _]) => add(&mut catalog.views, name, bytes)?,
+            (Some(3), [Value::Text(name), Value::Bytes(bytes), _]) => {
+                add(&mut catalog.sequences, name, bytes)?
+            }
+            (Some(4), [Value::Text(name), Value::Bytes(bytes), _]) => add(&mut catalog.roles, name, bytes)?,
+            _ => return Err(error!(DATA_CORRUPTED, "the catalog has a row that is no definition")),
+        }
+    }
+    Ok(catalog)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn definitions_are_read_back_and_an_unknown_format_is_refused() {
+        let role = Arc::new(Role { name: "analyst".into(), login: true, ..Role::default() });
+        let mut writes = Vec::new();
+        differences(
+            Section::Roles,
+            &BTreeMap::new(),
+            &[("analyst".into(), role.clone())].into(),
+            &mut writes,
+        )
+        .unwrap();
+        let mut rows = vec![header("format", FORMAT), header("version", 7)];
+        rows.extend(writes.into_iter().map(|(key, row)| (key, row.unwrap())));
+        let catalog = decode(&rows).unwrap();
+        assert_eq!((catalog.version, &catalog.roles["analyst"]), (7, &role));
+        rows[0] = header("format", 2);
+        assert!(decode(&rows).unwrap_err().message.contains("format 2"));
+    }
+}

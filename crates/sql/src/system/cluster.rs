@@ -1,0 +1,140 @@
+//! The `leasegrid` tables that come from the cluster map and from tablet owners.
+
+use std::collections::BTreeMap;
+
+use lg_catalog::Privilege;
+use lg_tablet::protocol::{LeaseHolder, ListLeases};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
+use lg_value::{Value, key};
+
+use super::{Viewer, int, millis, text};
+use crate::activity::PEER_TIMEOUT;
+use crate::run::Values;
+
+pub const TABLETS: &str = "table_name text, id text, start_key text, end_key text, owner int4, sql_addr text, epoch int8, \
+    open bool, stores _int4, bytes int8, requests_per_second float8, trouble text";
+
+pub const LEASES: &str = "table_name text, key text, end_key text, mode text, token int8, granted bool, kind text, role text, \
+    request_id text, gateway int4, ttl_ms float8, expires_in_ms float8";
+
+/// One tablet's answer must fit in a message.
+const MAX_LEASES: u32 = 200_000;
+
+impl Viewer {
+    /// The name of each table and index, and whether this role may see its keys.
+    fn storage(&self) -> BTreeMap<TableId, (&str, bool)> {
+        let mut all = BTreeMap::from([(TableId::CATALOG, ("(catalog)", self.facts.superuser))]);
+        for table in self.catalog.tables.values() {
+            let readable =
+                self.catalog.check_privilege(&self.facts.role, &table.name, Privilege::Select).is_ok();
+            all.insert(table.id, (&table.name, readable));
+            all.extend(table.indexes.iter().map(|index| (index.id, (index.name.as_str(), readable))));
+        }
+        all
+    }
+
+    pub(super) fn nodes(&self) -> Vec<Values> {
+        let (map, mut owned) = (self.node.control.map(), BTreeMap::<_, usize>::new());
+        map.tablets().for_each(|tablet| *owned.entry(tablet.owner.node).or_default() += 1);
+        let rows = map.nodes.values().map(|node| {
+            let words =
+                [node.state.as_str(), &node.machine, &node.sql_addr, &node.peer_addr, &node.http_addr]
+                    .map(text);
+            let facts =
+                [Value::Bool(map.voters.contains(&node.id)), int(owned.get(&node.id).copied().unwrap_or(0))];
+            [int(node.id.0)].into_iter().chain(words).chain(facts).collect()
+        });
+        rows.collect()
+    }
+
+    pub(super) async fn health(&self) -> Result<Vec<Values>> {
+        let health = self
+            .node
+            .control
+            .health()
+            .await
+            .map_err(|_| error!(SYSTEM_ERROR, "most voters cannot be reached from this node"))?;
+        let problems = health.problems.iter().map(|message| ("problem", message));
+        Ok(problems
+            .chain(health.notes.iter().map(|message| ("note", message)))
+            .map(|(kind, message)| vec![text(kind), text(message)])
+            .collect())
+    }
+
+    /// Routes are known even while the voters, who have the sizes and loads, are not reachable.
+    pub(super) async fn tablets(&self) -> Vec<Values> {
+        let reports = tokio::time::timeout(PEER_TIMEOUT, self.node.control.reports())
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .unwrap_or_default();
+        let (map, storage) = (self.node.control.map(), self.storage());
+        let rows = map.tablets().filter_map(|tablet| {
+            let (&(name, readable), report) = (storage.get(&tablet.table)?, reports.get(&tablet.id));
+            let bound = |key: Option<&[u8]>| {
+                key.filter(|key| readable && !key.is_empty())
+                    .map_or(Value::Null, |key| text(key::display(key)))
+            };
+            Some(vec![
+                text(name),
+                text(tablet.id),
+                bound(Some(&tablet.range.start)),
+                bound(tablet.range.end.as_deref()),
+                int(tablet.owner.node.0),
+                map.nodes.get(&tablet.owner.node).map_or(Value::Null, |owner| text(&owner.sql_addr)),
+                int(tablet.epoch.0),
+                Value::Bool(tablet.is_open()),
+                Value::Array(tablet.group.iter().map(|node| int(node.0)).collect()),
+                report.map_or(Value::Null, |report| int(report.bytes)),
+                report.map_or(Value::Null, |report| Value::Float(report.requests_per_second.into())),
+                report.and_then(|report| report.trouble.as_ref()).map_or(Value::Null, text),
+            ])
+        });
+        rows.collect()
+    }
+
+    /// Holders and waiters, in the tables that this role may read.
+    pub(super) async fn leases(&self) -> Result<Vec<Values>> {
+        let mut rows = Vec::new();
+        for (id, (name, _)) in self.storage().into_iter().filter(|(_, (_, readable))| *readable) {
+            let list = |_: &KeyRange| ListLeases { limit: MAX_LEASES };
+            let tablets =
+                match self.node.gateway.ask_each(lg_txn::Table::system(id), &KeyRange::default(), list).await
+                {
+                    Err(dropped) if dropped.state == SqlState::STALE_PLAN => continue,
+                    tablets => tablets?,
+                };
+            for lease in tablets.into_iter().flatten() {
+                let end = match &lease.span {
+                    Span::Key(_) => Value::Null,
+                    Span::Range(range) => text(range.end.as_deref().map_or_else(String::new, key::display)),
+                };
+                let holder = match lease.holder {
+                    LeaseHolder::Txn(txn) => {
+                        [text("transaction"), Value::Null, Value::Null, int(txn.0.issuer().0), Value::Null]
+                    }
+                    LeaseHolder::Explicit { role, name, ttl, user } => [
+                        text("explicit"),
+                        text(role),
+                        name.map_or(Value::Null, text),
+                        int(user.0.issuer().0),
+                        millis(ttl),
+                    ],
+                };
+                let mode = text(if lease.mode == Mode::Shared { "shared" } else { "exclusive" });
+                let (token, granted) = (
+                    lease.token.map_or(Value::Null, |token| int(token.0)),
+                    Value::Bool(lease.token.is_some()),
+                );
+                let what = [text(name), text(key::display(lease.span.start())), end, mode, token, granted];
+                rows.push(
+                    what.into_iter()
+                        .chain(holder)
+                        .chain([lease.expires_in.map_or(Value::Null, millis)])
+                        .collect(),
+                );
+            }
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,145 @@
+//! The system tables to which every node adds its own rows. A node that does not answer adds none.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use lg_mux::{Call, Lane};
+use lg_types::Result;
+use lg_value::Value;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::{Viewer, int, millis, text};
+use crate::activity::PEER_TIMEOUT;
+use crate::run::Values;
+use crate::server::Node;
+
+pub const ACTIVITY: &str = "datname name, pid int4, node int4, usename name, application_name text, client_addr text, \
+    client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state text, query text, \
+    backend_type text";
+
+pub const QUERIES: &str =
+    "node int4, id int8, role text, state text, elapsed_ms float8, workers int4, rows_sent int8, query text";
+
+/// The lanes are in the order of [`Lane::ALL`].
+pub const LINKS: &str = "node int4, peer int4, round_trip_ms float8, network_delay_ms float8, budget_in int8, budget_out int8, \
+    lease_bytes_sent int8, lease_bytes_received int8, lease_bytes_queued int8, lease_delay_ms float8, lease_streams int8, lease_credit int8, \
+    commit_bytes_sent int8, commit_bytes_received int8, commit_bytes_queued int8, commit_delay_ms float8, commit_streams int8, commit_credit int8, \
+    exchange_bytes_sent int8, exchange_bytes_received int8, exchange_bytes_queued int8, exchange_delay_ms float8, exchange_streams int8, exchange_credit int8, \
+    background_bytes_sent int8, background_bytes_received int8, background_bytes_queued int8, background_delay_ms float8, background_streams int8, background_credit int8";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Topic {
+    Activity,
+    Queries,
+    Links,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Gather {
+    topic: Topic,
+    /// Sees only its own statements and addresses. `None` sees all.
+    role: Option<String>,
+}
+
+impl Call for Gather {
+    const METHOD: u16 = 0x702;
+    type Reply = Vec<Values>;
+}
+
+pub fn serve(node: &Arc<Node>) {
+    let own = node.clone();
+    node.net.serve(move |_, gather: Gather, responder| {
+        let node = own.clone();
+        own.host.background_runtime().spawn(async move { responder.reply(&gather.own_rows(&node).await) });
+    });
+}
+
+impl Viewer {
+    pub(super) async fn gather(&self, topic: Topic) -> Result<Vec<Values>> {
+        let (request, map) = (
+            Gather { topic, role: (!self.facts.superuser).then(|| self.facts.role.to_string()) },
+            self.node.control.map(),
+        );
+        let live = map.nodes.values().filter(|node| node.state.is_live());
+        let answers = join_all(
+            live.map(|node| timeout(PEER_TIMEOUT, self.node.net.call(node.id, Lane::Commit, &request))),
+        )
+        .await;
+        Ok(answers.into_iter().flatten().flatten().flatten().collect())
+    }
+}
+
+impl Gather {
+    fn private(&self, role: &str, value: Value) -> Value {
+        if self.role.as_ref().is_none_or(|own| own == role) { value } else { Value::Null }
+    }
+
+    async fn own_rows(&self, node: &Node) -> Vec<Values> {
+        let (id, time) =
+            (int(node.host.node.0), |micros: Option<i64>| micros.map_or(Value::Null, Value::Timestamp));
+        match self.topic {
+            Topic::Activity => Vec::from_iter(node.sessions.all().into_iter().map(|session| {
+                let (doing, private) = (session.doing().clone(), |value| self.private(&session.role, value));
+                let state = match doing.transaction_started {
+                    _ if doing.active => "active",
+                    _ if doing.failed => "idle in transaction (aborted)",
+                    Some(_) => "idle in transaction",
+                    None => "idle",
+                };
+                vec![
+                    text(lg_catalog::DATABASE),
+                    int(session.pid),
+                    id.clone(),
+                    text(&session.role),
+                    text(&doing.application),
+                    private(text(session.address.ip())),
+                    private(int(session.address.port())),
+                    time(Some(session.connected)),
+                    time(doing.transaction_started.or(doing.statement_started.filter(|_| doing.active))),
+                    time(doing.statement_started),
+                    text(state),
+                    private(text(&doing.statement)),
+                    text("client backend"),
+                ]
+            })),
+            Topic::Queries => Vec::from_iter(node.engine.running().into_iter().map(|query| {
+                let (state, statement) = (
+                    text(if query.queued { "queued" } else { "running" }),
+                    self.private(&query.role, text(&query.text)),
+                );
+                vec![
+                    id.clone(),
+                    int(query.id),
+                    text(&query.role),
+                    state,
+                    millis(query.elapsed),
+                    int(query.workers),
+                    int(query.rows_sent),
+                    statement,
+                ]
+            })),
+            Topic::Links => Vec::from_iter(node.net.links().await.into_iter().map(|link| {
+                let whole = [
+                    id.clone(),
+                    int(link.peer.0),
+                    millis(link.round_trip),
+                    millis(link.network_delay),
+                    int(link.budget_in),
+                    int(link.budget_out),
+                ];
+                let lanes = link.lanes.into_iter().flat_map(|lane| {
+                    [
+                        int(lane.bytes_sent),
+                        int(lane.bytes_received),
+                        int(lane.bytes_queued),
+                        millis(lane.queue_delay),
+                        int(lane.streams),
+                        int(lane.credit),
+                    ]
+                });
+                whole.into_iter().chain(lanes).collect()
+            })),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What the query engine gets from a session: the system's tables, and the functions that tell facts.
+
+mod cluster;
+mod gather;
+
+use std::sync::Arc;
+
+use lg_bind::{Argument, Scope};
+use lg_catalog::Catalog;
+use lg_query::{System, SystemTable};
+use lg_types::{Result, error};
+use lg_value::typing::Typer;
+use lg_value::{Expr, Type, Value};
+use sqlparser::ast;
+
+pub use gather::serve;
+
+use crate::call::{self, Call, Facts};
+use crate::run::Values;
+use crate::server::Node;
+use crate::session::Session;
+use crate::settings;
+
+/// Each with its schema, and its columns as `name type, ..`.
+const TABLES: [(&str, &str, &str); 8] = [
+    (
+        "leasegrid",
+        "nodes",
+        "id int4, state text, machine text, sql_addr text, peer_addr text, http_addr text, voter bool, tablets int8",
+    ),
+    ("leasegrid", "health", "kind text, message text"),
+    ("leasegrid", "tablets", cluster::TABLETS),
+    ("leasegrid", "leases", cluster::LEASES),
+    ("leasegrid", "queries", gather::QUERIES),
+    ("leasegrid", "links", gather::LINKS),
+    ("pg_catalog", "pg_stat_activity", gather::ACTIVITY),
+    ("pg_catalog", "pg_settings", "name text, setting text"),
+];
+
+/// A session, as one statement finds it.
+struct Viewer {
+    node: Arc<Node>,
+    catalog: Arc<Catalog>,
+    facts: Facts,
+}
+
+impl Session {
+    pub fn system(&self) -> Arc<dyn System> {
+        Arc::new(Viewer { node: self.node.clone(), catalog: self.catalog(), facts: self.facts() })
+    }
+}
+
+fn text(text: impl ToString) -> Value {
+    Value::Text(text.to_string())
+}
+
+fn int(number: impl TryInto<i64>) -> Value {
+    number.try_into().map_or(Value::Null, Value::Int)
+}
+
+fn millis(time: std::time::Duration) -> Value {
+    Value::Float(time.as_secs_f64() * 1e3)
+}
+
+#[async_trait::async_trait]
+impl System for Viewer {
+    fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable> {
+        let (schema, columns) =
+            match TABLES.iter().find(|table| (table.0, table.1) == (schema.unwrap_or("pg_catalog"), name)) {
+                Some((schema, _, columns)) => {
+                    let column = |column: &str| {
+                        column
+                            .trim()
+                            .split_once(' ')
+                            .and_then(|(name, ty)| Some((name.into(), Type::from_name(ty)?)))
+                    };
+                    (*schema, columns.split(',').map(column).collect::<Option<_>>()?)
+                }
+                None => lg_reflect::table(schema, name).map(|table| (table.schema, table.columns()))?,
+            };
+        Some(SystemTable { schema: schema.into(), name: name.into(), columns })
+    }
+
+    async fn rows(&self, schema: &str, name: &str) -> Result<Vec<Values>> {
+        match (schema, name) {
+            ("leasegrid", "nodes") => Ok(self.nodes()),
+            ("leasegrid", "health") => self.health().await,
+            ("leasegrid", "tablets") => Ok(self.tablets().await),
+            ("leasegrid", "leases") => self.leases().await,
+            ("leasegrid", "queries") => self.gather(gather::Topic::Queries).await,
+            ("leasegrid", "links") => self.gather(gather::Topic::Links).await,
+            ("pg_catalog", "pg_stat_activity") => self.gather(gather::Topic::Activity).await,
+            ("pg_catalog", "pg_settings") => {
+                settings::names().map(|name| Ok(vec![text(name), text(self.facts.setting(name)?)])).collect()
+            }
+            _ => lg_reflect::table(Some(schema), name)
+                .ok_or_else(|| error!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"))?
+                .rows(&self.catalog),
+        }
+    }
+
+    fn intercept(&self, scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
+        lg_reflect::intercept(scope, expr)
+    }
+
+    fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
+        match call::bind(typer, &self.catalog, name, args)? {
+            Some(own) if call::acts(&own) => Err(call::misplaced()),
+            Some(own) => Ok(Some(own)),
+            None => lg_reflect::function(typer, name, args),
+        }
+    }
+
+    fn call(&self, id: usize, args: &[Value]) -> Result<Value> {
+        match id {
+            lg_reflect::FIRST_ID.. => lg_reflect::call(&self.catalog, &self.facts.role, id, args),
+            _ => self.facts.tell(Call::numbered(id)?, args),
+        }
+    }
+}
