@@ -36,7 +36,7 @@ impl Engine {
         storage: Arc<Storage>,
         config: Config,
     ) -> Arc<Engine> {
-        todo!()
+        Arc::new(Engine)
     }
 
     /// Resolves names and types. `params` are the declared ones, `Type::Unknown` where there is none.
@@ -48,7 +48,7 @@ impl Engine {
         system: Arc<dyn System>,
         params: Vec<Type>,
     ) -> Result<Arc<Prepared>> {
-        todo!()
+        Err(lg_types::Error::unsupported("a query that is not a lookup"))
     }
 
     /// Optimises for one execution. Take a snapshot of its [`Query::reads`], then pass both to `run`.
@@ -72,7 +72,7 @@ impl Engine {
 
     /// The queries whose gateway is this node.
     pub fn running(&self) -> Vec<Running> {
-        todo!()
+        Vec::new()
     }
 }
 

@@ -4,6 +4,7 @@
 //! the whole future moves to a worker thread until that request is done. Its code is the same on both, and
 //! may keep borrowing its own state, which handing closures to a pool would not allow.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
@@ -27,6 +28,22 @@ static WORKERS: LazyLock<Runtime> = LazyLock::new(|| {
     builder.worker_threads(threads).thread_name("sql").thread_stack_size(64 << 20);
     builder.build().expect("the SQL worker threads start")
 });
+
+thread_local!(static IN_CONNECTION: Cell<bool> = const { Cell::new(false) });
+
+/// Whether this thread is running a client's connection, which a panic would end, and nothing else.
+pub fn in_connection() -> bool {
+    IN_CONNECTION.get()
+}
+
+/// Clears the mark on unwinding too.
+struct Marked;
+
+impl Drop for Marked {
+    fn drop(&mut self) {
+        IN_CONNECTION.set(false);
+    }
+}
 
 /// Where one connection runs.
 #[derive(Clone, Default)]
@@ -85,7 +102,8 @@ impl Lane {
     /// Tasks and timers that `work` starts while away still belong to its `home` runtime.
     async fn while_on(self, heavy: bool, mut work: Work, home: Option<Handle>) -> Option<Work> {
         let finished = poll_fn(|context| {
-            let _home = home.as_ref().map(Handle::enter);
+            let _guards = (home.as_ref().map(Handle::enter), Marked);
+            IN_CONNECTION.set(true);
             match work.as_mut().poll(context) {
                 Poll::Ready(()) => Poll::Ready(true),
                 Poll::Pending if self.0.load(Relaxed) != heavy => Poll::Ready(false),

@@ -19,6 +19,7 @@ mod store;
 mod syntax;
 mod system;
 
+pub use heavy::in_connection;
 pub use lg_wire::Tls;
 pub use server::{Config, Server, start};
 

@@ -58,12 +58,13 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
 }
 
 /// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a
-/// background thread fails only its query, or reaches here again through `Host::background`.
+/// background thread fails only its query, or reaches here again through `Host::background`; one in a
+/// client's connection ends only that.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if std::thread::current().name() != Some("background") {
+        if std::thread::current().name() != Some("background") && !lg_sql::in_connection() {
             std::process::abort();
         }
     }));
@@ -77,7 +78,7 @@ async fn serve(config: Config) -> Result<ExitCode> {
     let _claim = directory::claim(&config, &secrets)?;
     let addresses = config.services.control.clone();
     let peer_listener = listen("other nodes", &addresses.peer_addr, config.listen)?;
-    let _sql_listener = listen("SQL", &addresses.sql_addr, config.listen)?;
+    let sql_listener = listen("SQL", &addresses.sql_addr, config.listen)?;
     let http_listener = listen("HTTP", &addresses.http_addr, config.listen)?;
 
     let host = Host::real(config.id);
@@ -86,6 +87,22 @@ async fn serve(config: Config) -> Result<ExitCode> {
     let disk = RealDisk::open(&config.dir)?;
     let node = Arc::new(lg_node::Node::start(host, net, disk, config.services).await?);
     let plane = &node.plane;
+    let control: Arc<dyn Control> = plane.clone();
+    let queries =
+        lg_query::Config { memory_bytes: config.query_memory_bytes, spill_dir: config.dir.join("spill") };
+    let (host, net) = (node.host.clone(), node.net.clone());
+    let engine =
+        lg_query::Engine::start(host.clone(), net.clone(), control.clone(), node.storage.clone(), queries);
+    let sql = lg_sql::start(lg_sql::Config {
+        host,
+        net,
+        control,
+        gateway: node.gateway.clone(),
+        engine,
+        listener: sql_listener,
+        admin_password: secrets.password.clone(),
+        tls: lg_sql::Tls::from_pem(&secrets.certificate_pem, &secrets.key_pem)?,
+    });
     let own_sql = secrets.url(&addresses.sql_addr).parse()?;
     http::serve(http_listener, secrets.tls()?, http::Site { node: node.clone(), secrets, own_sql });
 
@@ -102,6 +119,7 @@ async fn serve(config: Config) -> Result<ExitCode> {
             tracing::info!("asked to stop; handing tablets over");
             let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, plane.hand_over()).await;
         }
+        sql.stop().await;
     };
     tokio::select! {
         reason = run => {

@@ -45,7 +45,10 @@ impl Editor<'_> {
         let (oid, access) = match old {
             Some(old) if columns.starts_with(&old.columns) => (old.oid, old.access.clone()),
             Some(_) => {
-                return Err(error!(INVALID_TABLE_DEFINITION, "a view that is replaced must keep its columns"));
+                return Err(error!(
+                    INVALID_TABLE_DEFINITION,
+                    "a view that is replaced must keep its columns"
+                ));
             }
             None => (self.new_oid(), self.own_access()),
         };
