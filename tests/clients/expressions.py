@@ -16,7 +16,7 @@ KINDS: dict[str, tuple[dict[str, str], list[str]]] = {
     "small": ({"k": "integer"}, "0 1 2 3 -1 -2 5 12".split()),
     "num": (
         {"n2": "numeric(12,2)", "n6": "numeric(30,6)", "n": "numeric"},
-        "0.0 1.00 -1.5 2.5 0.005 3.14159 -0.125 99999.99 1234567890.12 0.00000007 12345678901234567890.123456 1e40".split(),
+        "0.0 1.00 -1.5 2.5 0.005 3.14159 -0.125 99999.99 1234567890.12 7e-8 12345678901234567890.123456 1e40".split(),
     ),
     "float": (
         {"f4": "real", "f8": "double precision"},
@@ -53,7 +53,7 @@ KINDS: dict[str, tuple[dict[str, str], list[str]]] = {
     "uuid": ({"u": "uuid"}, ["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "00000000000000000000000000000001"]),
     "json": (
         {"j": "jsonb"},
-        ['{"a": 1, "ab": [1, 2.50, {"a": null}], "b": "x"}', '{"a":1.0}', "[1, [2], \"a\"]", "{}", '{"a": {"a": "\\n"}}'],
+        ['{"a": 1, "ab": [1, 2.50, {"a": null}], "b": "x"}', '{"a":1.0}', '[1, [2], "a"]', "{}", '{"a": {"a": "\\n"}}'],
     ),
     "ints": ({"ia": "integer[]"}, ["{}", "{1}", "{1,2,3}", "{7,NULL}", "{-1,0,1,1}"]),
     "texts": ({"sa": "text[]"}, ["{}", "{a}", '{a,"b c",NULL}', '{"",ab}']),
@@ -131,7 +131,10 @@ FORMS: dict[str, list[str]] = {
     ],
     "bool": [
         *(f"<{kind}> {COMPARE} <{kind}>" for kind in ORDERED),
-        *(f"<{a}> {COMPARE} <{b}>" for a, b in [("int", "num"), ("float", "num"), ("float", "int"), ("date", "ts"), ("char", "text")]),
+        *(
+            f"<{a}> {COMPARE} <{b}>"
+            for a, b in [("int", "num"), ("float", "num"), ("float", "int"), ("date", "ts"), ("char", "text")]
+        ),
         *(f"<{kind}> [IN|NOT IN] (<{kind}>, <{kind}>)" for kind in ["int", "num", "text", "date"]),
         *(f"<{kind}> IS [NOT|] DISTINCT FROM <{kind}>" for kind in ["int", "num", "text", "span"]),
         "<int> [NOT|] BETWEEN <int> AND <int>",

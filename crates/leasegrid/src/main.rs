@@ -1,6 +1,7 @@
 //! The `leasegrid` program: a node, and the commands that run and look after a cluster.
 
 mod admin;
+mod backup;
 mod demo;
 mod http;
 mod local;
@@ -55,6 +56,10 @@ enum Command {
     Drain(admin::DrainArgs),
     /// Declare a node lost for good, so that nothing waits for it
     Remove(admin::NodeTarget),
+    /// Write one consistent snapshot, with its schema and roles, as Parquet files
+    Backup(backup::BackupArgs),
+    /// Check a backup, and load it into a cluster that has none of its tables
+    Restore(backup::BackupArgs),
     /// Generate load through SQL, and check the answers
     #[command(subcommand)]
     Bench(lg_bench::Workload),
@@ -83,6 +88,8 @@ fn run(command: Command) -> Result<ExitCode> {
     raise_file_limit()?;
     match command {
         Command::Demo(args) => block_on(demo::demo(args))?,
+        Command::Backup(args) => block_on(backup::backup(args))?,
+        Command::Restore(args) => block_on(backup::restore(args))?,
         Command::Bench(workload) => block_on(workload.run())?,
         Command::Up(args) => local::up(&args)?,
         Command::Down(at) => println!("Stopped {} nodes.", LocalCluster::open(&at.dir)?.stop()?),

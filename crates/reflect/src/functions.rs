@@ -54,6 +54,13 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         let sequence = sequence_of(c.catalog, table, table.position(c.text(1))?);
         Ok(sequence.map(|sequence| format!("{SCHEMA}.{}", quote_identifier(&sequence.name))).into())
     }),
+    ("leasegrid_definitions", "", Type::Json, |c| match c.catalog.is_superuser(c.role) {
+        true => Ok(serde_json::to_string(&crate::Script::of(c.catalog)).map_err(Error::internal)?.into()),
+        false => Err(error!(
+            INSUFFICIENT_PRIVILEGE,
+            "only a superuser may read all definitions, which include passwords"
+        )),
+    }),
     ("has_table_privilege", "text text | text", Type::Bool, has_privilege),
     // There is one schema for users, and it is always on the path.
     (
@@ -99,7 +106,7 @@ pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Resu
     };
     let (_, takes, returns, _) = &FUNCTIONS[index];
     let types: Vec<Type> = takes.split(' ').filter_map(Type::from_name).collect();
-    let required = takes.split(' ').take_while(|word| *word != "|").count();
+    let required = takes.split(' ').take_while(|word| !matches!(*word, "|" | "")).count();
     if !(required..=types.len()).contains(&args.len()) || args.iter().any(|arg| arg.name.is_some()) {
         return Err(error!(UNDEFINED_FUNCTION, "function {name} does not take these arguments"));
     }

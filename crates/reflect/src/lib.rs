@@ -6,6 +6,7 @@
 mod functions;
 mod objects;
 mod pg_catalog;
+mod script;
 mod standard;
 mod syntax;
 
@@ -14,6 +15,7 @@ use lg_types::Result;
 use lg_value::{Context, Type, Value};
 
 pub use functions::{FIRST_ID, call, function};
+pub use script::{Script, TableColumns};
 pub use syntax::intercept;
 
 const PG_CATALOG: &str = "pg_catalog";

@@ -1,0 +1,181 @@
+//! From a cluster to files.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use indicatif::ProgressBar;
+use lg_client::{Client, Url};
+use lg_copy::Direction;
+use lg_reflect::{Script, TableColumns};
+use lg_value::{Type, Value, quote_identifier, quote_literal};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+
+use crate::manifest::{DataFile, Manifest, VERSION, create_private};
+use crate::{Summary, copy_options, progress_bar, stored_columns, table_name};
+
+/// Rows are converted once this much of the stream has arrived.
+const BATCH_BYTES: usize = 1 << 20;
+/// A file ends after this much of the stream. It is built in memory, and restored by one connection.
+const FILE_BYTES: usize = 128 << 20;
+
+/// Writes a backup into `dir`, which must be new or empty.
+pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
+    let mut client = Client::connect(url).await?;
+    let script = definitions(&mut client).await?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(dir)
+        .with_context(|| format!("cannot create {}", dir.display()))?;
+    ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty", dir.display());
+
+    client.run("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY").await?;
+    let (bar, mut files) = (progress_bar("Backing up", script.tables.len() as u64), Vec::new());
+    for (index, table) in script.tables.iter().enumerate() {
+        let written = copy_table(&mut client, table, Files::new(dir, index, table, &bar)?).await;
+        files.extend(written.with_context(|| format!("cannot back up the table {}", table.name))?);
+        bar.inc(1);
+    }
+    client.run("COMMIT").await?;
+    bar.finish_and_clear();
+
+    // Sequences and the clock are read after the snapshot, so they are past every value in it.
+    let mut sequence_values = Vec::new();
+    for (name, _) in &script.sequences {
+        let answer = client.run(&format!("SELECT pg_sequence_last_value({})", quote_literal(name))).await?;
+        sequence_values.push(answer.only_row()?.text(0).map(str::parse).transpose()?);
+    }
+    let clock = client.run("SELECT leasegrid_clock(0)").await?.only_row()?.get(0)?;
+    ensure!(
+        definitions(&mut client).await? == script,
+        "a table or role was changed during the backup: run it again"
+    );
+    let manifest = Manifest { version: VERSION, clock, script, sequence_values, files };
+    manifest.save(dir).map(|()| manifest.summary())
+}
+
+pub(crate) async fn definitions(client: &mut Client) -> Result<Script> {
+    let answer = client.run("SELECT leasegrid_definitions()").await?;
+    Ok(serde_json::from_str(answer.only_row()?.text(0).unwrap_or_default())?)
+}
+
+async fn copy_table(
+    client: &mut Client,
+    table: &TableColumns,
+    mut files: Files<'_>,
+) -> Result<Vec<DataFile>> {
+    let column = |((name, ty), (_, stored)): (&(String, Type), (_, Type))| {
+        quote_identifier(name) + if *ty == stored { "" } else { "::text" }
+    };
+    let columns: Vec<_> = table.columns.iter().zip(stored_columns(table)).map(column).collect();
+    let sql =
+        format!("COPY (SELECT {} FROM {}) TO STDOUT (FORMAT binary)", columns.join(", "), table_name(table));
+    let mut reader = lg_copy::Reader::new(
+        copy_options(table, "binary", Direction::From)?,
+        &table.name,
+        Default::default(),
+    );
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    let copied = client.copy_out(&sql, |chunk| {
+        reader.feed(&chunk, &mut rows)?;
+        bytes += chunk.len();
+        if bytes >= BATCH_BYTES {
+            let written = files.write(&std::mem::take(&mut rows), std::mem::take(&mut bytes));
+            written.map_err(|cause| lg_types::error!(IO_ERROR, "{cause:#}"))?;
+        }
+        Ok(())
+    });
+    let sent = copied.await?.affected();
+    reader.finish(&mut rows)?;
+    if !rows.is_empty() || sent == 0 {
+        files.write(&rows, bytes)?;
+    }
+    let done = files.finish()?;
+    ensure!(done.iter().map(|file| file.rows).sum::<u64>() == sent, "not all of the {sent} rows arrived");
+    Ok(done)
+}
+
+/// One table's Parquet files, in a directory of their own.
+struct Files<'a> {
+    dir: &'a Path,
+    table: usize,
+    folder: String,
+    types: Vec<Type>,
+    schema: SchemaRef,
+    /// The unfinished file, and how much of the stream it holds.
+    open: Option<(ArrowWriter<File>, usize)>,
+    done: Vec<DataFile>,
+    rows: usize,
+    bar: &'a ProgressBar,
+}
+
+impl<'a> Files<'a> {
+    fn new(dir: &'a Path, index: usize, table: &TableColumns, bar: &'a ProgressBar) -> Result<Files<'a>> {
+        // Any other character is spelt in hex, so that no name is a path and no two differ only in case.
+        let safe = |b: u8| {
+            if matches!(b, b'a'..=b'z' | b'0'..=b'9' | b'_') {
+                char::from(b).into()
+            } else {
+                format!("%{b:02x}")
+            }
+        };
+        let folder: String = table.name.bytes().map(safe).collect();
+        fs::create_dir(dir.join(&folder))?;
+        let field = |(name, ty): (String, Type)| (Field::new(name, lg_columns::data_type(&ty), true), ty);
+        let (fields, types): (Vec<_>, _) = stored_columns(table).into_iter().map(field).unzip();
+        let schema = Arc::new(Schema::new(fields));
+        Ok(Files { dir, table: index, folder, types, schema, open: None, done: Vec::new(), rows: 0, bar })
+    }
+
+    fn path(&self) -> String {
+        format!("{}/{:05}.parquet", self.folder, self.done.len())
+    }
+
+    fn write(&mut self, rows: &[Vec<Value>], bytes: usize) -> Result<()> {
+        let column =
+            |(at, ty)| lg_columns::from_values(ty, rows.iter().map(move |row: &Vec<Value>| &row[at]));
+        let columns = self.types.iter().enumerate().map(column).collect::<Result<_, _>>()?;
+        let count = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        let (mut writer, held) = match self.open.take() {
+            Some(open) => open,
+            None => {
+                let properties =
+                    WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+                let file = create_private(&self.dir.join(self.path()))?;
+                (ArrowWriter::try_new(file, self.schema.clone(), Some(properties.build()))?, 0)
+            }
+        };
+        writer.write(&RecordBatch::try_new_with_options(self.schema.clone(), columns, &count)?)?;
+        self.open = Some((writer, held + bytes));
+        self.rows += rows.len();
+        self.bar.set_message(format!("{}: {} rows", self.folder, self.rows));
+        if held + bytes >= FILE_BYTES { self.close() } else { Ok(()) }
+    }
+
+    fn close(&mut self) -> Result<()> {
+        if let Some((mut writer, _)) = self.open.take() {
+            let rows = writer.finish()?.file_metadata().num_rows() as u64;
+            writer.inner().sync_all()?;
+            self.done.push(DataFile {
+                path: self.path(),
+                table: self.table,
+                rows,
+                bytes: writer.bytes_written() as u64,
+            });
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Vec<DataFile>> {
+        self.close()?;
+        File::open(self.dir.join(&self.folder))?.sync_all()?;
+        Ok(self.done)
+    }
+}

@@ -1,0 +1,111 @@
+//! What a backup consists of, and the checksums that show it is whole.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use lg_reflect::Script;
+use ring::digest::{self, SHA256};
+use serde::{Deserialize, Serialize};
+
+use crate::{Summary, progress_bar};
+
+pub const VERSION: u32 = 1;
+const MANIFEST: &str = "manifest.json";
+/// Written last, so a backup without it is partial. `sha256sum --check` reads it too.
+const CHECKSUMS: &str = "SHA256SUMS";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub version: u32,
+    /// Above every token that was issued before the snapshot.
+    pub clock: i64,
+    pub script: Script,
+    /// The last value of each of the script's sequences, if it has given any.
+    pub sequence_values: Vec<Option<i64>>,
+    pub files: Vec<DataFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DataFile {
+    /// Inside the backup's directory.
+    pub path: String,
+    /// Its place among the script's tables.
+    pub table: usize,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+/// Only the owner may read a backup, as it holds all the data and the password verifiers.
+pub fn create_private(path: &Path) -> Result<File> {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    file.with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn write_durably(path: &Path, contents: &str) -> Result<()> {
+    let mut file = create_private(path)?;
+    file.write_all(contents.as_bytes())?;
+    Ok(file.sync_all()?)
+}
+
+/// A file's line in the list of checksums.
+fn checksum(dir: &Path, path: &str) -> io::Result<String> {
+    let (mut file, mut buffer) = (File::open(dir.join(path))?, vec![0; 1 << 20]);
+    let mut sum = digest::Context::new(&SHA256);
+    while let read @ 1.. = file.read(&mut buffer)? {
+        sum.update(&buffer[..read]);
+    }
+    Ok(format!("{}  {path}", hex::encode(sum.finish())))
+}
+
+impl Manifest {
+    /// Completes the backup in `dir`, whose data files are already durable.
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        write_durably(&dir.join(MANIFEST), &serde_json::to_string_pretty(self)?)?;
+        let paths = self.files.iter().map(|file| &*file.path).chain([MANIFEST]);
+        let lines = paths.map(|path| checksum(dir, path)).collect::<io::Result<Vec<_>>>()?;
+        write_durably(&dir.join(CHECKSUMS), &(lines.join("\n") + "\n"))?;
+        Ok(File::open(dir)?.sync_all()?)
+    }
+
+    /// Reads the manifest, after checking it and every file that it names.
+    pub fn load(dir: &Path) -> Result<Manifest> {
+        let listed = fs::read_to_string(dir.join(CHECKSUMS)).with_context(|| {
+            format!("{} is not a complete backup: cannot read {CHECKSUMS}", dir.display())
+        })?;
+        let listed: std::collections::HashSet<&str> = listed.lines().collect();
+        let check = |path: &str| {
+            let line =
+                checksum(dir, path).with_context(|| format!("the backup is partial: cannot read {path}"))?;
+            ensure!(listed.contains(&*line), "the backup is damaged: {path} does not match {CHECKSUMS}");
+            Ok(())
+        };
+        check(MANIFEST)?;
+        let json: serde_json::Value = serde_json::from_slice(&fs::read(dir.join(MANIFEST))?)?;
+        ensure!(
+            json["version"] == VERSION,
+            "backup format version {} is unknown; this program reads {VERSION}",
+            json["version"]
+        );
+        let manifest: Manifest =
+            serde_json::from_value(json).context("the backup's manifest is malformed")?;
+        let bar = progress_bar("Checking", manifest.summary().bytes);
+        for file in &manifest.files {
+            check(&file.path)?;
+            bar.inc(file.bytes);
+        }
+        bar.finish_and_clear();
+        Ok(manifest)
+    }
+
+    pub fn summary(&self) -> Summary {
+        let total = |size: fn(&DataFile) -> u64| self.files.iter().map(size).sum();
+        Summary {
+            tables: self.script.tables.len(),
+            rows: total(|file| file.rows),
+            bytes: total(|file| file.bytes),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The `backup` and `restore` commands.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use lg_client::Url;
+
+use crate::local::{ClusterDir, LocalCluster};
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// The backup's directory
+    path: PathBuf,
+    #[command(flatten)]
+    at: ClusterDir,
+    /// A superuser's postgresql:// URL, for a cluster that is not local
+    #[arg(long, conflicts_with = "dir")]
+    url: Option<String>,
+}
+
+impl BackupArgs {
+    /// The first of a local cluster's nodes that answers.
+    async fn url(&self) -> Result<Url> {
+        if let Some(url) = &self.url {
+            return Ok(url.parse()?);
+        }
+        for url in LocalCluster::open(&self.at.dir)?.urls() {
+            let url = url.parse()?;
+            if lg_client::Client::connect(&url).await.is_ok() {
+                return Ok(url);
+            }
+        }
+        bail!("no node of the cluster answers: start it with `leasegrid up`")
+    }
+}
+
+pub async fn backup(args: BackupArgs) -> Result<()> {
+    let summary = lg_backup::backup(&args.url().await?, &args.path).await?;
+    println!("Backed up {summary} to {}.", args.path.display());
+    Ok(())
+}
+
+pub async fn restore(args: BackupArgs) -> Result<()> {
+    println!("Restored {}.", lg_backup::restore(&args.url().await?, &args.path).await?);
+    Ok(())
+}

@@ -1,0 +1,116 @@
+"""A Leasegrid cluster and a PostgreSQL server for the tests, each on free ports in a temporary directory."""
+
+import glob
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import psycopg
+import pytest
+
+ROOT = Path(__file__).parents[2]
+PROGRAM = os.environ.get("LEASEGRID", ROOT / "target/release/leasegrid")
+# Debian keeps PostgreSQL's own programs off the path. PG_BIN chooses another version.
+PG_BIN = Path(os.environ.get("PG_BIN") or max(glob.glob("/usr/lib/postgresql/*/bin")))
+
+
+def run(*command, **options):
+    """Runs a program that must succeed, and returns what it printed."""
+    done = subprocess.run([str(part) for part in command], capture_output=True, text=True, timeout=300, **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def free_ports():
+    """The first of twenty, below those that the system gives to outgoing connections."""
+    while True:
+        first = random.randrange(20_000, 30_000, 20)
+        try:
+            with ExitStack() as sockets:
+                for port in range(first, first + 20):
+                    sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+        except OSError:
+            continue
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.dir = directory
+
+    def command(self, name, *args):
+        return run(PROGRAM, name, "--dir", self.dir, *args)
+
+    @property
+    def urls(self):
+        return self.command("urls").split()
+
+    def kill(self, index):
+        status = subprocess.run([PROGRAM, "status", "--json", "--dir", self.dir], capture_output=True)
+        os.kill(json.loads(status.stdout)["nodes"][index]["pid"], signal.SIGKILL)
+
+
+@contextmanager
+def new_cluster():
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = Cluster(directory)
+        try:
+            cluster.command("up", "--detach", "--port", free_ports())
+            yield cluster
+        finally:
+            cluster.command("down")
+        for log in Path(directory).glob("run/*.log"):
+            assert "panicked at" not in log.read_text(), log.read_text()[-2000:]
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    with new_cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster():
+    """For a test that kills nodes, or needs an empty database."""
+    with new_cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def url(cluster, request):
+    """Each test has its own node of the shared cluster."""
+    return random.Random(request.node.name).choice(cluster.urls)
+
+
+@pytest.fixture
+def db(url):
+    with psycopg.connect(url, autocommit=True) as connection:
+        yield connection
+
+
+@pytest.fixture(scope="session")
+def postgres_url():
+    with tempfile.TemporaryDirectory() as directory:
+        # PostgreSQL refuses to run as root.
+        as_user = {"user": "nobody"} if os.geteuid() == 0 else {}
+        if as_user:
+            shutil.chown(directory, "nobody")
+
+        def program(name, *args):
+            run(PG_BIN / name, "-D", f"{directory}/data", *args, cwd=directory, **as_user)
+
+        port = free_ports()
+        program("initdb", "-U", "postgres", "-A", "trust", "--locale=C", "-E", "UTF8", "--no-sync")
+        settings = f"-p {port} -h 127.0.0.1 -k {directory} -c fsync=off -c jit=off -c timezone=UTC"
+        program("pg_ctl", "-o", settings, "-l", f"{directory}/log", "-w", "start")
+        try:
+            yield f"postgresql://postgres@127.0.0.1:{port}/postgres"
+        finally:
+            program("pg_ctl", "-m", "immediate", "stop")
