@@ -32,6 +32,12 @@ pub enum Kind {
     },
     Renew,
     Release,
+    Revoke,
+    DropTable,
+    /// Asks whether a write took effect, by the receipt that it would have left.
+    Status {
+        write: OpId,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +52,7 @@ pub struct Op {
     /// The rows it was shown. For a write, those that it changes.
     pub seen: Vec<Register>,
     pub token: Option<Token>,
+    pub found_receipt: bool,
     /// `None` if its client hung up, or its node died.
     pub ended: Option<(Moment, Result<()>)>,
 }
@@ -74,7 +81,17 @@ impl History {
         let (invoked, ops) = (self.moment(), &mut self.0.lock().1);
         let (id, registers) = (ops.len(), registers.to_vec());
         tracing::debug!("op {id}: {kind:?} {registers:?} under {under:?}");
-        ops.push(Op { id, kind, registers, under, invoked, seen: Vec::new(), token: None, ended: None });
+        ops.push(Op {
+            id,
+            kind,
+            registers,
+            under,
+            invoked,
+            seen: Vec::new(),
+            token: None,
+            found_receipt: false,
+            ended: None,
+        });
         id
     }
 
@@ -84,6 +101,10 @@ impl History {
 
     pub fn granted(&self, id: OpId, token: Token) {
         self.0.lock().1[id].token = Some(token);
+    }
+
+    pub fn found_receipt(&self, id: OpId, found: bool) {
+        self.0.lock().1[id].found_receipt = found;
     }
 
     /// Returns whether it succeeded.

@@ -9,6 +9,8 @@ use lg_shard::MemoryDisk;
 use lg_types::{Host, NodeId};
 use tokio::sync::watch;
 
+use crate::table::Shape;
+
 /// What clients and operators can use, once the node has joined.
 pub type Services = Arc<Node>;
 
@@ -16,21 +18,23 @@ pub type Services = Arc<Node>;
 #[derive(Clone)]
 pub struct Sizes {
     pub nodes: u16,
+    pub shape: Shape,
     tablet: lg_tablet::Config,
     rows: lg_rows::Config,
 }
 
 impl Sizes {
     pub fn draw(rng: &mut fastrand::Rng) -> Sizes {
-        let flush_bytes = 500 << rng.u8(..6);
+        let shape = Shape::draw(rng);
+        let flush_bytes = (500 + 2 * shape.padding as u64) << rng.u8(..6);
         let tablet = lg_tablet::Config {
             flush_bytes,
             node_log_bytes: 4 * flush_bytes,
-            split_bytes: 500 << rng.u8(..5),
+            split_bytes: shape.bytes() << rng.u8(..5),
             split_rate: rng.choice([10.0, 40.0, 1e9]).unwrap_or_default(),
         };
         let rows = lg_rows::Config { row_cache_bytes: 1000 << rng.u8(..8), ..lg_rows::Config::tiny() };
-        Sizes { nodes: rng.choice([6, 7, 8, 8, 8, 8, 8, 10]).unwrap_or_default(), tablet, rows }
+        Sizes { nodes: rng.choice([6, 7, 8, 8, 8, 8, 8, 10]).unwrap_or_default(), shape, tablet, rows }
     }
 }
 

@@ -13,6 +13,7 @@ use crate::check::{self, Conditions, Violation};
 use crate::faults::{Fault, Faults};
 use crate::history::{Op, OpId};
 use crate::node::Services;
+use crate::table::Register;
 use crate::trace::{ALARMS, NOW};
 use crate::workload::{self, Temper, Workload};
 use crate::world::World;
@@ -69,10 +70,12 @@ pub fn run(seed: u64) -> Report {
 
 impl Run {
     fn found(&mut self) -> Result<Workload, String> {
-        let table = self.insist("creating the table", async |services| {
-            workload::create_table(services).await.map_err(|error| error.to_string())
+        let shape = self.world.sizes.shape;
+        let table = self.insist("creating the table", |services| async move {
+            let rows = shape.all().into_iter().map(|key| Register::new(key, shape));
+            workload::create_table(&services, rows.collect()).await.map_err(|error| error.to_string())
         })?;
-        Ok(Workload::new(table, &mut self.world.rng))
+        Ok(Workload::new(table, shape, &mut self.world.rng))
     }
 
     fn load(&mut self, workload: &Workload) -> Result<(), String> {

@@ -24,6 +24,15 @@ pub(super) fn check(record: &Record) -> Verdict {
         }
     }
     let Some(last) = record.last_read else { return Ok(()) };
+    for asker in record.ops.iter().filter(|op| op.succeeded().is_some()) {
+        let Kind::Status { write } = asker.kind else { continue };
+        let took_effect = record.position(&record.ops[write], record.ops[write].registers[0]).is_some();
+        ensure!(
+            asker.found_receipt == took_effect,
+            "op {} was told the wrong fate of write {write}",
+            asker.id
+        );
+    }
     for write in record.ops.iter().filter(|op| op.kind == Kind::Write) {
         let was_shown = write.registers.iter().any(|&register| record.position(write, register).is_some());
         for &register in write.registers.iter().filter(|_| was_shown || write.succeeded().is_some()) {

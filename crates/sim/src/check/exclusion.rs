@@ -18,7 +18,10 @@ pub(super) fn check(record: &Record) -> Verdict {
             ));
         }
     }
-    record.leases.iter().try_for_each(|lease| check_undisturbed(record, lease))?;
+    for lease in &record.leases {
+        check_undisturbed(record, lease)?;
+        check_ended(record, lease)?;
+    }
     for op in record.ops {
         for row in &op.seen {
             let (register, position) = (row.number(), record.position(op, row.number()));
@@ -31,6 +34,27 @@ pub(super) fn check(record: &Record) -> Verdict {
         }
     }
     record.order.keys().try_for_each(|&register| check_fresh(record, register))
+}
+
+/// Once a release or a revocation is acknowledged, nothing succeeds under the lease.
+fn check_ended(record: &Record, lease: &Lease) -> Verdict {
+    let revocations = record.ops.iter().filter(|op| op.kind == Kind::Revoke && op.invoked > lease.granted);
+    let releases = lease.uses.iter().copied().filter(|op| op.kind == Kind::Release);
+    for (end, ended) in revocations.chain(releases).filter_map(|op| Some((op, op.succeeded()?))) {
+        let is_ended =
+            |register: &i64| end.registers.contains(register) && lease.acquire.registers.contains(register);
+        for op in lease.uses.iter().filter(|op| op.kind != Kind::Release && op.invoked > ended) {
+            let acted = op.succeeded().is_some() && op.registers.iter().any(is_ended);
+            ensure!(
+                !acted,
+                "op {} succeeded under lease {}, which op {} had ended",
+                op.id,
+                lease.acquire.id,
+                end.id
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Between any two things that a lease's holder did, nobody else wrote.

@@ -77,15 +77,26 @@ pub fn all(ops: &[Op], last_read: Option<OpId>, conditions: Conditions) -> Vec<V
 fn check_errors(record: &Record) -> Verdict {
     use SqlState as S;
     // A tablet that moves leaves its old versions behind, so even a calm run can lose a snapshot.
-    let conflicts =
-        [S::LEASE_LOST, S::LOCK_NOT_AVAILABLE, S::SERIALIZATION_FAILURE, S::DEADLOCK, S::SNAPSHOT_TOO_OLD];
+    let conflicts = [
+        S::LEASE_LOST,
+        S::LOCK_NOT_AVAILABLE,
+        S::SERIALIZATION_FAILURE,
+        S::DEADLOCK,
+        S::QUERY_CANCELED,
+        S::STALE_PLAN,
+        S::SNAPSHOT_TOO_OLD,
+    ];
     let failures = [S::OUTCOME_UNKNOWN, S::SYSTEM_ERROR];
-    for (op, error) in record.ops.iter().filter_map(|op| Some((op.id, op.error()?))) {
+    for (op, error) in record.ops.iter().filter_map(|op| Some((op, op.error()?))) {
         let is_failure = failures.contains(&error.state) || error.state.as_str().starts_with("53");
-        ensure!(
-            conflicts.contains(&error.state) || (is_failure && !record.conditions.is_calm),
-            "op {op}: {error}"
-        );
+        // A commit cannot learn its fate from a table that is dropped under it.
+        let meets = |other: &Op| {
+            other.succeeded().is_none_or(|ended| ended > op.invoked)
+                && op.ended.as_ref().is_some_and(|(ended, _)| *ended > other.invoked)
+        };
+        let met_a_drop = || record.ops.iter().any(|other| other.kind == Kind::DropTable && meets(other));
+        let has_cause = !record.conditions.is_calm || (error.state == S::OUTCOME_UNKNOWN && met_a_drop());
+        ensure!(conflicts.contains(&error.state) || (is_failure && has_cause), "op {}: {error}", op.id);
     }
     Ok(())
 }

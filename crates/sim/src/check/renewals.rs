@@ -8,7 +8,7 @@ use std::time::Duration;
 use lg_types::SqlState;
 
 use super::{Lease, Record, Verdict, ensure};
-use crate::history::{Kind, Moment};
+use crate::history::{Kind, Moment, Op};
 
 const LIMIT: Duration = Duration::from_millis(200);
 /// Nodes take turns, so their clocks may differ by one.
@@ -25,7 +25,10 @@ pub(super) fn check(record: &Record) -> Verdict {
     }
     for (low, high, _) in record.lease_pairs().filter(|(low, high, _)| low.mode.conflicts_with(high.mode)) {
         let (old, new) = (low.acquire.id, high.acquire.id);
-        ensure!(may_have_ended(low, high.granted), "lease {new} was granted during the term of lease {old}");
+        ensure!(
+            may_have_ended(record, low, high.granted),
+            "lease {new} was granted during the term of lease {old}"
+        );
     }
     // One user of a pooled lease takes it from another, who is told that it is lost.
     for lease in
@@ -34,7 +37,7 @@ pub(super) fn check(record: &Record) -> Verdict {
         for op in
             lease.uses.iter().filter(|op| op.error().is_some_and(|error| error.state == SqlState::LEASE_LOST))
         {
-            let is_due = op.ended.as_ref().is_some_and(|(at, _)| may_have_ended(lease, *at));
+            let is_due = op.ended.as_ref().is_some_and(|(at, _)| may_have_ended(record, lease, *at));
             ensure!(
                 is_due,
                 "op {} was told that lease {} had ended, during its term",
@@ -46,11 +49,16 @@ pub(super) fn check(record: &Record) -> Verdict {
     Ok(())
 }
 
-fn may_have_ended(lease: &Lease, at: Moment) -> bool {
+fn may_have_ended(record: &Record, lease: &Lease, at: Moment) -> bool {
     let Kind::Acquire { ttl, .. } = lease.acquire.kind else { return true };
     let before = || lease.uses.iter().filter(|op| op.invoked < at);
     let renewed =
         before().filter(|op| op.kind == Kind::Renew && op.succeeded().is_some()).map(|op| op.invoked.time);
-    before().any(|op| op.kind == Kind::Release)
+    let revokes = |op: &&Op| op.kind == Kind::Revoke && lease.acquire.registers.contains(&op.registers[0]);
+    // A revocation that has not been answered may still be on its way.
+    let could_hit =
+        |op: &Op| op.invoked < at && op.succeeded().is_none_or(|ended| ended > lease.acquire.invoked);
+    record.ops.iter().filter(revokes).any(could_hit)
+        || before().any(|op| op.kind == Kind::Release)
         || renewed.fold(lease.acquire.invoked.time, Duration::max) + ttl <= at.time + TURN
 }

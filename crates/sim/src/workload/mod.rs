@@ -1,0 +1,175 @@
+//! Clients. Each runs on a node, through that node's gateway, and dies with it.
+
+mod leases;
+mod reads;
+mod receipts;
+mod writes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_txn::{Session, Table};
+use lg_types::{Result, TableId};
+use parking_lot::Mutex;
+pub use receipts::create_table;
+use tokio::time::{sleep, timeout};
+
+use self::leases::Lease;
+use crate::history::{History, OpId};
+use crate::node::Services;
+use crate::table::{self, Shape};
+
+const ROLE: &str = "client";
+
+/// What all clients share.
+#[derive(Clone)]
+pub struct Workload {
+    table: Table,
+    shape: Shape,
+    pub history: History,
+    /// Most operations fall on this many registers.
+    hot: i64,
+    /// The longest rest between two operations of a client.
+    rest: Duration,
+    shared: Arc<Mutex<Shared>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    is_over: bool,
+    /// Leases that any client may use, as through a connection pool. Many have ended.
+    pool: Vec<Lease>,
+    /// A second table, where some transfers leave a receipt. It is dropped and replaced now and then.
+    receipts: Option<TableId>,
+    /// The transfers that have leased their receipt's key.
+    promised: Vec<(OpId, TableId)>,
+}
+
+/// A node that is cut off soon has its patient clients stuck. The others go on asking it, which is
+/// how a deposed owner gets the chance to answer.
+#[derive(Clone, Copy)]
+pub enum Temper {
+    Patient,
+    /// Hangs up on a slow operation, wherever that has got to.
+    Impatient,
+    Reader,
+}
+
+pub struct Client {
+    workload: Workload,
+    services: Services,
+    session: Session,
+    rng: fastrand::Rng,
+}
+
+impl Workload {
+    pub fn new(table: TableId, shape: Shape, rng: &mut fastrand::Rng) -> Workload {
+        let (hot, rest) = (rng.i64(3..=shape.registers), Duration::from_millis(rng.u64(20..150)));
+        Workload {
+            table: Table::new(table, 1),
+            shape,
+            history: History::default(),
+            hot,
+            rest,
+            shared: Arc::default(),
+        }
+    }
+
+    pub fn client(&self, services: Services, seed: u64) -> Client {
+        let (session, rng) = (services.gateway.session(ROLE), fastrand::Rng::with_seed(seed));
+        Client { workload: self.clone(), services, session, rng }
+    }
+
+    /// Clients finish what they are doing, and start nothing new.
+    pub fn end(&self) {
+        self.shared.lock().is_over = true;
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.shared.lock().is_over
+    }
+}
+
+impl Client {
+    pub async fn run(mut self, temper: Temper) {
+        while !self.workload.is_over() {
+            self.session = self.services.gateway.session(ROLE);
+            let (register, limit) = (self.register(), Duration::from_millis(self.rng.u64(200..1000)));
+            match temper {
+                Temper::Patient => self.do_something().await,
+                Temper::Impatient => drop(timeout(limit, self.do_something()).await),
+                Temper::Reader => drop(timeout(limit / 4, self.read(register, None)).await),
+            }
+            self.rest(self.workload.rest).await;
+        }
+    }
+
+    async fn do_something(&mut self) {
+        let (one, fixed) = (self.register(), self.fixed_register());
+        match self.rng.u8(..21) {
+            0..=5 => {
+                let several = self.with_others(one);
+                self.transfer(&several, None, None).await;
+            }
+            6..=9 => self.apply(fixed, None).await,
+            10..=11 => drop(self.snapshot().await),
+            12..=15 => self.lease().await,
+            16..=17 => self.borrow().await,
+            18..=19 => self.ask_status().await,
+            _ if self.rng.u8(..4) == 0 => self.revoke(fixed).await,
+            _ => self.replace_receipts().await,
+        }
+    }
+
+    /// Writes every register and then reads them all. `None` if either failed.
+    pub async fn conclude(mut self) -> Option<OpId> {
+        self.transfer(&self.workload.shape.all(), None, None).await.then_some(())?;
+        self.snapshot().await
+    }
+
+    fn register(&mut self) -> i64 {
+        let among = if self.rng.u8(..4) == 0 { self.workload.shape.registers } else { self.workload.hot };
+        // Scatters the hot ones over the key range.
+        self.rng.i64(0..among) * 7 % self.workload.shape.registers
+    }
+
+    fn fixed_register(&mut self) -> i64 {
+        let register = self.register();
+        register - i64::from(table::roams(register))
+    }
+
+    fn with_others(&mut self, first: i64) -> Vec<i64> {
+        let mut registers = vec![first];
+        for _ in 0..self.rng.u8(..3) {
+            let other = self.register();
+            registers.extend((!registers.contains(&other)).then_some(other));
+        }
+        registers
+    }
+
+    async fn rest(&mut self, longest: Duration) {
+        sleep(longest.mul_f64(self.rng.f64())).await;
+    }
+
+    /// Usually no time at all, but now and then long enough for a fault to strike in between.
+    async fn think(&mut self) {
+        match self.rng.u8(..40) {
+            0 => self.rest(Duration::from_secs(1)).await,
+            1..=8 => self.rest(Duration::from_millis(30)).await,
+            _ => {}
+        }
+    }
+
+    fn patience(&mut self) -> Duration {
+        Duration::from_millis(self.rng.choice([0, 50, 500, 500, 4000]).unwrap_or_default())
+    }
+
+    /// Commits unless `result` is an error, and records the outcome.
+    async fn finish(&mut self, op: OpId, mut result: Result<()>) -> bool {
+        match result {
+            Ok(()) => result = self.session.commit().await,
+            Err(_) => self.session.rollback().await,
+        }
+        self.workload.history.end(op, result)
+    }
+}

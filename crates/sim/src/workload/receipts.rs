@@ -1,0 +1,60 @@
+//! A second table, which comes and goes under load.
+//!
+//! A receipt works as `pg_xact_status` does: a transaction leases and writes a key that is named after
+//! it, so whoever gets that lease next has the final word on whether it committed.
+
+use lg_txn::{Locking, Table, Wait};
+use lg_types::{Mode, Result, Span, TableId};
+
+use super::{Client, ROLE};
+use crate::history::{Kind, OpId};
+use crate::node::Services;
+use crate::table::{self, Register};
+
+/// Gives new storage its layout and its rows.
+pub async fn create_table(services: &Services, rows: Vec<Register>) -> Result<TableId> {
+    let id = services.gateway.create_table().await?;
+    let mut session = services.gateway.session(ROLE);
+    session.lock(Table::system(id), table::everything(), Locking::without_rows(Mode::Exclusive)).await?;
+    session.set_layout(id, table::layout());
+    rows.iter().try_for_each(|row| session.write(id, table::key(row.key), Some(row.row())))?;
+    session.commit().await.map(|()| id)
+}
+
+impl Client {
+    pub(super) async fn replace_receipts(&mut self) {
+        if self.workload.shared.lock().receipts.is_some() && self.rng.u8(..8) > 0 {
+            return;
+        }
+        let Ok(new) = create_table(&self.services, Vec::new()).await else { return };
+        let old = self.workload.shared.lock().receipts.replace(new);
+        if let Some(old) = old {
+            let op = self.workload.history.begin(Kind::DropTable, &[], None);
+            self.workload.history.end(op, self.services.gateway.drop_table(old).await);
+        }
+    }
+
+    pub(super) async fn leave_receipt(&mut self, write: OpId) -> Result<()> {
+        let Some(receipts) = self.workload.shared.lock().receipts else { return Ok(()) };
+        self.lock_receipt(write, receipts, Mode::Exclusive).await?;
+        self.workload.shared.lock().promised.push((write, receipts));
+        let receipt = Register::new(write as i64, self.workload.shape);
+        self.session.write(receipts, table::key(receipt.key), Some(receipt.row()))
+    }
+
+    pub(super) async fn ask_status(&mut self) {
+        let age = self.rng.usize(..6);
+        let Some(&(write, receipts)) = self.workload.shared.lock().promised.iter().rev().nth(age) else {
+            return;
+        };
+        let op = self.workload.history.begin(Kind::Status { write }, &[], None);
+        let found = self.lock_receipt(write, receipts, Mode::Shared).await;
+        self.finish(op, found.map(|found| self.workload.history.found_receipt(op, found))).await;
+    }
+
+    async fn lock_receipt(&mut self, write: OpId, receipts: TableId, mode: Mode) -> Result<bool> {
+        let (key, locking) =
+            (Span::Key(table::key(write as i64)), Locking::new(mode, Wait::For(self.patience())));
+        Ok(!self.session.lock(Table::system(receipts), vec![key], locking).await?.rows.is_empty())
+    }
+}
