@@ -11,9 +11,9 @@ use lg_mux::Credentials;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::figures::{LinkMeter, RENEWAL_LIMIT_MS, Report};
-use crate::network::{Machine, Network, ROUTER, address};
+use crate::network::{Machine, Network, address};
 use crate::peer::{self, Outcome, Pattern};
-use crate::shape::Shape;
+use crate::shape::{Rate, Shape};
 use crate::tool;
 
 #[derive(Debug, clap::Args)]
@@ -39,6 +39,10 @@ pub struct Options {
 
 impl Options {
     pub fn machines(&self) -> Machine {
+        self.cluster_machines() + u8::from(self.outside_flow)
+    }
+
+    fn cluster_machines(&self) -> Machine {
         if self.pattern == Pattern::AllToAll { 8 } else { self.workers + 1 }
     }
 
@@ -46,13 +50,17 @@ impl Options {
     fn placement(&self) -> Vec<Machine> {
         let nodes_on =
             |machine| if machine == 1 || self.pattern == Pattern::AllToAll { self.sharing } else { 1 };
-        (1..=self.machines()).flat_map(|machine| vec![machine; nodes_on(machine).into()]).collect()
+        (1..=self.cluster_machines()).flat_map(|machine| vec![machine; nodes_on(machine).into()]).collect()
     }
 }
 
 pub fn run(options: &Options, network: &Network) -> Result<Report> {
     ensure!(options.paused == 0 || options.pattern != Pattern::AllToAll, "--paused needs incast or fan-out");
     ensure!(options.paused < options.workers.into(), "--paused must leave a worker running");
+    if options.outside_flow {
+        // From a faster link, so that its queue builds up at the first machine's.
+        network.shape(network.machines, &Shape { rate: Rate(None), ..options.shape })?;
+    }
     let lead = Duration::from_millis(1500);
     let flood = Instant::now() + lead + peer::CONNECT + peer::IDLE;
     let end = flood + Duration::from_secs(options.seconds);
@@ -60,8 +68,10 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
     let paused = peers.split_off(peers.len() - options.paused);
 
     std::thread::sleep(flood.saturating_duration_since(Instant::now()));
-    let meter =
-        LinkMeter::start(network, if options.pattern == Pattern::AllToAll { network.all() } else { 1..=1 })?;
+    let meter = LinkMeter::start(
+        network,
+        if options.pattern == Pattern::AllToAll { 1..=options.cluster_machines() } else { 1..=1 },
+    )?;
     std::thread::sleep(Duration::from_millis(500));
     paused.iter().try_for_each(|peer| kill_process(Pid::from_child(peer), Signal::STOP))?;
     if options.outside_flow {
@@ -132,10 +142,10 @@ fn start_peers(options: &Options, network: &Network, start: SystemTime) -> Resul
     (1..).zip(placement).map(start).collect()
 }
 
-/// A cubic flow that knows nothing of budgets, between the router and the first machine.
-pub fn start_outside_flow(network: &Network, outbound: bool, end: Instant) -> Result<()> {
+/// A cubic flow that knows nothing of budgets, between the last machine and the first.
+fn start_outside_flow(network: &Network, outbound: bool, end: Instant) -> Result<()> {
     let listener = network.within(1, || Ok(TcpListener::bind((address(1), 0))?))?;
-    let outside = network.within(ROUTER, || Ok(TcpStream::connect(listener.local_addr()?)?))?;
+    let outside = network.within(network.machines, || Ok(TcpStream::connect(listener.local_addr()?)?))?;
     let inside = listener.accept()?.0;
     let (mut from, mut to) = if outbound { (inside, outside) } else { (outside, inside) };
     rustix::net::sockopt::set_tcp_congestion(&from, "cubic")?;

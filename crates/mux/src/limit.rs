@@ -102,7 +102,8 @@ impl Limit {
             self.bytes *= (1.0 + ideal) / 2.0;
         } else if round.was_full {
             // Waiting for a slow peer is no reason to grow past what the link has shown it can carry.
-            let ceiling = self.peak_rate * (2.0 * round_trip + 1.3 * target);
+            // An empty queue leaves more slack, since busy peers are slow to use their shares.
+            let ceiling = self.peak_rate * (2.0 * round_trip + 1.3 * target + 4.0 * (target - queueing));
             self.bytes = (self.bytes * ideal.min(1.125)).min(ceiling.max(self.bytes));
         }
         self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));

@@ -1,6 +1,6 @@
 //! What waits to be written to one peer, and the order in which it leaves.
 //!
-//! Each lane has one queue of messages and any number of streams, which take turns frame by frame.
+//! Each lane has one queue of messages and any number of streams, which take turns.
 //! Small messages leave at once, highest lane first. The rest is *paced*: it waits for the budgets.
 
 use std::collections::VecDeque;
@@ -19,6 +19,8 @@ use crate::{Lane, LaneStats, NetError};
 
 /// By lane, the largest message that is not paced. A lane may queue four times as much unpaced.
 const UNPACED_BYTES: [usize; 4] = [usize::MAX / 4, 16 << 10, 4 << 10, 4 << 10];
+/// A stream's turn lasts one message, since half of one is no use to its consumer; or this much of one.
+const STREAM_TURN_BYTES: usize = 256 << 10;
 /// Which lane has first claim on each paced frame in turn, so the lowest keep a minimum share.
 const PACED_TURNS: [usize; 8] = [1, 1, 2, 1, 1, 2, 1, 3];
 
@@ -173,9 +175,12 @@ impl Outbox {
 
         let message = stream.messages.front_mut().expect("a stream in line has data");
         let taken = queue.write_piece(lane, message, out, most, now);
+        let sent = message.length - message.body.len();
         if message.body.is_empty() {
             stream.gate.0.sent(message.length);
             stream.messages.pop_front();
+        } else if sent % STREAM_TURN_BYTES >= taken {
+            return taken;
         }
         queue.turns.pop_front();
         if !stream.messages.is_empty() {

@@ -64,11 +64,10 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     report.figure("other_query_beside_ms", beside_ms);
     report.promise("another query keeps 70% of its speed", beside_ms * 0.7 <= alone_ms);
 
-    let mut watchers = futures::future::try_join_all(cluster.all().map(|node| cluster.connect(node))).await?;
-    let held = open_streams(&mut watchers).await?;
+    let held = open_streams(&mut other).await?;
     let cancelled = Instant::now();
     client.cancel_token().cancel_query(NoTls).await?;
-    while open_streams(&mut watchers).await? > 0 && cancelled.elapsed() < Duration::from_secs(5) {
+    while open_streams(&mut other).await? > 0 && cancelled.elapsed() < Duration::from_secs(5) {
         sleep(Duration::from_millis(10)).await;
     }
     let freed = cancelled.elapsed();
@@ -108,11 +107,7 @@ async fn most_growth(cluster: &Cluster, before: &[f64], until: Instant) -> Resul
 }
 
 /// Query streams that the nodes still have open.
-async fn open_streams(watchers: &mut [Client]) -> Result<u64> {
-    let mut total = 0;
-    for watcher in watchers {
-        let links = watcher.run("SELECT exchange_streams FROM leasegrid.links").await?;
-        total += links.rows.iter().map(|row| row.get::<u64>(0)).sum::<Result<u64, _>>()?;
-    }
-    Ok(total)
+async fn open_streams(client: &mut Client) -> Result<u64> {
+    let links = client.run("SELECT exchange_streams FROM leasegrid.links").await?;
+    Ok(links.rows.iter().map(|row| row.get::<u64>(0)).sum::<Result<u64, _>>()?)
 }
