@@ -56,6 +56,7 @@ impl Secrets {
         })
     }
 
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
     pub fn tls(&self) -> Result<tokio_rustls::TlsAcceptor> {
         use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
         let chain =

@@ -61,10 +61,7 @@ pub async fn read_all(node: &Node) -> Vec<Reading> {
 
 impl Reading {
     async fn take(node: &Node) -> Reading {
-        let (meters, links) = (&node.host.meters, node.net.links().await);
-        let by_lane = |read: fn(&lg_mux::LaneStats) -> u64| {
-            std::array::from_fn(|lane| links.iter().map(|link| read(&link.lanes[lane])).sum())
-        };
+        let (meters, lanes) = (&node.host.meters, node.net.totals().await);
         Reading {
             node: node.host.node.0,
             seconds: node.host.clock.now().unix_time().as_secs_f64(),
@@ -72,9 +69,9 @@ impl Reading {
             bytes_repaired: meters.segment_bytes_repaired.get(),
             renewal_buckets: meters.renewals.buckets.iter().map(|bucket| bucket.get()).collect(),
             renewal_seconds: meters.renewals.total_micros.get() as f64 / 1e6,
-            bytes_sent: by_lane(|lane| lane.bytes_sent),
-            bytes_queued: by_lane(|lane| lane.bytes_queued),
-            links: links.len() as u64,
+            bytes_sent: lanes.map(|lane| lane.bytes_sent),
+            bytes_queued: lanes.map(|lane| lane.bytes_queued),
+            links: node.net.links().await.len() as u64,
             log_bytes: node.store.held_bytes() as u64,
             disk_trouble: node.store.trouble(),
         }

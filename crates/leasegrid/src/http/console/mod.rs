@@ -23,14 +23,15 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
 const SQL_TIMEOUT: Duration = Duration::from_secs(5);
 
 const CONTENDED: &str = "
-    SELECT table_name, key,
-           string_agg(CASE WHEN token IS NOT NULL THEN holder || ' (' || mode || ')' END, ', '),
-           count(*) - count(token) AS waiters,
-           left(string_agg(CASE WHEN token IS NULL THEN holder END, ', '), 200)
-    FROM leasegrid.leases GROUP BY table_name, key HAVING count(*) > count(token)
-    ORDER BY waiters DESC, key LIMIT 20";
-const QUERIES: &str = "SELECT node, role, elapsed, workers, left(query, 500) FROM leasegrid.queries
-                       WHERE query NOT LIKE '%FROM leasegrid.%' ORDER BY elapsed DESC LIMIT 20";
+    SELECT table_name, key, left(string_agg(CASE WHEN granted THEN who END, ', '), 200),
+           count(CASE WHEN NOT granted THEN 1 END) AS waiters,
+           left(string_agg(CASE WHEN NOT granted THEN who END, ', '), 200)
+    FROM (SELECT *, coalesce(role, kind) || ' on node ' || gateway::text || ' (' || mode || ')' AS who
+          FROM leasegrid.leases) AS leases
+    GROUP BY table_name, key HAVING NOT bool_and(granted) ORDER BY waiters DESC, key LIMIT 20";
+const QUERIES: &str = "
+    SELECT node, role, state || ', ' || round(elapsed_ms::numeric / 1000, 1)::text || ' s', workers, left(query, 500)
+    FROM leasegrid.queries WHERE query <> $1 ORDER BY elapsed_ms DESC LIMIT 20";
 
 pub fn routes() -> Router<Arc<Site>> {
     Router::new()
@@ -56,13 +57,15 @@ async fn readings(State(site): Shared, _: Admin) -> Json<Value> {
 async fn activity(State(site): Shared, _: Admin) -> Result<Json<Value>, Refusal> {
     let ask = async {
         let mut client = Client::connect(&site.own_sql).await?;
-        let mut table = async |sql| {
-            let cells =
-                |row: &lg_client::Row| (0..5).map(|column| row.text(column).map(String::from)).collect();
-            anyhow::Ok(client.run(sql).await?.rows.iter().map(cells).collect::<Vec<Vec<_>>>())
-        };
-        anyhow::Ok(json!({ "contended": table(CONTENDED).await?, "queries": table(QUERIES).await? }))
+        let contended = cells(client.query(CONTENDED, &[]).await?);
+        // Without the console's own query, which is always running when it looks.
+        let queries = cells(client.query(QUERIES, &[&QUERIES]).await?);
+        anyhow::Ok(json!({ "contended": contended, "queries": queries }))
     };
     let answer = tokio::time::timeout(SQL_TIMEOUT, ask).await.unwrap_or_else(|late| Err(late.into()));
     answer.map(Json).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))
+}
+
+fn cells(answer: lg_client::Answer) -> Vec<[Option<String>; 5]> {
+    answer.rows.iter().map(|row| std::array::from_fn(|column| row.text(column).map(String::from))).collect()
 }
