@@ -1,20 +1,40 @@
-//! Distributed queries: fragments, scans and the exchange.
-#![allow(unused)]
+//! Distributed queries: planning, fragments, scans and the exchange.
+//!
+//! A query goes through these modules in turn. `docs/queries.md` follows one.
+//!
+//! - `bind` resolves names and types, and makes a `plan`.
+//! - `optimize` rewrites it, and decides which operators run on workers.
+//! - `statement` and `placement` find the data and choose the nodes, and `run` starts a `site` on each.
+//! - `operator` and `eval` do a worker's computing, and `exchange` moves rows between workers.
 
+mod batch;
+mod bind;
+mod engine;
+mod eval;
+mod exchange;
+mod explain;
+mod hash;
+mod memory;
+mod operator;
+mod optimize;
+mod placement;
+mod plan;
+mod run;
+mod sample;
+mod site;
+mod statement;
 mod system;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_catalog::{Catalog, Table};
-use lg_mux::Net;
-use lg_rows::{ScanPart, Storage};
-use lg_types::cluster::Control;
-use lg_types::{Host, Key, KeyRange, Result, TableId};
+use lg_catalog::Table;
+use lg_rows::ScanPart;
+use lg_types::{Key, KeyRange, Result, TableId};
 use lg_value::{Context, Row, Type, Value};
-use sqlparser::ast;
 
+pub use engine::{Engine, Rows};
 pub use system::{System, SystemTable};
 
 #[derive(Clone, Debug)]
@@ -25,62 +45,12 @@ pub struct Config {
     pub spill_dir: PathBuf,
 }
 
-/// One node's query engine: gateway for its own sessions, worker for every node's.
-pub struct Engine;
-
-impl Engine {
-    pub fn start(
-        host: Arc<Host>,
-        net: Net,
-        control: Arc<dyn Control>,
-        storage: Arc<Storage>,
-        config: Config,
-    ) -> Arc<Engine> {
-        Arc::new(Engine)
-    }
-
-    /// Resolves names and types. `params` are the declared ones, `Type::Unknown` where there is none.
-    /// The result holds for as long as the catalog's version does. `FOR UPDATE` is refused.
-    pub async fn prepare(
-        &self,
-        query: ast::Query,
-        catalog: Arc<Catalog>,
-        system: Arc<dyn System>,
-        params: Vec<Type>,
-    ) -> Result<Arc<Prepared>> {
-        Err(lg_types::Error::unsupported("a query that is not a lookup"))
-    }
-
-    /// Optimises for one execution. Take a snapshot of its [`Query::reads`], then pass both to `run`.
-    pub async fn plan(&self, prepared: &Arc<Prepared>, request: Request) -> Result<Query> {
-        todo!()
-    }
-
-    pub fn run(self: &Arc<Self>, query: Query, snapshot: Arc<dyn Snapshot>) -> Rows {
-        todo!()
-    }
-
-    /// The lines of `EXPLAIN`. With `analyze` it runs the query, and discards its rows.
-    pub async fn explain(
-        self: &Arc<Self>,
-        query: Query,
-        snapshot: Arc<dyn Snapshot>,
-        analyze: bool,
-    ) -> Result<Vec<String>> {
-        todo!()
-    }
-
-    /// The queries whose gateway is this node.
-    pub fn running(&self) -> Vec<Running> {
-        Vec::new()
-    }
-}
-
 pub struct Prepared {
     pub columns: Vec<(String, Type)>,
     pub params: Vec<Type>,
     /// The stored tables and views that the query names itself, for checking privileges.
     pub relations: Vec<String>,
+    bound: bind::Bound,
 }
 
 pub struct Request {
@@ -96,12 +66,25 @@ pub struct Request {
 
 pub const MAX_WORKERS: usize = 1024;
 
-pub struct Query;
+impl Request {
+    fn evaluator(&self) -> eval::Evaluator {
+        eval::Evaluator { context: self.context, system: Some(self.system.clone()) }
+    }
+}
+
+/// A prepared query with its parameters, waiting for a snapshot.
+pub struct Query {
+    prepared: Arc<Prepared>,
+    request: Request,
+    root: plan::Rooted,
+    names: plan::Names,
+    reads: Vec<(Arc<Table>, KeyRange)>,
+}
 
 impl Query {
     /// Every key that it may read. Empty if it reads no stored table.
     pub fn reads(&self) -> &[(Arc<Table>, KeyRange)] {
-        todo!()
+        &self.reads
     }
 }
 
@@ -112,16 +95,6 @@ pub trait Snapshot: Send + Sync + 'static {
 
     /// The transaction's own writes from before the statement, sorted by key. `None` deletes.
     fn unsaved_writes(&self, table: TableId) -> Vec<(Key, Option<Row>)>;
-}
-
-/// A running query. Dropping it cancels the query.
-pub struct Rows;
-
-impl Rows {
-    /// At most a few hundred rows, or `None` once the result is complete. Safe to cancel.
-    pub async fn next(&mut self) -> Result<Option<Vec<Vec<Value>>>> {
-        todo!()
-    }
 }
 
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]

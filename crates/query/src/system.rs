@@ -24,6 +24,12 @@ pub trait System: Send + Sync + 'static {
     /// its number must mean the same in every execution of the statement.
     fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>>;
 
+    /// The function has no effects, and gives one answer for the same arguments throughout a statement.
+    /// With constant arguments it is then called once, and does not tie its operator to the gateway.
+    fn is_stable(&self, _id: usize) -> bool {
+        false
+    }
+
     /// Runs on a query thread, once for each row.
     fn call(&self, id: usize, args: &[Value]) -> Result<Value>;
 }

@@ -1,0 +1,137 @@
+//! Rows as Arrow columns. Their types are in the plan, so a batch carries no schema.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array,
+};
+use arrow::compute;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use futures::stream::BoxStream;
+use lg_columns::{Builder, Reader};
+use lg_types::{Error, Result};
+use lg_value::{Type, Value};
+
+use crate::plan::Column;
+
+/// Operators that choose their batches' size keep them this small, to stay in the processor's cache.
+pub const BATCH_ROWS: usize = 8192;
+pub const BATCH_BYTES: usize = 1 << 20;
+
+pub type Batches = BoxStream<'static, Result<Batch>>;
+
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub columns: Vec<ArrayRef>,
+    pub rows: usize,
+}
+
+impl Batch {
+    pub fn from_rows<'t>(types: impl IntoIterator<Item = &'t Type>, rows: &[Vec<Value>]) -> Result<Batch> {
+        let column = |(index, ty)| {
+            let mut builder = Builder::new(ty, rows.len());
+            for row in rows {
+                builder.push(row.get(index).ok_or_else(|| Error::internal("a row is too short"))?)?;
+            }
+            Ok(builder.finish())
+        };
+        Ok(Batch {
+            columns: types.into_iter().enumerate().map(column).collect::<Result<_>>()?,
+            rows: rows.len(),
+        })
+    }
+
+    pub fn to_rows<'t>(&self, types: impl IntoIterator<Item = &'t Type>) -> Result<Vec<Vec<Value>>> {
+        let readers = types.into_iter().zip(&self.columns).map(|(ty, array)| Reader::new(ty, array));
+        let readers = readers.collect::<Result<Vec<_>>>()?;
+        (0..self.rows).map(|row| readers.iter().map(|reader| reader.value(row)).collect()).collect()
+    }
+
+    pub fn to_record(&self, schema: &SchemaRef) -> Result<RecordBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(self.rows));
+        RecordBatch::try_new_with_options(schema.clone(), self.columns.clone(), &options)
+            .map_err(Error::internal)
+    }
+
+    /// Frees each column's pieces as soon as they are copied.
+    pub fn concat(mut batches: Vec<Batch>, schema: &Schema) -> Result<Batch> {
+        let mut columns = Vec::new();
+        for field in schema.fields().iter().rev() {
+            let pieces: Vec<_> = batches.iter_mut().filter_map(|batch| batch.columns.pop()).collect();
+            let pieces: Vec<&dyn Array> = pieces.iter().map(AsRef::as_ref).collect();
+            columns.push(match pieces[..] {
+                [] => new_empty_array(field.data_type()),
+                _ => compute::concat(&pieces).map_err(Error::internal)?,
+            });
+        }
+        columns.reverse();
+        Ok(Batch { columns, rows: batches.iter().map(|batch| batch.rows).sum() })
+    }
+
+    pub fn select(&self, positions: &[usize]) -> Batch {
+        Batch {
+            columns: positions.iter().map(|&position| self.columns[position].clone()).collect(),
+            rows: self.rows,
+        }
+    }
+
+    pub fn slice(&self, start: usize, rows: usize) -> Batch {
+        Batch { columns: self.columns.iter().map(|column| column.slice(start, rows)).collect(), rows }
+    }
+
+    /// Slices of at most `rows` rows, and of about `bytes` or less.
+    pub fn chunks(self, rows: usize, bytes: usize) -> impl Iterator<Item = Batch> + use<> {
+        let step = (bytes / self.row_bytes()).clamp(1, rows);
+        (0..self.rows).step_by(step).map(move |start| self.slice(start, step.min(self.rows - start)))
+    }
+
+    pub fn take(&self, rows: &UInt32Array) -> Result<Batch> {
+        Ok(Batch {
+            columns: compute::take_arrays(&self.columns, rows, None).map_err(Error::internal)?,
+            rows: rows.len(),
+        })
+    }
+
+    /// The rows where `mask` is true.
+    pub fn filter(&self, mask: &BooleanArray) -> Result<Batch> {
+        let builder = compute::FilterBuilder::new(mask);
+        let filter = if self.columns.len() > 1 { builder.optimize() } else { builder }.build();
+        let columns = self.columns.iter().map(|column| filter.filter(column).map_err(Error::internal));
+        Ok(Batch { columns: columns.collect::<Result<_>>()?, rows: filter.count() })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.columns.iter().map(|column| bytes(column)).sum()
+    }
+
+    pub fn row_bytes(&self) -> usize {
+        (self.bytes() / self.rows.max(1)).max(1)
+    }
+}
+
+impl From<RecordBatch> for Batch {
+    fn from(batch: RecordBatch) -> Batch {
+        let (_, columns, rows) = batch.into_parts();
+        Batch { columns, rows }
+    }
+}
+
+/// The size of the array's own rows, though it may be a slice of larger buffers.
+pub fn bytes(array: &dyn Array) -> usize {
+    let variable = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize + 4 * array.len();
+    match array.data_type() {
+        DataType::Utf8 => variable(array.as_string::<i32>().value_offsets()),
+        DataType::Binary => variable(array.as_binary::<i32>().value_offsets()),
+        DataType::FixedSizeBinary(width) => *width as usize * array.len(),
+        other => other.primitive_width().unwrap_or(1) * array.len(),
+    }
+}
+
+pub fn types(columns: &[Column]) -> impl Iterator<Item = &Type> + Clone {
+    columns.iter().map(|column| &column.ty)
+}
+
+pub fn schema<'t>(types: impl IntoIterator<Item = &'t Type>) -> SchemaRef {
+    let fields = types.into_iter().map(|ty| Field::new("", lg_columns::data_type(ty), true));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}

@@ -1,0 +1,357 @@
+//! `FROM`: tables, views, subqueries and functions, and the joins between them.
+
+use std::sync::Arc;
+
+use lg_bind::{Argument, Scope, identifier};
+use lg_catalog::{SCHEMA, Table, View, no_such_relation};
+use lg_types::{Error, KeyRange, Result, error};
+use lg_value::{Comparison, Expr, Kind, Type};
+use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+
+use super::query::rename;
+use super::{Binder, Clause, Field, Reach, find_unqualified, refuse};
+use crate::plan::{Column, JoinKind, Op, Plan, Rooted, Scan, Source, expr};
+
+/// The key of a table that has no primary key. A query may name it, though `*` leaves it out.
+const ROW_ID: &str = "leasegrid_rowid";
+
+/// Part of a `FROM` clause, and the names that it brings.
+struct Item {
+    plan: Plan,
+    fields: Vec<Field>,
+}
+
+impl Binder<'_> {
+    /// Brings the clause's names into the current level.
+    pub(super) fn from(&mut self, items: &[ast::TableWithJoins]) -> Result<Plan> {
+        let mut all = Item { plan: Plan::unit(), fields: Vec::new() };
+        for item in items {
+            let item = self.joined(item)?;
+            all = self.join(all, JoinKind::Inner, item, &JoinConstraint::None)?;
+            self.level().fields.clone_from(&all.fields);
+        }
+        Ok(all.plan)
+    }
+
+    fn joined(&mut self, item: &ast::TableWithJoins) -> Result<Item> {
+        let mut left = self.factor(&item.relation)?;
+        for join in &item.joins {
+            let (kind, constraint) = match &join.join_operator {
+                JoinOperator::CrossJoin(on) => (JoinKind::Inner, on),
+                JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinKind::Inner, required(on)?),
+                JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinKind::Left, required(on)?),
+                JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinKind::Right, required(on)?),
+                JoinOperator::FullOuter(on) => (JoinKind::Full, required(on)?),
+                _ => return Err(Error::unsupported("this kind of join")),
+            };
+            let lateral = [self.level().fields.clone(), left.fields.clone()].concat();
+            let right = self.seeing(lateral, |binder| binder.factor(&join.relation))?;
+            left = self.join(left, kind, right, constraint)?;
+        }
+        Ok(left)
+    }
+
+    fn seeing<T>(&mut self, fields: Vec<Field>, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let before = std::mem::replace(&mut self.level().fields, fields);
+        let result = work(self);
+        self.level().fields = before;
+        result
+    }
+
+    fn join(
+        &mut self,
+        mut left: Item,
+        kind: JoinKind,
+        mut right: Item,
+        constraint: &JoinConstraint,
+    ) -> Result<Item> {
+        let mut tables = right.fields.iter().filter_map(|field| field.table.as_ref());
+        if let Some(twice) =
+            tables.find(|&table| left.fields.iter().any(|field| field.table.as_ref() == Some(table)))
+        {
+            return Err(error!(DUPLICATE_ALIAS, "table name \"{twice}\" specified more than once"));
+        }
+        let (merged, on) = match constraint {
+            JoinConstraint::None => (Vec::new(), Vec::new()),
+            JoinConstraint::On(on) => {
+                let visible = [&left.fields[..], &right.fields].concat();
+                (
+                    Vec::new(),
+                    self.seeing(visible, |binder| binder.conditions(on, Clause::Scalar("JOIN conditions")))?,
+                )
+            }
+            JoinConstraint::Using(names) => {
+                let names = names.iter().map(|name| Ok(qualified(name)?.1)).collect::<Result<_>>()?;
+                self.using(names, &kind, [&mut left, &mut right])?
+            }
+            JoinConstraint::Natural => {
+                let plain = |item: &Item| -> Vec<String> {
+                    item.fields
+                        .iter()
+                        .filter(|field| field.reach == Reach::Plain)
+                        .map(|field| field.name.clone())
+                        .collect()
+                };
+                let (mut common, theirs) = (plain(&left), plain(&right));
+                common.retain(|name| theirs.contains(name));
+                self.using(common, &kind, [&mut left, &mut right])?
+            }
+        };
+        let fields = [merged, left.fields, right.fields].concat();
+        Ok(Item { plan: self.join_plans(left.plan, kind, right.plan, on)?, fields })
+    }
+
+    /// Also places the subqueries that the conditions asked for.
+    fn join_plans(&mut self, mut left: Plan, kind: JoinKind, mut right: Plan, on: Vec<Expr>) -> Result<Plan> {
+        if kind == JoinKind::Inner {
+            let both = if left.is_unit() { right } else { correlate(left, kind, right, Vec::new())? };
+            return Ok(self.attach_subqueries(both).filter(on));
+        }
+        for (how, subquery) in std::mem::take(&mut self.level().subqueries) {
+            if subquery.outer_ids().is_disjoint(&right.ids()) {
+                left = left.apply(how, subquery);
+            } else {
+                right = right.apply(how, subquery);
+            }
+        }
+        correlate(left, kind, right, on)
+    }
+
+    /// The merged columns, and the conditions.
+    fn using(
+        &mut self,
+        names: Vec<String>,
+        kind: &JoinKind,
+        mut sides: [&mut Item; 2],
+    ) -> Result<(Vec<Field>, Vec<Expr>)> {
+        let (mut merged, mut on) = (Vec::new(), Vec::new());
+        for name in names {
+            let mut pair = Vec::new();
+            for (item, side) in sides.iter_mut().zip(["left", "right"]) {
+                let missing = || {
+                    error!(
+                        UNDEFINED_COLUMN,
+                        "column \"{name}\" specified in USING clause does not exist in {side} table"
+                    )
+                };
+                pair.push(find_unqualified(&item.fields, &name)?.ok_or_else(missing)?.expr.clone());
+                item.fields
+                    .iter_mut()
+                    .filter(|field| field.name == name)
+                    .for_each(|field| field.reach = Reach::Qualified);
+            }
+            on.push(self.typer.compare(Comparison::Eq, pair[0].clone(), pair[1].clone())?);
+            let (mut pair, ty) = self.typer.unify(pair, "JOIN/USING")?;
+            let expr = match kind {
+                JoinKind::Full => Expr::new(Kind::Coalesce, ty, pair),
+                _ => pair.remove(usize::from(*kind == JoinKind::Right)),
+            };
+            merged.push(Field { table: None, name, expr, reach: Reach::Plain });
+        }
+        Ok((merged, on))
+    }
+
+    fn factor(&mut self, factor: &TableFactor) -> Result<Item> {
+        self.count_relation(1)?;
+        let (item, alias) = match factor {
+            TableFactor::Table { name, alias, args: Some(args), with_ordinality, .. } => {
+                (self.function_item(name, &args.args, *with_ordinality, alias)?, alias)
+            }
+            TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                (self.function_item(name, args, *with_ordinality, alias)?, alias)
+            }
+            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => {
+                let calls = array_exprs.iter().map(|array| vec![array]).collect();
+                (self.calls_item("unnest", calls, *with_ordinality, alias)?, alias)
+            }
+            TableFactor::Table { name, alias, sample, with_hints, .. } => {
+                refuse([(sample.is_some(), "TABLESAMPLE"), (!with_hints.is_empty(), "a table hint")])?;
+                (self.relation(name)?, alias)
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                let visible = if *lateral { self.level().fields.clone() } else { Vec::new() };
+                (Item::new(None, self.seeing(visible, |binder| binder.settled_query(subquery))?), alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => (self.joined(table_with_joins)?, alias),
+            other => return Err(Error::unsupported(format_args!("\"{other}\" in FROM"))),
+        };
+        match alias {
+            Some(alias) => item.aliased(alias),
+            None => Ok(item),
+        }
+    }
+
+    fn relation(&mut self, name: &ast::ObjectName) -> Result<Item> {
+        let (schema, name) = qualified(name)?;
+        let item = |found| Item::new(Some(&name), found);
+        if schema.is_none()
+            && let Some(cte) = self.cte_named(&name)?
+        {
+            return Ok(item(cte));
+        }
+        let catalog = self.catalog;
+        if schema.as_deref().is_none_or(|schema| schema == SCHEMA) {
+            if catalog.has_relation(&name) && !self.in_view && !self.relations.contains(&name) {
+                self.relations.push(name.clone());
+            }
+            if let Some(table) = catalog.tables.get(&name) {
+                return Ok(self.table(table));
+            }
+            if let Some(view) = catalog.views.get(&name) {
+                return self.view(view).map(item);
+            }
+            refuse([(catalog.has_relation(&name), "selecting from a sequence or an index")])?;
+        }
+        let missing =
+            || no_such_relation(&schema.as_ref().map_or(name.clone(), |schema| format!("{schema}.{name}")));
+        let table = self.system.table(schema.as_deref(), &name).ok_or_else(missing)?;
+        let (headings, types): (Vec<_>, Vec<_>) = table.columns.into_iter().unzip();
+        let held = self.held(
+            Source::System { schema: table.schema, name: table.name },
+            &headings,
+            types.into_iter(),
+        );
+        Ok(item((headings, held)))
+    }
+
+    fn table(&mut self, table: &Arc<Table>) -> Item {
+        let (mut columns, mut fields) = (Vec::new(), Vec::new());
+        for (position, stored) in
+            table.columns.iter().enumerate().filter(|(_, c)| !c.hidden || c.name == ROW_ID)
+        {
+            let column = self.names.column(&stored.name, stored.ty.clone());
+            let reach = if stored.hidden { Reach::Named } else { Reach::Plain };
+            fields.push(Field {
+                table: Some(table.name.clone()),
+                name: stored.name.clone(),
+                expr: column.expr(),
+                reach,
+            });
+            columns.push((column, position));
+        }
+        let key = columns
+            .iter()
+            .filter(|(_, position)| table.key.contains(position))
+            .map(|(column, _)| column.id)
+            .collect();
+        self.level().keys.push((key, columns.iter().map(|(column, _)| column.clone()).collect()));
+        let known = self.tables.iter().position(|known| known.id == table.id);
+        let index = known.unwrap_or(self.tables.len());
+        self.tables.extend(known.is_none().then(|| table.clone()));
+        let ranges = vec![KeyRange::default()];
+        let scan = Scan { table: index, columns, filter: Vec::new(), ranges, slot: 0, sieves: Vec::new() };
+        Item { plan: Plan::new(Op::Scan(scan), Vec::new()), fields }
+    }
+
+    /// A view sees none of the names around its use.
+    fn view(&mut self, view: &View) -> Result<(Vec<String>, Rooted)> {
+        let parsed = Parser::new(&PostgreSqlDialect {})
+            .try_with_sql(&view.query)
+            .and_then(|mut parser| parser.parse_query());
+        let query = parsed
+            .map_err(|cause| Error::internal(format!("view \"{}\" does not parse: {cause}", view.name)))?;
+        let around = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.in_view);
+        self.in_view = true;
+        let bound = self.settled_query(&query);
+        (self.levels, self.ctes, self.in_view) = around;
+        Ok((view.columns.iter().map(|(name, _)| name.clone()).collect(), bound?.1))
+    }
+
+    fn function_item(
+        &mut self,
+        name: &ast::ObjectName,
+        args: &[ast::FunctionArg],
+        ordinality: bool,
+        alias: &Option<ast::TableAlias>,
+    ) -> Result<Item> {
+        let args = args.iter().map(super::aggregate::plain).collect::<Result<_>>()?;
+        self.calls_item(&qualified(name)?.1, vec![args], ordinality, alias)
+    }
+
+    /// One column for each call of the function `name`, which need not return a set.
+    fn calls_item(
+        &mut self,
+        name: &str,
+        calls: Vec<Vec<&ast::Expr>>,
+        ordinality: bool,
+        alias: &Option<ast::TableAlias>,
+    ) -> Result<Item> {
+        let heading =
+            alias.as_ref().filter(|_| calls.len() == 1).map_or(name.into(), |alias| identifier(&alias.name));
+        let call = |binder: &mut Self, args: Vec<&ast::Expr>| {
+            let bind = |arg| Ok(Argument { name: None, value: lg_bind::bind(binder, arg)? });
+            let mut args = args.into_iter().map(bind).collect::<Result<Vec<_>>>()?;
+            match binder.function(name, &mut args)? {
+                Some(bound) => Ok(bound),
+                None => binder.typer.call(name, args.into_iter().map(|arg| arg.value).collect()),
+            }
+        };
+        let mut exprs: Vec<Expr> = self
+            .in_clause(Clause::From, |binder| calls.into_iter().map(|args| call(binder, args)).collect())?;
+        let mut headings = vec![heading; exprs.len()];
+        let ordinal = ordinality.then(|| self.names.column("ordinality", Type::Int8));
+        exprs.extend(ordinal.as_ref().map(Column::expr));
+        headings.extend(ordinality.then(|| "ordinality".into()));
+        let plan = self.attach_subqueries(Plan::unit());
+        let plan = match self.level().stages.pop() {
+            Some(Op::Expand { calls, .. }) => plan.then(Op::Expand { calls, ordinal }),
+            _ => plan.compute(ordinal.map(|column| (column, expr::int(1))).into_iter().collect()),
+        };
+        let rooted = self.materialize(plan, headings.iter().map(String::as_str).zip(exprs));
+        Ok(Item::new(Some(name), (headings, rooted)))
+    }
+}
+
+impl Item {
+    fn new(table: Option<&str>, (headings, rooted): (Vec<String>, Rooted)) -> Item {
+        let field = |(name, column): (String, &Column)| Field {
+            table: table.map(String::from),
+            name,
+            expr: column.expr(),
+            reach: Reach::Plain,
+        };
+        Item { fields: headings.into_iter().zip(&rooted.columns).map(field).collect(), plan: rooted.plan }
+    }
+
+    fn aliased(mut self, alias: &ast::TableAlias) -> Result<Item> {
+        self.fields.retain(|field| field.reach != Reach::Qualified);
+        self.fields.sort_by_key(|field| field.reach == Reach::Named);
+        let listed = self.fields.iter().filter(|field| field.reach == Reach::Plain);
+        let mut headings: Vec<_> = listed.map(|field| field.name.clone()).collect();
+        rename(&mut headings, alias)?;
+        self.fields.iter_mut().zip(headings).for_each(|(field, heading)| field.name = heading);
+        self.fields.iter_mut().for_each(|field| field.table = Some(identifier(&alias.name)));
+        Ok(self)
+    }
+}
+
+/// A join, or an `Apply` if the right side reads the left's columns.
+fn correlate(left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
+    if right.outer_ids().is_disjoint(&left.ids()) {
+        return Ok(left.join(kind, right, on));
+    }
+    refuse([(kind.keeps()[1], "a RIGHT or FULL join whose right side refers to its left")])?;
+    Ok(left.apply(kind, right.filter(on)))
+}
+
+fn required(constraint: &JoinConstraint) -> Result<&JoinConstraint> {
+    match constraint {
+        JoinConstraint::None => Err(error!(SYNTAX_ERROR, "JOIN needs ON, USING or NATURAL")),
+        given => Ok(given),
+    }
+}
+
+/// The schema, if given, and the name.
+pub fn qualified(name: &ast::ObjectName) -> Result<(Option<String>, String)> {
+    let parts: Option<Vec<_>> = name.0.iter().map(|part| part.as_ident().map(identifier)).collect();
+    match parts.as_deref() {
+        Some([name]) => Ok((None, name.clone())),
+        Some([schema, name]) => Ok((Some(schema.clone()), name.clone())),
+        Some([database, schema, name]) if database == lg_catalog::DATABASE => {
+            Ok((Some(schema.clone()), name.clone()))
+        }
+        _ => Err(Error::unsupported(format_args!("the name {name}, in another database,"))),
+    }
+}

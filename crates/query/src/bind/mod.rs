@@ -1,0 +1,310 @@
+//! From a parsed query to a plan, with PostgreSQL's rules for names and types.
+//!
+//! `lg_bind` types the scalar expressions. This module is the [`Scope`] that it asks about columns, and
+//! it takes over at subqueries, aggregates and windows: each becomes an operator and a new column.
+
+mod aggregate;
+mod from;
+mod group;
+mod query;
+mod select;
+mod sets;
+mod subquery;
+mod window;
+
+use std::sync::Arc;
+
+use lg_bind::{Argument, Scope};
+use lg_catalog::{Catalog, Table};
+use lg_types::{Error, Result, error};
+use lg_value::typing::Typer;
+use lg_value::{Coercion, Expr, Type};
+use sqlparser::ast;
+
+use crate::System;
+use crate::plan::{Call, Column, Id, JoinKind, Names, Op, Plan, Rooted, expr};
+
+/// Every later pass recurses over the plan, so its depth must fit a thread's stack.
+const MAX_RELATIONS: usize = 1000;
+/// Views and `WITH` queries that name each other twice would otherwise double the plan at each level.
+const MAX_COLUMNS: usize = 200_000;
+
+/// A query whose names and types are resolved.
+pub struct Bound {
+    pub root: Rooted,
+    /// The `WITH` queries that must run only once.
+    pub shared: Vec<Rooted>,
+    pub tables: Vec<Arc<Table>>,
+    pub names: Names,
+}
+
+/// An untyped literal or parameter in the select list takes its type from `targets`.
+pub fn bind(
+    query: &ast::Query,
+    catalog: &Catalog,
+    system: &dyn System,
+    params: Vec<Type>,
+    targets: &[Type],
+) -> Result<crate::Prepared> {
+    let mut binder = Binder {
+        catalog,
+        system,
+        typer: Typer::default(),
+        names: Names::default(),
+        tables: Vec::new(),
+        shared: Vec::new(),
+        relations: Vec::new(),
+        relation_count: 0,
+        in_view: false,
+        levels: Vec::new(),
+        ctes: Vec::new(),
+    };
+    binder.typer.params = params;
+    let mut relation = binder.query(query)?;
+    for ((_, output), target) in relation.outputs.iter_mut().zip(targets) {
+        if output.ty == Type::Unknown {
+            *output = binder.typer.coerce(output.clone(), target, Coercion::Assignment)?;
+        }
+    }
+    let (headings, root) = binder.settle(relation)?;
+    let Binder { typer, names, tables, shared, relations, .. } = binder;
+    Ok(crate::Prepared {
+        columns: headings.into_iter().zip(root.columns.iter().map(|column| column.ty.clone())).collect(),
+        params: typer.finish(),
+        relations,
+        bound: Bound { root, shared, tables, names },
+    })
+}
+
+struct Binder<'a> {
+    catalog: &'a Catalog,
+    system: &'a dyn System,
+    typer: Typer,
+    names: Names,
+    tables: Vec<Arc<Table>>,
+    shared: Vec<Rooted>,
+    relations: Vec<String>,
+    relation_count: usize,
+    in_view: bool,
+    /// The enclosing `SELECT`s, outermost first.
+    levels: Vec<Level>,
+    ctes: Vec<query::Cte>,
+}
+
+/// A query's plan and result. Each output is a column of the plan, or else is still untyped.
+struct Relation {
+    plan: Plan,
+    outputs: Vec<(String, Expr)>,
+}
+
+/// What one `SELECT` can see, and what its expressions have asked for so far.
+#[derive(Default)]
+struct Level {
+    fields: Vec<Field>,
+    /// Each table's primary key, and the columns that it determines.
+    keys: Vec<(Vec<Id>, Vec<Column>)>,
+    clause: Clause,
+    subqueries: Vec<(JoinKind, Plan)>,
+    /// Those inside aggregates' arguments, which must run before grouping.
+    early_subqueries: Vec<(JoinKind, Plan)>,
+    /// The `GROUP BY` items, as written and as bound.
+    grouped: Vec<(ast::Expr, Expr)>,
+    aggregates: Vec<(Column, Call)>,
+    /// Calls of `GROUPING()`.
+    groupings: Vec<(Column, Vec<Expr>)>,
+    named_windows: Vec<(String, ast::WindowSpec)>,
+    /// The windows, then the `Expand` for set-returning functions.
+    stages: Vec<Op>,
+}
+
+/// Where an expression stands, which decides what it may contain.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Clause {
+    #[default]
+    Select,
+    WindowArgument,
+    Having,
+    AggregateArgument,
+    /// A function in `FROM`.
+    From,
+    /// Named for messages. It allows only scalar expressions.
+    Scalar(&'static str),
+}
+
+impl Clause {
+    fn name(self) -> &'static str {
+        match self {
+            Clause::Select => "the select list",
+            Clause::WindowArgument => "window function calls",
+            Clause::Having => "HAVING",
+            Clause::AggregateArgument => "aggregate function calls",
+            Clause::From => "functions in FROM",
+            Clause::Scalar(name) => name,
+        }
+    }
+}
+
+/// A name that `FROM` brings into scope.
+#[derive(Clone)]
+struct Field {
+    table: Option<String>,
+    name: String,
+    expr: Expr,
+    reach: Reach,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Plain,
+    /// Replaced by a `USING` column, and so seen only through its table's name.
+    Qualified,
+    /// Left out of `*`.
+    Named,
+}
+
+impl Binder<'_> {
+    fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("expressions are bound inside a level")
+    }
+
+    fn in_level<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.levels.push(Level::default());
+        let result = work(self);
+        self.levels.pop();
+        result
+    }
+
+    fn in_clause<T>(&mut self, clause: Clause, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer = std::mem::replace(&mut self.level().clause, clause);
+        let result = work(self);
+        self.level().clause = outer;
+        result
+    }
+
+    /// Binds an expression that nothing else will give a type.
+    fn typed(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        let bound = lg_bind::bind(self, expr)?;
+        self.typer.settle(bound)
+    }
+
+    fn count_relation(&mut self, count: usize) -> Result<()> {
+        self.relation_count += count;
+        if self.relation_count > MAX_RELATIONS || self.names.count() > MAX_COLUMNS {
+            return Err(error!(
+                STATEMENT_TOO_COMPLEX,
+                "the query has over {MAX_RELATIONS} tables and subqueries, or over {MAX_COLUMNS} columns"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Gives each expression a column of `plan`: its own if it is one, or else a computed one.
+    fn materialize<'n>(&mut self, plan: Plan, exprs: impl IntoIterator<Item = (&'n str, Expr)>) -> Rooted {
+        let own = plan.ids();
+        let mut computed: Vec<(Column, Expr)> = Vec::new();
+        let mut columns = Vec::new();
+        for (name, expr) in exprs {
+            columns.push(match expr::as_column(&expr).filter(|id| own.contains(id)) {
+                Some(id) => Column { id, ty: expr.ty },
+                None => {
+                    let column = self.names.column(name, expr.ty.clone());
+                    computed.push((column.clone(), expr));
+                    column
+                }
+            });
+        }
+        Rooted { plan: plan.compute(computed), columns }
+    }
+
+    /// Makes text of the outputs that are still untyped, and returns their headings beside the plan.
+    fn settle(&mut self, relation: Relation) -> Result<(Vec<String>, Rooted)> {
+        let (headings, exprs): (Vec<_>, Vec<_>) = relation.outputs.into_iter().unzip();
+        let exprs = exprs.into_iter().map(|expr| self.typer.settle(expr)).collect::<Result<Vec<_>>>()?;
+        let rooted = self.materialize(relation.plan, headings.iter().map(String::as_str).zip(exprs));
+        Ok((headings, rooted))
+    }
+
+    fn settled_query(&mut self, query: &ast::Query) -> Result<(Vec<String>, Rooted)> {
+        let relation = self.query(query)?;
+        self.settle(relation)
+    }
+
+    /// The fields of the nearest table called `table`.
+    fn table_fields(&self, table: &str) -> Result<Vec<&Field>> {
+        let of_table = |field: &&Field| field.table.as_deref() == Some(table);
+        let mut levels =
+            self.levels.iter().rev().map(|level| level.fields.iter().filter(of_table).collect::<Vec<_>>());
+        let found = levels.find(|fields| !fields.is_empty());
+        found.ok_or_else(|| error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{table}\""))
+    }
+}
+
+impl Relation {
+    fn new(headings: Vec<String>, rooted: Rooted) -> Relation {
+        Relation {
+            plan: rooted.plan,
+            outputs: headings.into_iter().zip(rooted.columns.iter().map(Column::expr)).collect(),
+        }
+    }
+}
+
+/// The one field called `name`, if there is any.
+fn find_field<'f>(fields: impl IntoIterator<Item = &'f Field>, name: &str) -> Result<Option<&'f Field>> {
+    let mut found = fields.into_iter().filter(|field| field.name == name);
+    match (found.next(), found.next()) {
+        (Some(_), Some(_)) => Err(error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")),
+        (field, _) => Ok(field),
+    }
+}
+
+fn find_unqualified<'f>(fields: &'f [Field], name: &str) -> Result<Option<&'f Field>> {
+    find_field(fields.iter().filter(|field| field.reach != Reach::Qualified), name)
+}
+
+/// Fails on the first feature that is present.
+fn refuse<const N: usize>(features: [(bool, &str); N]) -> Result<()> {
+    features.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(Error::unsupported(name)))
+}
+
+impl Scope for Binder<'_> {
+    fn typer(&mut self) -> &mut Typer {
+        &mut self.typer
+    }
+
+    fn column(&mut self, qualifier: &[String], name: &str) -> Result<Expr> {
+        if let Some(table) = qualifier.last() {
+            let field = find_field(self.table_fields(table)?, name)?;
+            let missing = || error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist");
+            return field.map(|field| field.expr.clone()).ok_or_else(missing);
+        }
+        for level in self.levels.iter().rev() {
+            if let Some(field) = find_unqualified(&level.fields, name)? {
+                return Ok(field.expr.clone());
+            }
+        }
+        refuse([(self.table_fields(name).is_ok(), "a reference to a whole row")])?;
+        Err(error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
+    }
+
+    fn intercept(&mut self, expr: &ast::Expr) -> Result<Option<Expr>> {
+        if let Some((_, key)) = self.level().grouped.iter().find(|(written, _)| written == expr) {
+            return Ok(Some(key.clone()));
+        }
+        if let Some(bound) = self.subquery(expr)? {
+            return Ok(Some(bound));
+        }
+        if let ast::Expr::Function(function) = expr
+            && let Some(bound) = self.aggregate_or_window(function)?
+        {
+            return Ok(Some(bound));
+        }
+        self.system.intercept(self, expr)
+    }
+
+    fn function(&mut self, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
+        match self.set_function(name, args)? {
+            Some(bound) => Ok(Some(bound)),
+            None => self.system.function(&mut self.typer, name, args),
+        }
+    }
+}

@@ -1,0 +1,327 @@
+//! What surrounds a `SELECT`: `WITH`, set operations, `VALUES`, `ORDER BY` and `LIMIT`.
+
+use lg_bind::identifier;
+use lg_types::{Error, Result, error};
+use lg_value::typing::common_type;
+use lg_value::{Coercion, Comparison, Expr, Type};
+use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
+
+use super::{Binder, Clause, Relation, refuse};
+use crate::plan::{Call, Column, Held, Op, Plan, Recursive, Reduce, Rooted, SetCall, Source, expr};
+
+/// A `WITH` query. Each reference gets its own copy of the plan.
+pub struct Cte {
+    name: String,
+    headings: Vec<String>,
+    rooted: Rooted,
+}
+
+impl Binder<'_> {
+    pub(super) fn query(&mut self, query: &ast::Query) -> Result<Relation> {
+        refuse([
+            (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE in this position"),
+            (query.for_clause.is_some(), "FOR XML or JSON"),
+            (query.settings.is_some() || query.format_clause.is_some(), "SETTINGS or FORMAT"),
+            (!query.pipe_operators.is_empty(), "the pipe operator"),
+        ])?;
+        self.count_relation(1)?;
+        let outer_ctes = self.ctes.len();
+        if let Some(with) = &query.with {
+            for (index, cte) in with.cte_tables.iter().enumerate() {
+                let cte = self.cte(cte, with.recursive, query)?;
+                if self.ctes[self.ctes.len() - index..].iter().any(|earlier| earlier.name == cte.name) {
+                    return Err(error!(
+                        DUPLICATE_ALIAS,
+                        "WITH query name \"{}\" specified more than once", cte.name
+                    ));
+                }
+                self.ctes.push(cte);
+            }
+        }
+        let order = match query.order_by.as_ref().map(|order| &order.kind) {
+            None => &[][..],
+            Some(ast::OrderByKind::Expressions(items)) => items,
+            Some(ast::OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
+        };
+        let mut relation = match &*query.body {
+            SetExpr::Select(select) => self.in_level(|binder| binder.select(select, order))?,
+            body if order.is_empty() => self.body(body)?,
+            body => {
+                let relation = self.body(body)?;
+                self.in_level(|binder| binder.sort_result(relation, order))?
+            }
+        };
+        if let Some(limit) = self.in_level(|binder| binder.limit(query))? {
+            relation.plan = relation.plan.then(limit);
+        }
+        self.ctes.truncate(outer_ctes);
+        Ok(relation)
+    }
+
+    fn body(&mut self, body: &SetExpr) -> Result<Relation> {
+        self.count_relation(1)?;
+        match body {
+            SetExpr::Select(select) => self.in_level(|binder| binder.select(select, &[])),
+            SetExpr::Query(query) => self.query(query),
+            SetExpr::Values(values) => self.in_level(|binder| binder.values(values)),
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                let all = keeps_duplicates(set_quantifier)?;
+                let sides = vec![self.body(left)?, self.body(right)?];
+                self.set_operation(op, all, sides)
+            }
+            SetExpr::Table(_) => Err(Error::unsupported("TABLE as a query")),
+            _ => Err(Error::unsupported("a data-modifying statement inside a query")),
+        }
+    }
+
+    fn values(&mut self, values: &ast::Values) -> Result<Relation> {
+        self.level().clause = Clause::Scalar("VALUES");
+        let width = values.rows.first().map_or(0, |row| row.content.len());
+        let mut rows = Vec::new();
+        for row in &values.rows {
+            if row.content.len() != width {
+                return Err(error!(SYNTAX_ERROR, "VALUES lists must all be the same length"));
+            }
+            let exprs =
+                row.content.iter().map(|expr| lg_bind::bind(self, expr)).collect::<Result<Vec<_>>>()?;
+            let outputs = exprs.into_iter().zip(1..).map(|(expr, number)| (format!("column{number}"), expr));
+            rows.push(Relation { plan: self.attach_subqueries(Plan::unit()), outputs: outputs.collect() });
+        }
+        let (headings, mut union) = self.union(rows, "VALUES")?;
+        if let Op::Union { columns, sources } = &mut union.plan.op
+            && union.plan.inputs.iter().all(Plan::is_unit)
+        {
+            union.plan =
+                Plan::new(Op::Values { columns: columns.clone(), rows: std::mem::take(sources) }, Vec::new());
+        }
+        Ok(Relation::new(headings, union))
+    }
+
+    /// The rows of all `parts`, converted to their common types.
+    fn union(&mut self, parts: Vec<Relation>, construct: &str) -> Result<(Vec<String>, Rooted)> {
+        let first = parts.first().ok_or_else(|| error!(SYNTAX_ERROR, "{construct} needs a row"))?;
+        let headings: Vec<String> = first.outputs.iter().map(|(name, _)| name.clone()).collect();
+        if parts.iter().any(|part| part.outputs.len() != headings.len()) {
+            return Err(error!(SYNTAX_ERROR, "each {construct} query must have the same number of columns"));
+        }
+        let mut columns = Vec::new();
+        let mut sources = vec![Vec::new(); parts.len()];
+        for (index, name) in headings.iter().enumerate() {
+            let exprs = parts.iter().map(|part| part.outputs[index].1.clone()).collect();
+            let (exprs, ty) = self.typer.unify(exprs, construct)?;
+            sources.iter_mut().zip(exprs).for_each(|(source, expr)| source.push(expr));
+            columns.push(self.names.column(name, ty));
+        }
+        let inputs = parts.into_iter().map(|part| part.plan).collect();
+        let plan = Plan::new(Op::Union { columns: columns.clone(), sources }, inputs);
+        Ok((headings, Rooted { plan, columns }))
+    }
+
+    /// `INTERSECT` and `EXCEPT` group the union of both sides, and count each side's copies of a row.
+    fn set_operation(&mut self, op: &SetOperator, all: bool, mut sides: Vec<Relation>) -> Result<Relation> {
+        if *op == SetOperator::Union {
+            let (headings, Rooted { plan, columns }) = self.union(sides, "UNION")?;
+            let plan = if all { plan } else { distinct(plan, &columns) };
+            return Ok(Relation::new(headings, Rooted { plan, columns }));
+        }
+        for (side, relation) in sides.iter_mut().enumerate() {
+            let mark = |own| if own == side { expr::int(1) } else { expr::null(Type::Int8) };
+            relation.outputs.extend([0, 1].map(|own| (String::new(), mark(own))));
+        }
+        let (headings, Rooted { plan, mut columns }) = self.union(sides, &op.to_string())?;
+        let marks = columns.split_off(columns.len() - 2);
+        let count = |mark: &Column| {
+            (self.names.column("copies", Type::Int8), Call::new(Reduce::Count, vec![mark.expr()]))
+        };
+        let counts: Vec<_> = marks.iter().map(count).collect();
+        let [left, right] = [0, 1].map(|side| counts[side].0.expr());
+        let plan = plan.aggregate(identity(&columns), counts);
+        let copies = match op {
+            SetOperator::Intersect => {
+                let fewer = expr::compare(Comparison::Lt, left.clone(), right.clone());
+                Expr::new(lg_value::Kind::Case, Type::Int8, vec![fewer, left, right])
+            }
+            _ if all => self.typer.call("-", vec![left, right])?,
+            _ => self.typer.call("-", vec![expr::int(1), right])?,
+        };
+        let plan = if all {
+            let series = SetCall::Series([expr::int(1), copies, expr::int(1)]);
+            plan.then(Op::Expand {
+                calls: vec![(self.names.column("copy", Type::Int8), series)],
+                ordinal: None,
+            })
+        } else {
+            plan.filter(vec![expr::compare(Comparison::Gt, copies, expr::int(0))])
+        };
+        Ok(Relation::new(headings, Rooted { plan, columns }))
+    }
+
+    fn limit(&mut self, query: &ast::Query) -> Result<Option<Op>> {
+        let (mut count, offset) = match &query.limit_clause {
+            None if query.fetch.is_none() => return Ok(None),
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(_) => return Err(Error::unsupported("this form of LIMIT")),
+        };
+        let mut default = expr::null(Type::Int8);
+        if let Some(fetch) = &query.fetch {
+            refuse([
+                (fetch.with_ties, "WITH TIES"),
+                (fetch.percent, "PERCENT"),
+                (count.is_some(), "LIMIT with FETCH"),
+            ])?;
+            (count, default) = (fetch.quantity.as_ref(), expr::int(1));
+        }
+        self.level().clause = Clause::Scalar("LIMIT");
+        let mut number = |written: Option<&ast::Expr>, default| {
+            let bound = written.map_or(Ok(default), |written| lg_bind::bind(self, written))?;
+            self.typer.coerce(bound, &Type::Int8, Coercion::Assignment)
+        };
+        let limit = Op::Limit { count: number(count, default)?, offset: number(offset, expr::int(0))? };
+        refuse([(!self.level().subqueries.is_empty(), "a subquery in LIMIT or OFFSET")])?;
+        Ok(Some(limit))
+    }
+
+    fn cte(&mut self, cte: &ast::Cte, recursive: bool, within: &ast::Query) -> Result<Cte> {
+        let name = identifier(&cte.alias.name);
+        let (mut headings, mut rooted) = if recursive && mentions(&cte.query, &name) > 0 {
+            self.recursive(&name, cte)?
+        } else {
+            self.settled_query(&cte.query)?
+        };
+        rename(&mut headings, &cte.alias)?;
+        let differs = rooted.plan.any_expr(expr::is_volatile)
+            || mentions(within, &name) > 1 && depends_on_order(&rooted.plan);
+        if differs && rooted.plan.outer_ids().is_empty() {
+            let held = self.held(
+                Source::Shared(self.shared.len()),
+                &headings,
+                rooted.columns.iter().map(|c| c.ty.clone()),
+            );
+            self.shared.push(std::mem::replace(&mut rooted, held));
+        }
+        Ok(Cte { name, headings, rooted })
+    }
+
+    fn recursive(&mut self, name: &str, cte: &ast::Cte) -> Result<(Vec<String>, Rooted)> {
+        let query = &cte.query;
+        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = &*query.body
+        else {
+            return Err(error!(
+                INVALID_RECURSION,
+                "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
+            ));
+        };
+        let trimmed = query.order_by.is_some() || query.limit_clause.is_some() || query.fetch.is_some();
+        refuse([(trimmed || query.with.is_some(), "WITH, ORDER BY or LIMIT around a recursive query")])?;
+        let first = self.body(left)?;
+        let (mut headings, first) = self.settle(first)?;
+        rename(&mut headings, &cte.alias)?;
+        // A literal's length or scale must not bind the later rounds.
+        let types: Vec<Type> = first.columns.iter().map(|column| column.ty.base()).collect();
+        let table = self.names.count();
+        let working = self.held(Source::Working(table), &headings, types.iter().cloned());
+        self.ctes.push(Cte { name: name.into(), headings: headings.clone(), rooted: working });
+        let step = self.body(right)?;
+        self.ctes.pop();
+        if step.outputs.len() != types.len() {
+            return Err(error!(SYNTAX_ERROR, "each UNION query must have the same number of columns"));
+        }
+        let mut sources = [Vec::new(), Vec::new()];
+        for ((ty, start), (heading, next)) in types.iter().zip(&first.columns).zip(step.outputs) {
+            if common_type([ty, &next.ty], "UNION")?.base() != *ty {
+                return Err(error!(
+                    DATATYPE_MISMATCH,
+                    "recursive query \"{name}\" column \"{heading}\" has type {ty} in its first term but {} later",
+                    next.ty
+                ));
+            }
+            sources[0].push(expr::cast(start.expr(), ty));
+            sources[1].push(self.typer.coerce(next, ty, Coercion::Implicit)?);
+        }
+        let columns: Vec<_> =
+            headings.iter().zip(types).map(|(name, ty)| self.names.column(name, ty)).collect();
+        let distinct = !keeps_duplicates(set_quantifier)?;
+        let recursive =
+            Recursive { table, columns: columns.clone(), sources, step: Box::new(step.plan), distinct };
+        Ok((headings, Rooted { plan: first.plan.then(Op::Recursive(recursive)), columns }))
+    }
+
+    pub(super) fn held(
+        &mut self,
+        source: Source,
+        headings: &[String],
+        types: impl Iterator<Item = Type>,
+    ) -> Rooted {
+        let columns: Vec<_> =
+            headings.iter().zip(types).map(|(name, ty)| self.names.column(name, ty)).collect();
+        let held = Held { source, columns: columns.iter().cloned().zip(0..).collect(), batches: None };
+        Rooted { plan: Plan::new(Op::Held(held), Vec::new()), columns }
+    }
+
+    pub(super) fn cte_named(&mut self, name: &str) -> Result<Option<(Vec<String>, Rooted)>> {
+        let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
+        let (headings, copy) = (cte.headings.clone(), cte.rooted.renumbered(&mut self.names));
+        self.count_relation(copy.plan.ops().len() / 4)?;
+        Ok(Some((headings, copy)))
+    }
+}
+
+fn keeps_duplicates(quantifier: &SetQuantifier) -> Result<bool> {
+    match quantifier {
+        SetQuantifier::All => Ok(true),
+        SetQuantifier::None | SetQuantifier::Distinct => Ok(false),
+        other => Err(Error::unsupported(other)),
+    }
+}
+
+/// Group keys that keep their columns' numbers.
+fn identity(columns: &[Column]) -> Vec<(Column, Expr)> {
+    let firsts = columns.iter().enumerate().filter(|(index, column)| !columns[..*index].contains(column));
+    firsts.map(|(_, column)| (column.clone(), column.expr())).collect()
+}
+
+pub fn distinct(plan: Plan, columns: &[Column]) -> Plan {
+    plan.aggregate(identity(columns), Vec::new())
+}
+
+/// Applies the column list of `AS t(a, b)`.
+pub fn rename(headings: &mut [String], alias: &ast::TableAlias) -> Result<()> {
+    refuse([(alias.columns.iter().any(|column| column.data_type.is_some()), "a column definition list")])?;
+    if alias.columns.len() > headings.len() {
+        return Err(error!(
+            INVALID_COLUMN_REFERENCE,
+            "table \"{}\" has {} columns available but {} columns specified",
+            identifier(&alias.name),
+            headings.len(),
+            alias.columns.len()
+        ));
+    }
+    headings.iter_mut().zip(&alias.columns).for_each(|(heading, column)| *heading = identifier(&column.name));
+    Ok(())
+}
+
+fn mentions(query: &ast::Query, name: &str) -> usize {
+    let mut count = 0;
+    let _ = ast::visit_relations(query, |relation| {
+        count += usize::from(
+            matches!(&relation.0[..], [part] if part.as_ident().is_some_and(|part| identifier(part) == name)),
+        );
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    count
+}
+
+/// Two runs on one snapshot may differ, because rows reach an operator in no fixed order.
+fn depends_on_order(plan: &Plan) -> bool {
+    let inexact = |(column, call): &(Column, Call)| {
+        matches!(call.reduce, Reduce::Any | Reduce::Array | Reduce::Concat)
+            || matches!(column.ty, Type::Float4 | Type::Float8)
+    };
+    plan.ops().into_iter().any(|op| match op {
+        Op::Aggregate(aggregate) => aggregate.calls.iter().any(inexact),
+        other => matches!(other, Op::Limit { .. } | Op::Window(_)),
+    })
+}

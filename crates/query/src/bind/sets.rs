@@ -1,0 +1,87 @@
+//! Set-returning functions. Each is a series, or the items of an array.
+
+use lg_bind::Argument;
+use lg_types::{Result, error};
+use lg_value::{Coercion, Expr, Type};
+
+use super::{Binder, Clause, refuse};
+use crate::plan::{Op, SetCall, expr};
+
+/// Functions that return as rows what another returns as an array.
+const UNNESTED: [(&str, &str); 2] =
+    [("regexp_split_to_table", "regexp_split_to_array"), ("string_to_table", "string_to_array")];
+
+impl Binder<'_> {
+    pub(super) fn set_function(&mut self, name: &str, args: &[Argument]) -> Result<Option<Expr>> {
+        let array_form = UNNESTED.iter().find(|(set, _)| *set == name).map(|(_, array)| *array);
+        if array_form.is_none() && !matches!(name, "generate_series" | "generate_subscripts" | "unnest") {
+            return Ok(None);
+        }
+        let clause = self.level().clause;
+        refuse([
+            (
+                !matches!(clause, Clause::Select | Clause::From),
+                &format!("a set-returning function in {}", clause.name()),
+            ),
+            (args.iter().any(|arg| arg.name.is_some()), "a named argument of a set-returning function"),
+        ])?;
+        let args: Vec<Expr> = args.iter().map(|arg| arg.value.clone()).collect();
+        let read = expr::ids(&args);
+        let one = Expr::constant(1, Type::Int4);
+        let call = match (name, &args[..], array_form) {
+            (_, _, Some(array_form)) => SetCall::Unnest(self.typer.call(array_form, args)?),
+            ("unnest", [array], _) if array.ty.element().is_some() => SetCall::Unnest(array.clone()),
+            ("generate_subscripts", [array, _], _) => {
+                // The catalog's vectors count from 0.
+                let first = Expr::constant(i32::from(array.ty != Type::Vector), Type::Int4);
+                let shift = self.typer.call("-", vec![first.clone(), one.clone()])?;
+                let length = self.typer.call("array_length", args)?;
+                SetCall::Series([first, self.typer.call("+", vec![length, shift])?, one])
+            }
+            ("generate_series", [start, stop], _) => self.series([start.clone(), stop.clone(), one])?,
+            ("generate_series", [start, stop, step], _) => {
+                self.series([start, stop, step].map(Expr::clone))?
+            }
+            _ => {
+                return Err(error!(UNDEFINED_FUNCTION, "function {name} does not exist for these arguments"));
+            }
+        };
+        let ty = match &call {
+            SetCall::Series([start, ..]) => start.ty.clone(),
+            SetCall::Unnest(array) => array.ty.element().cloned().unwrap_or(Type::Text),
+        };
+        let column = self.names.column(name, ty);
+        let stages = &mut self.level().stages;
+        match stages.last_mut() {
+            Some(Op::Expand { calls, .. }) => {
+                if let Some((known, _)) = calls.iter().find(|(_, known)| *known == call) {
+                    return Ok(Some(known.expr()));
+                }
+                refuse([(
+                    calls.iter().any(|(inner, _)| read.contains(&inner.id)),
+                    "nesting set-returning functions",
+                )])?;
+                calls.push((column.clone(), call));
+            }
+            _ => stages.push(Op::Expand { calls: vec![(column.clone(), call)], ordinal: None }),
+        }
+        Ok(Some(column.expr()))
+    }
+
+    fn series(&mut self, args: [Expr; 3]) -> Result<SetCall> {
+        let has = |ty: Type| args.iter().any(|arg| arg.ty.base() == ty);
+        let (ty, step) = match () {
+            _ if has(Type::Timestamp) && !has(Type::TimestampTz) => (Type::Timestamp, Type::Interval),
+            _ if has(Type::TimestampTz) || has(Type::Date) || has(Type::Interval) => {
+                (Type::TimestampTz, Type::Interval)
+            }
+            _ if has(Type::Numeric(None)) => (Type::Numeric(None), Type::Numeric(None)),
+            _ if has(Type::Int8) => (Type::Int8, Type::Int8),
+            _ => (Type::Int4, Type::Int4),
+        };
+        let [from, to, by] = args;
+        let mut coerce =
+            |arg, ty| self.typer.coerce(arg, ty, Coercion::Implicit).map(|arg| expr::cast(arg, ty));
+        Ok(SetCall::Series([coerce(from, &ty)?, coerce(to, &ty)?, coerce(by, &step)?]))
+    }
+}

@@ -1,0 +1,188 @@
+//! Subqueries in expressions. Each becomes an `Apply` that adds a column to the enclosing rows, and the
+//! optimiser turns most of those into joins.
+
+use lg_types::{Error, Result, error};
+use lg_value::{Comparison, Expr, Kind, Type, Value};
+use sqlparser::ast::{self, BinaryOperator};
+
+use super::{Binder, Clause};
+use crate::plan::{Call, Column, JoinKind, Op, Plan, Reduce, Rooted, expr};
+
+impl Binder<'_> {
+    /// Joins `plan` to the subqueries that have been bound since the last call.
+    pub(super) fn attach_subqueries(&mut self, plan: Plan) -> Plan {
+        self.level().subqueries.drain(..).fold(plan, |plan, (kind, inner)| plan.apply(kind, inner))
+    }
+
+    /// The conjuncts of a clause that passes a row only if it is true.
+    pub(super) fn conditions(&mut self, written: &ast::Expr, clause: Clause) -> Result<Vec<Expr>> {
+        let (mut waiting, mut conditions) = (vec![written], Vec::new());
+        self.in_clause(clause, |binder| {
+            while let Some(next) = waiting.pop() {
+                match next {
+                    ast::Expr::Nested(inner) => waiting.push(inner),
+                    ast::Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+                        waiting.extend([&**right, left])
+                    }
+                    // Here NULL is as good as false, which spares the search for it.
+                    ast::Expr::InSubquery { expr, subquery, negated: false } => {
+                        let (rows, _, test) = binder.comparison(expr, Comparison::Eq, subquery)?;
+                        conditions.push(binder.exists(rows.plan.filter(vec![test])));
+                    }
+                    other => {
+                        let bound = lg_bind::bind(binder, other)?;
+                        conditions.push(binder.typer.condition(bound, clause.name())?);
+                    }
+                }
+            }
+            Ok(conditions)
+        })
+    }
+
+    pub(super) fn subquery(&mut self, written: &ast::Expr) -> Result<Option<Expr>> {
+        let negate = |negated: bool, test| if negated { expr::not(test) } else { test };
+        Ok(Some(match written {
+            ast::Expr::Subquery(query) => self.scalar(query)?,
+            ast::Expr::Exists { subquery, negated } => {
+                let plan = self.query(subquery)?.plan;
+                negate(*negated, self.exists(plan))
+            }
+            ast::Expr::InSubquery { expr, subquery, negated } => {
+                negate(*negated, self.any(expr, Comparison::Eq, subquery)?)
+            }
+            ast::Expr::AnyOp { left, compare_op, right, .. }
+            | ast::Expr::AllOp { left, compare_op, right } => {
+                let ast::Expr::Subquery(query) = &**right else { return Ok(None) };
+                let all = matches!(written, ast::Expr::AllOp { .. });
+                negate(all, self.any(left, comparison(compare_op, all)?, query)?)
+            }
+            ast::Expr::Function(
+                function @ ast::Function { args: ast::FunctionArguments::Subquery(query), .. },
+            ) => {
+                if lg_bind::function_name(function) != "array" {
+                    return Err(error!(
+                        SYNTAX_ERROR,
+                        "a subquery that is an argument needs its own parentheses"
+                    ));
+                }
+                let (plan, item) = self.one_column(query)?;
+                let ty = super::aggregate::array_of(&item.ty)?;
+                let [array] =
+                    self.summarize(plan, [(Call::new(Reduce::Array, vec![item.expr()]), ty.clone())]);
+                Expr::new(
+                    Kind::Coalesce,
+                    ty.clone(),
+                    vec![array, Expr::constant(Value::Array(Vec::new()), ty)],
+                )
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn ask(&mut self, kind: JoinKind, plan: Plan) {
+        let level = self.level();
+        let early = level.clause == Clause::AggregateArgument;
+        (if early { &mut level.early_subqueries } else { &mut level.subqueries }).push((kind, plan));
+    }
+
+    fn exists(&mut self, plan: Plan) -> Expr {
+        let mark = self.names.column("exists", Type::Bool);
+        self.ask(JoinKind::Mark(mark.clone()), plan);
+        mark.expr()
+    }
+
+    /// Aggregates over all of `plan`'s rows.
+    fn summarize<const N: usize>(&mut self, plan: Plan, calls: [(Call, Type); N]) -> [Expr; N] {
+        let calls = calls.map(|(call, ty)| (self.names.column("subquery", ty), call));
+        self.ask(JoinKind::Inner, plan.aggregate(Vec::new(), calls.to_vec()));
+        calls.map(|(column, _)| column.expr())
+    }
+
+    fn one_column(&mut self, query: &ast::Query) -> Result<(Plan, Column)> {
+        let (_, Rooted { plan, columns }) = self.settled_query(query)?;
+        let [column] =
+            columns.try_into().map_err(|_| error!(SYNTAX_ERROR, "subquery must return only one column"))?;
+        Ok((plan, column))
+    }
+
+    fn scalar(&mut self, query: &ast::Query) -> Result<Expr> {
+        let (plan, column) = self.one_column(query)?;
+        if has_one_row(&plan) {
+            self.ask(JoinKind::Inner, plan);
+            return Ok(column.expr());
+        }
+        let value = Call::new(Reduce::Any, vec![column.expr()]);
+        let both = self.summarize(
+            plan,
+            [(Call::new(Reduce::Count, Vec::new()), Type::Int8), (value, column.ty.clone())],
+        );
+        Ok(Expr::new(Kind::External(expr::ONLY_ROW), column.ty, both.into()))
+    }
+
+    /// The subquery's rows, the values on the left, and the test of those against one row.
+    fn comparison(
+        &mut self,
+        left: &ast::Expr,
+        op: Comparison,
+        query: &ast::Query,
+    ) -> Result<(Rooted, Vec<Expr>, Expr)> {
+        let written = if let ast::Expr::Tuple(items) = left { items } else { std::slice::from_ref(left) };
+        let values = written.iter().map(|item| lg_bind::bind(self, item)).collect::<Result<Vec<_>>>()?;
+        let (_, rows) = self.settled_query(query)?;
+        if values.len() != rows.columns.len() {
+            let amount = if values.len() < rows.columns.len() { "many" } else { "few" };
+            return Err(error!(SYNTAX_ERROR, "subquery has too {amount} columns"));
+        }
+        let pairs = values.iter().zip(&rows.columns);
+        let tests = pairs
+            .map(|(value, column)| self.typer.compare(op, value.clone(), column.expr()))
+            .collect::<Result<_>>()?;
+        let test = match op {
+            Comparison::Ne => expr::any(tests),
+            _ if op == Comparison::Eq || values.len() == 1 => expr::all(tests),
+            _ => return Err(Error::unsupported("ordering a row against a subquery")),
+        };
+        Ok((rows, values, test))
+    }
+
+    /// True if the test holds for some row, NULL if it is NULL for some row, and otherwise false.
+    fn any(&mut self, left: &ast::Expr, op: Comparison, query: &ast::Query) -> Result<Expr> {
+        let (Rooted { plan, columns }, values, test) = self.comparison(left, op, query)?;
+        self.count_relation(plan.ops().len() / 4)?;
+        let found = self.exists(plan.clone().filter(vec![test.clone()]));
+        let unknown = if let ([value], [column]) = (&values[..], &columns[..]) {
+            // Counting answers this without comparing every pair.
+            let count = |args| (Call::new(Reduce::Count, args), Type::Int8);
+            let [rows, known] = self.summarize(plan, [count(Vec::new()), count(vec![column.expr()])]);
+            let any_rows = expr::compare(Comparison::Gt, rows.clone(), expr::int(0));
+            let null_value = expr::all(vec![any_rows, expr::is_null(value.clone())]);
+            expr::any(vec![null_value, expr::compare(Comparison::Gt, rows, known)])
+        } else {
+            self.exists(plan.filter(vec![expr::is_null(test)]))
+        };
+        Ok(expr::any(vec![found, expr::all(vec![unknown, expr::null(Type::Bool)])]))
+    }
+}
+
+fn has_one_row(plan: &Plan) -> bool {
+    match &plan.op {
+        Op::Aggregate(aggregate) => aggregate.keys.is_empty(),
+        Op::Compute(_) => has_one_row(&plan.inputs[0]),
+        _ => plan.is_unit(),
+    }
+}
+
+/// The comparison that `op` spells, or its opposite.
+fn comparison(op: &BinaryOperator, opposite: bool) -> Result<Comparison> {
+    use Comparison::*;
+    let both = match op {
+        BinaryOperator::Eq => [Eq, Ne],
+        BinaryOperator::NotEq => [Ne, Eq],
+        BinaryOperator::Lt => [Lt, Ge],
+        BinaryOperator::LtEq => [Le, Gt],
+        BinaryOperator::Gt => [Gt, Le],
+        BinaryOperator::GtEq => [Ge, Lt],
+        other => return Err(Error::unsupported(format_args!("{other} against a subquery"))),
+    };
+    Ok(both[usize::from(opposite)])
+}

@@ -1,0 +1,310 @@
+//! A node's query engine, as the SQL layer sees it. All its work is done on the background runtime.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use datafusion_execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use lg_catalog::Catalog;
+use lg_mux::Net;
+use lg_rows::Storage;
+use lg_types::cluster::Control;
+use lg_types::{Error, HashMap, Host, KeyRange, Result, error};
+use lg_value::{Type, Value};
+use parking_lot::Mutex;
+use sqlparser::ast;
+use tokio::sync::{Semaphore, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::exchange::Channel;
+use crate::exchange::sieve::Publish;
+use crate::memory::Pool;
+use crate::plan::{Op, Rooted};
+use crate::sample::{Draw, Samples};
+use crate::site::{self, Assign, Site, SiteId, guarded};
+use crate::statement::{Progress, Statement};
+use crate::{
+    Config, MAX_WORKERS, Prepared, Query, Request, Running, Snapshot, System, bind, explain, optimize, run,
+};
+
+/// The session's thread encodes each chunk of a result without a break, so chunks are small.
+const CHUNK_ROWS: usize = 256;
+const CHUNK_BYTES: usize = 64 << 10;
+/// Enough for the next chunk to be ready when the session wants it.
+const QUEUED_CHUNKS: usize = 4;
+
+/// Gateway for its own node's sessions, and worker for every node's.
+pub struct Engine {
+    pub(crate) host: Arc<Host>,
+    pub(crate) net: Net,
+    pub(crate) control: Arc<dyn Control>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) memory: Pool,
+    /// Places for this gateway's queries that wait for memory.
+    pub(crate) queue: Semaphore,
+    pub(crate) spill_dir: PathBuf,
+    pub(crate) samples: Samples,
+    pub(crate) sites: Mutex<HashMap<SiteId, Arc<Site>>>,
+    /// Where DataFusion's sort spills.
+    pub(crate) sorting: Result<RuntimeEnv, String>,
+    running: Mutex<BTreeMap<u64, Entry>>,
+}
+
+struct Entry {
+    role: String,
+    text: Arc<str>,
+    started: Instant,
+    progress: Arc<Progress>,
+}
+
+/// Lists a statement in `leasegrid.queries` until it is dropped.
+struct Listing(Arc<Engine>, u64);
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.0.running.lock().remove(&self.1);
+    }
+}
+
+impl Engine {
+    pub fn start(
+        host: Arc<Host>,
+        net: Net,
+        control: Arc<dyn Control>,
+        storage: Arc<Storage>,
+        config: Config,
+    ) -> Arc<Engine> {
+        // A failure here shows again, to the client, if a query ever spills.
+        let _ = std::fs::remove_dir_all(&config.spill_dir);
+        let _ = std::fs::create_dir_all(&config.spill_dir);
+        let engine = Arc::new(Engine {
+            host,
+            net,
+            control,
+            storage,
+            memory: Pool::new(config.memory_bytes),
+            queue: Semaphore::new(run::MAX_QUEUED),
+            sorting: RuntimeEnvBuilder::new()
+                .with_temp_file_path(&config.spill_dir)
+                .build()
+                .map_err(|cause| cause.to_string()),
+            spill_dir: config.spill_dir,
+            samples: Samples::new(),
+            sites: Mutex::default(),
+            running: Mutex::default(),
+        });
+        let own = engine.clone();
+        engine.net.accept(move |_, assign: Assign, reports, orders| {
+            own.detach(|engine| site::serve(engine, assign, reports, orders))
+        });
+        let own = engine.clone();
+        engine.net.accept(move |from, Channel { site, exchange }, _, stream| {
+            own.at_site(site, move |site| {
+                site.clone().spawn(async move { site.inboxes[&exchange].fill(from, stream).await })
+            })
+        });
+        let own = engine.clone();
+        engine.net.serve(move |_, Publish { site, sieve, part, summary }, responder| {
+            responder.reply(&());
+            own.at_site(site, move |site| site.sieves[&sieve].fill(part, summary))
+        });
+        let own = engine.clone();
+        engine.net.serve(move |_, draw: Draw, responder| {
+            own.detach(async |engine| responder.reply(&draw.run(&engine).await))
+        });
+        engine
+    }
+
+    fn detach<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(Arc<Engine>) -> F,
+    ) {
+        self.host.background_runtime().spawn(work(self.clone()));
+    }
+
+    /// The transport's thread takes no lock that a low-priority thread might hold. A site that has ended
+    /// has no use for the message.
+    fn at_site(self: &Arc<Self>, id: SiteId, work: impl FnOnce(Arc<Site>) + Send + 'static) {
+        self.detach(async move |engine| {
+            let site = engine.sites.lock().get(&id).cloned();
+            site.map(work);
+        });
+    }
+
+    /// Dropping the result stops the work.
+    async fn in_background<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        AbortOnDropHandle::new(self.host.background_runtime().spawn(guarded(work)))
+            .await
+            .map_err(Error::internal)?
+    }
+
+    /// Resolves names and types. `params` are the declared ones, `Type::Unknown` where there is none.
+    /// The result holds for as long as the catalog's version does. `FOR UPDATE` is refused.
+    pub async fn prepare(
+        &self,
+        query: ast::Query,
+        catalog: Arc<Catalog>,
+        system: Arc<dyn System>,
+        params: Vec<Type>,
+    ) -> Result<Arc<Prepared>> {
+        self.prepare_for(query, catalog, system, params, Vec::new()).await
+    }
+
+    /// As [`Engine::prepare`], for rows that will be stored in columns of the types `targets`. An untyped
+    /// literal or parameter in the select list takes its column's type.
+    pub async fn prepare_for(
+        &self,
+        query: ast::Query,
+        catalog: Arc<Catalog>,
+        system: Arc<dyn System>,
+        params: Vec<Type>,
+        targets: Vec<Type>,
+    ) -> Result<Arc<Prepared>> {
+        self.in_background(
+            async move { bind::bind(&query, &catalog, &*system, params, &targets).map(Arc::new) },
+        )
+        .await
+    }
+
+    /// Optimises for one execution. Take a snapshot of its [`Query::reads`], then pass both to `run`.
+    pub async fn plan(&self, prepared: &Arc<Prepared>, request: Request) -> Result<Query> {
+        if request.workers.is_some_and(|workers| workers > MAX_WORKERS) {
+            return Err(error!(INVALID_PARAMETER_VALUE, "a query can have at most {MAX_WORKERS} workers"));
+        }
+        let prepared = prepared.clone();
+        self.in_background(async move {
+            let bound = &prepared.bound;
+            let mut names = bound.names.clone();
+            let root = optimize::simplify(
+                bound.root.clone(),
+                &request.params,
+                &bound.tables,
+                &mut names,
+                &request.evaluator(),
+            );
+            let mut reads = Vec::new();
+            // Nested and shared plans have not been narrowed yet, so they count as reading whole tables.
+            for op in bound.shared.iter().chain([&root]).flat_map(|rooted: &Rooted| rooted.plan.ops()) {
+                if let Op::Scan(scan) = op {
+                    reads.extend(
+                        scan.ranges
+                            .iter()
+                            .map(|range: &KeyRange| (bound.tables[scan.table].clone(), range.clone())),
+                    );
+                }
+            }
+            Ok(Query { prepared, request, root, names, reads })
+        })
+        .await
+    }
+
+    pub fn run(self: &Arc<Self>, query: Query, snapshot: Arc<dyn Snapshot>) -> Rows {
+        let (chunks, receiver) = mpsc::channel(QUEUED_CHUNKS);
+        let engine = self.clone();
+        let work = async move {
+            let statement =
+                Statement::new(engine.clone(), query.prepared, query.request, query.names, snapshot);
+            let send_all = async {
+                let _listing = engine.list(&statement);
+                let (mut run, mut next) = statement.begin(query.root, false).await?;
+                while let Some(batch) = next {
+                    for chunk in batch.chunks(CHUNK_ROWS, CHUNK_BYTES) {
+                        let rows = chunk.to_rows(statement.prepared.columns.iter().map(|(_, ty)| ty))?;
+                        statement.progress.rows_sent.fetch_add(rows.len() as u64, Relaxed);
+                        chunks.send(Ok(Some(rows))).await.map_err(Error::internal)?;
+                    }
+                    next = run.next().await?;
+                }
+                Ok(None)
+            };
+            let _ = chunks.send(guarded(send_all).await).await;
+        };
+        Rows {
+            chunks: receiver,
+            end: None,
+            _task: AbortOnDropHandle::new(self.host.background_runtime().spawn(work)),
+        }
+    }
+
+    /// The lines of `EXPLAIN`. With `analyze` it runs the query, and discards its rows.
+    pub async fn explain(
+        self: &Arc<Self>,
+        query: Query,
+        snapshot: Arc<dyn Snapshot>,
+        analyze: bool,
+    ) -> Result<Vec<String>> {
+        let engine = self.clone();
+        self.in_background(async move {
+            let statement =
+                Statement::new(engine.clone(), query.prepared, query.request, query.names.clone(), snapshot);
+            let _listing = engine.list(&statement);
+            if analyze {
+                explain::analyze(&statement, query.root).await
+            } else {
+                explain::explain(&statement, query.root, query.names).await
+            }
+        })
+        .await
+    }
+
+    fn list(self: &Arc<Self>, statement: &Statement) -> Listing {
+        let (id, Request { role, text, .. }) = (self.host.clock.now().0, &statement.request);
+        let entry = Entry {
+            role: role.clone(),
+            text: text.clone(),
+            started: Instant::now(),
+            progress: statement.progress.clone(),
+        };
+        self.running.lock().insert(id, entry);
+        Listing(self.clone(), id)
+    }
+
+    /// The queries whose gateway is this node.
+    pub fn running(&self) -> Vec<Running> {
+        let describe = |(&id, entry): (&u64, &Entry)| Running {
+            id,
+            role: entry.role.clone(),
+            text: entry.text.clone(),
+            elapsed: entry.started.elapsed(),
+            queued: entry.progress.queued.load(Relaxed),
+            workers: entry.progress.workers.load(Relaxed),
+            rows_sent: entry.progress.rows_sent.load(Relaxed),
+        };
+        self.running.lock().iter().map(describe).collect()
+    }
+
+    /// What queries, from any gateway, have set aside on this node.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory.used_bytes()
+    }
+}
+
+/// A running query. Dropping it cancels the query.
+pub struct Rows {
+    chunks: mpsc::Receiver<Result<Option<Vec<Vec<Value>>>>>,
+    end: Option<Result<()>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Rows {
+    /// At most a few hundred rows, or `None` once the result is complete. Safe to cancel.
+    pub async fn next(&mut self) -> Result<Option<Vec<Vec<Value>>>> {
+        if self.end.is_none() {
+            match self
+                .chunks
+                .recv()
+                .await
+                .unwrap_or_else(|| Err(Error::internal("a query stopped without a result")))
+            {
+                Ok(Some(rows)) => return Ok(Some(rows)),
+                end => self.end = Some(end.map(drop)),
+            }
+        }
+        self.end.clone().transpose().map(|_| None)
+    }
+}

@@ -1,0 +1,199 @@
+//! Whole-column versions of the common operators. `None` leaves the work to the row-by-row definition.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::kernels::{boolean, cmp, comparison, numeric, temporal, zip::zip};
+use arrow::compute::{cast, is_not_null, is_null};
+use arrow::datatypes::{DataType, Date32Type, Float64Type, Int64Type, TimestampMicrosecondType};
+use lg_types::HashSet;
+use lg_value::{Arithmetic, Comparison, Expr, Kind, Type, Value};
+
+use super::{Vector, conform, decimal};
+use crate::plan::expr::{ONLY_ROW, as_constant};
+
+/// Applies `expr`'s operator to its computed arguments, of which at least one is not constant.
+pub fn apply(expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRef> {
+    let truth = |vector: &Vector| Some(vector.clone().full(rows).ok()?.as_boolean_opt()?.clone());
+    let result = match (&expr.kind, args) {
+        (Kind::Arithmetic(op), [a, b]) => return arithmetic(*op, a, b, &expr.ty),
+        (Kind::Cast(_), [from]) => return convert(from, &expr.args[0].ty, &expr.ty),
+        (Kind::Call(function), _) => return call(function.name(), expr, args, rows),
+        (Kind::Case, [arms @ .., otherwise]) => {
+            return choose(
+                arms.chunks(2).map(|arm| Some((truth(&arm[0])?, &arm[1]))),
+                otherwise,
+                &expr.ty,
+                rows,
+            );
+        }
+        (Kind::Coalesce, [options @ .., last]) => {
+            let arms =
+                options.iter().map(|arg| Some((is_not_null(&arg.clone().full(rows).ok()?).ok()?, arg)));
+            return choose(arms, last, &expr.ty, rows);
+        }
+        (Kind::External(ONLY_ROW), [count, value]) => {
+            let most = arrow::compute::max(count.array.as_primitive::<Int64Type>());
+            return value.clone().full(rows).ok().filter(|_| most <= Some(1));
+        }
+        (Kind::Compare(op), [a, b]) => compare(*op, a, b, &expr.args[0].ty)?,
+        (&Kind::Quantified { op, any }, [a, _])
+            if op == if any { Comparison::Eq } else { Comparison::Ne } =>
+        {
+            among(a, as_constant(&expr.args[1])?.as_array()?, any)?
+        }
+        (Kind::And | Kind::Or, [first, rest @ ..]) => {
+            let connect = if expr.kind == Kind::And { boolean::and_kleene } else { boolean::or_kleene };
+            rest.iter().try_fold(truth(first)?, |all, next| connect(&all, &truth(next)?).ok())?
+        }
+        (Kind::Not, [a]) => boolean::not(&truth(a)?).ok()?,
+        (Kind::IsNull, [a]) if !matches!(expr.args[0].ty, Type::Record(_)) => is_null(&a.array).ok()?,
+        _ => return None,
+    };
+    Some(Arc::new(result))
+}
+
+fn retyped(vector: &Vector, to: &DataType) -> Option<Vector> {
+    Some(Vector { array: cast(&vector.array, to).ok()?, constant: vector.constant })
+}
+
+fn compare(op: Comparison, a: &Vector, b: &Vector, ty: &Type) -> Option<BooleanArray> {
+    let [a, b] = match (a.array.data_type(), b.array.data_type()) {
+        (DataType::Decimal128(..), DataType::Decimal128(..)) => decimal::align(a, b)?,
+        (left, right) if left == right && lg_columns::compares_natively(ty) => [a.clone(), b.clone()],
+        (left, right) if left.is_integer() && right.is_integer() => {
+            [retyped(a, &DataType::Int64)?, retyped(b, &DataType::Int64)?]
+        }
+        (left, right) if left.is_floating() && right.is_floating() => {
+            let plain = |side: &Vector| {
+                let array =
+                    lg_columns::comparable(&Type::Float8, &retyped(side, &DataType::Float64)?.array).ok()?;
+                Some(Vector { array, constant: side.constant })
+            };
+            [plain(a)?, plain(b)?]
+        }
+        _ => return None,
+    };
+    [cmp::eq, cmp::neq, cmp::lt, cmp::lt_eq, cmp::gt, cmp::gt_eq][op as usize](&a, &b).ok()
+}
+
+/// `IN` or `NOT IN` a list of integers or strings that has no NULL.
+fn among(values: &Vector, list: &[Value], wanted: bool) -> Option<BooleanArray> {
+    fn tester<T: std::hash::Hash + Eq + Copy>(items: Vec<T>) -> impl Fn(T) -> bool {
+        const SHORT: usize = 8;
+        let set: HashSet<T> = items.iter().skip(SHORT).copied().collect();
+        move |value| items.iter().take(SHORT).any(|item| *item == value) || set.contains(&value)
+    }
+    let array = (!list.is_empty()).then_some(&values.array)?;
+    Some(if let Some(texts) = array.as_string_opt::<i32>() {
+        let listed = tester(list.iter().map(Value::as_str).collect::<Option<_>>()?);
+        BooleanArray::new(
+            BooleanBuffer::collect_bool(texts.len(), |row| listed(texts.value(row)) == wanted),
+            texts.nulls().cloned(),
+        )
+    } else {
+        let listed = tester(list.iter().map(Value::as_int).collect::<Option<_>>()?);
+        BooleanArray::from_unary(cast(array, &DataType::Int64).ok()?.as_primitive::<Int64Type>(), |n| {
+            listed(n) == wanted
+        })
+    })
+}
+
+fn arithmetic(op: Arithmetic, a: &Vector, b: &Vector, ty: &Type) -> Option<ArrayRef> {
+    match ty {
+        Type::Numeric(_) => return decimal::arithmetic(op, a, b),
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Float8 => {}
+        _ => return None,
+    }
+    let held = lg_columns::data_type(ty);
+    let (a, b) = (retyped(a, &held)?, retyped(b, &held)?);
+    let result =
+        [numeric::add, numeric::sub, numeric::mul, numeric::div, numeric::rem][op as usize](&a, &b).ok()?;
+    // PostgreSQL makes errors of some infinite results, and of zeros from underflow.
+    let plain = |x: f64| x.is_finite() && (x != 0.0 || matches!(op, Arithmetic::Add | Arithmetic::Subtract));
+    result
+        .as_primitive_opt::<Float64Type>()
+        .is_none_or(|floats| floats.iter().flatten().all(plain))
+        .then_some(result)
+}
+
+fn convert(vector: &Vector, from: &Type, to: &Type) -> Option<ArrayRef> {
+    match (from, to) {
+        (_, Type::Numeric(_)) => decimal::widen(vector, from, to),
+        (_, Type::Text | Type::Varchar(None)) if from.is_string() => Some(vector.array.clone()),
+        (Type::Int2, Type::Int4)
+        | (Type::Int2 | Type::Int4 | Type::Int8, Type::Int8 | Type::Float8 | Type::Text)
+        | (Type::Float4, Type::Float8) => cast(&vector.array, &lg_columns::data_type(to)).ok(),
+        (Type::Date, Type::Timestamp) => {
+            let midnight = |day| is_ordinary_day(day).then(|| i64::from(day) * 86_400_000_000).ok_or(());
+            let days = vector.array.as_primitive::<Date32Type>();
+            Some(Arc::new(days.try_unary::<_, TimestampMicrosecondType, _>(midnight).ok()?))
+        }
+        _ => None,
+    }
+}
+
+/// From the year 1 to 9999, where every calendar and range agrees.
+fn is_ordinary_day(day: i32) -> bool {
+    (-719_162..=2_932_896).contains(&day)
+}
+
+/// For each row, the result of the first arm that holds.
+fn choose<'v>(
+    arms: impl DoubleEndedIterator<Item = Option<(BooleanArray, &'v Vector)>>,
+    otherwise: &Vector,
+    ty: &Type,
+    rows: usize,
+) -> Option<ArrayRef> {
+    let usual = |vector: &Vector| {
+        Some(Vector { array: conform(vector.array.clone(), ty).ok()?, constant: vector.constant })
+    };
+    let chosen = arms.rev().try_fold(usual(otherwise)?, |later, arm| {
+        let (holds, result) = arm?;
+        Some(Vector { array: zip(&holds, &usual(result)?, &later).ok()?, constant: false })
+    });
+    chosen?.full(rows).ok()
+}
+
+fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRef> {
+    let text = |index: usize| as_constant(expr.args.get(index)?)?.as_str();
+    // Padding counts in a pattern match on char(n).
+    let is_text = |index: usize| matches!(expr.args[index].ty, Type::Text | Type::Varchar(_));
+    Some(match (name, args) {
+        ("~~" | "!~~", [value, pattern]) if is_text(0) && !text(1)?.contains('\\') => Arc::new(
+            if name == "~~" { comparison::like(value, pattern) } else { comparison::nlike(value, pattern) }
+                .ok()?,
+        ),
+        ("strpos", [within, wanted]) if is_text(0) && is_text(1) && expr.ty == Type::Int4 => {
+            let (within, wanted) = (within.clone().full(rows).ok()?, wanted.clone().full(rows).ok()?);
+            let (within, wanted) = (within.as_string::<i32>(), wanted.as_string::<i32>());
+            let positions: Vec<_> =
+                (0..rows).map(|row| position(within.value(row), wanted.value(row))).collect();
+            Arc::new(Int32Array::new(positions.into(), NullBuffer::union(within.nulls(), wanted.nulls())))
+        }
+        ("extract", [_, date]) if expr.args[1].ty == Type::Date && expr.ty == Type::Numeric(None) => {
+            let part = match text(0)? {
+                "year" => temporal::DatePart::Year,
+                "month" => temporal::DatePart::Month,
+                "day" => temporal::DatePart::Day,
+                _ => return None,
+            };
+            let ordinary = date.array.as_primitive::<Date32Type>().iter().flatten().all(is_ordinary_day);
+            let numbers = temporal::date_part(ordinary.then_some(&date.array)?, part).ok()?;
+            decimal::widen(&Vector { array: numbers, constant: false }, &Type::Int4, &expr.ty)?
+        }
+        _ => return None,
+    })
+}
+
+/// In characters, from 1, or 0 if it is not there.
+fn position(within: &str, wanted: &str) -> i32 {
+    let (bytes, needle) = (within.as_bytes(), wanted.as_bytes());
+    // A searcher for each row's own needle would cost more to build than it saves.
+    let found = match needle.first() {
+        None => Some(0),
+        Some(&first) => memchr::memchr_iter(first, bytes).find(|&start| bytes[start..].starts_with(needle)),
+    };
+    found.map_or(0, |start| within[..start].chars().count() as i32 + 1)
+}

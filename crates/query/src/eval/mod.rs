@@ -1,0 +1,222 @@
+//! Computes expressions over batches.
+//!
+//! `lg_value` defines every operator, one row at a time. A [`kernels`] function is only a faster way to
+//! the same answer, and declines whatever it is not sure of, overflow included. Kernels also compute both
+//! sides of a `CASE` or `OR`, so after any error the whole expression is run again row by row, and that
+//! run decides the result or the error.
+
+mod decimal;
+mod kernels;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, UInt32Array};
+use arrow::compute;
+use arrow::datatypes::{DataType, Decimal128Type};
+use lg_columns::{Builder, Reader};
+use lg_types::{Error, Result, error};
+use lg_value::{Context, Env, Expr, Kind, Type, Value};
+
+use crate::System;
+use crate::batch::Batch;
+use crate::plan::expr::{self, ONLY_ROW};
+
+#[derive(Clone)]
+pub struct Evaluator {
+    pub context: Context,
+    /// Only at the gateway.
+    pub system: Option<Arc<dyn System>>,
+}
+
+/// A value for each row, or one for all. A numeric of any type may be a `Decimal128` here, if its
+/// values share a scale and fit.
+#[derive(Clone)]
+struct Vector {
+    array: ArrayRef,
+    constant: bool,
+}
+
+impl Datum for Vector {
+    fn get(&self) -> (&dyn Array, bool) {
+        (&self.array, self.constant)
+    }
+}
+
+impl Vector {
+    fn full(self, rows: usize) -> Result<ArrayRef> {
+        if !self.constant {
+            return Ok(self.array);
+        }
+        compute::take(&self.array, &UInt32Array::from_value(0, rows), None).map_err(Error::internal)
+    }
+}
+
+impl Evaluator {
+    pub fn is_stable(&self, external: usize) -> bool {
+        external != ONLY_ROW && self.system.as_ref().is_some_and(|system| system.is_stable(external))
+    }
+
+    pub fn value(&self, expr: &Expr, row: &[Value]) -> Result<Value> {
+        let column = |position: usize| {
+            row.get(position).cloned().ok_or_else(|| Error::internal("a column is missing"))
+        };
+        expr.eval(&Row { evaluator: self, column })
+    }
+
+    /// A column for each expression, in the Arrow type of its SQL type.
+    pub fn project(&self, exprs: &[Expr], batch: &Batch) -> Result<Batch> {
+        let columns = exprs.iter().map(|expr| conform(self.loose(expr, batch)?, &expr.ty));
+        Ok(Batch { columns: columns.collect::<Result<_>>()?, rows: batch.rows })
+    }
+
+    /// One column that a [`Reader`] can read, though maybe not in its type's usual form.
+    pub fn loose(&self, expr: &Expr, batch: &Batch) -> Result<ArrayRef> {
+        if !expr::is_volatile(expr)
+            && let Ok(vector) = self.vector(expr, batch)
+        {
+            return vector.full(batch.rows);
+        }
+        let mut types = vec![None; batch.columns.len()];
+        expr.any(&mut |part| {
+            expr::as_column(part).inspect(|&position| types[position] = Some(part.ty.clone()));
+            false
+        });
+        self.by_row(expr, &types, &batch.columns, batch.rows)
+    }
+
+    /// Where the condition is true. It has no NULLs.
+    pub fn mask(&self, condition: &Expr, batch: &Batch) -> Result<BooleanArray> {
+        let result = self.loose(condition, batch)?;
+        let result = result.as_boolean();
+        Ok(if result.null_count() > 0 { compute::prep_null_mask_filter(result) } else { result.clone() })
+    }
+
+    /// The `kept` columns of the rows that pass every condition.
+    pub fn filter(&self, conditions: &[Expr], batch: &Batch, kept: &[usize]) -> Result<Batch> {
+        let (mut batch, mut passing) = (batch.clone(), None::<BooleanArray>);
+        for condition in conditions {
+            // Testing a rejected row again is cheaper than copying the rest, unless that test can fail or is slow.
+            if !is_cheap(condition)
+                && let Some(passing) = passing.take()
+            {
+                batch = batch.filter(&passing)?;
+            }
+            let own = self.mask(condition, &batch)?;
+            passing =
+                Some(passing.map_or_else(|| own.clone(), |earlier| (earlier.values() & own.values()).into()));
+        }
+        passing.map_or_else(|| Ok(batch.select(kept)), |passing| batch.select(kept).filter(&passing))
+    }
+
+    fn vector(&self, expr: &Expr, batch: &Batch) -> Result<Vector> {
+        let array = match &expr.kind {
+            Kind::Column(position) => batch.columns[*position].clone(),
+            Kind::Const(value) => {
+                let array = decimal::constant(value)
+                    .map_or_else(|| lg_columns::from_values(&expr.ty, [value]), Ok)?;
+                return Ok(Vector { array, constant: true });
+            }
+            _ => {
+                let args = expr.args.iter().map(|arg| self.vector(arg, batch)).collect::<Result<Vec<_>>>()?;
+                let varies = args.iter().any(|arg| !arg.constant);
+                match varies.then(|| kernels::apply(expr, &args, batch.rows)).flatten() {
+                    Some(array) => array,
+                    None => self.without_kernel(expr, args, batch.rows)?,
+                }
+            }
+        };
+        Ok(Vector { array, constant: false })
+    }
+
+    /// Runs only the top operator row by row.
+    fn without_kernel(&self, expr: &Expr, args: Vec<Vector>, rows: usize) -> Result<ArrayRef> {
+        let leaf = |(position, arg): (usize, &Expr)| match arg.kind {
+            Kind::Const(_) => arg.clone(),
+            _ => Expr::column(position, arg.ty.clone()),
+        };
+        let top =
+            Expr::new(expr.kind.clone(), expr.ty.clone(), expr.args.iter().enumerate().map(leaf).collect());
+        let types: Vec<_> = top.args.iter().map(|arg| expr::as_column(arg).map(|_| arg.ty.clone())).collect();
+        self.by_row(&top, &types, &args.into_iter().map(|arg| arg.array).collect::<Vec<_>>(), rows)
+    }
+
+    /// `types` has those of the columns that `expr` reads.
+    fn by_row(
+        &self,
+        expr: &Expr,
+        types: &[Option<Type>],
+        columns: &[ArrayRef],
+        rows: usize,
+    ) -> Result<ArrayRef> {
+        let readers = types
+            .iter()
+            .zip(columns)
+            .map(|(ty, array)| ty.as_ref().map(|ty| Reader::new(ty, array)).transpose());
+        let readers = readers.collect::<Result<Vec<_>>>()?;
+        let row = Cell::new(0);
+        let column = |position: usize| {
+            readers[position].as_ref().map_or(Ok(Value::Null), |reader| reader.value(row.get()))
+        };
+        let env = Row { evaluator: self, column };
+        let mut builder = Builder::new(&expr.ty, rows);
+        for index in 0..rows {
+            row.set(index);
+            builder.push(&expr.eval(&env)?)?;
+        }
+        Ok(builder.finish())
+    }
+}
+
+fn is_cheap(condition: &Expr) -> bool {
+    !condition.any(&mut |part| {
+        matches!(part.kind, Kind::Call(_) | Kind::External(_) | Kind::Cast(_) | Kind::Arithmetic(_))
+    })
+}
+
+/// The same values in the usual form of `ty`, which they must fit.
+pub fn conform(array: ArrayRef, ty: &Type) -> Result<ArrayRef> {
+    match (array.data_type(), lg_columns::data_type(ty)) {
+        (own, usual) if *own == usual => Ok(array),
+        (DataType::Decimal128(_, own), usual @ DataType::Decimal128(_, scale)) if *own == scale => {
+            Ok(Arc::new(array.as_primitive::<Decimal128Type>().clone().with_data_type(usual)))
+        }
+        _ => {
+            let (reader, mut builder) = (Reader::new(ty, &array)?, Builder::new(ty, array.len()));
+            (0..array.len()).try_for_each(|row| builder.push_ref(reader.get(row)?))?;
+            Ok(builder.finish())
+        }
+    }
+}
+
+struct Row<'a, F> {
+    evaluator: &'a Evaluator,
+    column: F,
+}
+
+impl<F: Fn(usize) -> Result<Value>> Env for Row<'_, F> {
+    fn column(&self, position: usize) -> Result<Value> {
+        (self.column)(position)
+    }
+
+    fn params(&self) -> &[Value] {
+        &[]
+    }
+
+    fn context(&self) -> &Context {
+        &self.evaluator.context
+    }
+
+    fn external(&self, id: usize, args: &[Expr]) -> Result<Value> {
+        let args = args.iter().map(|arg| arg.eval(self)).collect::<Result<Vec<_>>>()?;
+        match (id, &args[..], &self.evaluator.system) {
+            (ONLY_ROW, [Value::Int(2..), _], _) => Err(error!(
+                CARDINALITY_VIOLATION,
+                "more than one row returned by a subquery used as an expression"
+            )),
+            (ONLY_ROW, [_, value], _) => Ok(value.clone()),
+            (_, _, Some(system)) => system.call(id, &args),
+            (_, _, None) => Err(Error::internal("a worker was asked to call the session")),
+        }
+    }
+}

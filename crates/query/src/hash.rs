@@ -1,0 +1,122 @@
+//! The hash of join and group keys. It is the same on every node, and equal for values that SQL holds equal.
+
+use std::hash::BuildHasher;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
+use foldhash::quality::FixedState;
+use lg_types::{Error, Result};
+use lg_value::{Expr, Type};
+
+use crate::batch::Batch;
+use crate::eval::Evaluator;
+
+/// Key columns in a form that Arrow compares as SQL does, with every integer widened.
+pub struct Keys(pub Batch);
+
+impl Keys {
+    pub fn compute(exprs: &[Expr], batch: &Batch, eval: &Evaluator) -> Result<Keys> {
+        Keys::new(exprs.iter().map(|expr| &expr.ty), &eval.project(exprs, batch)?)
+    }
+
+    pub fn new<'t>(types: impl IntoIterator<Item = &'t Type>, batch: &Batch) -> Result<Keys> {
+        let column = |(ty, array): (&Type, &ArrayRef)| match array.data_type() {
+            DataType::Int16 | DataType::Int32 => widen(array),
+            _ => lg_columns::comparable(ty, array),
+        };
+        let columns = types.into_iter().zip(&batch.columns).map(column).collect::<Result<_>>()?;
+        Ok(Keys(Batch { columns, rows: batch.rows }))
+    }
+
+    /// The rows in which some key is NULL, and so equal to nothing.
+    pub fn nulls(&self) -> Option<NullBuffer> {
+        self.0.columns.iter().fold(None, |nulls, column| NullBuffer::union(nulls.as_ref(), column.nulls()))
+    }
+
+    /// Equal hashes mean equal keys.
+    pub fn are_their_hashes(&self) -> bool {
+        match &self.0.columns[..] {
+            [only] => only.data_type().primitive_width().is_some_and(|width| width <= 8),
+            others => others.is_empty(),
+        }
+    }
+
+    pub fn hashes(&self) -> Vec<u64> {
+        let mut hashes = vec![0; self.0.rows];
+        let state = FixedState::default();
+        for column in &self.0.columns {
+            let (hashes, nulls) = (&mut hashes[..], column.nulls());
+            match column.data_type() {
+                DataType::Boolean => {
+                    absorb(hashes, nulls, column.as_boolean().values().iter().map(u64::from))
+                }
+                DataType::Decimal128(..) => absorb(
+                    hashes,
+                    nulls,
+                    column.as_primitive::<Decimal128Type>().values().iter().map(|n| state.hash_one(n)),
+                ),
+                DataType::Utf8 => {
+                    absorb(hashes, nulls, column.as_string::<i32>().iter().map(|text| state.hash_one(text)))
+                }
+                DataType::Binary => {
+                    absorb(hashes, nulls, column.as_binary::<i32>().iter().map(|bytes| state.hash_one(bytes)))
+                }
+                DataType::FixedSizeBinary(_) => absorb(
+                    hashes,
+                    nulls,
+                    column.as_fixed_size_binary().iter().map(|bytes| state.hash_one(bytes)),
+                ),
+                DataType::Date32 | DataType::Float32 => {
+                    absorb(hashes, nulls, column.to_data().buffer::<u32>(0).iter().map(|&bits| bits.into()))
+                }
+                _ => absorb(hashes, nulls, column.to_data().buffer::<u64>(0).iter().copied()),
+            }
+        }
+        hashes
+    }
+
+    /// The least and greatest value of a first key that is held as an integer.
+    pub fn bounds(&self) -> Option<[i64; 2]> {
+        let first = self.0.columns.first()?;
+        let is_integer =
+            matches!(first.data_type(), DataType::Int64 | DataType::Date32 | DataType::Timestamp(..));
+        let numbers = is_integer.then(|| widen(first).ok())??;
+        let numbers = numbers.as_primitive::<Int64Type>();
+        Some([
+            arrow::compute::min(numbers).unwrap_or(i64::MAX),
+            arrow::compute::max(numbers).unwrap_or(i64::MIN),
+        ])
+    }
+}
+
+fn widen(array: &ArrayRef) -> Result<ArrayRef> {
+    arrow::compute::cast(array, &DataType::Int64).map_err(Error::internal)
+}
+
+fn absorb(hashes: &mut [u64], nulls: Option<&NullBuffer>, words: impl Iterator<Item = u64>) {
+    const NULL: u64 = 0x6e75_6c6c_6e75_6c6c;
+    let pairs = hashes.iter_mut().zip(words);
+    match nulls {
+        None => pairs.for_each(|(hash, word)| *hash = mix(*hash ^ word)),
+        Some(nulls) => pairs
+            .zip(nulls)
+            .for_each(|((hash, word), valid)| *hash = mix(*hash ^ if valid { word } else { NULL })),
+    }
+}
+
+/// Every step can be undone, so no two words give the same result.
+fn mix(word: u64) -> u64 {
+    const ODD: u64 = 0xd6e8_feb8_6659_fd93;
+    let once = (word ^ word >> 32).wrapping_add(ODD).wrapping_mul(ODD);
+    let twice = (once ^ once >> 32).wrapping_mul(ODD);
+    twice ^ twice >> 32
+}
+
+/// The round of [`share`] that picks a worker. Spills use the later ones.
+pub const SHUFFLE_ROUND: u64 = 0;
+
+/// Picks one of `count` shares. Each `round` splits independently of the others, and of a table's buckets.
+pub fn share(hash: u64, round: u64, count: usize) -> usize {
+    ((u128::from(mix(hash ^ round)) * count as u128) >> 64) as usize
+}

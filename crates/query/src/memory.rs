@@ -1,0 +1,116 @@
+//! A node's memory for queries.
+//!
+//! A query is admitted with what it expects to need, and waits its turn if that is not free. Past that it
+//! takes more only while no one is waiting, and otherwise spills. It returns everything when it ends.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion_common::DataFusionError;
+use datafusion_execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use lg_types::{Error, error};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+const UNIT: usize = 1 << 20;
+/// What any query may use without asking, so that small ones never wait behind large ones.
+const ALLOWANCE: usize = 16 << 20;
+
+pub struct Pool {
+    free: Arc<Semaphore>,
+    units: usize,
+}
+
+impl Pool {
+    pub fn new(bytes: usize) -> Pool {
+        let units = (bytes / UNIT).min(u32::MAX as usize);
+        Pool { free: Arc::new(Semaphore::new(units)), units }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        (self.units - self.free.available_permits()) * UNIT
+    }
+
+    /// A budget that starts with nothing set aside.
+    pub fn unreserved(&self) -> Arc<Budget> {
+        Arc::new(Budget { pool: self.free.clone(), state: Mutex::default() })
+    }
+
+    /// Sets aside up to half the pool, so that one stalled client cannot hold up everyone. `buffers` is
+    /// for the queues between operators, and `tables` for the operators themselves.
+    pub async fn admit(&self, buffers: usize, tables: usize, wait: bool) -> Option<Arc<Budget>> {
+        let units = (buffers.saturating_add(tables).saturating_sub(ALLOWANCE) / UNIT).min(self.units / 2);
+        let (free, wanted) = (self.free.clone(), units as u32);
+        let permit = if wait {
+            free.acquire_many_owned(wanted).await.ok()
+        } else {
+            free.try_acquire_many_owned(wanted).ok()
+        }?;
+        let budget = self.unreserved();
+        *budget.state.lock() = State { used: buffers.min(units * UNIT / 2), permit: Some(permit) };
+        Some(budget)
+    }
+}
+
+/// One query's share of one node.
+#[derive(Debug)]
+pub struct Budget {
+    pool: Arc<Semaphore>,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    used: usize,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Budget {
+    pub fn reservation(self: &Arc<Self>) -> MemoryReservation {
+        MemoryConsumer::new("operator").register(&(self.clone() as Arc<dyn MemoryPool>))
+    }
+}
+
+impl MemoryPool for Budget {
+    fn name(&self) -> &str {
+        "query budget"
+    }
+
+    fn grow(&self, _: &MemoryReservation, bytes: usize) {
+        self.state.lock().used += bytes;
+    }
+
+    fn shrink(&self, _: &MemoryReservation, bytes: usize) {
+        self.state.lock().used -= bytes;
+    }
+
+    fn try_grow(&self, _: &MemoryReservation, bytes: usize) -> Result<(), DataFusionError> {
+        let mut state = self.state.lock();
+        let held = ALLOWANCE + state.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits) * UNIT;
+        let missing = (state.used + bytes).saturating_sub(held).div_ceil(UNIT);
+        if missing > 0 {
+            let more = u32::try_from(missing)
+                .ok()
+                .and_then(|units| self.pool.clone().try_acquire_many_owned(units).ok());
+            let mut more = more.ok_or_else(|| DataFusionError::ResourcesExhausted(String::new()))?;
+            state.permit.take().into_iter().for_each(|earlier| more.merge(earlier));
+            state.permit = Some(more);
+        }
+        state.used += bytes;
+        Ok(())
+    }
+
+    fn reserved(&self) -> usize {
+        self.state.lock().used
+    }
+}
+
+impl fmt::Display for Budget {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+pub fn exhausted(what: &str) -> Error {
+    error!(OUT_OF_MEMORY, "{what} does not fit in the node's memory for queries")
+}

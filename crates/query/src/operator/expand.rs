@@ -1,0 +1,120 @@
+//! Set-returning functions. They are lazy, so a long series takes no more memory than a short one.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use async_stream::try_stream;
+use futures::{StreamExt, TryStreamExt, stream};
+use lg_types::{Error, Result, error};
+use lg_value::typing::Typer;
+use lg_value::{Expr, Type, Value};
+
+use super::{Worker, at, flatten};
+use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batch, Batches};
+use crate::eval::Evaluator;
+use crate::plan::{Column, Op, Plan, SetCall};
+
+/// One of `shares` equal stretches of a series.
+pub fn series(column: &Column, [start, step]: [i64; 2], count: u64, [share, shares]: [usize; 2]) -> Batches {
+    let [from, to] =
+        [share, share + 1].map(|share| (u128::from(count) * share as u128 / shares as u128) as u64);
+    let held = lg_columns::data_type(&column.ty);
+    let batch = move |first: u64| {
+        let places = first..to.min(first.saturating_add(BATCH_ROWS as u64));
+        // Every item fits, though the product on the way may not.
+        let items = Int64Array::from_iter_values(
+            places.map(|place| start.wrapping_add(step.wrapping_mul(place as i64))),
+        );
+        let rows = items.len();
+        Ok(Batch {
+            columns: vec![
+                arrow::compute::cast(&(Arc::new(items) as ArrayRef), &held).map_err(Error::internal)?,
+            ],
+            rows,
+        })
+    };
+    stream::iter((from..to).step_by(BATCH_ROWS)).map(batch).boxed()
+}
+
+pub fn expand(worker: &Worker, plan: &Plan) -> Result<Batches> {
+    let types: Vec<Type> = plan.op.defined().iter().map(|column| column.ty.clone()).collect();
+    let (Op::Expand { calls, .. }, exprs) = flatten(plan, 0)? else {
+        unreachable!("the caller saw an expansion")
+    };
+    let sets = calls.into_iter().map(|(_, call)| Set::new(call)).collect::<Result<Vec<_>>>()?;
+    let (eval, mut input) = (worker.site.eval.clone(), worker.start(&plan.inputs[0])?);
+    Ok(Box::pin(try_stream! {
+        while let Some(batch) = input.try_next().await? {
+            let args = eval.project(&exprs, &batch)?.to_rows(exprs.iter().map(|expr| &expr.ty))?;
+            let limit = (BATCH_BYTES / batch.row_bytes()).clamp(1, BATCH_ROWS / 8);
+            let (mut sources, mut rows) = (Vec::new(), Vec::new());
+            for (source, args) in args.iter().enumerate() {
+                let mut items = sets.iter().map(|set| set.items(args, &eval)).collect::<Result<Vec<_>>>()?;
+                for ordinal in 1i64.. {
+                    let next: Vec<Option<Value>> = items.iter_mut().map(Iterator::next).collect();
+                    if next.iter().all(Option::is_none) {
+                        break;
+                    }
+                    rows.push(next.into_iter().map(Value::from).chain([ordinal.into()]).collect());
+                    sources.push(source as u32);
+                    if rows.len() == limit {
+                        yield widen(&batch, &mut sources, &types, &mut rows)?;
+                    }
+                }
+            }
+            yield widen(&batch, &mut sources, &types, &mut rows)?;
+        }
+    }))
+}
+
+/// Empties `sources` and `rows` into a batch.
+fn widen(input: &Batch, sources: &mut Vec<u32>, types: &[Type], rows: &mut Vec<Vec<Value>>) -> Result<Batch> {
+    let mut batch = input.take(&std::mem::take(sources).into())?;
+    batch.columns.extend(Batch::from_rows(types, &std::mem::take(rows))?.columns);
+    Ok(batch)
+}
+
+enum Set {
+    /// Where its arguments are, and the sum of an item and the step.
+    Series([usize; 3], Expr),
+    Unnest(usize),
+}
+
+impl Set {
+    fn new(call: SetCall) -> Result<Set> {
+        Ok(match call {
+            SetCall::Unnest(array) => Set::Unnest(at(&array)),
+            SetCall::Series(args) => {
+                let operands = vec![Expr::column(0, args[0].ty.clone()), Expr::column(1, args[2].ty.clone())];
+                Set::Series(args.each_ref().map(at), Typer::default().call("+", operands)?)
+            }
+        })
+    }
+
+    fn items<'a>(
+        &'a self,
+        row: &'a [Value],
+        eval: &'a Evaluator,
+    ) -> Result<Box<dyn Iterator<Item = Value> + Send + 'a>> {
+        let (args, add) = match self {
+            Set::Unnest(array) => {
+                return Ok(Box::new(row[*array].as_array().unwrap_or_default().iter().cloned()));
+            }
+            Set::Series(args, add) => (args.map(|position| &row[position]), add),
+        };
+        let [start, stop, step] = args;
+        let direction = step.compare(&match step {
+            Value::Numeric(_) => lg_value::BigDecimal::default().into(),
+            Value::Interval(_) => lg_value::Interval::default().into(),
+            _ => Value::Int(0),
+        });
+        let first = Some(start.clone()).filter(|_| !args.iter().any(|arg| arg.is_null()));
+        if first.is_some() && direction.is_eq() {
+            return Err(error!(INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
+        }
+        // A sum that overflows is past the end.
+        let items =
+            std::iter::successors(first, move |item| eval.value(add, &[item.clone(), step.clone()]).ok());
+        Ok(Box::new(items.take_while(move |item| item.compare(stop) != direction)))
+    }
+}

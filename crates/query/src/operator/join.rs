@@ -1,0 +1,212 @@
+//! The hash join, for every kind of join and condition.
+//!
+//! The right side is built into a [`Table`]. If it does not fit, both sides are split to disk by their
+//! keys, and the shares are joined one pair at a time. Each step makes a bounded number of pairs, so
+//! even a join with no keys and no matches can be cancelled.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use lg_types::Result;
+use lg_value::Expr;
+
+use super::spill::{self, Gathered, Shape, Spill};
+use super::table::{self, Table};
+use super::{Worker, positions};
+use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
+use crate::exchange::sieve::{Promise, Summary};
+use crate::plan::{Column, Join, JoinKind, Plan, expr};
+
+pub enum Built {
+    Table(Table),
+    Disk(Arc<Spill>),
+}
+
+struct Joiner {
+    worker: Worker,
+    kind: JoinKind,
+    sides: [Shape; 2],
+    /// The conditions besides the keys, over the columns `tested` of each side.
+    condition: Option<Expr>,
+    tested: [Vec<usize>; 2],
+    shown: [Vec<usize>; 2],
+    shows_mark: bool,
+}
+
+pub fn join(worker: &Worker, join: &Join, plan: &Plan) -> Result<Batches> {
+    let joiner = Arc::new(Joiner::new(worker, join, plan)?);
+    let (left, number) = (worker.start(&plan.inputs[0])?, plan.number);
+    let building = (!join.broadcast).then(|| build(worker, join, plan)).transpose()?;
+    Ok(Box::pin(try_stream! {
+        let built = match building {
+            Some(building) => building.await?,
+            None => joiner.worker.site.broadcasts[&number].wait().await.clone(),
+        };
+        for await batch in joiner.run(built, left, 1) {
+            yield batch?;
+        }
+    }))
+}
+
+/// Builds the right side, and tells the scans that wait for its keys.
+pub fn build(
+    worker: &Worker,
+    join: &Join,
+    plan: &Plan,
+) -> Result<impl Future<Output = Result<Arc<Built>>> + use<>> {
+    let (joiner, right) = (Joiner::new(worker, join, plan)?, worker.start(&plan.inputs[1])?);
+    let promise = join.sieve.map(|sieve| Promise::new(worker, sieve, join.broadcast || !plan.spread));
+    Ok(async move {
+        let built = joiner.build(right, 1).await?;
+        if let (Some(promise), Built::Table(table)) = (promise, &*built) {
+            promise.keep(Summary::new(table.hashes(), table.keys.bounds()));
+        }
+        Ok(built)
+    })
+}
+
+impl Joiner {
+    fn new(worker: &Worker, join: &Join, plan: &Plan) -> Result<Joiner> {
+        let inputs = [&plan.inputs[0].output, &plan.inputs[1].output];
+        let shape = |side: usize| -> Result<Shape> {
+            let keys = expr::all_positioned(join.keys.iter().map(|pair| &pair[side]), inputs[side])?;
+            Ok(Shape::new(batch::types(inputs[side]).cloned().collect(), keys))
+        };
+        let among = |side: usize, wanted: &dyn Fn(&Column) -> bool| -> Vec<Column> {
+            inputs[side].iter().filter(|column| wanted(column)).cloned().collect()
+        };
+        let read = expr::ids(&join.on);
+        let tested = [0, 1].map(|side| among(side, &|column| read.contains(&column.id)));
+        let shown =
+            [0, 1].map(|side| among(side, &|column| join.kind.shows()[side] && plan.output.contains(column)));
+        let condition =
+            (!join.on.is_empty()).then(|| expr::positioned(&expr::all(join.on.clone()), &tested.concat()));
+        Ok(Joiner {
+            worker: worker.clone(),
+            kind: join.kind.clone(),
+            sides: [shape(0)?, shape(1)?],
+            condition: condition.transpose()?,
+            tested: [positions(&tested[0], inputs[0])?, positions(&tested[1], inputs[1])?],
+            shown: [positions(&shown[0], inputs[0])?, positions(&shown[1], inputs[1])?],
+            shows_mark: matches!(&join.kind, JoinKind::Mark(mark) if plan.output.contains(mark)),
+        })
+    }
+
+    async fn build(&self, right: Batches, round: u64) -> Result<Arc<Built>> {
+        let (site, shape) = (&self.worker.site, &self.sides[1]);
+        let cost = |batch: &Batch| 2 * batch.bytes() + Table::ROW_BYTES * batch.rows;
+        Ok(Arc::new(match spill::gather(site, right, shape, round, cost).await? {
+            Gathered::Disk(spill) => Built::Disk(spill),
+            Gathered::Memory(batches, memory) => {
+                let rows = Batch::concat(batches, &shape.schema)?;
+                // The second copy was needed only while the batches were being joined up.
+                memory.shrink(rows.bytes().min(memory.size()));
+                let keys = shape.keys_of(&rows, &site.eval)?;
+                Built::Table(Table::new(rows, keys, memory))
+            }
+        }))
+    }
+
+    fn run(self: Arc<Self>, built: Arc<Built>, left: Batches, round: u64) -> Batches {
+        Box::pin(try_stream! {
+            match &*built {
+                Built::Table(table) => {
+                    for await batch in self.probe(table, left) {
+                        yield batch?;
+                    }
+                }
+                Built::Disk(right) => {
+                    let left = Spill::write(&self.worker.site, left, &self.sides[0], round).await?;
+                    for share in 0..spill::SHARES {
+                        let built = self.build(right.read(share), round + 1).await?;
+                        for await batch in self.clone().run(built, left.read(share), round + 1) {
+                            yield batch?;
+                        }
+                    }
+                }
+            }
+        })
+    }
+
+    fn probe<'a>(
+        &'a self,
+        table: &'a Table,
+        mut input: Batches,
+    ) -> impl futures::Stream<Item = Result<Batch>> + 'a {
+        let (eval, shows) = (&self.worker.site.eval, self.kind.shows());
+        let wants_left = self.kind.keeps()[0] || self.kind == JoinKind::Semi;
+        try_stream! {
+            let mut right_matched = vec![false; if self.kind.tracks_right() { table.rows.rows } else { 0 }];
+            while table.rows.rows > 0 || self.kind.keeps()[0] {
+                let Some(left) = input.try_next().await? else { break };
+                let mut left_matched = vec![false; if wants_left { left.rows } else { 0 }];
+                let mut probe = table.probe(self.sides[0].keys_of(&left, eval)?);
+                let limit = (BATCH_BYTES / (left.row_bytes() + table.rows.row_bytes())).clamp(1, BATCH_ROWS);
+                while let Some(pairs) = probe.next(limit, !shows[1] && self.condition.is_none())? {
+                    let pairs = self.passing([&left, &table.rows], pairs)?;
+                    note(&mut left_matched, &pairs[0]);
+                    note(&mut right_matched, &pairs[1]);
+                    if !shows[1] {
+                        probe.skip_if(&left_matched);
+                    }
+                    // An empty batch gives the worker its chance to yield.
+                    let shown = if shows == [true, true] { pairs } else { pairs.map(|side| side.slice(0, 0)) };
+                    yield combine([&left, &table.rows], &self.shown, &shown)?;
+                }
+                if wants_left {
+                    yield self.alone(0, &left, &left_matched)?;
+                }
+            }
+            drop(input);
+            let mut start = 0;
+            for right in table.rows.slice(0, right_matched.len()).chunks(BATCH_ROWS, BATCH_BYTES) {
+                yield self.alone(1, &right, &right_matched[start..start + right.rows])?;
+                start += right.rows;
+            }
+        }
+    }
+
+    fn passing(&self, sides: [&Batch; 2], pairs: [UInt32Array; 2]) -> Result<[UInt32Array; 2]> {
+        let Some(condition) = &self.condition else { return Ok(pairs) };
+        let mask = self.worker.site.eval.mask(condition, &combine(sides, &self.tested, &pairs)?)?;
+        Ok(table::retain(pairs, &mask))
+    }
+
+    /// The rows of one side that are in the result without a partner.
+    fn alone(&self, side: usize, batch: &Batch, matched: &[bool]) -> Result<Batch> {
+        let mut batch = batch.select(&self.shown[side]);
+        if let JoinKind::Mark(_) = self.kind {
+            batch
+                .columns
+                .extend(self.shows_mark.then(|| Arc::new(BooleanArray::from(matched.to_vec())) as ArrayRef));
+            return Ok(batch);
+        }
+        let wanted = !self.kind.keeps()[side];
+        batch = batch.filter(&matched.iter().map(|&matched| matched == wanted).collect::<Vec<_>>().into())?;
+        let other = &self.sides[1 - side].schema;
+        let nulls = self.shown[1 - side]
+            .iter()
+            .map(|&position| new_null_array(other.field(position).data_type(), batch.rows));
+        let at = if side == 0 { batch.columns.len() } else { 0 };
+        batch.columns.splice(at..at, nulls);
+        Ok(batch)
+    }
+}
+
+fn note(matched: &mut [bool], rows: &UInt32Array) {
+    if !matched.is_empty() {
+        rows.values().iter().for_each(|&row| matched[row as usize] = true);
+    }
+}
+
+/// The `kept` columns of both sides, for each pair of rows.
+fn combine(sides: [&Batch; 2], kept: &[Vec<usize>; 2], pairs: &[UInt32Array; 2]) -> Result<Batch> {
+    let (left, rows) = (sides[0].select(&kept[0]), pairs[0].values());
+    // When each left row has one match, as along a foreign key, its columns need no copy.
+    let unbroken = !rows.is_empty() && rows.windows(2).all(|pair| pair[0] + 1 == pair[1]);
+    let mut both = if unbroken { left.slice(rows[0] as usize, rows.len()) } else { left.take(&pairs[0])? };
+    both.columns.extend(sides[1].select(&kept[1]).take(&pairs[1])?.columns);
+    Ok(both)
+}

@@ -1,0 +1,219 @@
+//! Runs a fragment of a plan as a chain of streams, on one worker.
+
+mod accumulator;
+mod aggregate;
+mod expand;
+mod fold;
+pub mod join;
+mod nested;
+mod scan;
+mod sort;
+pub mod spill;
+mod table;
+mod window;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use async_stream::try_stream;
+use futures::{StreamExt, TryStreamExt, stream};
+use lg_types::{Result, error};
+use lg_value::{Expr, Value};
+
+pub use scan::ScanWork;
+
+use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
+use crate::plan::{Column, Op, Plan, expr};
+use crate::site::Site;
+
+#[derive(Clone)]
+pub struct Worker {
+    pub site: Arc<Site>,
+    /// Among all of the query's workers. The gateway's own fragments run as 0.
+    pub index: usize,
+}
+
+impl Worker {
+    /// The columns of `plan.output`. Nothing happens until the stream is polled.
+    pub fn start(&self, plan: &Plan) -> Result<Batches> {
+        let eval = self.site.eval.clone();
+        let input = || self.start(&plan.inputs[0]);
+        let positioned = |exprs: Vec<&Expr>| expr::all_positioned(exprs, &plan.inputs[0].output);
+        let stream = match &plan.op {
+            // These make only the columns that are wanted.
+            Op::Scan(scan) => return Ok(self.finish(plan, scan::scan(self, scan, plan)?)),
+            Op::Join(join) => return Ok(self.finish(plan, join::join(self, join, plan)?)),
+            Op::Apply { kind, inner } => {
+                return Ok(self.finish(plan, nested::apply(self, kind, inner, plan)?));
+            }
+            Op::Exchange(_) => return Ok(self.finish(plan, self.site.receive(plan, self.index)?)),
+            Op::Filter(_) => {
+                let (conditions, kept) =
+                    (positioned(plan.op.exprs())?, positions(&plan.output, &plan.inputs[0].output)?);
+                return Ok(
+                    self.finish(plan, map(input()?, move |batch| eval.filter(&conditions, &batch, &kept)))
+                );
+            }
+            Op::Held(held) => {
+                let kept: Vec<_> = held.columns.iter().map(|(_, position)| *position).collect();
+                let batches =
+                    held.batches.iter().flat_map(|all| all.iter()).map(|batch| Ok(batch.select(&kept)));
+                stream::iter(batches.collect::<Vec<_>>()).boxed()
+            }
+            Op::Values { columns, rows } => {
+                let (columns, rows) = (columns.clone(), rows.clone());
+                let compute = move || {
+                    let rows = rows.iter().map(|row| row.iter().map(|expr| eval.value(expr, &[])).collect());
+                    Batch::from_rows(batch::types(&columns), &rows.collect::<Result<Vec<_>>>()?)
+                };
+                stream::once(async move { compute() }).boxed()
+            }
+            Op::Series { column, start, step, count } => {
+                let shares = if plan.spread { self.site.roster.workers } else { 1 };
+                expand::series(column, [*start, *step], *count, [self.index, shares])
+            }
+            Op::Compute(_) => {
+                let exprs = positioned(plan.op.exprs())?;
+                map(input()?, move |mut batch| {
+                    batch.columns.extend(eval.project(&exprs, &batch)?.columns);
+                    Ok(batch)
+                })
+            }
+            Op::Union { sources, .. } => {
+                let branch = |(input, source): (&Plan, &Vec<Expr>)| self.project(source, input);
+                stream::iter(plan.inputs.iter().zip(sources).map(branch).collect::<Result<Vec<_>>>()?)
+                    .flatten()
+                    .boxed()
+            }
+            Op::Limit { offset, count } => {
+                limit(input()?, eval.value(offset, &[])?, eval.value(count, &[])?)?
+            }
+            Op::Expand { .. } => expand::expand(self, plan)?,
+            Op::Aggregate(_) => aggregate::aggregate(self, plan)?,
+            Op::Window(_) => window::window(self, plan)?,
+            Op::Sort { keys, keep } => {
+                let columns = &plan.inputs[0].output;
+                sort::sort(
+                    self,
+                    input()?,
+                    batch::types(columns).cloned().collect(),
+                    sort::positioned(keys, columns)?,
+                    *keep,
+                )?
+            }
+            Op::Recursive(recursive) => nested::recursive(self, recursive, plan)?,
+        };
+        let kept = positions(&plan.output, &plan.columns_from(|input| input.output.clone()))?;
+        Ok(self.finish(plan, map(stream, move |batch| Ok(batch.select(&kept)))))
+    }
+
+    /// Runs `plan`, and computes `exprs` from its rows.
+    pub fn project(&self, exprs: &[Expr], plan: &Plan) -> Result<Batches> {
+        let (eval, exprs) = (self.site.eval.clone(), expr::all_positioned(exprs, &plan.output)?);
+        Ok(map(self.start(plan)?, move |batch| eval.project(&exprs, &batch)))
+    }
+
+    /// Counts an operator's rows, joins small batches that are ready together, and keeps it from holding
+    /// its thread, so that a cancelled query stops at once.
+    fn finish(&self, plan: &Plan, input: Batches) -> Batches {
+        let (site, number, schema) =
+            (self.site.clone(), plan.number, batch::schema(batch::types(&plan.output)));
+        let (mut input, mut turn) = (input.fuse(), Turn::new());
+        let poll = move |cx: &mut std::task::Context| {
+            let (mut ready, mut rows, mut bytes) = (Vec::new(), 0, 0);
+            while rows < BATCH_ROWS / 8 && bytes < BATCH_BYTES / 32 {
+                let next = if turn.is_over() {
+                    cx.waker().wake_by_ref();
+                    Poll::Pending
+                } else {
+                    input.poll_next_unpin(cx)?
+                };
+                match next {
+                    Poll::Ready(Some(batch)) if batch.rows == 0 => {}
+                    Poll::Ready(Some(batch)) => {
+                        (rows, bytes) = (rows + batch.rows, bytes + batch.bytes());
+                        ready.push(batch);
+                    }
+                    idle if ready.is_empty() => return idle.map(|_| None),
+                    _ => break,
+                }
+            }
+            site.counters[number].rows.fetch_add(rows as u64, Relaxed);
+            Poll::Ready(Some(if ready.len() == 1 {
+                Ok(ready.remove(0))
+            } else {
+                Batch::concat(ready, &schema)
+            }))
+        };
+        stream::poll_fn(poll).boxed()
+    }
+}
+
+/// A task's time on its thread.
+pub struct Turn(Instant);
+
+impl Turn {
+    const LENGTH: Duration = Duration::from_millis(10);
+
+    pub fn new() -> Turn {
+        Turn(Instant::now())
+    }
+
+    fn is_over(&mut self) -> bool {
+        let over = self.0.elapsed() > Turn::LENGTH;
+        if over {
+            *self = Turn::new();
+        }
+        over
+    }
+
+    pub async fn share(&mut self) {
+        if self.is_over() {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+fn map(input: Batches, mut change: impl FnMut(Batch) -> Result<Batch> + Send + 'static) -> Batches {
+    input.map(move |batch| change(batch?)).boxed()
+}
+
+pub fn positions(wanted: &[Column], available: &[Column]) -> Result<Vec<usize>> {
+    wanted.iter().map(|column| expr::position(column.id, available)).collect()
+}
+
+/// A copy of `plan`'s operator whose expressions are all plain columns, and what computes those columns
+/// from its input. They are numbered from `first`.
+fn flatten(plan: &Plan, first: usize) -> Result<(Op, Vec<Expr>)> {
+    let (mut op, mut exprs) = (plan.op.clone(), Vec::new());
+    for expr in op.exprs_mut() {
+        let own = expr::positioned(expr, &plan.inputs[0].output)?;
+        let known = exprs.iter().position(|known| *known == own).filter(|_| !expr::is_volatile(&own));
+        *expr = Expr::column(first + known.unwrap_or(exprs.len()), own.ty.clone());
+        exprs.extend(known.is_none().then_some(own));
+    }
+    Ok((op, exprs))
+}
+
+/// The position of an expression that has been flattened.
+fn at(flattened: &Expr) -> usize {
+    expr::as_column(flattened).expect("a flattened expression is a column")
+}
+
+fn limit(mut input: Batches, offset: Value, count: Value) -> Result<Batches> {
+    let offset = usize::try_from(offset.as_int().unwrap_or(0));
+    let mut skip = offset.map_err(|_| error!(INVALID_OFFSET, "OFFSET must not be negative"))?;
+    let count = usize::try_from(count.as_int().unwrap_or(i64::MAX));
+    let mut left = count.map_err(|_| error!(INVALID_LIMIT, "LIMIT must not be negative"))?;
+    Ok(Box::pin(try_stream! {
+        while left > 0 {
+            let Some(batch) = input.try_next().await? else { break };
+            let skipped = skip.min(batch.rows);
+            let kept = left.min(batch.rows - skipped);
+            (skip, left) = (skip - skipped, left - kept);
+            yield batch.slice(skipped, kept);
+        }
+    }))
+}

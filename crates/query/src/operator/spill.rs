@@ -1,0 +1,143 @@
+//! Holds an operator's input: in memory if it fits, and otherwise on disk, split into shares by key.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::datatypes::SchemaRef;
+use datafusion_execution::memory_pool::MemoryReservation;
+use futures::{StreamExt, TryStreamExt, stream};
+use lg_types::{Error, Result, error};
+use lg_value::{Expr, Type};
+
+use super::Turn;
+use crate::batch::{self, Batch, Batches};
+use crate::eval::Evaluator;
+use crate::exchange::codec::{self, Packing};
+use crate::exchange::split::Splitter;
+use crate::hash::Keys;
+use crate::memory;
+use crate::site::Site;
+
+pub const SHARES: usize = 32;
+/// A share that is still too large after this many splits is made of one key.
+const MAX_ROUNDS: u64 = 4;
+/// So little is never worth a split, whatever the query's other workers hold.
+const ALWAYS_FITS: usize = 2 << 20;
+/// Arrow counts a text column's bytes in 31 bits, and a table numbers its rows in 32.
+const MAX_IN_MEMORY: usize = 3 << 30;
+/// Spills leave this much of the disk to the logs and segments that share it.
+const DISK_RESERVE: u64 = 2 << 30;
+
+/// The columns of some rows, and the keys that they are split by.
+#[derive(Clone)]
+pub struct Shape {
+    pub schema: SchemaRef,
+    pub keys: Vec<Expr>,
+}
+
+impl Shape {
+    pub fn new(types: Vec<Type>, keys: Vec<Expr>) -> Shape {
+        Shape { schema: batch::schema(&types), keys }
+    }
+
+    pub fn keys_of(&self, batch: &Batch, eval: &Evaluator) -> Result<Keys> {
+        Keys::compute(&self.keys, batch, eval)
+    }
+}
+
+pub enum Gathered {
+    Memory(Vec<Batch>, MemoryReservation),
+    Disk(Arc<Spill>),
+}
+
+/// `cost` is the memory that the operator will need for a batch. `round` counts splits, from 1.
+pub async fn gather(
+    site: &Site,
+    mut input: Batches,
+    shape: &Shape,
+    round: u64,
+    cost: impl Fn(&Batch) -> usize,
+) -> Result<Gathered> {
+    let (mut batches, memory, mut turn) = (Vec::new(), site.budget.reservation(), Turn::new());
+    while let Some(batch) = input.try_next().await? {
+        let (bytes, total) = (cost(&batch), memory.size() + cost(&batch));
+        batches.push(batch);
+        if total <= ALWAYS_FITS {
+            memory.grow(bytes);
+        } else if total > MAX_IN_MEMORY || memory.try_grow(bytes).is_err() {
+            if round > MAX_ROUNDS || shape.keys.is_empty() {
+                return Err(memory::exhausted("the set of rows that share one join or group key"));
+            }
+            let held = stream::iter(batches).map(move |batch| {
+                let _until_all_are_written = &memory;
+                Ok(batch)
+            });
+            return Spill::write(site, held.chain(input).boxed(), shape, round).await.map(Gathered::Disk);
+        }
+        turn.share().await;
+    }
+    Ok(Gathered::Memory(batches, memory))
+}
+
+/// A file with no name, so it is gone once dropped, or if the process dies.
+pub struct Spill {
+    file: File,
+    schema: SchemaRef,
+    /// Where each share's batches are.
+    shares: Vec<Vec<Range<u64>>>,
+    length: u64,
+}
+
+impl Spill {
+    pub async fn write(site: &Site, mut input: Batches, shape: &Shape, round: u64) -> Result<Arc<Spill>> {
+        let file = tempfile::tempfile_in(&site.engine.spill_dir).map_err(failed)?;
+        let mut spill =
+            Spill { file, schema: shape.schema.clone(), shares: vec![Vec::new(); SHARES], length: 0 };
+        let (mut splitter, mut turn) = (Splitter::new(SHARES, round), Turn::new());
+        while let Some(batch) = input.try_next().await? {
+            splitter.push(&shape.keys_of(&batch, &site.eval)?, batch);
+            if splitter.is_full() {
+                spill.append(&mut splitter)?;
+                turn.share().await;
+            }
+        }
+        spill.append(&mut splitter)?;
+        site.spilled.fetch_add(spill.length, Relaxed);
+        Ok(Arc::new(spill))
+    }
+
+    fn append(&mut self, splitter: &mut Splitter) -> Result<()> {
+        let disk = rustix::fs::fstatvfs(&self.file).map_err(|cause| failed(cause.into()))?;
+        if disk.f_bavail * disk.f_frsize < DISK_RESERVE.min(disk.f_blocks * disk.f_frsize / 10) {
+            return Err(error!(DISK_FULL, "the query needs to spill to disk, which is nearly full"));
+        }
+        for (share, batch) in splitter.drain()? {
+            let bytes = codec::encode(&batch, &self.schema, Packing::None)?;
+            self.file.write_all(&bytes).map_err(failed)?;
+            self.shares[share].push(self.length..self.length + bytes.len() as u64);
+            self.length += bytes.len() as u64;
+        }
+        Ok(())
+    }
+
+    pub fn read(self: &Arc<Self>, share: usize) -> Batches {
+        let spill = self.clone();
+        let read = move |place: Range<u64>| {
+            let mut bytes = vec![0; (place.end - place.start) as usize];
+            spill.file.read_exact_at(&mut bytes, place.start).map_err(failed)?;
+            codec::decode(bytes.into(), &spill.schema)
+        };
+        stream::iter(self.shares[share].clone()).map(read).boxed()
+    }
+}
+
+fn failed(cause: io::Error) -> Error {
+    match cause.kind() {
+        io::ErrorKind::StorageFull => error!(DISK_FULL, "could not spill to disk: {cause}"),
+        _ => error!(IO_ERROR, "could not spill to disk: {cause}"),
+    }
+}

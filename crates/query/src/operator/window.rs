@@ -1,0 +1,187 @@
+//! Window functions. Rows are sorted by partition and order, and each partition is held in memory.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use lg_types::{Result, error};
+use lg_value::{Coercion, Type, Value};
+
+use super::fold::{self, Fold};
+use super::{Turn, Worker, at, flatten, map, sort};
+use crate::batch::{self, Batch, Batches};
+use crate::eval::Evaluator;
+use crate::memory;
+use crate::plan::{Edge, Op, Plan, SortKey, Window, WindowCall, WindowFunction};
+
+pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
+    let (Op::Window(window), exprs) = flatten(plan, 0)? else { unreachable!("the caller saw a window") };
+    let types: Vec<Type> = exprs.iter().map(|expr| expr.ty.clone()).collect();
+    let (site, eval) = (worker.site.clone(), worker.site.eval.clone());
+    // The window's own expressions go before the input's columns.
+    let input = map(worker.start(&plan.inputs[0])?, move |batch| {
+        Ok(Batch { columns: [eval.project(&exprs, &batch)?.columns, batch.columns].concat(), ..batch })
+    });
+    let keys = window.partition.iter().cloned().map(SortKey::ascending).chain(window.order.clone()).collect();
+    let all_types = types.iter().chain(batch::types(&plan.inputs[0].output)).cloned().collect();
+    let mut sorted = sort::sort(worker, input, all_types, keys, None)?;
+    Ok(Box::pin(try_stream! {
+        let (mut waiting, mut partition, mut results) = (VecDeque::new(), Vec::<Vec<Value>>::new(), VecDeque::new());
+        let (mut ended, mut turn) = (false, Turn::new());
+        while !ended {
+            let batch = sorted.try_next().await?;
+            ended = batch.is_none();
+            let rows = batch.as_ref().map(|batch| batch.to_rows(&types)).transpose()?.unwrap_or_default();
+            for row in rows.into_iter().map(Some).chain(ended.then_some(None)) {
+                let continues = |row: &Vec<Value>| window.partition.iter().all(|key| row[at(key)].compare(&partition[0][at(key)]).is_eq());
+                if !partition.is_empty() && !row.as_ref().is_some_and(continues) {
+                    results.extend(Partition::new(&window, &partition, &site.eval).compute(&mut turn).await?);
+                    partition.clear();
+                }
+                partition.extend(row);
+            }
+            if let Some(mut batch) = batch {
+                let memory = site.budget.reservation();
+                let bytes = 2 * batch.bytes() + batch.rows * (types.len() + window.calls.len() + 2) * size_of::<Value>();
+                memory.try_grow(bytes).map_err(|_| memory::exhausted("a window's partition"))?;
+                batch.columns.drain(..types.len());
+                waiting.push_back((batch, memory));
+            }
+            while let Some((mut batch, _)) = waiting.pop_front_if(|(batch, _)| batch.rows <= results.len()) {
+                let own: Vec<_> = results.drain(..batch.rows).collect();
+                batch.columns.extend(Batch::from_rows(window.calls.iter().map(|(column, _)| &column.ty), &own)?.columns);
+                yield batch;
+            }
+        }
+    }))
+}
+
+struct Partition<'a> {
+    window: &'a Window,
+    rows: &'a [Vec<Value>],
+    eval: &'a Evaluator,
+    /// Each row's group of peers, and where each group starts. The end counts as a last start.
+    groups: Vec<usize>,
+    starts: Vec<usize>,
+}
+
+impl<'a> Partition<'a> {
+    fn new(window: &'a Window, rows: &'a [Vec<Value>], eval: &'a Evaluator) -> Partition<'a> {
+        let (mut groups, mut starts) = (Vec::new(), vec![0]);
+        for peers in rows.chunk_by(|a, b| {
+            window.order.iter().all(|key| a[at(&key.expr)].compare(&b[at(&key.expr)]).is_eq())
+        }) {
+            groups.resize(groups.len() + peers.len(), starts.len() - 1);
+            starts.push(groups.len());
+        }
+        Partition { window, rows, eval, groups, starts }
+    }
+
+    /// For each row, the result of each call.
+    async fn compute(&self, turn: &mut Turn) -> Result<Vec<Vec<Value>>> {
+        let mut results = vec![Vec::with_capacity(self.window.calls.len()); self.rows.len()];
+        for (column, call) in &self.window.calls {
+            let fold = match call.function {
+                WindowFunction::Reduce(reduce) => Some(Fold::new(reduce, &call.args, &column.ty, self.eval)?),
+                _ => None,
+            };
+            // While a frame only grows at its end, the last row's state carries on.
+            let (mut state, mut folded) = (Value::Null, 0..0);
+            for (row, result) in results.iter_mut().enumerate() {
+                let Some(fold) = &fold else {
+                    result.push(self.position_function(call, row)?);
+                    continue;
+                };
+                let frame = self.frame(call, row)?;
+                if frame.start != folded.start || frame.end < folded.end {
+                    (state, folded) = (Value::Null, frame.start..frame.start);
+                }
+                for values in &self.rows[folded.end..frame.end] {
+                    if call.filter.as_ref().is_none_or(|filter| values[at(filter)] == Value::Bool(true)) {
+                        fold.step(
+                            &mut state,
+                            &call.args.iter().map(|arg| values[at(arg)].clone()).collect::<Vec<_>>(),
+                        )?;
+                    }
+                }
+                folded = frame;
+                result.push(fold.finish(state.clone())?);
+                turn.share().await;
+            }
+        }
+        Ok(results)
+    }
+
+    fn position_function(&self, call: &WindowCall, row: usize) -> Result<Value> {
+        let (count, group) = (self.rows.len(), self.groups[row]);
+        let arg = |row: usize, index: usize| &self.rows[row][at(&call.args[index])];
+        let value_at = |row: Option<usize>| row.map_or(Value::Null, |row| arg(row, 0).clone());
+        let counted = |n: usize| Value::Int(n as i64 + 1);
+        let positive = |value: &Value, state| match value.as_int() {
+            Some(..=0) => Err(lg_types::Error::new(
+                state,
+                "the argument of ntile or nth_value must be greater than zero",
+            )),
+            n => Ok(n.map(|n| n as usize)),
+        };
+        Ok(match call.function {
+            WindowFunction::RowNumber => counted(row),
+            WindowFunction::Rank => counted(self.starts[group]),
+            WindowFunction::DenseRank => counted(group),
+            WindowFunction::PercentRank => (self.starts[group] as f64 / (count - 1).max(1) as f64).into(),
+            WindowFunction::CumeDist => (self.starts[group + 1] as f64 / count as f64).into(),
+            WindowFunction::Ntile => {
+                positive(arg(0, 0), lg_types::SqlState::INVALID_NTILE)?.map_or(Value::Null, |tiles| {
+                    // The first tiles take one of the rows that are left over.
+                    let (size, larger) = (count / tiles, count % tiles);
+                    counted(if row < larger * (size + 1) { row / (size + 1) } else { (row - larger) / size })
+                })
+            }
+            WindowFunction::Lead => arg(row, 1).as_int().map_or(Value::Null, |ahead| {
+                let other = row.checked_add_signed(ahead as isize).filter(|&other| other < count);
+                other.map_or(arg(row, 2), |other| arg(other, 0)).clone()
+            }),
+            WindowFunction::Last => value_at(self.frame(call, row)?.next_back()),
+            WindowFunction::Nth | WindowFunction::Reduce(_) => {
+                let (mut frame, place) =
+                    (self.frame(call, row)?, positive(arg(row, 1), lg_types::SqlState::INVALID_NTH_VALUE)?);
+                value_at(place.and_then(|place| frame.nth(place - 1)))
+            }
+        })
+    }
+
+    fn frame(&self, call: &WindowCall, row: usize) -> Result<Range<usize>> {
+        let (start, end) = (self.edge(&call.frame[0], row, false)?, self.edge(&call.frame[1], row, true)?);
+        Ok(start..end.max(start))
+    }
+
+    /// The first row that an edge names, or with `past`, the row after the last.
+    fn edge(&self, edge: &Edge, row: usize, past: bool) -> Result<usize> {
+        let moved = |from: usize, by: &Value, limit: usize| {
+            let by =
+                by.as_int().ok_or_else(|| error!(NULL_NOT_ALLOWED, "a frame's offset must not be null"))?;
+            Ok((from + usize::from(past)).saturating_add_signed(by as isize).min(limit))
+        };
+        match edge {
+            Edge::Unbounded => Ok(if past { self.rows.len() } else { 0 }),
+            Edge::Rows(by) => moved(row, &self.rows[row][at(by)], self.rows.len()),
+            Edge::Groups(by) => moved(self.groups[row], &self.rows[row][at(by)], self.starts.len() - 1)
+                .map(|group| self.starts[group]),
+            Edge::Range(target) => {
+                let key = &self.window.order[0];
+                let is_before = |other: &Vec<Value>| {
+                    let own = other[at(&key.expr)].clone().cast(
+                        &key.expr.ty,
+                        &target.ty.base(),
+                        Coercion::Explicit,
+                        &self.eval.context,
+                    );
+                    let order = fold::compare(key, &own.unwrap_or_default(), &self.rows[row][at(target)]);
+                    order.is_lt() || past && order.is_eq()
+                };
+                Ok(self.rows.partition_point(is_before))
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Turns subqueries that would run once for each row into joins.
+//!
+//! A subquery that reads the outer row only in its conditions becomes a join on those conditions. Below
+//! an aggregate they must be equalities, and become group keys. Anything else stays an `Apply`.
+
+use lg_value::{Comparison, Expr, Kind, Type};
+
+use crate::plan::{Aggregate, Ids, JoinKind, Names, Op, Plan, Reduce, expr};
+
+pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
+    let mut plan = plan.map_inputs(|input| decorrelate(input, names));
+    match plan.op {
+        Op::Apply { kind, inner } => join(plan.inputs.remove(0), kind, decorrelate(*inner, names), names),
+        _ => plan,
+    }
+}
+
+fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan {
+    let outer = left.ids();
+    let volatile = inner.any_expr(expr::is_volatile);
+    if inner.outer_ids().is_disjoint(&outer) {
+        return if kind == JoinKind::Inner && left.is_unit() {
+            inner
+        } else {
+            left.join(kind, inner, Vec::new())
+        };
+    }
+    match (&kind, &inner.op) {
+        (JoinKind::Inner, Op::Filter(_) | Op::Compute(_) | Op::Expand { .. })
+            if !volatile && lifts(&inner, &outer) =>
+        {
+            let below = inner.take_input(0);
+            let joined = if below.is_unit() { left } else { join(left, kind, below, names) };
+            return joined.then(inner.op);
+        }
+        (JoinKind::Mark(_), Op::Compute(_) | Op::Sort { .. }) => {
+            return join(left, kind, inner.take_input(0), names);
+        }
+        (JoinKind::Mark(_), Op::Limit { offset, count })
+            if *offset == expr::int(0)
+                && expr::as_constant(count).and_then(|count| count.as_int()) > Some(0) =>
+        {
+            return join(left, kind, inner.take_input(0), names);
+        }
+        (JoinKind::Inner | JoinKind::Left, Op::Aggregate(aggregate))
+            if aggregate.keys.is_empty() && !volatile =>
+        {
+            if let Some((grouped, on)) = group_by_correlation(inner.clone(), &outer, names) {
+                return join_totals(left, grouped, on, names);
+            }
+        }
+        _ => {}
+    }
+    match pull_up(inner.clone(), &outer, names).filter(|_| !volatile) {
+        Some((right, on)) => left.join(kind, right, on),
+        None => left.apply(kind, inner),
+    }
+}
+
+/// Whether to run the top operator after the join. A filter on a table does better as the join's condition.
+fn lifts(inner: &Plan, outer: &Ids) -> bool {
+    !matches!(inner.op, Op::Filter(_)) || !inner.inputs[0].outer_ids().is_disjoint(outer)
+}
+
+/// The plan without the conditions that read `outer`, and those conditions.
+fn pull_up(mut plan: Plan, outer: &Ids, names: &mut Names) -> Option<(Plan, Vec<Expr>)> {
+    if plan.outer_ids().is_disjoint(outer) {
+        return Some((plan, Vec::new()));
+    }
+    let correlated = |condition: &mut Expr| expr::reads(condition, outer);
+    let (mut pulled, sides): (Vec<Expr>, _) = match &mut plan.op {
+        Op::Filter(conditions) => (conditions.extract_if(.., correlated).collect(), 1),
+        Op::Join(join) if join.kind == JoinKind::Inner => (join.on.extract_if(.., correlated).collect(), 2),
+        Op::Join(join) if !join.kind.tracks_right() => (Vec::new(), 1),
+        Op::Compute(_) | Op::Expand { .. } => (Vec::new(), 1),
+        Op::Aggregate(aggregate) if !aggregate.keys.is_empty() => {
+            return group_by_correlation(plan, outer, names);
+        }
+        _ => return None,
+    };
+    for side in 0..sides {
+        let (input, conditions) = pull_up(plan.take_input(side), outer, names)?;
+        plan.inputs[side] = input;
+        pulled.extend(conditions);
+    }
+    plan.outer_ids().is_disjoint(outer).then_some((plan, pulled))
+}
+
+/// Computes an aggregate for every outer row at once, by grouping on what is equated with that row.
+fn group_by_correlation(mut plan: Plan, outer: &Ids, names: &mut Names) -> Option<(Plan, Vec<Expr>)> {
+    let (input, conditions) = pull_up(plan.take_input(0), outer, names)?;
+    let own = input.ids();
+    plan.inputs[0] = input;
+    let Op::Aggregate(Aggregate { keys, .. }) = &mut plan.op else { return None };
+    let mut on = Vec::new();
+    for condition in conditions {
+        if !expr::reads(&condition, &own) {
+            on.push(condition);
+            continue;
+        }
+        let [inside, outside] = expr::equated(&condition, &own, outer)?;
+        let key = names.column("correlation", inside.ty.clone());
+        on.push(expr::compare(Comparison::Eq, key.expr(), outside.clone()));
+        keys.push((key, inside.clone()));
+    }
+    plan.outer_ids().is_disjoint(outer).then_some((plan, on))
+}
+
+/// An aggregate without keys has a row even for no input, in which counts are 0 and all else is NULL.
+fn join_totals(left: Plan, mut grouped: Plan, on: Vec<Expr>, names: &mut Names) -> Plan {
+    let mut counts = Vec::new();
+    if let Op::Aggregate(aggregate) = &mut grouped.op {
+        for (column, _) in aggregate.calls.iter_mut().filter(|(_, call)| call.reduce == Reduce::Count) {
+            let wanted = std::mem::replace(column, names.column("count", Type::Int8));
+            counts.push((wanted, Expr::new(Kind::Coalesce, Type::Int8, vec![column.expr(), expr::int(0)])));
+        }
+    }
+    left.join(JoinKind::Left, grouped, on).compute(counts)
+}

@@ -1,0 +1,279 @@
+//! Decides where each operator runs, and puts an exchange wherever rows must move.
+//!
+//! Scans start spread over the workers, and rows stay there for as long as they can. They come to the
+//! gateway for a final order or limit, a total, or anything that calls the session.
+
+use lg_value::{Expr, Type};
+
+use super::Estimator;
+use crate::plan::{Aggregate, Call, Column, Hot, JoinKind, Names, Op, Plan, Route, expr};
+
+/// Every node builds a broadcast table on one thread, and keeps all of it.
+const MAX_BROADCAST_BYTES: f64 = 48e6;
+/// A hash table's own bytes for each row.
+const TABLE_BYTES: f64 = 24.0;
+/// A shorter series stays at the gateway, and so in order.
+const MIN_SPREAD_SERIES: u64 = 100_000;
+
+/// With no workers, the gateway runs the whole query.
+#[derive(Clone, Copy)]
+pub struct Width {
+    pub workers: usize,
+    pub nodes: usize,
+}
+
+impl Width {
+    pub fn spreads(op: &Op) -> bool {
+        matches!(op, Op::Scan(_) | Op::Series { count: MIN_SPREAD_SERIES.., .. })
+    }
+}
+
+pub fn distribute(plan: Plan, estimator: &Estimator, width: Width, names: &mut Names) -> Plan {
+    Distributor { estimator, width, names }.place(plan).gathered()
+}
+
+struct Distributor<'a> {
+    estimator: &'a Estimator,
+    width: Width,
+    names: &'a mut Names,
+}
+
+struct Placed {
+    plan: Plan,
+    /// The rows are on the workers that each of these lists of keys would send them to.
+    hashed: Vec<Vec<Expr>>,
+}
+
+impl Placed {
+    fn anywhere(plan: Plan) -> Placed {
+        Placed { plan, hashed: Vec::new() }
+    }
+
+    fn gathered(self) -> Plan {
+        if self.plan.spread {
+            Plan { spread: false, ..self.plan.then(Op::Exchange(Route::Gather)) }
+        } else {
+            self.plan
+        }
+    }
+
+    fn sent(self, route: Route) -> Plan {
+        Plan { spread: true, ..self.plan.then(Op::Exchange(route)) }
+    }
+
+    /// Brings rows with equal `keys` together.
+    fn grouped(self, keys: Vec<Expr>) -> Placed {
+        if !self.plan.spread || self.hashed.iter().any(|hashed| hashed.iter().all(|key| keys.contains(key))) {
+            self
+        } else if keys.is_empty() || keys.iter().any(expr::is_volatile) {
+            Placed::anywhere(self.gathered())
+        } else {
+            Placed { hashed: vec![keys.clone()], plan: self.sent(Route::Hash { keys, hot: Hot::None }) }
+        }
+    }
+
+    fn then(self, op: Op, rows: f64) -> Placed {
+        let hashed = match &op {
+            Op::Aggregate(aggregate) => {
+                let output = |key: &Expr| {
+                    aggregate.keys.iter().find(|(_, own)| own == key).map(|(column, _)| column.expr())
+                };
+                self.hashed.iter().filter_map(|keys| keys.iter().map(output).collect()).collect()
+            }
+            _ => self.hashed,
+        };
+        Placed { plan: Plan { rows, ..self.plan.then(op) }, hashed }
+    }
+}
+
+impl Distributor<'_> {
+    fn place(&mut self, mut plan: Plan) -> Placed {
+        if plan.inputs.is_empty() {
+            plan.spread = self.width.workers > 0 && Width::spreads(&plan.op);
+            return Placed::anywhere(plan);
+        }
+        let at_gateway = plan.op.exprs().into_iter().any(expr::needs_gateway) || plan.op.nested().is_some();
+        match plan.op {
+            Op::Join(_) => return self.join(plan, at_gateway),
+            Op::Union { .. } => {
+                let inputs: Vec<_> = plan.inputs.drain(..).map(|input| self.place(input)).collect();
+                plan.spread = !at_gateway && inputs.iter().all(|input| input.plan.spread);
+                plan.inputs = inputs
+                    .into_iter()
+                    .map(|input| if plan.spread { input.plan } else { input.gathered() })
+                    .collect();
+                return Placed::anywhere(plan);
+            }
+            _ => {}
+        }
+        let mut input = self.place(plan.take_input(0));
+        if at_gateway {
+            input = Placed::anywhere(input.gathered());
+        }
+        let Plan { op, rows, .. } = plan;
+        input = match &op {
+            Op::Aggregate(aggregate) => return self.aggregate(input, aggregate.clone(), rows),
+            Op::Window(window) => input.grouped(window.partition.clone()),
+            Op::Sort { .. } | Op::Limit { .. } if input.plan.spread => {
+                Placed::anywhere(self.trimmed(input, &op).gathered())
+            }
+            _ => input,
+        };
+        input.then(op, rows)
+    }
+
+    /// No worker need send more rows than the gateway's sort or limit will keep.
+    fn trimmed(&self, input: Placed, op: &Op) -> Placed {
+        let (kept, local) = match (op, super::rows_read(op)) {
+            (Op::Sort { keep: Some(kept), .. }, _) => (*kept, op.clone()),
+            (_, Some(kept)) if kept <= i64::MAX as usize => {
+                (kept, Op::Limit { offset: expr::int(0), count: expr::int(kept as i64) })
+            }
+            _ => return input,
+        };
+        let rows = input.plan.rows.min(kept as f64 * self.width.workers as f64);
+        input.then(local, rows)
+    }
+
+    /// Reduces rows where they are, and brings together only the results.
+    fn aggregate(&mut self, input: Placed, mut aggregate: Aggregate, rows: f64) -> Placed {
+        if let Some(first) = self.deduplication(&mut aggregate) {
+            let distinct_rows = input.plan.rows;
+            let deduplicated = self.aggregate(input, first, distinct_rows);
+            return self.aggregate(deduplicated, aggregate, rows);
+        }
+        let keys = |aggregate: &Aggregate| aggregate.keys.iter().map(|(_, key)| key.clone()).collect();
+        let Some(calls) = aggregate.calls.iter().map(merging).collect() else {
+            return input.grouped(keys(&aggregate)).then(Op::Aggregate(aggregate), rows);
+        };
+        let last = Aggregate { keys: passed_on(&aggregate.keys), calls, partial: false };
+        let partial_rows = input.plan.rows.min(rows * self.width.workers.max(1) as f64);
+        let partial = input.then(Op::Aggregate(Aggregate { partial: true, ..aggregate }), partial_rows);
+        partial.grouped(keys(&last)).then(Op::Aggregate(last), rows)
+    }
+
+    /// If all `DISTINCT` calls have one argument: an aggregate that groups by that too, after which
+    /// `aggregate`, as changed here, needs no `DISTINCT`.
+    fn deduplication(&mut self, aggregate: &mut Aggregate) -> Option<Aggregate> {
+        let args = aggregate.calls.iter().find(|(_, call)| call.distinct)?.1.args.clone();
+        let [arg] = &args[..] else { return None };
+        let value = self.names.column("distinct", arg.ty.clone());
+        let (mut first, mut second) = (Vec::new(), Vec::new());
+        for entry @ (column, call) in &aggregate.calls {
+            let plain = Call::new(call.reduce, args.clone());
+            if plain.merge().is_some() && *call == (Call { distinct: true, ..plain }) {
+                second.push((column.clone(), Call::new(call.reduce, vec![value.expr()])));
+            } else {
+                second.push(merging(entry)?);
+                first.push(entry.clone());
+            }
+        }
+        let mut keys = std::mem::take(&mut aggregate.keys);
+        (aggregate.keys, aggregate.calls) = (passed_on(&keys), second);
+        keys.push((value, arg.clone()));
+        Some(Aggregate { keys, calls: first, partial: false })
+    }
+
+    fn join(&mut self, plan: Plan, at_gateway: bool) -> Placed {
+        let Plan { op: Op::Join(mut join), mut inputs, rows, .. } = plan else {
+            unreachable!("the caller saw a join")
+        };
+        let mut ids = [inputs[0].ids(), inputs[1].ids()];
+        let is_keyed = join.on.iter().any(|condition| expr::equated(condition, &ids[0], &ids[1]).is_some());
+        let mut bytes = [0, 1].map(|side| self.estimator.bytes(&inputs[side]));
+        let table = |side: usize| bytes[side] + inputs[side].rows * TABLE_BYTES;
+        // The smaller side is built. Tracking its matches rules out a broadcast, which a keyless join needs.
+        if let Some(swapped) = join.kind.swapped()
+            && if is_keyed || swapped.tracks_right() == join.kind.tracks_right() {
+                table(0) < table(1)
+            } else {
+                join.kind.tracks_right()
+            }
+        {
+            join.kind = swapped;
+            inputs.reverse();
+            ids.reverse();
+            bytes.reverse();
+        }
+        join.on.retain(|condition| {
+            let key = expr::equated(condition, &ids[0], &ids[1]);
+            join.keys.extend(key.map(held_alike));
+            key.is_none()
+        });
+
+        let (right, left) = (self.place(inputs.remove(1)), self.place(inputs.remove(0)));
+        // Keys in the order in which a side is hashed already spare that side a shuffle.
+        for (side, input) in [(1, &right), (0, &left)] {
+            for hashed in &input.hashed {
+                let find = |key: &Expr| join.keys.iter().find(|pair| pair[side] == *key).cloned();
+                let ordered: Option<Vec<_>> = hashed.iter().map(find).collect();
+                if let Some(ordered) =
+                    ordered.filter(|ordered| join.keys.iter().all(|pair| ordered.contains(pair)))
+                {
+                    join.keys = ordered;
+                }
+            }
+        }
+        let keys = [0, 1].map(|side| join.keys.iter().map(|pair| pair[side].clone()).collect::<Vec<_>>());
+        let in_place = [left.hashed.contains(&keys[0]), right.hashed.contains(&keys[1])];
+        let shuffled: f64 = (0..2).filter(|&side| !in_place[side]).map(|side| bytes[side]).sum();
+        let small = bytes[1] < MAX_BROADCAST_BYTES && bytes[1] * self.width.nodes as f64 <= shuffled;
+        join.broadcast = !at_gateway && left.plan.spread && !join.kind.tracks_right() && (small || !is_keyed);
+
+        let (inputs, hashed) = if join.broadcast {
+            (vec![left.plan, right.sent(Route::Broadcast)], left.hashed)
+        } else if at_gateway || !is_keyed || !(left.plan.spread || right.plan.spread) {
+            (vec![left.gathered(), right.gathered()], Vec::new())
+        } else {
+            let hot = match &keys[0][..] {
+                [key] if !join.kind.tracks_right() && !in_place[0] => self.estimator.hot_keys(key),
+                _ => Vec::new(),
+            };
+            shuffle([left, right], keys, hot, &join.kind)
+        };
+        Placed { plan: Plan { rows, ..Plan::new(Op::Join(join), inputs) }, hashed }
+    }
+}
+
+/// A join's inputs hashed by its keys, and how its result is then hashed.
+fn shuffle(
+    sides: [Placed; 2],
+    keys: [Vec<Expr>; 2],
+    hot: Vec<u64>,
+    kind: &JoinKind,
+) -> (Vec<Plan>, Vec<Vec<Expr>>) {
+    let even = hot.is_empty();
+    let hot = if even { [Hot::None, Hot::None] } else { [Hot::Stay(hot.clone()), Hot::Copy(hot)] };
+    let (mut inputs, mut hashed) = (Vec::new(), Vec::new());
+    for (side, ((input, keys), hot)) in sides.into_iter().zip(keys).zip(hot).enumerate() {
+        if even && kind.shows()[side] && !kind.keeps()[1 - side] {
+            hashed.push(keys.clone());
+        }
+        inputs.push(if even && input.hashed.contains(&keys) {
+            input.plan
+        } else {
+            input.sent(Route::Hash { keys, hot })
+        });
+    }
+    (inputs, hashed)
+}
+
+/// The call that combines a call's partial results, which arrive in its own column.
+fn merging((column, call): &(Column, Call)) -> Option<(Column, Call)> {
+    Some((column.clone(), Call::new(call.merge()?, vec![column.expr()])))
+}
+
+fn passed_on(keys: &[(Column, Expr)]) -> Vec<(Column, Expr)> {
+    keys.iter().map(|(column, _)| (column.clone(), column.expr())).collect()
+}
+
+/// Integers of any width hash alike. Other keys need one Arrow type.
+fn held_alike([a, b]: [&Expr; 2]) -> [Expr; 2] {
+    let common = match a.ty {
+        _ if lg_columns::data_type(&a.ty) == lg_columns::data_type(&b.ty) => None,
+        Type::Numeric(_) => Some(Type::Numeric(None)),
+        Type::Float4 | Type::Float8 => Some(Type::Float8),
+        _ => None,
+    };
+    [a, b].map(|key| common.as_ref().map_or_else(|| key.clone(), |ty| expr::cast(key.clone(), ty)))
+}

@@ -1,0 +1,215 @@
+//! How many rows each operator will produce.
+//!
+//! A scan's filter is run on a sample of its table, so correlated and unusual conditions are judged as
+//! well as any. Above the scans, the usual assumptions apply: keys are uniform and independent.
+
+use std::sync::Arc;
+
+use lg_catalog::Table;
+use lg_types::{HashMap, Result};
+use lg_value::{Comparison, Expr, Kind};
+
+use super::ranges;
+use crate::batch::Batch;
+use crate::eval::Evaluator;
+use crate::hash::Keys;
+use crate::plan::{Column, Id, Ids, JoinKind, Op, Plan, Scan, expr};
+
+/// One worker of 64 should have 1.6% of the rows, so a key with this share triples its work.
+const HOT_SHARE: f64 = 0.03;
+
+/// What is known about the key ranges that a scan reads.
+pub struct ScanFacts {
+    pub table: Arc<Table>,
+    pub rows: f64,
+    /// Rows from all over those ranges, with the scan's columns.
+    pub sample: Option<Batch>,
+}
+
+/// A stored column before any filter.
+#[derive(Clone)]
+struct Domain {
+    slot: usize,
+    rows: f64,
+    distinct: f64,
+    /// It is the whole primary key.
+    unique: bool,
+    bytes: Option<f64>,
+    hot: Vec<u64>,
+}
+
+pub struct Estimator {
+    /// By the scans' slots.
+    scans: Vec<ScanFacts>,
+    eval: Evaluator,
+    domains: HashMap<Id, Domain>,
+}
+
+impl Estimator {
+    pub fn new(scans: Vec<ScanFacts>, eval: Evaluator) -> Estimator {
+        Estimator { scans, eval, domains: HashMap::default() }
+    }
+
+    /// Sets the estimate of a node whose inputs have theirs.
+    pub fn estimate(&mut self, plan: &mut Plan) {
+        let input = plan.inputs.first().map_or(1.0, |input| input.rows);
+        let rows = match &plan.op {
+            Op::Scan(scan) => self.scan(scan),
+            Op::Held(held) => {
+                held.batches.iter().flat_map(|all| all.iter()).map(|batch| batch.rows as f64).sum()
+            }
+            Op::Values { rows, .. } => rows.len() as f64,
+            Op::Series { count, .. } => *count as f64,
+            Op::Filter(conditions) => input * guess(conditions),
+            Op::Expand { .. } | Op::Recursive(_) => input * 10.0,
+            Op::Union { .. } => plan.inputs.iter().map(|input| input.rows).sum(),
+            Op::Limit { .. } => super::rows_read(&plan.op).map_or(input, |rows| input.min(rows as f64)),
+            Op::Aggregate(aggregate) => {
+                for (column, key) in &aggregate.keys {
+                    let domain = self.domain(key).cloned();
+                    self.domains
+                        .extend(domain.map(|domain| (column.id, Domain { hot: Vec::new(), ..domain })));
+                }
+                aggregate.keys.iter().map(|(_, key)| self.distinct(key, input)).product::<f64>().min(input)
+            }
+            Op::Join(join) => {
+                let (left, right) = (&plan.inputs[0], &plan.inputs[1]);
+                let pairs = self.pairs([left.rows, right.rows], [&left.ids(), &right.ids()], &join.on);
+                match join.kind {
+                    JoinKind::Inner => pairs,
+                    JoinKind::Left => pairs.max(input),
+                    JoinKind::Right => pairs.max(right.rows),
+                    JoinKind::Full => pairs.max(input + right.rows),
+                    JoinKind::Semi => pairs.min(input),
+                    _ => input,
+                }
+            }
+            _ => input,
+        };
+        plan.rows = rows.clamp(1.0, 1e18);
+    }
+
+    /// The size of an inner join.
+    pub fn pairs<'e>(&self, rows: [f64; 2], ids: [&Ids; 2], on: impl IntoIterator<Item = &'e Expr>) -> f64 {
+        let (mut keys, mut pairs) = (Vec::new(), rows[0] * rows[1]);
+        for condition in on {
+            match expr::equated(condition, ids[0], ids[1]) {
+                Some(key) => keys.push(key),
+                None => pairs *= guess(std::slice::from_ref(condition)),
+            }
+        }
+        pairs / self.combinations(rows, &keys)
+    }
+
+    /// How many values a join's keys range over.
+    pub fn combinations(&self, rows: [f64; 2], keys: &[[&Expr; 2]]) -> f64 {
+        // Several keys between the same two tables are parts of one, which has no more values than rows.
+        let mut between: HashMap<_, (f64, f64)> = HashMap::default();
+        for (index, key) in keys.iter().enumerate() {
+            let domains = key.map(|side| self.domain(side));
+            let referenced =
+                domains.iter().flatten().filter(|domain| domain.unique).map(|domain| domain.rows);
+            let values = match referenced.reduce(f64::max) {
+                Some(referenced) => referenced,
+                None => self.distinct(key[0], rows[0]).max(self.distinct(key[1], rows[1])),
+            };
+            let (tables, most) = match domains {
+                [Some(a), Some(b)] => (Ok([a.slot, b.slot]), a.rows.min(b.rows)),
+                _ => (Err(index), values),
+            };
+            let (product, cap) = between.entry(tables).or_insert((1.0, most));
+            (*product, *cap) = (*product * values, cap.max(values));
+        }
+        between.values().map(|(product, cap)| product.min(*cap)).product::<f64>().max(1.0)
+    }
+
+    /// The size of all of a pruned plan's output.
+    pub fn bytes(&self, plan: &Plan) -> f64 {
+        let width = |column: &Column| {
+            let sampled = self.domains.get(&column.id).and_then(|domain| domain.bytes);
+            sampled
+                .unwrap_or_else(|| lg_columns::data_type(&column.ty).primitive_width().unwrap_or(32) as f64)
+        };
+        plan.rows * plan.output.iter().map(width).sum::<f64>().max(1.0)
+    }
+
+    /// The hashes of a key's most common values.
+    pub fn hot_keys(&self, key: &Expr) -> Vec<u64> {
+        self.domain(key).map(|domain| domain.hot.clone()).unwrap_or_default()
+    }
+
+    fn domain(&self, expr: &Expr) -> Option<&Domain> {
+        self.domains.get(&expr::as_column(expr)?)
+    }
+
+    fn distinct(&self, expr: &Expr, rows: f64) -> f64 {
+        let of_column = |id| self.domains.get(&id).map_or(rows, |domain| domain.distinct);
+        expr::ids([expr]).into_iter().map(of_column).product::<f64>().min(rows)
+    }
+
+    fn scan(&mut self, scan: &Scan) -> f64 {
+        let ScanFacts { table, rows, sample } = &self.scans[scan.slot];
+        let sample = sample.as_ref().filter(|sample| sample.rows > 0);
+        for (index, (column, position)) in scan.columns.iter().enumerate() {
+            let unique = table.key == [*position];
+            let mut domain = Domain {
+                slot: scan.slot,
+                rows: *rows,
+                distinct: *rows,
+                unique,
+                bytes: None,
+                hot: Vec::new(),
+            };
+            if let Some(sample) = sample {
+                // A sample only guides the plan, so one that cannot be read is passed over.
+                let _ = domain.learn(column, &sample.select(&[index]));
+            }
+            self.domains.insert(column.id, domain);
+        }
+        let columns: Vec<_> = scan.columns.iter().map(|(column, _)| column.clone()).collect();
+        let passing = sample.and_then(|sample| {
+            let filter = expr::all_positioned(&scan.filter, &columns).ok()?;
+            Some(
+                (self.eval.filter(&filter, sample, &[]).ok()?.rows as f64 + 0.5) / (sample.rows as f64 + 0.5),
+            )
+        });
+        rows * passing.unwrap_or_else(|| guess(&scan.filter))
+    }
+}
+
+impl Domain {
+    fn learn(&mut self, column: &Column, sample: &Batch) -> Result<()> {
+        let size = sample.rows as f64;
+        self.bytes = Some(sample.bytes() as f64 / size);
+        let mut counts: HashMap<u64, f64> = HashMap::default();
+        for hash in Keys::new([&column.ty], sample)?.hashes() {
+            *counts.entry(hash).or_default() += 1.0;
+        }
+        self.hot = counts
+            .iter()
+            .filter(|&(_, &count)| count > (size * HOT_SHARE).max(10.0))
+            .map(|(&hash, _)| hash)
+            .collect();
+        // Haas and Stokes: values that were seen once stand for those that were not seen.
+        let once = counts.values().filter(|&&count| count == 1.0).count() as f64;
+        self.distinct = size * counts.len() as f64 / (size - once + once * size / self.rows.max(size));
+        if ranges::has_bounds(&column.ty) {
+            let values = lg_columns::to_values(&column.ty, &sample.columns[0])?;
+            let numbers = || values.iter().filter_map(ranges::as_integer);
+            if let Some((min, max)) = numbers().min().zip(numbers().max()) {
+                self.distinct = self.distinct.min(max as f64 - min as f64 + 1.0);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The share of rows that pass, when there is nothing to go by.
+fn guess(conditions: &[Expr]) -> f64 {
+    let share = |condition: &Expr| match condition.kind {
+        Kind::Compare(Comparison::Eq) | Kind::Quantified { any: true, .. } | Kind::IsNull => 0.1,
+        Kind::Compare(Comparison::Ne) | Kind::Not => 0.9,
+        _ => 0.3,
+    };
+    conditions.iter().map(share).product()
+}

@@ -1,0 +1,114 @@
+//! From a bound plan to one that is ready to run, in two steps.
+//!
+//! [`simplify`] needs only the parameters, and finds which keys the query reads. Once those are located
+//! and sampled, [`arrange`] orders the joins and cuts the plan into fragments.
+
+mod decorrelate;
+mod distribute;
+mod estimate;
+mod join_order;
+mod predicate;
+mod prune;
+mod pushdown;
+pub mod ranges;
+mod sieve;
+
+use std::sync::Arc;
+
+use lg_catalog::Table;
+use lg_value::{Expr, Kind, Value};
+
+pub use distribute::Width;
+pub use estimate::{Estimator, ScanFacts};
+
+use crate::eval::Evaluator;
+use crate::plan::{Names, Op, Plan, Rooted, SetCall, expr};
+
+pub fn simplify(
+    root: Rooted,
+    params: &[Value],
+    tables: &[Arc<Table>],
+    names: &mut Names,
+    eval: &Evaluator,
+) -> Rooted {
+    let Rooted { mut plan, columns } = root;
+    plan.each_expr(&mut |expr| expr.rewrite(&mut |expr| fold(expr, params, eval)));
+    plan = pushdown::push(decorrelate::decorrelate(plan, names), Vec::new());
+    plan.each_node(&mut |node| {
+        if let Op::Scan(scan) = &mut node.op {
+            scan.ranges = ranges::key_ranges(scan, &tables[scan.table]);
+        }
+        limit_early(node);
+        keep_first_rows(node);
+        know_series(node);
+    });
+    prune::prune(&mut plan, &columns);
+    Rooted { plan, columns }
+}
+
+pub fn arrange(root: Rooted, estimator: &mut Estimator, width: Width, names: &mut Names) -> Rooted {
+    let mut plan = join_order::order(root.plan, estimator);
+    prune::prune(&mut plan, &root.columns);
+    plan = distribute::distribute(plan, estimator, width, names);
+    prune::prune(&mut plan, &root.columns);
+    sieve::add_sieves(&mut plan, estimator, width);
+    let mut numbers = 0..;
+    plan.each_node(&mut |node| node.number = numbers.next().unwrap_or_default());
+    Rooted { plan, columns: root.columns }
+}
+
+/// Computes an expression whose arguments are constant. One that fails is left to fail if it is reached.
+fn fold(expr: &mut Expr, params: &[Value], eval: &Evaluator) {
+    let value = match expr.kind {
+        Kind::Param(index) => params.get(index).cloned(),
+        Kind::Const(_) | Kind::Column(_) => None,
+        Kind::Call(function) if function.is_volatile() => None,
+        Kind::External(id) if !eval.is_stable(id) => None,
+        _ if expr.args.iter().all(|arg| expr::as_constant(arg).is_some()) => eval.value(expr, &[]).ok(),
+        _ => None,
+    };
+    if let Some(value) = value {
+        *expr = Expr::constant(value, expr.ty.clone());
+    }
+}
+
+/// How many rows a `Limit` reads, if that is known.
+fn rows_read(op: &Op) -> Option<usize> {
+    let Op::Limit { offset, count } = op else { return None };
+    let number = |expr| usize::try_from(expr::as_constant(expr)?.as_int()?).ok();
+    number(offset)?.checked_add(number(count)?)
+}
+
+/// Rows past a short limit are not computed, so they cause no errors and no effects.
+fn limit_early(node: &mut Plan) {
+    if rows_read(&node.op).is_some_and(|rows| rows <= crate::batch::BATCH_ROWS)
+        && matches!(node.inputs[0].op, Op::Compute(_))
+    {
+        let mut compute = node.take_input(0);
+        *node = compute.take_input(0).then(node.op.clone()).then(compute.op);
+    }
+}
+
+/// A sort under a limit need only keep the rows that will be read. It holds those in memory.
+fn keep_first_rows(node: &mut Plan) {
+    const MAX_KEPT: usize = 100_000;
+    if let Some(rows) = rows_read(&node.op).filter(|rows| (1..=MAX_KEPT).contains(rows))
+        && let Op::Sort { keep, .. } = &mut node.inputs[0].op
+    {
+        *keep = Some(rows);
+    }
+}
+
+fn know_series(node: &mut Plan) {
+    let Op::Expand { calls, ordinal: None } = &node.op else { return };
+    let [(column, SetCall::Series(args))] = &calls[..] else { return };
+    let [Some(start), Some(stop), Some(step)] = args.each_ref().map(|arg| expr::as_constant(arg)?.as_int())
+    else {
+        return;
+    };
+    if step != 0 && node.inputs[0].is_unit() {
+        let distance = (i128::from(stop) - i128::from(start)) * i128::from(step.signum());
+        let count = (distance.div_euclid(i128::from(step).abs()) + 1).clamp(0, u64::MAX.into()) as u64;
+        *node = Plan::new(Op::Series { column: column.clone(), start, step, count }, Vec::new());
+    }
+}

@@ -1,0 +1,96 @@
+//! What can be learned from a condition.
+
+use lg_value::{Expr, Kind, Value};
+
+use crate::plan::{Ids, expr};
+
+/// Conditions that together pass the same rows, and are as small as can be.
+pub fn split(conditions: Vec<Expr>) -> Vec<Expr> {
+    let mut parts = Vec::new();
+    conditions.into_iter().for_each(|condition| split_into(condition, &mut parts));
+    parts
+}
+
+fn split_into(mut condition: Expr, parts: &mut Vec<Expr>) {
+    match (&condition.kind, condition.args.first().map(|arg| &arg.kind)) {
+        (Kind::Const(Value::Bool(true)), _) => {}
+        (Kind::And, _) => condition.args.into_iter().for_each(|arg| split_into(arg, parts)),
+        (Kind::Not, Some(Kind::Not)) => split_into(condition.args.remove(0).args.remove(0), parts),
+        (Kind::Not, Some(Kind::Or)) => {
+            condition.args.remove(0).args.into_iter().for_each(|arg| split_into(expr::not(arg), parts))
+        }
+        (Kind::Or, _) if !expr::is_volatile(&condition) => {
+            // (a AND b) OR (a AND c) is a AND (b OR c), and `a` may be a join key.
+            let mut branches = branches(&condition);
+            let mut common = branches[0].clone();
+            common.retain(|part| branches.iter().all(|branch| branch.contains(part)));
+            branches.iter_mut().for_each(|branch| branch.retain(|part| !common.contains(part)));
+            if branches.iter().all(|branch| !branch.is_empty()) {
+                common.push(expr::any(branches.into_iter().map(expr::all).collect()));
+            }
+            common.into_iter().for_each(|part| add(part, parts));
+        }
+        _ => add(condition, parts),
+    }
+}
+
+pub fn add(condition: Expr, parts: &mut Vec<Expr>) {
+    if !parts.contains(&condition) || expr::is_volatile(&condition) {
+        parts.push(condition);
+    }
+}
+
+/// The conjuncts of each alternative.
+fn branches(condition: &Expr) -> Vec<Vec<Expr>> {
+    match condition.kind {
+        Kind::Or => condition.args.iter().flat_map(branches).collect(),
+        _ => vec![condition.conjuncts().into_iter().cloned().collect()],
+    }
+}
+
+/// What alternatives over both sides of a join demand of the side that has the columns `own`.
+pub fn weakened(condition: &Expr, own: &Ids) -> Option<Expr> {
+    let narrow = |mut branch: Vec<Expr>| {
+        branch.retain(|part| expr::reads(part, own) && expr::ids([part]).is_subset(own));
+        (!branch.is_empty()).then(|| expr::all(branch))
+    };
+    let alternatives =
+        (condition.kind == Kind::Or && !expr::is_volatile(condition)).then(|| branches(condition))?;
+    alternatives.into_iter().map(narrow).collect::<Option<_>>().map(expr::any)
+}
+
+/// Tests against constants that follow for `to`'s columns from such tests of columns that they equal.
+pub fn carried_over(conditions: &[Expr], equalities: &[Expr], from: &Ids, to: &Ids) -> Vec<Expr> {
+    let pairs = equalities.iter().filter_map(|condition| expr::equated(condition, from, to));
+    let mut implied = Vec::new();
+    for [source, target] in pairs.filter(|pair| pair.iter().all(|side| expr::as_column(side).is_some())) {
+        let tested =
+            |test| expr::column_test(test).map(|test| test.0).or(expr::column_list(test).map(|list| list.0));
+        for condition in conditions.iter().filter(|&condition| tested(condition) == expr::as_column(source)) {
+            let mut copy = condition.clone();
+            expr::substitute(&mut copy, |_| Some(target.clone()));
+            implied.push(copy);
+        }
+    }
+    implied
+}
+
+/// The condition cannot pass a row in which all these columns are NULL.
+pub fn rejects_nulls(condition: &Expr, ids: &Ids) -> bool {
+    match &condition.kind {
+        Kind::And => condition.args.iter().any(|arg| rejects_nulls(arg, ids)),
+        Kind::Or => condition.args.iter().all(|arg| rejects_nulls(arg, ids)),
+        Kind::Quantified { any: true, .. } => is_null_with(&condition.args[0], ids),
+        Kind::Not if condition.args[0].kind == Kind::IsNull => is_null_with(&condition.args[0].args[0], ids),
+        _ => is_null_with(condition, ids),
+    }
+}
+
+fn is_null_with(expr: &Expr, ids: &Ids) -> bool {
+    let strict = match &expr.kind {
+        Kind::Column(id) => return ids.contains(id),
+        Kind::Call(function) => function.is_strict(),
+        other => matches!(other, Kind::Cast(_) | Kind::Arithmetic(_) | Kind::Compare(_) | Kind::Not),
+    };
+    strict && expr.args.iter().any(|arg| is_null_with(arg, ids))
+}

@@ -1,0 +1,105 @@
+//! What a scan can skip: keys outside its filter's ranges, and files outside its columns' bounds.
+
+use lg_catalog::Table;
+use lg_rows::ColumnBounds;
+use lg_types::KeyRange;
+use lg_value::{Comparison, Type, Value, key};
+
+use crate::plan::{Id, Scan, expr};
+
+/// Each range is planned on its own, so a longer `IN` list is read as one range.
+const MAX_RANGES: usize = 32;
+
+/// Follows the primary key while its columns are fixed, then bounds the next one.
+pub fn key_ranges(scan: &Scan, table: &Table) -> Vec<KeyRange> {
+    let mut prefixes: Vec<Vec<&Value>> = vec![Vec::new()];
+    let mut limits = Vec::new();
+    for position in &table.key {
+        let Some((column, _)) = scan.columns.iter().find(|(_, own)| own == position) else { break };
+        let Some(values) =
+            choices(scan, column.id).filter(|values| values.len() * prefixes.len() <= MAX_RANGES)
+        else {
+            limits = tests(scan, column.id);
+            break;
+        };
+        prefixes = prefixes
+            .iter()
+            .flat_map(|prefix| values.iter().map(|&value| [&prefix[..], &[value]].concat()))
+            .collect();
+    }
+    let range = |prefix: &Vec<&Value>| {
+        let whole = KeyRange::with_prefix(key::encode(prefix.iter().copied()));
+        limits.iter().try_fold(whole, |range, (op, value)| range.intersect(&passing(prefix, *op, value)?))
+    };
+    let mut ranges: Vec<_> = prefixes.iter().filter_map(range).collect();
+    ranges.sort_by(|a, b| a.start.cmp(&b.start));
+    ranges.dedup();
+    ranges
+}
+
+/// The keys that start with `prefix` and whose next column passes a test. It may include others.
+pub fn passing(prefix: &[&Value], op: Comparison, value: &Value) -> Option<KeyRange> {
+    let equal = KeyRange::with_prefix(key::encode(prefix.iter().copied().chain([value])));
+    Some(match op {
+        _ if value.is_null() => return None,
+        Comparison::Eq => equal,
+        Comparison::Ne => KeyRange::default(),
+        Comparison::Lt => KeyRange { end: Some(equal.start), ..KeyRange::default() },
+        Comparison::Le => KeyRange { end: equal.end, ..KeyRange::default() },
+        Comparison::Gt => KeyRange { start: equal.end?, end: None },
+        Comparison::Ge => KeyRange { end: None, ..equal },
+    })
+}
+
+/// The filter's comparisons of a column with constants. A list counts as its least and greatest item.
+fn tests(scan: &Scan, id: Id) -> Vec<(Comparison, &Value)> {
+    let direct = scan.filter.iter().filter_map(expr::column_test).filter(|test| test.0 == id);
+    let mut tests: Vec<_> = direct.map(|(_, op, value)| (op, value)).collect();
+    if let Some(values) = choices(scan, id) {
+        tests.extend(values.iter().min_by(|a, b| a.compare(b)).map(|&least| (Comparison::Ge, least)));
+        tests.extend(values.iter().max_by(|a, b| a.compare(b)).map(|&greatest| (Comparison::Le, greatest)));
+    }
+    tests
+}
+
+/// The only values that the filter allows a column, if it lists them.
+fn choices(scan: &Scan, id: Id) -> Option<Vec<&Value>> {
+    let lists = scan.filter.iter().filter_map(|condition| match expr::column_test(condition) {
+        Some((column, Comparison::Eq, value)) => Some((column, std::slice::from_ref(value))),
+        _ => expr::column_list(condition),
+    });
+    let (_, shortest) = lists.filter(|(column, _)| *column == id).min_by_key(|(_, values)| values.len())?;
+    Some(shortest.iter().filter(|value| !value.is_null()).collect())
+}
+
+pub fn column_bounds(scan: &Scan) -> Vec<ColumnBounds> {
+    let mut all = Vec::new();
+    for (column, position) in scan.columns.iter().filter(|(column, _)| has_bounds(&column.ty)) {
+        let (mut min, mut max) = (i64::MIN, i64::MAX);
+        for (op, value) in tests(scan, column.id) {
+            match (op, as_integer(value)) {
+                (Comparison::Gt | Comparison::Ge, Some(least)) => min = min.max(least),
+                (Comparison::Lt | Comparison::Le, Some(greatest)) => max = max.min(greatest),
+                _ => {}
+            }
+        }
+        all.extend(((min, max) != (i64::MIN, i64::MAX)).then_some(ColumnBounds {
+            column: *position,
+            min,
+            max,
+        }));
+    }
+    all
+}
+
+pub fn has_bounds(ty: &Type) -> bool {
+    ty.is_integer() || matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz)
+}
+
+pub fn as_integer(value: &Value) -> Option<i64> {
+    match *value {
+        Value::Int(n) | Value::Timestamp(n) => Some(n),
+        Value::Date(days) => Some(days.into()),
+        _ => None,
+    }
+}

@@ -1,0 +1,150 @@
+//! Small tools for building and inspecting expressions over numbered columns.
+
+use lg_types::{Error, Result};
+use lg_value::{Coercion, Comparison, Expr, Kind, Type, Value};
+
+use super::{Column, Id, Ids};
+
+/// The one `Kind::External` that is ours. Given a scalar subquery's row count and value, it is that
+/// value, or an error if there were several rows.
+pub const ONLY_ROW: usize = usize::MAX;
+
+pub fn int(n: i64) -> Expr {
+    Expr::constant(n, Type::Int8)
+}
+
+pub fn null(ty: Type) -> Expr {
+    Expr::constant(Value::Null, ty)
+}
+
+pub fn test(kind: Kind, args: Vec<Expr>) -> Expr {
+    Expr::new(kind, Type::Bool, args)
+}
+
+pub fn not(expr: Expr) -> Expr {
+    test(Kind::Not, vec![expr])
+}
+
+pub fn is_null(expr: Expr) -> Expr {
+    test(Kind::IsNull, vec![expr])
+}
+
+/// The operands must be held alike.
+pub fn compare(op: Comparison, left: Expr, right: Expr) -> Expr {
+    test(Kind::Compare(op), vec![left, right])
+}
+
+pub fn all(conditions: Vec<Expr>) -> Expr {
+    connect(Kind::And, conditions)
+}
+
+pub fn any(conditions: Vec<Expr>) -> Expr {
+    connect(Kind::Or, conditions)
+}
+
+fn connect(kind: Kind, mut conditions: Vec<Expr>) -> Expr {
+    match conditions.len() {
+        0 => Expr::constant(kind == Kind::And, Type::Bool),
+        1 => conditions.remove(0),
+        _ => test(kind, conditions),
+    }
+}
+
+pub fn cast(expr: Expr, to: &Type) -> Expr {
+    if expr.ty == *to { expr } else { Expr::new(Kind::Cast(Coercion::Explicit), to.clone(), vec![expr]) }
+}
+
+pub fn as_column(expr: &Expr) -> Option<Id> {
+    if let Kind::Column(id) = expr.kind { Some(id) } else { None }
+}
+
+pub fn as_constant(expr: &Expr) -> Option<&Value> {
+    if let Kind::Const(value) = &expr.kind { Some(value) } else { None }
+}
+
+/// The columns that these expressions read.
+pub fn ids<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Ids {
+    let mut ids = Ids::default();
+    for expr in exprs {
+        expr.any(&mut |expr| {
+            ids.extend(as_column(expr));
+            false
+        });
+    }
+    ids
+}
+
+pub fn reads(expr: &Expr, ids: &Ids) -> bool {
+    expr.any(&mut |expr| as_column(expr).is_some_and(|id| ids.contains(&id)))
+}
+
+/// It calls the session, so only the gateway can compute it.
+pub fn needs_gateway(expr: &Expr) -> bool {
+    expr.any(&mut |expr| matches!(expr.kind, Kind::External(id) if id != ONLY_ROW))
+}
+
+/// Computing it twice may give two answers, or have two effects.
+pub fn is_volatile(expr: &Expr) -> bool {
+    needs_gateway(expr) || expr.any(&mut |expr| matches!(expr.kind, Kind::Call(call) if call.is_volatile()))
+}
+
+/// Replaces the columns for which `replacement` has an expression.
+pub fn substitute(expr: &mut Expr, replacement: impl Fn(Id) -> Option<Expr>) {
+    expr.rewrite(&mut |expr| {
+        if let Some(new) = as_column(expr).and_then(&replacement) {
+            *expr = new;
+        }
+    });
+}
+
+/// Replaces the columns that `definitions` computes by their expressions.
+pub fn inline(expr: &mut Expr, definitions: &[(Column, Expr)]) {
+    substitute(expr, |id| {
+        definitions.iter().find(|(column, _)| column.id == id).map(|(_, expr)| expr.clone())
+    });
+}
+
+/// If this is `a = b`, where one reads only `left` of the two sets and the other only `right`: those two.
+pub fn equated<'a>(condition: &'a Expr, left: &Ids, right: &Ids) -> Option<[&'a Expr; 2]> {
+    let (Kind::Compare(Comparison::Eq), [a, b]) = (&condition.kind, &condition.args[..]) else { return None };
+    let only = |expr, own, other| reads(expr, own) && !reads(expr, other) && !is_volatile(expr);
+    [[a, b], [b, a]].into_iter().find(|[a, b]| only(a, left, right) && only(b, right, left))
+}
+
+/// If this compares a column with a constant: the three parts, with the column on the left.
+pub fn column_test(condition: &Expr) -> Option<(Id, Comparison, &Value)> {
+    let (&Kind::Compare(op), [a, b]) = (&condition.kind, &condition.args[..]) else { return None };
+    [(a, op, b), (b, op.flip(), a)]
+        .into_iter()
+        .find_map(|(a, op, b)| Some((as_column(a)?, op, as_constant(b)?)))
+}
+
+/// If this is `column IN (constants)`: the column and the constants.
+pub fn column_list(condition: &Expr) -> Option<(Id, &[Value])> {
+    let (Kind::Quantified { op: Comparison::Eq, any: true }, [a, b]) = (&condition.kind, &condition.args[..])
+    else {
+        return None;
+    };
+    Some((as_column(a)?, as_constant(b)?.as_array()?))
+}
+
+pub fn position(id: Id, columns: &[Column]) -> Result<usize> {
+    let found = columns.iter().position(|column| column.id == id);
+    found.ok_or_else(|| Error::internal(format!("the plan has lost column {id}")))
+}
+
+/// A copy that names columns by their positions in `columns`, ready to evaluate.
+pub fn positioned(expr: &Expr, columns: &[Column]) -> Result<Expr> {
+    let kind = match expr.kind {
+        Kind::Column(id) => Kind::Column(position(id, columns)?),
+        ref other => other.clone(),
+    };
+    Ok(Expr::new(kind, expr.ty.clone(), all_positioned(&expr.args, columns)?))
+}
+
+pub fn all_positioned<'a>(
+    exprs: impl IntoIterator<Item = &'a Expr>,
+    columns: &[Column],
+) -> Result<Vec<Expr>> {
+    exprs.into_iter().map(|expr| positioned(expr, columns)).collect()
+}

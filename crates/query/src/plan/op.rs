@@ -1,0 +1,387 @@
+//! The operators, as data.
+
+use std::sync::Arc;
+
+use lg_types::KeyRange;
+use lg_value::Expr;
+use serde::{Deserialize, Serialize};
+
+use super::{Column, Plan};
+use crate::batch::Batch;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Op {
+    Scan(Scan),
+    Held(Held),
+    Values {
+        columns: Vec<Column>,
+        rows: Vec<Vec<Expr>>,
+    },
+    /// A `generate_series` of integers whose bounds are known, so workers can share it out.
+    Series {
+        column: Column,
+        start: i64,
+        step: i64,
+        count: u64,
+    },
+    Filter(Vec<Expr>),
+    /// Adds columns.
+    Compute(Vec<(Column, Expr)>),
+    /// Repeats each row for the items of set-returning functions, which advance in step.
+    Expand {
+        calls: Vec<(Column, SetCall)>,
+        ordinal: Option<Column>,
+    },
+    Join(Join),
+    /// Runs `inner` as a query of its own for each row, whose columns it may read.
+    Apply {
+        kind: JoinKind,
+        inner: Box<Plan>,
+    },
+    Aggregate(Aggregate),
+    Window(Window),
+    Sort {
+        keys: Vec<SortKey>,
+        /// Only this many of the first rows will be read.
+        keep: Option<usize>,
+    },
+    /// A NULL `count` sets no limit.
+    Limit {
+        offset: Expr,
+        count: Expr,
+    },
+    /// `sources` has, for each input, the expression of each column.
+    Union {
+        columns: Vec<Column>,
+        sources: Vec<Vec<Expr>>,
+    },
+    Recursive(Recursive),
+    /// Moves rows between nodes. The operators from one exchange down to the next are a fragment.
+    Exchange(Route),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scan {
+    /// Among the statement's tables.
+    pub table: usize,
+    /// With their positions in the table.
+    pub columns: Vec<(Column, usize)>,
+    pub filter: Vec<Expr>,
+    /// Sorted and disjoint. They hold every key that can pass the filter.
+    pub ranges: Vec<KeyRange>,
+    /// Among the scans whose parts this run has located.
+    pub slot: usize,
+    /// The joins above whose build keys a row must be among, each with the row's side of those keys.
+    pub sieves: Vec<(usize, Vec<Expr>)>,
+}
+
+/// Rows that the gateway holds in memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub source: Source,
+    /// With their positions in `batches`.
+    pub columns: Vec<(Column, usize)>,
+    #[serde(skip)]
+    pub batches: Option<Arc<Vec<Batch>>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Source {
+    System {
+        schema: String,
+        name: String,
+    },
+    /// A `WITH` query that must be run only once, by its place among the statement's.
+    Shared(usize),
+    /// The rows from the last round of the [`Recursive`] with this `table`.
+    Working(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SetCall {
+    /// From a start to a stop by a step.
+    Series([Expr; 3]),
+    Unnest(Expr),
+}
+
+/// The right input is built into a table, and the left probes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub kind: JoinKind,
+    /// Conditions besides `keys`.
+    pub on: Vec<Expr>,
+    /// Pairs of left and right that must be equal. Each pair has one Arrow type.
+    pub keys: Vec<[Expr; 2]>,
+    /// Every node has the whole right input, and its workers share one table.
+    pub broadcast: bool,
+    /// The number under which scans wait for a summary of the right keys.
+    pub sieve: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Right,
+    Full,
+    /// The left rows that have a match.
+    Semi,
+    /// The left rows that have none.
+    Anti,
+    RightSemi,
+    RightAnti,
+    /// Every left row, and whether it has a match.
+    Mark(Column),
+}
+
+impl JoinKind {
+    /// Whether the left's and the right's columns are in the result.
+    pub fn shows(&self) -> [bool; 2] {
+        use JoinKind::*;
+        [!matches!(self, RightSemi | RightAnti), !matches!(self, Semi | Anti | Mark(_))]
+    }
+
+    /// Whether left and right rows that have no match are in the result.
+    pub fn keeps(&self) -> [bool; 2] {
+        use JoinKind::*;
+        [matches!(self, Left | Full | Anti | Mark(_)), matches!(self, Right | Full | RightAnti)]
+    }
+
+    /// Whether some right rows are only known to be in the result once every left row has been seen.
+    pub fn tracks_right(&self) -> bool {
+        self.keeps()[1] || *self == JoinKind::RightSemi
+    }
+
+    /// The same join with its inputs exchanged.
+    pub fn swapped(&self) -> Option<JoinKind> {
+        use JoinKind::*;
+        Some(match self {
+            Inner | Full => self.clone(),
+            Left => Right,
+            Right => Left,
+            Semi => RightSemi,
+            Anti => RightAnti,
+            RightSemi => Semi,
+            RightAnti => Anti,
+            Mark(_) => return None,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub keys: Vec<(Column, Expr)>,
+    pub calls: Vec<(Column, Call)>,
+    /// It may give several rows for a group, since another aggregate merges them.
+    pub partial: bool,
+}
+
+/// One use of an aggregate function.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub reduce: Reduce,
+    pub args: Vec<Expr>,
+    pub distinct: bool,
+    pub filter: Option<Expr>,
+    pub order: Vec<SortKey>,
+}
+
+/// The aggregates from which the binder composes the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reduce {
+    Count,
+    /// A sum of counts, which is 0 and not NULL over no rows.
+    Total,
+    Sum,
+    Min,
+    Max,
+    /// The first value that is not NULL.
+    Any,
+    Array,
+    /// Text, with a separator.
+    Concat,
+    /// Of sorted values, at a fraction.
+    Percentile {
+        interpolate: bool,
+    },
+}
+
+impl Call {
+    pub fn new(reduce: Reduce, args: Vec<Expr>) -> Call {
+        Call { reduce, args, distinct: false, filter: None, order: Vec::new() }
+    }
+
+    /// What combines this call's results over parts of a group, if anything can.
+    pub fn merge(&self) -> Option<Reduce> {
+        match self.reduce {
+            _ if self.distinct || !self.order.is_empty() => None,
+            Reduce::Count => Some(Reduce::Total),
+            Reduce::Array | Reduce::Concat | Reduce::Percentile { .. } => None,
+            own => Some(own),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub expr: Expr,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl SortKey {
+    pub fn ascending(expr: Expr) -> SortKey {
+        SortKey { expr, descending: false, nulls_first: false }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Window {
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    pub calls: Vec<(Column, WindowCall)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub args: Vec<Expr>,
+    pub filter: Option<Expr>,
+    /// The first and the last row of the frame.
+    pub frame: [Edge; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    /// A value, how many rows ahead, and a default.
+    Lead,
+    Last,
+    Nth,
+    Reduce(Reduce),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Edge {
+    Unbounded,
+    /// This many rows ahead, or behind if negative.
+    Rows(Expr),
+    /// As `Rows`, in groups of peers.
+    Groups(Expr),
+    /// The rows whose sort key is this.
+    Range(Expr),
+}
+
+/// `WITH RECURSIVE`. Its input is the first round, and `step` makes each round from the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recursive {
+    pub table: usize,
+    pub columns: Vec<Column>,
+    /// The columns of the input, and those of `step`.
+    pub sources: [Vec<Expr>; 2],
+    pub step: Box<Plan>,
+    pub distinct: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Route {
+    /// To the gateway.
+    Gather,
+    /// To every node that has workers.
+    Broadcast,
+    /// To the worker that the keys' hash selects.
+    Hash { keys: Vec<Expr>, hot: Hot },
+}
+
+/// The hashes of join keys that are too common for one worker, and what becomes of their rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Hot {
+    None,
+    /// The probing side keeps them where they are.
+    Stay(Vec<u64>),
+    /// The building side sends them to every worker.
+    Copy(Vec<u64>),
+}
+
+/// Defines the shared and the mutable view of an operator's parts from one description.
+macro_rules! parts {
+    ($exprs:ident, $defined:ident, $nested:ident, $iter:ident $(, $mut:tt)?) => {
+        impl Op {
+            pub fn $exprs(&$($mut)? self) -> Vec<&$($mut)? Expr> {
+                let mut all = Vec::new();
+                match self {
+                    Op::Held(_) | Op::Series { .. } | Op::Apply { .. } => {}
+                    Op::Exchange(Route::Gather | Route::Broadcast) => {}
+                    Op::Scan(Scan { filter: exprs, .. })
+                    | Op::Filter(exprs)
+                    | Op::Exchange(Route::Hash { keys: exprs, .. }) => all.extend(exprs),
+                    Op::Values { rows, .. } | Op::Union { sources: rows, .. } => all.extend(rows.$iter().flatten()),
+                    Op::Recursive(Recursive { sources, .. }) => all.extend(sources.$iter().flatten()),
+                    Op::Compute(columns) => all.extend(columns.$iter().map(|(_, expr)| expr)),
+                    Op::Expand { calls, .. } => calls.$iter().for_each(|(_, call)| match call {
+                        SetCall::Series(args) => all.extend(args),
+                        SetCall::Unnest(array) => all.push(array),
+                    }),
+                    Op::Join(Join { on, keys, .. }) => all.extend(keys.$iter().flatten().chain(on)),
+                    Op::Aggregate(Aggregate { keys, calls, .. }) => {
+                        all.extend(keys.$iter().map(|(_, expr)| expr));
+                        for (_, Call { args, filter, order, .. }) in calls {
+                            all.extend(args.$iter().chain(filter));
+                            all.extend(order.$iter().map(|SortKey { expr, .. }| expr));
+                        }
+                    }
+                    Op::Window(Window { partition, order, calls }) => {
+                        all.extend(partition.$iter().chain(order.$iter().map(|SortKey { expr, .. }| expr)));
+                        for (_, WindowCall { args, filter, frame, .. }) in calls {
+                            all.extend(args.$iter().chain(filter));
+                            all.extend(frame.$iter().filter_map(|edge| match edge {
+                                Edge::Unbounded => None,
+                                Edge::Rows(expr) | Edge::Groups(expr) | Edge::Range(expr) => Some(expr),
+                            }));
+                        }
+                    }
+                    Op::Sort { keys, .. } => all.extend(keys.$iter().map(|SortKey { expr, .. }| expr)),
+                    Op::Limit { offset, count } => all.extend([offset, count]),
+                }
+                all
+            }
+
+            /// The columns that it computes or reads itself.
+            pub fn $defined(&$($mut)? self) -> Vec<&$($mut)? Column> {
+                fn firsts<T>(pairs: &$($mut)? [(Column, T)]) -> impl Iterator<Item = &$($mut)? Column> {
+                    pairs.$iter().map(|(column, _)| column)
+                }
+                match self {
+                    Op::Scan(Scan { columns, .. }) | Op::Held(Held { columns, .. }) => firsts(columns).collect(),
+                    Op::Values { columns, .. }
+                    | Op::Union { columns, .. }
+                    | Op::Recursive(Recursive { columns, .. }) => columns.$iter().collect(),
+                    Op::Series { column, .. }
+                    | Op::Join(Join { kind: JoinKind::Mark(column), .. })
+                    | Op::Apply { kind: JoinKind::Mark(column), .. } => vec![column],
+                    Op::Compute(columns) => firsts(columns).collect(),
+                    Op::Expand { calls, ordinal } => firsts(calls).chain(ordinal).collect(),
+                    Op::Aggregate(Aggregate { keys, calls, .. }) => firsts(keys).chain(firsts(calls)).collect(),
+                    Op::Window(Window { calls, .. }) => firsts(calls).collect(),
+                    _ => Vec::new(),
+                }
+            }
+
+            /// The plan that it runs as queries of their own.
+            pub fn $nested(&$($mut)? self) -> Option<&$($mut)? Plan> {
+                match self {
+                    Op::Apply { inner: plan, .. } | Op::Recursive(Recursive { step: plan, .. }) => Some(plan),
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+parts!(exprs, defined, nested, iter);
+parts!(exprs_mut, defined_mut, nested_mut, iter_mut, mut);

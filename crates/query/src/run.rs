@@ -1,0 +1,186 @@
+//! One attempt at a plan: opens its sites, watches them, and yields the rows that reach the gateway.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use lg_mux::{Lane, NetError, Receiver, Sender};
+use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::{NodeId, Result, error};
+use tokio::sync::Semaphore;
+
+use crate::batch::{Batch, Batches};
+use crate::operator::Worker;
+use crate::placement::{self, Located, Memory};
+use crate::plan::{Column, Names, Rooted};
+use crate::site::{self, Assign, Assignment, OpenSite, Order, Report, Roster, Site, SiteId, lost};
+use crate::statement::Statement;
+
+/// Past these, a client is better told to come back later than kept waiting.
+pub const MAX_QUEUED: usize = 256;
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(600);
+
+/// A plan that is ready to run.
+pub struct Staged {
+    pub root: Rooted,
+    pub names: Names,
+    pub roster: Roster,
+    pub located: Vec<Located>,
+    pub memory: Memory,
+}
+
+/// Dropping it ends the query on every node.
+pub struct Run {
+    /// First, so that the site has ended by the time its operators are dropped.
+    pub site: OpenSite,
+    pub names: Names,
+    output: Batches,
+    orders: Vec<Sender>,
+    /// Gains a permit for each site whose counts have been added to the gateway's.
+    counted: Arc<Semaphore>,
+}
+
+impl Run {
+    pub async fn launch(statement: &Arc<Statement>, staged: Staged, may_queue: bool) -> Result<Run> {
+        let Staged { root, names, roster, located, memory } = staged;
+        let (engine, plan) = (&statement.engine, Arc::new(root.plan));
+        let (run, context) = (engine.host.clock.now(), statement.request.context);
+        let mut assignments =
+            placement::share_out(located, &roster).into_iter().enumerate().map(|(index, scans)| Assignment {
+                id: SiteId { run, index },
+                roster: roster.clone(),
+                plan: plan.clone(),
+                context,
+                scans,
+            });
+        let own = assignments.next().expect("the gateway has a site");
+        let open = Site::open(engine, own, statement.budget.clone(), Some(statement.clone()));
+        let (site, counted, mut orders) = (open.0.clone(), Arc::new(Semaphore::new(0)), Vec::new());
+
+        if roster.workers > 0 {
+            statement.progress.workers.fetch_max(roster.workers, Relaxed);
+            site.spawn(watch_map(site.clone()));
+            let Memory { buffer_bytes, table_bytes } = if may_queue { memory } else { Memory::default() };
+            let assign = |assignment| Assign {
+                format: site::FORMAT,
+                assignment: site::encode(&assignment),
+                buffer_bytes,
+                table_bytes,
+                wait: false,
+            };
+            let assigns = roster.nodes[1..].iter().copied().zip(assignments.map(assign)).collect();
+            for (node, mut sender, reports) in unless_failed(&site, admit(statement, assigns)).await? {
+                sender.send(site::encode(&Order::Start)).await.map_err(|cause| lost(node, cause))?;
+                site.spawn(watch_site(site.clone(), node, reports, counted.clone()));
+                orders.push(sender);
+            }
+        }
+        site.start()?;
+        let result: Vec<_> = root.columns.iter().map(Column::expr).collect();
+        let output = Worker { site, index: 0 }.project(&result, &plan)?;
+        Ok(Run { site: open, names, output, orders, counted })
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Batch>> {
+        unless_failed(&self.site.0, self.output.try_next()).await
+    }
+
+    /// Adds every site's counters to the gateway's.
+    pub async fn count(&mut self) -> Result<()> {
+        for orders in &mut self.orders {
+            orders.send(site::encode(&Order::Count)).await?;
+        }
+        unless_failed(&self.site.0, async {
+            Ok(drop(self.counted.acquire_many(self.orders.len() as u32).await))
+        })
+        .await
+    }
+}
+
+async fn unless_failed<T>(site: &Site, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        error = site.failure.wait() => Err(error.clone()),
+        outcome = work => outcome,
+    }
+}
+
+/// Asks all nodes at once. If any lacks the memory, gives it all back and queues at each in turn.
+async fn admit(
+    statement: &Statement,
+    mut assigns: Vec<(NodeId, Assign)>,
+) -> Result<Vec<(NodeId, Sender, Receiver)>> {
+    let engine = &statement.engine;
+    let ask = |node: NodeId, assign: &Assign| {
+        let (sender, mut reports) = engine.net.open(node, Lane::Exchange, assign);
+        async move {
+            Ok::<_, lg_types::Error>(
+                matches!(report(node, &mut reports).await?, Report::Ready).then_some((node, sender, reports)),
+            )
+        }
+    };
+    let answers = try_join_all(assigns.iter().map(|(node, assign)| ask(*node, assign))).await?;
+    if let Some(all) = answers.into_iter().collect() {
+        return Ok(all);
+    }
+
+    let busy = |why: &str| error!(OUT_OF_MEMORY, "the cluster's memory for queries is taken, and {why}");
+    let _place = engine
+        .queue
+        .try_acquire()
+        .map_err(|_| busy(&format!("{MAX_QUEUED} are already waiting at this node")))?;
+    statement.progress.queued.store(true, Relaxed);
+    let in_turn = async {
+        let mut all = Vec::new();
+        for (node, assign) in &mut assigns {
+            assign.wait = true;
+            all.push(ask(*node, assign).await?.ok_or_else(|| lost(*node, "it would not queue the query"))?);
+        }
+        Ok(all)
+    };
+    let all = tokio::time::timeout(MAX_QUEUE_TIME, in_turn).await;
+    statement.progress.queued.store(false, Relaxed);
+    all.unwrap_or_else(|_| Err(busy(&format!("none came free in {} s", MAX_QUEUE_TIME.as_secs()))))
+}
+
+async fn report(node: NodeId, reports: &mut Receiver) -> Result<Report> {
+    match reports.recv().await {
+        Ok(Some(bytes)) => site::decode(&bytes),
+        Ok(None) => Err(lost(node, "it ended its part early")),
+        Err(NetError::Aborted(error)) => Err(*error),
+        Err(cause) => Err(lost(node, cause)),
+    }
+}
+
+async fn watch_site(
+    site: Arc<Site>,
+    node: NodeId,
+    mut reports: Receiver,
+    counted: Arc<Semaphore>,
+) -> Result<()> {
+    while let Report::Counted { operators, spilled } = report(node, &mut reports).await? {
+        for (counter, count) in
+            site.counters.iter().flat_map(|counters| counters.all()).zip(operators.into_iter().flatten())
+        {
+            counter.fetch_add(count, Relaxed);
+        }
+        site.spilled.fetch_add(spilled, Relaxed);
+        counted.add_permits(1);
+    }
+    Err(lost(node, "it answered out of turn"))
+}
+
+/// The map shows a paused node as down long before its connection breaks.
+async fn watch_map(site: Arc<Site>) -> Result<()> {
+    let (mut maps, own) = (site.engine.control.watch(), site.engine.host.node);
+    let down = |map: &ClusterMap| {
+        let is_down = |node: &NodeId| {
+            map.nodes.get(node).is_none_or(|node| matches!(node.state, NodeState::Down | NodeState::Removed))
+        };
+        site.roster.nodes.iter().copied().find(|node| *node != own && is_down(node))
+    };
+    let lost_node = maps.wait_for(|map| down(map).is_some()).await.ok().and_then(|map| down(&map));
+    lost_node.map_or(Ok(()), |node| Err(lost(node, "it is down")))
+}

@@ -1,0 +1,319 @@
+//! One query's presence on one node: its workers, and what they share.
+//!
+//! The gateway's own fragments are site 0. Each node with workers is a further site, which lives for
+//! as long as the stream that the gateway opened to it. Closing that stream is how a query ends or is
+//! cancelled, and losing the gateway closes it too.
+
+use std::fmt::Display;
+use std::ops::Range;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use lg_mux::{Open, Receiver, Sender};
+use lg_types::{Error, HashMap, NodeId, Result, Timestamp, error};
+use lg_value::Context;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+
+use crate::Engine;
+use crate::batch::{self, Batches};
+use crate::eval::Evaluator;
+use crate::exchange::sieve::Sieve;
+use crate::exchange::{self, Inbox, Outbox};
+use crate::memory::Budget;
+use crate::operator::join::{self, Built};
+use crate::operator::{ScanWork, Worker};
+use crate::plan::{Op, Plan, Route};
+use crate::statement::Statement;
+
+/// Covers plans, batches and the hash of keys. Nodes that differ in it cannot share a query.
+pub const FORMAT: u32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SiteId {
+    /// A reading of the gateway's clock.
+    pub run: Timestamp,
+    pub index: usize,
+}
+
+/// Where a query's workers are. They are dealt to the nodes in turn.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Roster {
+    /// By site, so the gateway is first. It appears again if it has workers.
+    pub nodes: Vec<NodeId>,
+    pub workers: usize,
+}
+
+impl Roster {
+    pub fn worker_sites(&self) -> Range<usize> {
+        1..self.nodes.len()
+    }
+
+    /// The gateway's own fragments run as one worker.
+    pub fn workers_at(&self, site: usize) -> impl Iterator<Item = usize> + use<> {
+        if site == 0 { (0..1).step_by(1) } else { (site - 1..self.workers).step_by(self.nodes.len() - 1) }
+    }
+
+    /// A worker's site, and its place among the workers there.
+    pub fn place(&self, worker: usize) -> (usize, usize) {
+        let sites = self.nodes.len() - 1;
+        (1 + worker % sites, worker / sites)
+    }
+}
+
+/// What one site is to do.
+#[derive(Serialize, Deserialize)]
+pub struct Assignment {
+    pub id: SiteId,
+    pub roster: Roster,
+    pub plan: Arc<Plan>,
+    pub context: Context,
+    pub scans: Vec<ScanWork>,
+}
+
+/// Opens a site. It answers [`Report::Ready`] once it has its memory, and then waits for [`Order::Start`].
+#[derive(Serialize, Deserialize)]
+pub struct Assign {
+    pub format: u32,
+    /// An [`Assignment`], left encoded so that the transport's thread need not decode it.
+    pub assignment: Bytes,
+    pub buffer_bytes: usize,
+    pub table_bytes: usize,
+    /// Queue for the memory instead of answering [`Report::Full`].
+    pub wait: bool,
+}
+
+impl Open for Assign {
+    const METHOD: u16 = 0x600;
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Start,
+    Count,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    Ready,
+    Full,
+    Counted { operators: Vec<[u64; 3]>, spilled: u64 },
+}
+
+/// What one operator has produced here.
+#[derive(Default)]
+pub struct Counters {
+    pub rows: AtomicU64,
+    /// For an exchange: what it was given, and what it sent to other nodes.
+    pub bytes: AtomicU64,
+    pub wire_bytes: AtomicU64,
+}
+
+impl Counters {
+    pub fn all(&self) -> [&AtomicU64; 3] {
+        [&self.rows, &self.bytes, &self.wire_bytes]
+    }
+}
+
+pub struct Site {
+    pub engine: Arc<Engine>,
+    pub id: SiteId,
+    pub roster: Roster,
+    pub plan: Arc<Plan>,
+    pub eval: Evaluator,
+    pub budget: Arc<Budget>,
+    pub scans: Vec<ScanWork>,
+    /// These three are keyed by the numbers in the plan.
+    pub inboxes: HashMap<usize, Inbox>,
+    pub broadcasts: HashMap<usize, SetOnce<Arc<Built>>>,
+    pub sieves: HashMap<usize, Sieve>,
+    pub counters: Vec<Counters>,
+    pub spilled: AtomicU64,
+    /// The first error. The site's streams stay open after it, so that the gateway hears of the cause
+    /// and not of a broken stream.
+    pub failure: SetOnce<Error>,
+    outboxes: Mutex<Vec<Arc<Outbox>>>,
+    statement: Option<Arc<Statement>>,
+    ended: CancellationToken,
+}
+
+/// Dropping this stops every task of the site, which frees all that it holds.
+pub struct OpenSite(pub Arc<Site>);
+
+impl Drop for OpenSite {
+    fn drop(&mut self) {
+        self.0.engine.sites.lock().remove(&self.0.id);
+        self.0.ended.cancel();
+    }
+}
+
+impl Site {
+    pub fn open(
+        engine: &Arc<Engine>,
+        assignment: Assignment,
+        budget: Arc<Budget>,
+        statement: Option<Arc<Statement>>,
+    ) -> OpenSite {
+        let Assignment { id, roster, plan, context, scans } = assignment;
+        let (mut inboxes, mut broadcasts, mut sieves) =
+            (HashMap::default(), HashMap::default(), HashMap::default());
+        let nodes = plan.nodes();
+        for node in nodes.iter().filter(|node| node.spread == (id.index > 0)) {
+            match &node.op {
+                Op::Exchange(_) => drop(inboxes.insert(node.number, Inbox::new(node, &roster, id.index))),
+                Op::Join(join) => {
+                    broadcasts.extend(join.broadcast.then(|| (node.number, SetOnce::new())));
+                    let parts = if join.broadcast || !node.spread { 1 } else { roster.workers };
+                    sieves.extend(join.sieve.map(|sieve| (sieve, Sieve::new(parts))));
+                }
+                _ => {}
+            }
+        }
+        let site = Arc::new(Site {
+            engine: engine.clone(),
+            eval: Evaluator { context, system: statement.as_ref().map(|statement| statement.system()) },
+            counters: nodes.iter().map(|_| Counters::default()).collect(),
+            plan: plan.clone(),
+            spilled: AtomicU64::new(0),
+            failure: SetOnce::new(),
+            outboxes: Mutex::default(),
+            ended: CancellationToken::new(),
+            id,
+            roster,
+            budget,
+            scans,
+            inboxes,
+            broadcasts,
+            sieves,
+            statement,
+        });
+        engine.sites.lock().insert(id, site.clone());
+        OpenSite(site)
+    }
+
+    /// Starts every fragment that runs here and ends in an exchange.
+    pub fn start(self: &Arc<Self>) -> Result<()> {
+        let workers: Vec<_> =
+            self.roster.workers_at(self.id.index).map(|index| Worker { site: self.clone(), index }).collect();
+        let is_here = |node: &Plan| node.spread == (self.id.index > 0);
+        for node in self.plan.nodes() {
+            match &node.op {
+                Op::Exchange(_) if is_here(&node.inputs[0]) => {
+                    let outbox = Arc::new(Outbox::open(self, node, workers.len()));
+                    self.outboxes.lock().push(outbox.clone());
+                    for worker in &workers {
+                        self.spawn(exchange::produce(worker.clone(), node, outbox.clone())?);
+                    }
+                }
+                Op::Join(join) if join.broadcast && is_here(node) => {
+                    let (building, site, number) =
+                        (join::build(&workers[0], join, node)?, self.clone(), node.number);
+                    self.spawn(async move {
+                        building.await.map(|built| drop(site.broadcasts[&number].set(built)))
+                    });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// A worker's rows from an exchange.
+    pub fn receive(&self, exchange: &Plan, worker: usize) -> Result<Batches> {
+        let consumer =
+            if let Op::Exchange(Route::Hash { .. }) = exchange.op { self.roster.place(worker).1 } else { 0 };
+        self.inboxes[&exchange.number].claim(consumer, batch::schema(batch::types(&exchange.output)))
+    }
+
+    /// Runs `work` until it or the site ends. If it fails or panics, so does the query.
+    pub fn spawn(self: &Arc<Self>, work: impl Future<Output = Result<()>> + Send + 'static) {
+        let site = self.clone();
+        self.engine.host.background_runtime().spawn(async move {
+            if let Some(Err(error)) = site.ended.run_until_cancelled(guarded(work)).await {
+                let _ = site.failure.set(error);
+            }
+        });
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.is_cancelled()
+    }
+
+    pub fn statement(&self) -> Result<Arc<Statement>> {
+        self.statement.clone().ok_or_else(|| Error::internal("a worker was asked to run a nested query"))
+    }
+
+    fn count(&self) -> Report {
+        let operators = self
+            .counters
+            .iter()
+            .map(|counters| counters.all().map(|counter| counter.load(Relaxed)))
+            .collect();
+        Report::Counted { operators, spilled: self.spilled.load(Relaxed) }
+    }
+}
+
+/// Makes an error of a panic.
+pub async fn guarded<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    AssertUnwindSafe(work)
+        .catch_unwind()
+        .await
+        .unwrap_or_else(|_| Err(Error::internal("a query operator panicked; see the node's log")))
+}
+
+pub fn lost(node: NodeId, cause: impl Display) -> Error {
+    error!(SYSTEM_ERROR, "the query lost its workers on node {node}: {cause}")
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("every message can be encoded").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(Error::internal)
+}
+
+/// A worker node's side of a query, from the gateway's first message until its stream closes.
+pub async fn serve(engine: Arc<Engine>, assign: Assign, mut reports: Sender, mut orders: Receiver) {
+    let mut open = None;
+    let outcome = guarded(async {
+        if assign.format != FORMAT {
+            return Err(error!(
+                FEATURE_NOT_SUPPORTED,
+                "node {} runs query format {FORMAT}, not {}", engine.host.node, assign.format
+            ));
+        }
+        let budget = tokio::select! {
+            budget = engine.memory.admit(assign.buffer_bytes, assign.table_bytes, assign.wait) => budget,
+            _ = orders.recv() => return Ok(()),
+        };
+        let Some(budget) = budget else { return Ok(reports.send(encode(&Report::Full)).await?) };
+        let site = &open.insert(Site::open(&engine, decode(&assign.assignment)?, budget, None)).0;
+        reports.send(encode(&Report::Ready)).await?;
+        loop {
+            let order = tokio::select! {
+                error = site.failure.wait() => return Err(error.clone()),
+                order = orders.recv() => order,
+            };
+            let Ok(Some(order)) = order else { return Ok(()) };
+            match decode(&order)? {
+                Order::Start => site.start()?,
+                Order::Count => reports.send(encode(&site.count())).await?,
+            }
+        }
+    });
+    match outcome.await {
+        Ok(()) => reports.finish(),
+        Err(error) => {
+            reports.abort(error);
+            while let Ok(Some(_)) = orders.recv().await {}
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! One execution of a query at its gateway: finds the data, sizes and plans the work, and tries again
+//! if a worker is lost before any row has left.
+
+use std::sync::Arc;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use futures::future::{join_all, try_join_all};
+use lg_rows::{ScanOptions, ScanPart};
+use lg_types::{Error, HashMap, Result, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::batch::{Batch, Batches};
+
+use crate::memory::{self, Budget};
+use crate::optimize::{self, Estimator, ScanFacts, Width, ranges};
+use crate::placement::{self, Located};
+use crate::plan::{Names, Op, Rooted, Scan, Source, expr};
+use crate::run::{Run, Staged};
+use crate::{Engine, Prepared, Request, Snapshot, System};
+
+/// Long enough for the cluster to notice a dead node and move its tablets.
+const RETRY_FOR: Duration = Duration::from_secs(20);
+const MAX_ATTEMPTS: u32 = 8;
+/// A join of fewer rows takes less time than sampling them.
+const MIN_SAMPLED_ROWS: u64 = 20_000;
+
+pub struct Statement {
+    pub engine: Arc<Engine>,
+    pub prepared: Arc<Prepared>,
+    pub request: Request,
+    pub budget: Arc<Budget>,
+    pub progress: Arc<Progress>,
+    snapshot: Arc<dyn Snapshot>,
+    names: Names,
+    held: Mutex<HashMap<Source, Arc<OnceCell<Arc<Vec<Batch>>>>>>,
+    held_memory: datafusion_execution::memory_pool::MemoryReservation,
+}
+
+/// What `leasegrid.queries` shows.
+#[derive(Default)]
+pub struct Progress {
+    pub queued: AtomicBool,
+    pub workers: AtomicUsize,
+    pub rows_sent: AtomicU64,
+}
+
+impl Statement {
+    pub fn new(
+        engine: Arc<Engine>,
+        prepared: Arc<Prepared>,
+        request: Request,
+        names: Names,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Arc<Statement> {
+        let budget = engine.memory.unreserved();
+        let (progress, held, held_memory) = (Arc::default(), Mutex::default(), budget.reservation());
+        Arc::new(Statement {
+            engine,
+            prepared,
+            request,
+            budget,
+            progress,
+            snapshot,
+            names,
+            held,
+            held_memory,
+        })
+    }
+
+    pub fn system(&self) -> Arc<dyn System> {
+        self.request.system.clone()
+    }
+
+    /// Runs a simplified plan as far as its first batch, or with `to_end`, until it has no more.
+    pub async fn begin(self: &Arc<Self>, root: Rooted, to_end: bool) -> Result<(Run, Option<Batch>)> {
+        let plans = || self.prepared.bound.shared.iter().chain([&root]);
+        let repeatable = !plans().any(|rooted| rooted.plan.any_expr(expr::needs_gateway));
+        let (started, mut attempts) = (Instant::now(), 0);
+        loop {
+            let attempt = async {
+                let mut run =
+                    Run::launch(self, self.stage(root.clone(), self.names.clone()).await?, true).await?;
+                loop {
+                    let batch = run.next().await?;
+                    if !to_end || batch.is_none() {
+                        return Ok::<_, Error>((run, batch));
+                    }
+                }
+            };
+            attempts += 1;
+            match attempt.await {
+                Err(error)
+                    if error.state == SqlState::SYSTEM_ERROR
+                        && repeatable
+                        && attempts < MAX_ATTEMPTS
+                        && (attempts < 3 || started.elapsed() < RETRY_FOR) =>
+                {
+                    tracing::info!(%error, "running a query again");
+                    tokio::time::sleep(Duration::from_millis(25 << attempts)).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Runs part of the statement as a query of its own. It never queues, since its parent holds memory.
+    pub fn nested(self: &Arc<Self>, root: Rooted) -> Batches {
+        let statement = self.clone();
+        Box::pin(try_stream! {
+            let mut names = statement.names.clone();
+            let (params, tables) = (&statement.request.params, &statement.prepared.bound.tables);
+            names.skip_past(&root.plan);
+            let root = optimize::simplify(root, params, tables, &mut names, &statement.request.evaluator());
+            let mut run = Run::launch(&statement, statement.stage(root, names).await?, false).await?;
+            while let Some(batch) = run.next().await? {
+                yield batch;
+            }
+        })
+    }
+
+    /// Finishes planning, now that the snapshot tells where the rows are and how many.
+    pub async fn stage(self: &Arc<Self>, mut root: Rooted, mut names: Names) -> Result<Staged> {
+        let (mut scans, mut sources) = (Vec::new(), Vec::new());
+        root.plan.each_node(&mut |node| match &mut node.op {
+            Op::Scan(scan) => {
+                scan.slot = scans.len();
+                scans.push(scan.clone());
+            }
+            Op::Held(held) if held.batches.is_none() => sources.push(held.source.clone()),
+            _ => {}
+        });
+        let mut held = try_join_all(sources.into_iter().map(|source| self.hold(source))).await?.into_iter();
+        root.plan.each_node(&mut |node| match &mut node.op {
+            Op::Held(own) if own.batches.is_none() => own.batches = held.next(),
+            _ => {}
+        });
+        let located = try_join_all(scans.iter().map(|scan| self.locate(scan))).await?;
+        let roster = placement::roster(&self.engine, &root.plan, &located, self.request.workers);
+
+        let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
+        let sampled = has_join && located.iter().map(Located::rows).sum::<u64>() >= MIN_SAMPLED_ROWS;
+        let facts =
+            join_all(scans.iter().zip(&located).map(|(scan, located)| self.facts(scan, located, sampled)))
+                .await;
+        let mut estimator = Estimator::new(facts, self.request.evaluator());
+        let width = Width { workers: roster.workers, nodes: roster.worker_sites().len() };
+        let root = optimize::arrange(root, &mut estimator, width, &mut names);
+        let memory = placement::memory(&root.plan, &estimator, &roster);
+        Ok(Staged { root, names, roster, located, memory })
+    }
+
+    async fn locate(&self, scan: &Scan) -> Result<Located> {
+        let table = &self.prepared.bound.tables[scan.table];
+        let parts: Vec<Vec<ScanPart>> =
+            try_join_all(scan.ranges.iter().map(|range| self.snapshot.plan_scan(table, range))).await?;
+        let options = ScanOptions {
+            layout: table.layout(),
+            columns: scan.columns.iter().map(|(_, position)| *position).collect(),
+            bounds: ranges::column_bounds(scan),
+            overlay: self.snapshot.unsaved_writes(table.id),
+            ordered: false,
+        };
+        Ok(Located { options, parts: parts.into_iter().flatten().collect() })
+    }
+
+    async fn facts(&self, scan: &Scan, located: &Located, sampled: bool) -> ScanFacts {
+        let (table, engine) = (self.prepared.bound.tables[scan.table].clone(), &self.engine);
+        let sample = if sampled {
+            engine.samples.get(engine, table.id, &scan.ranges, &located.options, &located.parts).await
+        } else {
+            None
+        };
+        ScanFacts { table, rows: located.rows() as f64, sample }
+    }
+
+    /// The rows of a system table or a shared `WITH` query, read once in the statement.
+    async fn hold(self: &Arc<Self>, source: Source) -> Result<Arc<Vec<Batch>>> {
+        let cell = self.held.lock().entry(source.clone()).or_default().clone();
+        let read = async || {
+            let mut batches = Vec::new();
+            match &source {
+                Source::System { schema, name } => {
+                    let system = &self.request.system;
+                    let table =
+                        system.table(Some(schema), name).ok_or_else(|| lg_catalog::no_such_relation(name))?;
+                    batches.push(Batch::from_rows(
+                        table.columns.iter().map(|(_, ty)| ty),
+                        &system.rows(schema, name).await?,
+                    )?);
+                }
+                Source::Shared(index) => {
+                    let mut rows = self.nested(self.prepared.bound.shared[*index].clone());
+                    while let Some(batch) = rows.try_next().await? {
+                        self.held_memory
+                            .try_grow(batch.bytes())
+                            .map_err(|_| memory::exhausted("a WITH query's result"))?;
+                        batches.push(batch);
+                    }
+                }
+                Source::Working(_) => {
+                    return Err(Error::unsupported("this use of a recursive query's own name"));
+                }
+            }
+            Ok(Arc::new(batches))
+        };
+        cell.get_or_try_init(read).await.cloned()
+    }
+}
