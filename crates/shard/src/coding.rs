@@ -113,6 +113,15 @@ mod tests {
     }
 
     #[test]
+    fn the_matrix_is_the_one_that_stored_shards_were_written_with() {
+        let identity = [[1, 0, 0, 0], [0, 1, 0, 0], [0, 0, 1, 0], [0, 0, 0, 1]];
+        assert_eq!(
+            parity(identity.each_ref().map(|row| &row[..])),
+            [[0x1b, 0x1c, 0x12, 0x14], [0x1c, 0x1b, 0x14, 0x12]]
+        );
+    }
+
+    #[test]
     fn an_unaligned_range_of_uneven_shards_is_rebuilt() {
         let mut data = [1000, 0, 777, 333].map(random);
         let [p, q] = parity(data.each_ref().map(Vec::as_slice));

@@ -1,0 +1,29 @@
+//! A quick, fixed set of seeds, and the promise that a seed replays.
+
+use std::process::Command;
+
+/// The last line of output, which has the counts.
+fn simulate(arguments: &[&str]) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_lg-sim")).args(arguments).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{text}");
+    text.lines().last().unwrap().to_owned()
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let totals = simulate(&["run", "--count", "200"]);
+    for (name, least) in [("faults=", 1000), ("splits=", 200), ("succeeded=", 40_000), ("unknown=", 1000)] {
+        let count: u64 = totals.split(' ').find_map(|word| word.strip_prefix(name)).unwrap().parse().unwrap();
+        assert!(count >= least, "the seeds reached too little to mean much: {totals}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_whatever_it_logs() {
+    let histories: Vec<String> = (0..12).map(|seed| simulate(&["seed", &seed.to_string()])).collect();
+    for (seed, history) in histories.iter().enumerate() {
+        assert_eq!(&simulate(&["seed", &seed.to_string(), "--log", "lg_=debug"]), history, "seed {seed}");
+        assert!(!histories[..seed].contains(history), "seed {seed} repeats another");
+    }
+}
