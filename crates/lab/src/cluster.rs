@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lg_client::{Client, Url};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::network::{Machine, Network, ROUTER, address};
+use crate::network::{Machine, Network, address};
 use crate::shape::Shape;
 use crate::tool;
 
@@ -105,10 +105,10 @@ impl Cluster {
         Ok(pages * rustix::param::page_size() as f64 / f64::from(1 << 20))
     }
 
-    /// Runs one of the program's commands, such as `status`, against the first node that is running.
+    /// Runs one of the program's commands, such as `status`, on the machine of the first node that is running.
     pub fn ask(&self, arguments: &[&str]) -> Result<std::process::Output> {
         let node = self.all().find(|node| self.pid(*node).is_some()).with_context(|| self.last_words(1))?;
-        let mut command = self.network.command(ROUTER, std::env::current_exe()?);
+        let mut command = self.network.command(self.machine(node), std::env::current_exe()?);
         Ok(command.args(arguments).arg("--dir").arg(self.file(node, "")).output()?)
     }
 

@@ -103,7 +103,8 @@ impl Limit {
         } else if round.was_full {
             // Waiting for a slow peer is no reason to grow past what the link has shown it can carry.
             // An empty queue leaves more slack, since busy peers are slow to use their shares.
-            let ceiling = self.peak_rate * (2.0 * round_trip + 1.3 * target + 4.0 * (target - queueing));
+            let ceiling =
+                self.peak_rate * (2.0 * round_trip + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
             self.bytes = (self.bytes * ideal.min(1.125)).min(ceiling.max(self.bytes));
         }
         self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));

@@ -1,23 +1,23 @@
 //! 64 workers stream into one client that reads slowly, then not at all. Credits must hold them back
 //! without holding back anything else, and a cancel must free them.
 
-use std::pin::pin;
+use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use futures::TryStreamExt;
+use anyhow::Result;
 use lg_client::Client;
-use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep, sleep_until};
-use tokio_postgres::NoTls;
-use tokio_postgres::error::SqlState;
+use lg_types::SqlState;
+use tokio::runtime::Handle;
+use tokio::task::{block_in_place, spawn_blocking};
+use tokio::time::{Instant, sleep};
 
 use super::holders::Holders;
 use super::{Options, freight};
 use crate::cluster::Cluster;
 use crate::figures::Report;
 
-const SLOW_QUERY: &str = "SELECT a.cargo FROM lab_freight a JOIN lab_freight b ON a.pair = b.id";
+const SLOW_QUERY: &str =
+    "COPY (SELECT a.cargo FROM lab_freight a JOIN lab_freight b ON a.pair = b.id) TO STDOUT";
 /// Shuffles too, over the same connections and into the same node.
 const OTHER_QUERY: &str = "SELECT count(*) FROM lab_freight a JOIN lab_freight b ON a.pair = b.id";
 const BYTES_A_SECOND: f64 = 1e6;
@@ -31,32 +31,30 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     let alone_ms = median_ms(&mut other, Instant::now() + Duration::from_secs(3)).await?;
     let before = resident_mib(cluster)?;
 
-    let (client, connection) = tokio_postgres::connect(&cluster.url(1), NoTls).await?;
-    tokio::spawn(connection);
-    client.batch_execute("SET leasegrid.workers = 64").await?;
-    let start = Instant::now();
-    let mut rows = pin!(client.query_raw(SLOW_QUERY, [0; 0]).await?);
-    let read_slowly_then_stop = async {
+    let mut client = freight::analyst(cluster, 1).await?;
+    let pid: i32 = client.run("SELECT pg_backend_pid()").await?.only_row()?.get(0)?;
+    let (start, slow_for, (resume, resumed)) = (Instant::now(), options.phase(), mpsc::channel::<()>());
+    let reader = spawn_blocking(move || {
         let mut bytes = 0;
-        while start.elapsed() < options.phase() {
-            bytes += rows
-                .try_next()
-                .await?
-                .context("the result ended early; raise --size")?
-                .get::<_, &str>(0)
-                .len();
-            sleep_until(start + Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)).await;
-        }
-        anyhow::Ok(())
-    };
+        Handle::current().block_on(client.copy_out(SLOW_QUERY, |data| {
+            bytes += data.len();
+            // Once `resume` is dropped, neither wait lasts.
+            let due = start + Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND);
+            let _ = if start.elapsed() < slow_for {
+                resumed.recv_timeout(due - Instant::now()).ok()
+            } else {
+                resumed.recv().ok()
+            };
+            Ok(())
+        }))
+    });
     let end = start + 2 * options.phase();
     let beside = async {
         // By then the slow query's own scans have filled every window.
         sleep(options.phase() / 2).await;
         median_ms(&mut other, end).await
     };
-    let ((), beside_ms, growth_mib) =
-        tokio::try_join!(read_slowly_then_stop, beside, most_growth(cluster, &before, end))?;
+    let (beside_ms, growth_mib) = tokio::try_join!(beside, most_growth(cluster, &before, end))?;
     holders.judge("stalled", start, report).await;
     report.figure("most_growth_of_a_node_mib", growth_mib);
     report.promise("no node grows by more than 256 MiB", growth_mib <= 256.0);
@@ -66,7 +64,7 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
 
     let held = open_streams(&mut other).await?;
     let cancelled = Instant::now();
-    client.cancel_token().cancel_query(NoTls).await?;
+    other.run(&format!("SELECT pg_cancel_backend({pid})")).await?;
     while open_streams(&mut other).await? > 0 && cancelled.elapsed() < Duration::from_secs(5) {
         sleep(Duration::from_millis(10)).await;
     }
@@ -74,8 +72,8 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     report.figure("streams_before_the_cancel", held);
     report.figure("freed_after_ms", freed.as_secs_f64() * 1e3);
     report.promise("a cancel frees every stream within 1 s", held > 0 && freed < Duration::from_secs(1));
-    let ending = rows.try_for_each(async |_| Ok(())).await;
-    let told = ending.is_err_and(|error| error.code() == Some(&SqlState::QUERY_CANCELED));
+    drop(resume);
+    let told = reader.await?.is_err_and(|error| error.state == SqlState::QUERY_CANCELED);
     report.promise("the partial result ends with error 57014", told);
     holders.finish(report).await;
     Ok(())
