@@ -170,11 +170,10 @@ async fn log_in(
     socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive).ok()?;
     let mut login = match lg_wire::greet(socket, &node.tls).await.ok()? {
         Greeting::Login(login) => login,
-        Greeting::Cancel { pid, secret, socket } => {
+        Greeting::Cancel { pid, secret, mut socket } => {
             // The sender is told nothing, but waits for the socket to close before its next statement.
             let _ = Signal { pid, terminate: false, from: Sender::Client { secret } }.send(node).await;
-            drop(socket);
-            return None;
+            return socket.close().await.ok().and(None);
         }
     };
     match admit(node, lane, &mut login, address).await {
@@ -182,7 +181,7 @@ async fn log_in(
         Err(error) => {
             tracing::debug!(%address, error = ?error.message, "a login failed");
             login.writer.report(Severity::Fatal, &error);
-            login.writer.flush().await.ok().and(None)
+            login.writer.close().await.ok().and(None)
         }
     }
 }

@@ -148,7 +148,7 @@ impl Session {
                     .literals()
                     .zip(&statement.params)
                     .map(|(text, ty)| Value::parse(&text, ty, &context));
-                let arguments = Arguments { params: values.collect::<Result<_>>()?, context };
+                let arguments = Arguments::new(values.collect::<Result<_>>()?, context);
                 return Ok(Bound { statement, arguments, simple: Some(text) });
             }
         }

@@ -113,7 +113,8 @@ impl Session {
         if table.version.is_some() { self.txn.isolation } else { Isolation::ReadCommitted }
     }
 
-    pub(crate) async fn transaction_snapshot(&mut self) -> Result<Snapshot> {
+    /// REPEATABLE READ's one snapshot, which is taken now if it has not been yet.
+    pub async fn transaction_snapshot(&mut self) -> Result<Snapshot> {
         if let Some(snapshot) = &self.txn.snapshot {
             return Ok(snapshot.clone());
         }

@@ -145,6 +145,7 @@ impl Change {
             return nothing;
         }
         let row = old.updated(&update.set)?;
+        row.check_size()?;
         let new = Over { row: &row, ..old };
         new.check()?;
         new.outcome(Write::Put(row.clone()))

@@ -40,6 +40,18 @@ const MAX_NESTING: u32 = 200;
 pub struct Row(pub Bytes);
 
 impl Row {
+    /// A row passes through its owner's thread in one piece.
+    const MAX_BYTES: usize = 16 << 20;
+
+    pub fn check_size(&self) -> Result<()> {
+        match self.0.len() {
+            ..=Row::MAX_BYTES => Ok(()),
+            bytes => {
+                Err(error!(LIMIT_EXCEEDED, "a row of {bytes} bytes is over the limit of {}", Row::MAX_BYTES))
+            }
+        }
+    }
+
     pub fn encode<'a>(values: impl IntoIterator<Item = &'a Value>) -> Row {
         let mut writer = RowWriter::default();
         values.into_iter().for_each(|value| writer.push(value));

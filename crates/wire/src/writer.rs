@@ -110,6 +110,12 @@ impl Writer {
         self.socket.flush().await.map_err(broken)
     }
 
+    /// Sends what is left and ends the stream, which over TLS takes a message of its own.
+    pub async fn close(&mut self) -> Result<()> {
+        self.flush().await?;
+        self.socket.shutdown().await.map_err(broken)
+    }
+
     fn empty(&mut self, tag: u8) {
         framed(&mut self.buffer, tag, |_| {});
     }

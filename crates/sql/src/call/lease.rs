@@ -10,7 +10,7 @@ use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Kind, Type, Value, key};
 
 use super::{Call, Request, TERMS};
-use crate::run::MAX_KEY_BYTES;
+use crate::run::check_key_size;
 use crate::session::Session;
 use crate::syntax::relation_in_text;
 
@@ -109,13 +109,7 @@ impl Request {
         };
         let key =
             key::encode(&parts.iter().zip(types).zip(&table.key).map(convert).collect::<Result<Vec<_>>>()?);
-        if key.len() > MAX_KEY_BYTES {
-            return Err(error!(
-                LIMIT_EXCEEDED,
-                "a key of {} bytes is over the limit of {MAX_KEY_BYTES}",
-                key.len()
-            ));
-        }
+        check_key_size(&key)?;
         Ok((key, parts.len() == table.key.len()))
     }
 

@@ -191,8 +191,8 @@ pub fn names_action(expr: &ast::Expr) -> bool {
 
 pub fn misplaced() -> Error {
     Error::unsupported("a lease call, or another function that acts, in this place").with_detail(
-        "It would run an unpredictable number of times in WHERE, ORDER BY, an aggregate or a subquery. \
-         Put it in the outermost select list.",
+        "It would run an unpredictable number of times there. Put it in the select list of the statement, \
+         or of a subquery in FROM or WITH.",
     )
 }
 

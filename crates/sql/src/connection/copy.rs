@@ -34,7 +34,7 @@ impl Connection {
         self.flush().await?;
         self.session.lane.heavy().await;
         let (mut reader, arguments) =
-            (lg_copy::Reader::new(options, table, context), Arguments { params: Vec::new(), context });
+            (lg_copy::Reader::new(options, table, context), Arguments::new(Vec::new(), context));
         let (mut given, mut given_bytes, mut count, mut data) = (Vec::new(), 0, 0, bytes::Bytes::new());
         loop {
             if data.is_empty() {

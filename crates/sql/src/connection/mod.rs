@@ -16,7 +16,7 @@ use crate::activity::{self, Activity, Watch, is_fatal};
 use crate::heavy::LIGHT_BYTES;
 use crate::run::Arguments;
 use crate::session::{Block, Session, State};
-use crate::settings::{REPORTED, Settings};
+use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement};
 use crate::syntax::{self, Command};
 
@@ -104,8 +104,8 @@ impl Connection {
         Box::pin(self.session.rollback()).await;
         if let Err(error) = ended {
             self.writer.report(Severity::Fatal, &error);
-            let _ = Box::pin(tokio::time::timeout(activity::PEER_TIMEOUT, self.writer.flush())).await;
         }
+        let _ = Box::pin(tokio::time::timeout(activity::PEER_TIMEOUT, self.writer.close())).await;
     }
 
     async fn converse(&mut self) -> Result<()> {
@@ -164,6 +164,11 @@ impl Connection {
                 SERIALIZATION_FAILURE,
                 "could not serialize access due to a concurrent change of a table's definition"
             );
+        } else if error.state == SqlState::DEADLOCK
+            && self.session.transaction.level == Isolation::Serializable
+        {
+            // Its reads take leases, so this is how it meets what PostgreSQL calls a serialization failure.
+            error = error!(SERIALIZATION_FAILURE, "could not serialize access: {}", error.message);
         } else if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(error = ?error.message, "a statement met an internal error");
         }
@@ -290,8 +295,7 @@ impl Connection {
                 "bind message supplies {given} parameters, but prepared statement \"{name}\" requires {needed}"
             ));
         }
-        let mut arguments =
-            Arguments { params: Vec::with_capacity(bind.parameter_count), context: self.session.context() };
+        let mut arguments = Arguments::new(Vec::with_capacity(bind.parameter_count), self.session.context());
         for (position, (bytes, ty)) in bind.parameters().zip(&statement.params).enumerate() {
             let read = |bytes| {
                 Value::read(bytes, bind.parameter_formats.is_binary(position), ty, &arguments.context)

@@ -88,8 +88,7 @@ impl Editor<'_> {
         let default = self.default_of(table, position)?;
         if default.is_stable() {
             let column = &mut table.columns[position];
-            column.missing =
-                default.eval(&Arguments { params: Vec::new(), context: self.session.context() }.over(&[]))?;
+            column.missing = default.eval(&Arguments::new(Vec::new(), self.session.context()).over(&[]))?;
             if column.not_null && column.missing.is_null() {
                 self.validate(table).await?;
             }

@@ -92,7 +92,7 @@ impl Editor<'_> {
     fn writing(&mut self, table: &Table) -> Result<(Writing, Arguments)> {
         let (stored, constraints) =
             (Stored::new(&Arc::new(table.clone())), constraints(&self.catalog, table, |_| true)?);
-        let arguments = Arguments { params: Vec::new(), context: self.session.context() };
+        let arguments = Arguments::new(Vec::new(), self.session.context());
         Ok((Writing { stored, constraints, returning: None, at_owner: None }, arguments))
     }
 

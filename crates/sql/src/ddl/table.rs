@@ -109,7 +109,7 @@ impl Editor<'_> {
             self.session.planner(&self.session.catalog(), &[]).copy_from(&table.name, &[])?;
         insert.source = source.into();
         let plan = Plan { subplans: Vec::new(), body: Body::Insert(Box::new(insert)) };
-        let arguments = Arguments { params: Vec::new(), context: self.session.context() };
+        let arguments = Arguments::new(Vec::new(), self.session.context());
         let count: Count = self.session.run(&plan, &arguments).await?.count;
         Ok(Output::rows("SELECT", count, Vec::new()))
     }

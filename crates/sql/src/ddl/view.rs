@@ -88,6 +88,10 @@ impl Editor<'_> {
 
     async fn columns_in(&self, catalog: &Arc<Catalog>, view: &View) -> Result<Columns> {
         let (query, engine) = (syntax::query(&view.query)?, &self.session.node.engine);
-        Ok(engine.prepare(query, catalog.clone(), self.session.system(), Vec::new()).await?.columns.clone())
+        Ok(engine
+            .prepare(query, catalog.clone(), Arc::new(self.session.system()), Vec::new())
+            .await?
+            .columns
+            .clone())
     }
 }

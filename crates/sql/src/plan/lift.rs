@@ -6,12 +6,10 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::sync::Arc;
 
 use lg_types::{Result, error};
-use sqlparser::ast::{self, Expr, Visit, VisitMut, visit_expressions};
+use sqlparser::ast::{self, Expr, Visit, VisitMut};
 
-use super::{Planner, Subplan};
 use crate::syntax;
 
 /// The protocol counts parameters in 16 bits.
@@ -26,30 +24,41 @@ pub fn is_lifted(name: &str) -> bool {
     name.starts_with('\0')
 }
 
-pub fn each_expr(node: &impl Visit, mut visit: impl FnMut(&Expr)) {
-    let Continue(()) = visit_expressions(node, |expr| {
-        visit(expr);
-        ControlFlow::<Infallible>::Continue(())
-    });
+/// A walk is compiled once for each type of visitor, over the whole grammar, so these take `dyn` closures.
+struct Walker<F>(F);
+
+impl ast::Visitor for Walker<&mut dyn FnMut(&Expr) -> bool> {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if self.0(expr) { Break(()) } else { Continue(()) }
+    }
+}
+
+impl ast::VisitorMut for Walker<&mut dyn FnMut(&mut Expr)> {
+    type Break = Infallible;
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        name_arguments(expr);
+        self.0(expr);
+        Continue(())
+    }
 }
 
 pub fn any_expr(node: &impl Visit, mut test: impl FnMut(&Expr) -> bool) -> bool {
-    visit_expressions(node, |expr| if test(expr) { Break(()) } else { Continue(()) }).is_break()
+    node.visit(&mut Walker(&mut test as &mut dyn FnMut(&Expr) -> bool)).is_break()
+}
+
+pub fn each_expr(node: &impl Visit, mut visit: impl FnMut(&Expr)) {
+    any_expr(node, |expr| {
+        visit(expr);
+        false
+    });
 }
 
 /// Visits expressions from the outside in. What `change` puts in an expression's place is visited next.
-pub fn rewrite(node: &mut impl VisitMut, change: impl FnMut(&mut Expr)) {
-    struct Rewriter<F>(F);
-    impl<F: FnMut(&mut Expr)> ast::VisitorMut for Rewriter<F> {
-        type Break = Infallible;
-
-        fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-            name_arguments(expr);
-            self.0(expr);
-            Continue(())
-        }
-    }
-    let Continue(()) = node.visit(&mut Rewriter(change));
+pub fn rewrite(node: &mut impl VisitMut, mut change: impl FnMut(&mut Expr)) {
+    let Continue(()) = node.visit(&mut Walker(&mut change as &mut dyn FnMut(&mut Expr)));
 }
 
 /// The parser holds the `name` of `name => value` as an expression, which would pass for a column.
@@ -136,46 +145,4 @@ pub fn blank_query(with: Option<ast::With>) -> Result<ast::Query> {
 
 pub fn select_of(query: &mut ast::Query) -> Option<&mut ast::Select> {
     if let ast::SetExpr::Select(select) = &mut *query.body { Some(select) } else { None }
-}
-
-impl Planner<'_> {
-    /// Puts a new parameter in place of each `(SELECT .. FOR UPDATE)`, as job queues write it.
-    pub(super) async fn lift_locking_subqueries(
-        &mut self,
-        statement: &mut ast::Statement,
-    ) -> Result<Vec<Subplan>> {
-        let (first, mut found) = (self.typer.params.len(), Vec::new());
-        rewrite(statement, |expr| {
-            let param = || Expr::value(ast::Value::Placeholder(format!("${}", first + found.len() + 1)));
-            let (replacement, query, many) = match &*expr {
-                Expr::Subquery(query) if !query.locks.is_empty() => (param(), query, false),
-                Expr::InSubquery { expr: left, subquery, negated: false } if !subquery.locks.is_empty() => {
-                    let (left, right, compare_op) =
-                        (left.clone(), Box::new(param()), ast::BinaryOperator::Eq);
-                    (Expr::AnyOp { left, compare_op, right, is_some: false }, subquery, true)
-                }
-                Expr::AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. } => match &**right {
-                    Expr::Subquery(query) if !query.locks.is_empty() => {
-                        let (left, right, compare_op) =
-                            (left.clone(), Box::new(param()), ast::BinaryOperator::Eq);
-                        (Expr::AnyOp { left, compare_op, right, is_some: false }, query, true)
-                    }
-                    _ => return,
-                },
-                _ => return,
-            };
-            found.push((query.clone(), many));
-            *expr = replacement;
-        });
-        let mut subplans = Vec::new();
-        for (query, many) in found {
-            let (select, columns) = Box::pin(self.select(*query)).await?;
-            let [(_, ty)] = &columns[..] else {
-                return Err(error!(SYNTAX_ERROR, "subquery must return only one column"));
-            };
-            self.typer.params.push(if many { ty.clone().array() } else { ty.clone() });
-            subplans.push(Subplan { select: Arc::new(select), many });
-        }
-        Ok(subplans)
-    }
 }

@@ -11,11 +11,12 @@ mod path;
 mod scope;
 mod search;
 mod select;
+mod subplan;
 
 use std::sync::Arc;
 
 use lg_catalog::{Catalog, Privilege, Table};
-use lg_query::{Engine, Prepared, System};
+use lg_query::{Engine, Prepared};
 use lg_types::{Error, Mode, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{ChangePlan, Constraint, Expr, Layout, Type};
@@ -26,6 +27,7 @@ pub use path::{Path, Reach};
 pub use scope::{Names, constraints};
 
 use crate::syntax::{Data, relation_name};
+use crate::system::Viewer;
 
 pub type Columns = Vec<(String, Type)>;
 
@@ -33,15 +35,22 @@ pub type Columns = Vec<(String, Type)>;
 pub const MAX_RESULT_COLUMNS: usize = 1664;
 
 pub struct Plan {
-    /// Locking subqueries, which run first. Each one's result becomes one more parameter.
+    /// These run first.
     pub subplans: Vec<Subplan>,
     pub body: Body,
 }
 
 pub struct Subplan {
     pub select: Arc<Select>,
-    /// All of its rows as an array, rather than its only one.
-    pub many: bool,
+    pub yields: Yields,
+}
+
+/// What a subplan's rows become: one more parameter, or one more table.
+#[derive(Clone, Copy)]
+pub enum Yields {
+    Value,
+    Array,
+    Table,
 }
 
 pub enum Body {
@@ -157,7 +166,16 @@ impl Plan {
     /// What to call it when a read-only transaction refuses it.
     pub fn write_command(&self) -> Option<&'static str> {
         match &self.body {
-            Body::Select(select) if select.lock.is_none() && self.subplans.is_empty() => None,
+            Body::Select(select)
+                if self
+                    .subplans
+                    .iter()
+                    .map(|own| &own.select)
+                    .chain([select])
+                    .all(|own| own.lock.is_none()) =>
+            {
+                None
+            }
             Body::Select(_) => Some("SELECT FOR UPDATE"),
             Body::Insert(_) => Some("INSERT"),
             Body::Modify(modify) => Some(modify.command()),
@@ -176,7 +194,7 @@ pub struct Planner<'a> {
     pub role: &'a str,
     /// `None` allows only the plans that do without it.
     pub engine: Option<&'a Engine>,
-    pub system: Arc<dyn System>,
+    pub system: Viewer,
     pub typer: Typer,
     /// The tables and views that the engine's queries have named so far.
     pub relations: Vec<String>,
@@ -194,7 +212,7 @@ impl Planner<'_> {
         let Data { mut statement, overriding_identity } = data;
         let own_params = lift::count_params(&statement)?.max(self.typer.params.len());
         self.typer.params.resize(own_params, Type::Unknown);
-        let subplans = self.lift_locking_subqueries(&mut statement).await?;
+        let subplans = self.subplans(&mut statement).await?;
         let mut with = None;
         if let ast::Statement::Query(query) = &mut statement
             && let ast::SetExpr::Insert(write) | ast::SetExpr::Update(write) | ast::SetExpr::Delete(write) =
@@ -226,7 +244,7 @@ impl Planner<'_> {
         let engine = self.engine.ok_or_else(|| Error::unsupported("a query here"))?;
         let named = lift::params_in(&query);
         let (catalog, system, declared) =
-            (self.catalog.clone(), self.system.clone(), self.typer.params.clone());
+            (self.catalog.clone(), Arc::new(self.system.clone()), self.typer.params.clone());
         let prepared = engine.prepare(query, catalog, system, declared).await?;
         for (position, (own, inferred)) in self.typer.params.iter_mut().zip(&prepared.params).enumerate() {
             if named.contains(&position) {

@@ -39,7 +39,7 @@ impl Scope for Names<'_> {
     fn column(&mut self, qualifier: &[String], name: &str) -> Result<Expr> {
         let mut offset = 0;
         if let Some(position) =
-            self.lifted.iter().position(|(own, _)| own == name && super::lift::is_lifted(own))
+            self.lifted.iter().rposition(|(own, _)| own == name && super::lift::is_lifted(own))
         {
             offset = self.tables.iter().map(|(_, table)| table.columns.len()).sum();
             return Ok(Expr::column(offset + position, self.lifted[position].1.clone()));

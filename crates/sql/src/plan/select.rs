@@ -199,7 +199,7 @@ impl Planner<'_> {
             }
             refuse([(!kept.is_empty() && select.distinct.is_some(), "DISTINCT over a call that acts")])?;
             lifted.lift_from_list(&mut kept, is_input);
-            select.projection.extend(lifted.0);
+            select.projection.extend(lifted.0.iter().cloned());
         }
         let sorts_calls = |item: &ast::OrderByExpr| {
             result_column(&item.expr, [].into_iter()).is_some_and(|at| headings.get(at) != Some(&false))
@@ -214,10 +214,11 @@ impl Planner<'_> {
             return Ok((Select::of(Source::Query(prepared.clone()), None), prepared.columns.clone()));
         }
         let (calls, call_columns) = self.names(&[], &prepared.columns).output(&kept)?;
-        let mut calls = calls.into_iter().zip(call_columns);
+        let (mut calls, listed) =
+            (calls.into_iter().zip(call_columns), prepared.columns.len() - lifted.0.len());
         let result = prepared.columns.iter().enumerate().filter_map(|(position, column)| match &column.0 {
             name if name.starts_with("\0call") => calls.next(),
-            name if lift::is_lifted(name) => None,
+            _ if position >= listed => None,
             _ => Some((Expr::column(position, column.1.clone()), column.clone())),
         });
         let (output, columns) = result.unzip();

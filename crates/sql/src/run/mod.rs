@@ -15,9 +15,9 @@ use lg_types::{Result, error};
 use lg_value::{Context, Inputs, Value};
 
 pub use read::Stream;
-pub use write::{Edit, MAX_KEY_BYTES};
+pub use write::{Edit, check_key_size};
 
-use crate::plan::{Body, Plan};
+use crate::plan::{Body, Plan, Yields};
 use crate::session::Session;
 
 pub type Values = Vec<Value>;
@@ -33,9 +33,15 @@ const MAX_HELD_BYTES: usize = 1 << 30;
 pub struct Arguments {
     pub params: Values,
     pub context: Context,
+    /// The rows of the subplans that yield tables.
+    tables: Vec<Vec<Values>>,
 }
 
 impl Arguments {
+    pub fn new(params: Values, context: Context) -> Arguments {
+        Arguments { params, context, tables: Vec::new() }
+    }
+
     pub fn over<'a>(&'a self, row: &'a [Value]) -> Inputs<'a> {
         Inputs { row, params: &self.params, context: &self.context }
     }
@@ -113,19 +119,22 @@ impl Session {
 
     async fn run_subplans(&mut self, plan: &Plan, mut arguments: Arguments) -> Result<Arguments> {
         for subplan in &plan.subplans {
-            // A locking read has all its rows at once.
-            let mut column: Values =
-                self.select(&subplan.select, &arguments).await?.rows.into_iter().flatten().collect();
-            arguments.params.push(match column.len() {
-                _ if subplan.many => Value::Array(column),
-                0 | 1 => column.pop().unwrap_or(Value::Null),
-                _ => {
+            let mut output = self.select(&subplan.select, &arguments).await?;
+            self.drain(&mut output).await?;
+            let rows = Vec::from(output.rows);
+            match subplan.yields {
+                Yields::Table => arguments.tables.push(rows),
+                Yields::Array => arguments.params.push(Value::Array(rows.concat())),
+                Yields::Value if rows.len() <= 1 => {
+                    arguments.params.push(rows.concat().pop().unwrap_or(Value::Null))
+                }
+                Yields::Value => {
                     return Err(error!(
                         CARDINALITY_VIOLATION,
                         "more than one row returned by a subquery used as an expression"
                     ));
                 }
-            });
+            }
         }
         Ok(arguments)
     }

@@ -49,10 +49,12 @@ impl Session {
         prepared: &Arc<Prepared>,
         arguments: &Arguments,
     ) -> Result<(Query, Arc<Seen>)> {
+        let mut system = self.system();
+        system.staged.extend(arguments.tables.iter().map(|rows| (Vec::new(), rows.clone())));
         let request = Request {
             params: arguments.params.clone(),
             context: arguments.context,
-            system: self.system(),
+            system: Arc::new(system),
             workers: self.settings.workers,
             text: self.activity.statement(),
             role: self.role.to_string(),

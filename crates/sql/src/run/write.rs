@@ -10,10 +10,7 @@ use crate::plan::Writing;
 use crate::session::Session;
 
 /// Keys travel with every lease and beside every shard.
-pub const MAX_KEY_BYTES: usize = 4096;
-
-/// A row moves through its owner's thread in one piece.
-const MAX_ROW_BYTES: usize = 16 << 20;
+const MAX_KEY_BYTES: usize = 4096;
 
 /// One row's change. The old row is leased already.
 pub struct Edit {
@@ -30,14 +27,13 @@ struct Moves<'a> {
 }
 
 pub(super) fn check_size(key: &Key, row: &Row) -> Result<()> {
-    match (key.len(), row.0.len()) {
-        (bytes, _) if bytes > MAX_KEY_BYTES => {
-            Err(error!(LIMIT_EXCEEDED, "a key of {bytes} bytes is over the limit of {MAX_KEY_BYTES}"))
-        }
-        (_, bytes) if bytes > MAX_ROW_BYTES => {
-            Err(error!(LIMIT_EXCEEDED, "a row of {bytes} bytes is over the limit of {MAX_ROW_BYTES}"))
-        }
-        _ => Ok(()),
+    check_key_size(key).and_then(|()| row.check_size())
+}
+
+pub fn check_key_size(key: &Key) -> Result<()> {
+    match key.len() {
+        ..=MAX_KEY_BYTES => Ok(()),
+        bytes => Err(error!(LIMIT_EXCEEDED, "a key of {bytes} bytes is over the limit of {MAX_KEY_BYTES}")),
     }
 }
 

@@ -224,6 +224,7 @@ impl Session {
         if matches!(&bound.statement.kind, Kind::Planned(Planning { reads_views: true, .. })) {
             watch.over(Box::pin(self.node.store.refresh())).await?;
         }
+        let first = !self.transaction.has_run;
         self.begin_work();
         while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog))
         {
@@ -254,6 +255,9 @@ impl Session {
         };
         if self.progress.alone && output.more.is_none() {
             self.commit().await?;
+        } else if first && self.transaction.isolation() == lg_txn::Isolation::RepeatableRead {
+            // Also after a statement that read nothing. After an acquire, it then shows all that the lease promises.
+            watch.over(Box::pin(self.txn.transaction_snapshot())).await?;
         }
         Ok(output)
     }

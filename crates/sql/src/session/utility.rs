@@ -159,7 +159,7 @@ impl Session {
         if given.len() != statement.params.len() {
             return Err(error!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\""));
         }
-        let (mut typer, none) = (Typer::default(), Arguments { params: Vec::new(), context: self.context() });
+        let (mut typer, none) = (Typer::default(), Arguments::new(Vec::new(), self.context()));
         let mut arguments = none.clone();
         for (expr, ty) in given.iter().zip(&statement.params) {
             let bound = lg_bind::bind(&mut Names::new(&mut typer, &catalog, None), expr)?;

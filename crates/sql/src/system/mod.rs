@@ -16,6 +16,7 @@ use sqlparser::ast;
 pub use gather::serve;
 
 use crate::call::{self, Call, Facts};
+use crate::plan::Columns;
 use crate::run::Values;
 use crate::server::Node;
 use crate::session::Session;
@@ -38,15 +39,29 @@ const TABLES: [(&str, &str, &str); 8] = [
 ];
 
 /// A session, as one statement finds it.
-struct Viewer {
+#[derive(Clone)]
+pub struct Viewer {
+    /// The results of the statement's subplans: columns while it is planned, and rows while it runs.
+    pub staged: Vec<(Columns, Vec<Values>)>,
     node: Arc<Node>,
     catalog: Arc<Catalog>,
     facts: Facts,
 }
 
 impl Session {
-    pub fn system(&self) -> Arc<dyn System> {
-        Arc::new(Viewer { node: self.node.clone(), catalog: self.catalog(), facts: self.facts() })
+    pub fn system(&self) -> Viewer {
+        Viewer { staged: Vec::new(), node: self.node.clone(), catalog: self.catalog(), facts: self.facts() }
+    }
+}
+
+/// No statement can spell this name, since its text cannot hold a zero byte.
+pub fn staged_name(number: usize) -> String {
+    format!("\0{number}")
+}
+
+impl Viewer {
+    fn staged(&self, name: &str) -> Option<&(Columns, Vec<Values>)> {
+        self.staged.get(name.strip_prefix('\0')?.parse::<usize>().ok()?)
     }
 }
 
@@ -76,6 +91,7 @@ impl System for Viewer {
                     };
                     (*schema, columns.split(',').map(column).collect::<Option<_>>()?)
                 }
+                None if let Some((columns, _)) = self.staged(name) => ("leasegrid", columns.clone()),
                 None => lg_reflect::table(schema, name).map(|table| (table.schema, table.columns()))?,
             };
         Some(SystemTable { schema: schema.into(), name: name.into(), columns })
@@ -83,6 +99,7 @@ impl System for Viewer {
 
     async fn rows(&self, schema: &str, name: &str) -> Result<Vec<Values>> {
         match (schema, name) {
+            _ if let Some((_, rows)) = self.staged(name) => Ok(rows.clone()),
             ("leasegrid", "nodes") => Ok(self.nodes()),
             ("leasegrid", "health") => self.health().await,
             ("leasegrid", "tablets") => Ok(self.tablets().await),
@@ -109,6 +126,10 @@ impl System for Viewer {
             Some(own) => Ok(Some(own)),
             None => lg_reflect::function(typer, name, args),
         }
+    }
+
+    fn is_stable(&self, _id: usize) -> bool {
+        true
     }
 
     fn call(&self, id: usize, args: &[Value]) -> Result<Value> {
