@@ -122,7 +122,16 @@ impl Builder {
 
     #[inline]
     pub fn push_field(&mut self, field: Field<'_>) -> Result<()> {
-        self.push_ref(field.value()?)
+        match &mut self.0 {
+            Column::Int8(builder) if let Some(n) = field.as_i64() => builder.append_value(n),
+            Column::Int4(builder) if let Some(Ok(n)) = field.as_i64().map(i32::try_from) => {
+                builder.append_value(n)
+            }
+            Column::Timestamp(builder) if let Some(micros) = field.as_i64() => builder.append_value(micros),
+            Column::Text(builder) if let Some(text) = field.as_str() => builder.append_value(text),
+            _ => return self.push_ref(field.value()?),
+        }
+        Ok(())
     }
 
     /// Returns the column, and starts an empty one.

@@ -95,7 +95,9 @@ impl Reader {
             _ if row == if binary { &b""[..] } else { b"\\." } => self.stage = Stage::Ended,
             Stage::Header => self.check_header(row)?,
             // Editors and spreadsheets leave blank lines, which cannot be rows of several columns.
-            _ if row.is_empty() && self.options.columns.len() > 1 => {}
+            _ if self.options.columns.len() > 1
+                && self.options.delimiter != b' '
+                && row.iter().all(|&b| b == b' ') => {}
             _ => rows.push(self.values(row)?),
         }
         self.line += u64::from(!starting) + frame.inner_lines;
@@ -111,24 +113,45 @@ impl Reader {
         Ok(if input.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 })
     }
 
+    /// A header need not name the columns. If it does, though, another order would load them crosswise.
     fn check_header(&self, row: &[u8]) -> Result<()> {
-        let check = |field: Option<&[u8]>, column: &Column| match String::from_utf8_lossy(
-            field.unwrap_or_default(),
-        ) {
-            name if name == column.name => Ok(()),
-            name => Err(error!(BAD_COPY_FORMAT, "the header has \"{name}\" in this column's place")),
+        let (mut names, strict) = (Vec::new(), self.options.header == Header::Match);
+        let read = self.each_field(row, |field, _| {
+            names.push(String::from_utf8_lossy(field.unwrap_or_default()).into_owned());
+            Ok(())
+        });
+        let columns = &self.options.columns;
+        if !strict && (read.is_err() || !columns.iter().all(|column| names.contains(&column.name))) {
+            return Ok(());
+        }
+        read?;
+        let Some((column, name)) = columns.iter().zip(&names).find(|(column, name)| column.name != **name)
+        else {
+            return Ok(());
         };
-        if self.options.header == Header::Match { self.each_field(row, check) } else { Ok(()) }
+        let error = error!(BAD_COPY_FORMAT, "the header has \"{name}\" in this column's place");
+        Err(self.locate(
+            error.with_detail("List the columns after the table's name, in the file's order."),
+            Some(column),
+        ))
     }
 
     fn values(&self, row: &[u8]) -> Result<Vec<Value>> {
-        let binary = self.options.format == Format::Binary;
+        let format = self.options.format;
+        let read =
+            |bytes: &[u8], column: &Column| match Value::read(
+                bytes,
+                format == Format::Binary,
+                &column.ty,
+                &self.context,
+            ) {
+                Err(error) if bytes.is_empty() && format == Format::Csv => Err(error
+                    .with_detail("If an empty field means NULL even in quotes, add the FORCE_NULL option.")),
+                value => value,
+            };
         let mut values = Vec::with_capacity(self.options.columns.len());
         self.each_field(row, |field, column| {
-            values
-                .push(field.map_or(Ok(Value::Null), |bytes| {
-                    Value::read(bytes, binary, &column.ty, &self.context)
-                })?);
+            values.push(field.map_or(Ok(Value::Null), |bytes| read(bytes, column))?);
             Ok(())
         })?;
         Ok(values)

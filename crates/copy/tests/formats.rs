@@ -50,7 +50,7 @@ fn csv_loads_as_people_save_it() {
         ("", "1,a b\r\n2,\r\n"),
         ("", "1,a b\r2,\r"),
         ("", "\u{feff}1,a b\n2,"),
-        ("", "\"1\",\"a b\"\n\n2,\n\n\r\n"),
+        ("", "\"1\",\"a b\"\n  \n2,\n\n\r\n"),
         ("", "1,a b\n2,\n\\.\n"),
         ("header=match", "\u{feff}\"id\",name\r\n1,a b\r\n2,\r\n"),
         ("header delimiter=; null=NA", "Nr;Name\n1;a b\n2;NA\n"),
@@ -81,15 +81,27 @@ fn errors_name_the_line_the_column_and_the_cause() {
         (b"1,caf\xe9\n", "line 1, column name: invalid byte sequence for encoding \"UTF8\": 0xe9"),
         (b"\xff\xfe1\0", "the data is UTF-16"),
         (b"1,a\n\\.\n2,b\n", "line 3: data follows the end-of-data marker"),
+        (b"\"\",a\n", "add the FORCE_NULL option"),
         (b"1;a\n", "If ';' separates the fields"),
         (b"id,name\n1,a\n", "add the HEADER option"),
     ] {
         let error = read("format=csv", input).unwrap_err();
         assert!(format!("{} {:?}", error.message, error.detail).contains(expected), "{error:?}");
     }
+    assert!(read("format=csv header", "name,id\n").unwrap_err().message.contains("header has \"name\""));
+}
+
+#[test]
+fn a_header_that_must_match_is_checked() {
     assert!(
-        read("format=csv header=match", "name,id\n").unwrap_err().message.contains("header has \"name\"")
+        read("format=csv header=match", "id,title\n").unwrap_err().message.contains("header has \"title\"")
     );
+}
+
+#[test]
+fn a_date_whose_day_may_come_first_is_not_guessed() {
+    let error = read_as("format=csv", &[Type::Date], b"05.01.2027", 1).unwrap_err();
+    assert!(error.message.contains("line 1, column id: the date \"05.01.2027\" is ambiguous"), "{error}");
 }
 
 #[test]

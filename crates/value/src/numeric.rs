@@ -282,18 +282,19 @@ fn log_magnitude(log: &BigDecimal, number: &BigDecimal) -> i64 {
     }
 }
 
-/// `number` must be positive, and `base` too, and not 1. Without a base the logarithm is natural.
-pub fn log(base: Option<&BigDecimal>, number: &BigDecimal) -> BigDecimal {
+/// `number` must be positive, and `base` too. Without a base the logarithm is natural.
+pub fn log(base: Option<&BigDecimal>, number: &BigDecimal) -> Result<BigDecimal> {
     let least_scale = scale(number).max(base.map_or(0, scale));
     let places = 2 * (SIGNIFICANT + least_scale).min(MAX_CHOSEN_SCALE);
     let natural = logarithm(number, places);
     let magnitude = log_magnitude(&natural, number);
-    match base.map(|base| (base, logarithm(base, places))) {
+    Ok(match base.map(|base| (base, logarithm(base, places))) {
+        Some((_, unit)) if unit.is_zero() => return Err(crate::arithmetic::division_by_zero()),
         None => round(&natural, chosen_scale(magnitude, least_scale), RoundingMode::HalfUp),
         Some((base, unit)) => {
             divide_to(&natural, &unit, chosen_scale(magnitude - log_magnitude(&unit, base), least_scale))
         }
-    }
+    })
 }
 
 /// A negative `base` needs a whole exponent, and zero one that is not negative.

@@ -62,7 +62,11 @@ impl Row {
     pub fn decode(&self) -> Result<Vec<Value>> {
         let mut values = Vec::with_capacity(16);
         for field in self.fields()? {
-            values.push(field?.value()?.into());
+            values.push(match field? {
+                field if field.tag & 0xf0 == INT => Value::Int(short(field.payload)),
+                field if let Some(text) = field.as_str() => text.into(),
+                field => field.value()?.into(),
+            });
         }
         Ok(values)
     }
@@ -131,6 +135,21 @@ pub struct Field<'a> {
 }
 
 impl<'a> Field<'a> {
+    /// An integer or timestamp, the commonest values, without building a [`Value`].
+    #[inline]
+    pub fn as_i64(self) -> Option<i64> {
+        matches!(self.tag & 0xf0, INT | TIMESTAMP).then(|| short(self.payload))
+    }
+
+    #[inline]
+    pub fn as_str(self) -> Option<&'a str> {
+        match self.tag {
+            TEXT.. => str::from_utf8(self.payload).ok(),
+            LONG_TEXT => str::from_utf8(&self.payload[4..]).ok(),
+            _ => None,
+        }
+    }
+
     #[inline]
     pub fn value(self) -> Result<ValueRef<'a>> {
         self.read(0).ok_or_else(damaged)
@@ -139,9 +158,9 @@ impl<'a> Field<'a> {
     #[inline]
     fn read(self, depth: u32) -> Option<ValueRef<'a>> {
         let Field { tag, payload } = self;
-        let int = || signed(payload) as i64;
+        let int = || short(payload);
         let value = match (tag, tag & 0xf0) {
-            (TEXT.., _) => return str::from_utf8(payload).ok().map(ValueRef::Text),
+            (TEXT.. | LONG_TEXT, _) => return self.as_str().map(ValueRef::Text),
             (_, INT) => Value::Int(int()),
             (_, TIMESTAMP) => Value::Timestamp(int()),
             (_, DATE) => Value::Date(int() as i32),
@@ -159,7 +178,6 @@ impl<'a> Field<'a> {
                 days: signed(&payload[4..8]) as i32,
                 micros: signed(&payload[8..]) as i64,
             }),
-            (LONG_TEXT, _) => return str::from_utf8(&payload[4..]).ok().map(ValueRef::Text),
             (BYTES, _) => return Some(ValueRef::Bytes(&payload[4..])),
             (NUMERIC, _) => {
                 let (scale, digits) = payload[4..].split_first_chunk()?;
@@ -182,6 +200,13 @@ fn read_array(items: &[u8], depth: u32) -> Option<Value> {
 fn signed(bytes: &[u8]) -> i128 {
     let sign = bytes.last().map_or(0, |&top| i128::from(top as i8 >> 7));
     bytes.iter().rev().fold(sign, |number, &byte| number << 8 | i128::from(byte))
+}
+
+/// As [`signed`], for up to 8 bytes.
+#[inline]
+fn short(bytes: &[u8]) -> i64 {
+    let sign = bytes.last().map_or(0, |&top| i64::from(top as i8 >> 7));
+    bytes.iter().rev().fold(sign, |number, &byte| number << 8 | i64::from(byte))
 }
 
 /// The fewest bytes that hold `number` in two's complement. Zero takes none.

@@ -194,7 +194,7 @@ impl Typer {
         Ok(Expr::new(Kind::Call(found.function), ty, args))
     }
 
-    /// Converts an operand, unless it is already held as `to` is. A number keeps its known scale.
+    /// Converts an operand to the type that was chosen for it, unless it is already held as `to` is. A number keeps its known scale.
     fn operand(&mut self, expr: Expr, to: &Type) -> Result<Expr> {
         match (&expr.ty, to) {
             (Type::Numeric(_), Type::Numeric(None)) => Ok(expr.tightened()),
@@ -205,7 +205,7 @@ impl Typer {
                     .map_or(Type::Numeric(None), |(whole, _)| numeric::exact_type(whole, 0));
                 Ok(self.coerce(expr, &exact, Coercion::Implicit)?.tightened())
             }
-            _ => self.coerce(expr, to, Coercion::Implicit).and_then(|expr| self.settle(expr)),
+            _ => self.coerce(expr, to, Coercion::Assignment).and_then(|expr| self.settle(expr)),
         }
     }
 
@@ -316,7 +316,7 @@ impl Typer {
             }
         };
         let (a, b) = operand_types(op.symbol(), &left.ty, element)?;
-        let args = vec![self.operand(left, &a)?, self.coerce(array, &b.array(), Coercion::Implicit)?];
+        let args = vec![self.operand(left, &a)?, self.coerce(array, &b.array(), Coercion::Assignment)?];
         Ok(Expr::new(Kind::Quantified { op, any }, Type::Bool, args))
     }
 

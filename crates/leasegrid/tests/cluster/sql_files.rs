@@ -7,12 +7,17 @@ use crate::common::Cluster;
 
 struct Connection(Client);
 
+/// The driver's own error does not display the server's message.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .0.as_db_error().map_or_else(|| .0.to_string(), ToString::to_string))]
+struct Failure(#[from] Error);
+
 #[async_trait::async_trait]
 impl AsyncDB for Connection {
-    type Error = Error;
+    type Error = Failure;
     type ColumnType = DefaultColumnType;
 
-    async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Error> {
+    async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Failure> {
         let (mut columns, mut rows, mut count) = (None, Vec::new(), 0);
         for message in self.0.simple_query(sql).await? {
             match message {
@@ -32,8 +37,8 @@ impl AsyncDB for Connection {
 
     async fn shutdown(&mut self) {}
 
-    fn error_sql_state(error: &Error) -> Option<String> {
-        error.code().map(|state| state.code().into())
+    fn error_sql_state(error: &Failure) -> Option<String> {
+        error.0.code().map(|state| state.code().into())
     }
 }
 

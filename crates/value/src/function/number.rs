@@ -1,6 +1,6 @@
 //! Functions of numbers.
 
-use bigdecimal::{BigDecimal, One, RoundingMode, Signed, Zero};
+use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero};
 use lg_types::{Result, error};
 
 use super::{Call, Table, failure};
@@ -147,11 +147,7 @@ fn has_power(zero_to_negative: bool, negative_to_fraction: bool) -> Result<()> {
 
 fn log(base: Option<&BigDecimal>, number: &BigDecimal) -> Result<Value> {
     has_log(!number.is_positive() || base.is_some_and(|base| !base.is_positive()))?;
-    if base.is_some_and(BigDecimal::is_one) {
-        Err(division_by_zero())
-    } else {
-        Ok(numeric::log(base, number).into())
-    }
+    numeric::log(base, number).map(Value::from)
 }
 
 fn trigonometry(call: &Call, function: fn(f64) -> f64) -> Result<Value> {

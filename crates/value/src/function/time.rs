@@ -114,6 +114,12 @@ pub const TABLE: Table = &[
             }
         }
     }),
+    ("to_date(text, text) date", |c| {
+        format::read_by_pattern(c.text(0)?, c.text(1)?).map(|local| Value::Date(date_of(local)))
+    }),
+    ("to_timestamp(text, text) timestamptz", |c| {
+        c.context.zone.to_instant(format::read_by_pattern(c.text(0)?, c.text(1)?)?).map(Value::Timestamp)
+    }),
     ("make_date(int4, int4, int4) date", |c| checked_date(make_days(c)?).map(Value::Date)),
     ("make_time(int4, int4, float8) time", |c| make_time(c, 0).map(Value::Time)),
     ("make_timestamp(int4, int4, int4, int4, int4, float8) timestamp", |c| {

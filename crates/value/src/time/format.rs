@@ -1,11 +1,12 @@
-//! Writes dates and times, in the ISO style and by `to_char`'s patterns.
+//! Writes dates and times in the ISO style, and writes and reads them by `to_char`'s patterns.
 
-use std::fmt::{self, Write};
+use std::fmt;
 
-use lg_types::{Error, Result};
+use lg_types::{Error, Result, error};
 
 use super::{
-    Civil, DAY, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, is_finite, is_finite_date, iso_week, weekday,
+    Civil, DAY, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, is_finite, is_finite_date, iso_week,
+    out_of_range, timestamp_at, weekday,
 };
 
 fn infinity(negative: bool, out: &mut Vec<u8>) {
@@ -113,9 +114,7 @@ pub fn by_pattern(local: i64, offset: i64, mut pattern: &str) -> Result<String> 
         }
         let unpadded = pattern.strip_prefix("FM").or(pattern.strip_prefix("fm"));
         let rest = unpadded.unwrap_or(pattern);
-        let starts =
-            |name: &&str| rest.get(..name.len()).is_some_and(|start| start.eq_ignore_ascii_case(name));
-        let Some(name) = PATTERNS.into_iter().find(starts) else {
+        let Some(name) = pattern_at(rest) else {
             out.push(first);
             pattern = &pattern[first.len_utf8()..];
             continue;
@@ -158,7 +157,75 @@ pub fn by_pattern(local: i64, offset: i64, mut pattern: &str) -> Result<String> 
             "OF" => Offset(offset).to_string(),
             _ => return Err(Error::unsupported(format!("the to_char pattern {name}"))),
         };
-        out.write_str(&text).map_err(Error::internal)?;
+        out.push_str(&text);
     }
     Ok(out)
+}
+
+/// The inverse of [`by_pattern`], for its numeric fields, month names and `AM`. Fields may lack their padding.
+pub fn read_by_pattern(text: &str, mut pattern: &str) -> Result<i64> {
+    let (mut date, mut time, mut half) = (Civil { year: 0, month: 1, day: 1 }, 0, None);
+    let (bad, mut rest) = (|| error!(INVALID_DATETIME_FORMAT, "\"{text}\" does not fit its pattern"), text);
+    while !rest.is_empty() && !pattern.is_empty() {
+        pattern = pattern.trim_start_matches("FM");
+        let Some(name) = pattern_at(pattern) else {
+            let literal = pattern.chars().next().unwrap_or_default();
+            pattern = pattern.strip_prefix(literal).unwrap_or(pattern);
+            let skipped = |c: char| literal != '"' && (literal.is_alphanumeric() || !c.is_alphanumeric());
+            rest = rest.strip_prefix(skipped).unwrap_or(rest);
+            continue;
+        };
+        (pattern, rest) = (&pattern[name.len()..], rest.trim_start());
+        let mut word = |words: &[&str], length: usize| {
+            let spelt = |word: &str| word.len().min(length);
+            let starts = |word: &&str| {
+                rest.get(..spelt(word)).is_some_and(|start| start.eq_ignore_ascii_case(&word[..spelt(word)]))
+            };
+            let found = words.iter().position(starts).ok_or_else(bad)?;
+            rest = &rest[spelt(words[found])..];
+            Ok::<_, Error>(found as i64)
+        };
+        let (width, most, unit) = match name {
+            "MONTH" | "MON" => {
+                date.month = word(&MONTHS, if name == "MON" { 3 } else { 9 })? + 1;
+                continue;
+            }
+            "AM" | "PM" => {
+                half = Some(word(&["AM", "PM"], 2)?);
+                continue;
+            }
+            "YYYY" => (4, 9999, 0),
+            "YY" | "MM" | "DD" => (2, 99, 0),
+            "HH24" => (2, 23, HOUR),
+            "HH12" | "HH" => (2, 12, HOUR),
+            "MI" => (2, 59, MINUTE),
+            "SS" => (2, 59, SECOND),
+            "MS" => (3, 999, 1000),
+            "US" => (6, 999_999, 1),
+            _ => return Err(Error::unsupported(format!("reading the pattern {name}"))),
+        };
+        let digits;
+        (digits, rest) = rest.split_at(rest.bytes().take(width).take_while(u8::is_ascii_digit).count());
+        match (name, digits.parse::<i64>().map_err(|_| bad())?) {
+            (_, number) if number > most => return Err(out_of_range("date/time field value")),
+            ("YYYY", year) => date.year = year,
+            ("YY", year) => date.year = year + if year < 70 { 2000 } else { 1900 },
+            ("MM", month) => date.month = month,
+            ("DD", day) => date.day = day,
+            ("HH12" | "HH", hour) => time += hour % 12 * HOUR,
+            ("MS" | "US", fraction) => time += fraction * unit * 10i64.pow((width - digits.len()) as u32),
+            (_, number) => time += number * unit,
+        }
+    }
+    // As in PostgreSQL, what follows the pattern is passed over. The rest of a number is not.
+    if rest.starts_with(|c: char| c.is_ascii_digit()) || !date.is_valid() {
+        return Err(out_of_range("date/time field value"));
+    }
+    timestamp_at(date.days(), half.map_or(time, |half| time % (12 * HOUR) + half * 12 * HOUR))
+}
+
+fn pattern_at(text: &str) -> Option<&'static str> {
+    PATTERNS
+        .into_iter()
+        .find(|name| text.get(..name.len()).is_some_and(|start| start.eq_ignore_ascii_case(name)))
 }

@@ -114,7 +114,7 @@ impl Sum {
             let years_and_months =
                 size.split_once('-').and_then(|(y, m)| y.parse::<u32>().ok().zip(m.parse::<u8>().ok()));
             match (word, years_and_months) {
-                ("", _) if size.contains(':') => self.micros += sign * i128::from(clock(size)?),
+                ("", _) if size.contains(':') => self.micros += sign * clock(size)?,
                 ("", Some((years, months @ ..12))) => {
                     self.months += sign * (i128::from(years) * 12 + i128::from(months))
                 }

@@ -84,7 +84,7 @@ fn number(digits: &str) -> Result<i64, Flaw> {
     if digits.is_empty() || !digits.bytes().all(|b| b.is_ascii_digit()) {
         return Err(Flaw::Syntax);
     }
-    digits.parse::<i32>().map(i64::from).map_err(|_| Flaw::Range)
+    digits.parse::<u32>().map(i64::from).map_err(|_| Flaw::Range)
 }
 
 /// Finds a whole name, or its first three letters.
@@ -93,7 +93,7 @@ fn position(names: &[&str], word: &str) -> Option<usize> {
 }
 
 /// Reads `H:M[:S[.F]]` or `M:S.F` as microseconds, with any number of hours.
-pub fn clock(text: &str) -> Result<i64, Flaw> {
+pub fn clock(text: &str) -> Result<i128, Flaw> {
     let (whole, fraction) = text.find('.').map_or((text, ""), |point| text.split_at(point));
     let mut fields = whole.split(':').map(number);
     let (hours, minutes, seconds) = match (fields.next(), fields.next(), fields.next(), fields.next()) {
@@ -110,7 +110,7 @@ pub fn clock(text: &str) -> Result<i64, Flaw> {
     if minutes > 59 || seconds > 60 {
         return Err(Flaw::Range);
     }
-    Ok(hours * HOUR + minutes * MINUTE + seconds * SECOND + micros)
+    Ok(i128::from(hours) * i128::from(HOUR) + i128::from(minutes * MINUTE + seconds * SECOND + micros))
 }
 
 impl Parts {
@@ -131,6 +131,10 @@ impl Parts {
             self.numbers.extend([(packed / 10_000, 4), (packed / 100 % 100, 2), (packed % 100, 2)]);
             return Ok(());
         }
+        if word.contains('.') && word.split('.').next().is_some_and(|first| first.len() <= 2) {
+            let ambiguous = "is ambiguous, as the day may come first: write it as year-month-day";
+            return Err(error!(INVALID_DATETIME_FORMAT, "the date \"{word}\" {ambiguous}").into());
+        }
         word.splitn(3, ['-', '/', '.']).try_for_each(|part| match number(part) {
             Ok(_) if self.numbers.len() == 3 => Err(Flaw::Syntax),
             Ok(value) => {
@@ -148,7 +152,7 @@ impl Parts {
             true => clock(&format!("{}:{}:{}", &digits[..2], &digits[2..4], &digits[4..]))?,
             false => clock(digits)?,
         };
-        set(&mut self.time, Some(time).filter(|&time| time <= DAY).ok_or(Flaw::Range)?)?;
+        set(&mut self.time, i64::try_from(time).ok().filter(|&time| time <= DAY).ok_or(Flaw::Range)?)?;
         if rest.is_empty() { Ok(()) } else { self.read(rest, context) }
     }
 
