@@ -145,11 +145,14 @@ impl Acquiring<'_> {
             .wait(true, gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock))
             .await?;
         let leases = self.with_new_tokens(spans);
-        if let Err(error) = self.convert(holder.id, &leases).await {
-            let _ = self.session.release_in(self.table.id, &leases, &Identity::new(gateway)).await;
-            return Err(error);
+        match self.convert(holder.id, &leases).await {
+            // A span keeps its token if an earlier try's lease on it is still live.
+            Ok(tokens) => Ok(spans.iter().map(|span| tokens[span.start()]).collect()),
+            Err(error) => {
+                let _ = self.session.release_in(self.table.id, &leases, &Identity::new(gateway)).await;
+                Err(error)
+            }
         }
-        Ok(leases.into_iter().map(|(_, token)| token).collect())
     }
 
     /// The leases of an earlier try with the same name. A conversion that holds nothing can only find.
@@ -175,10 +178,14 @@ impl Acquiring<'_> {
             self.request(txn, spans.collect(), Duration::ZERO)
         };
         let answers = self.session.gateway.each(self.route(), leases, acquire).await?;
-        // A remembered answer from before a split lists other spans too, and cannot be matched up.
-        let whole = answers.into_iter().filter(|(leg, tokens)| leg.items.len() == tokens.len());
-        Ok(whole
-            .flat_map(|(leg, tokens)| leg.items.iter().map(|(span, _)| span.start().clone()).zip(tokens))
-            .collect())
+        let mut tokens = BTreeMap::new();
+        for (leg, answer) in answers {
+            for ((span, _), token) in leg.items.iter().zip(answer) {
+                if tokens.insert(span.start().clone(), token).is_some_and(|other| other != token) {
+                    return Err(error!(SERIALIZATION_FAILURE, "part of an earlier try's range has ended"));
+                }
+            }
+        }
+        Ok(tokens)
     }
 }
