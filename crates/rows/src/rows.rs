@@ -34,6 +34,9 @@ pub struct Rows {
     /// Oldest first. The last is current.
     pub(crate) states: VecDeque<State>,
     saved_revision: u64,
+    /// When it was opened, until the horizon passes that. Scans that an earlier owner planned may need
+    /// segments that this one has never heard of.
+    inherited_at: Option<Timestamp>,
     /// The last timestamp that was put, and how many rows in a row had it.
     streak: (Timestamp, u64),
     pub(crate) flushing: Weak<Claim>,
@@ -76,6 +79,7 @@ impl Rows {
             lineage: storage.host.random(),
             memtables: VecDeque::new(),
             saved_revision: manifest.revision,
+            inherited_at: (manifest.revision > 0).then(|| storage.host.clock.now()),
             streak: Default::default(),
             flushing: Weak::new(),
             maintaining: Weak::new(),
@@ -142,6 +146,7 @@ impl Rows {
     /// Nobody will read below `horizon`: the lower of the oldest pin and a few seconds ago.
     /// Call it about once a second.
     pub fn set_horizon(&mut self, horizon: Timestamp) {
+        self.inherited_at.take_if(|opened| *opened < horizon);
         let mut expired = Vec::new();
         while self.states[0].replaced_at < horizon && self.states[1].manifest.revision <= self.saved_revision
         {
@@ -190,7 +195,10 @@ impl Rows {
         let named: BTreeSet<_> = segments.filter_map(|segment| segment.shard_on(store)).collect();
         let claims = [self.flushing.upgrade(), self.maintaining.upgrade()];
         let is_claimed = |shard: &ShardRef| claims.iter().flatten().any(|claim| claim.covers(shard.segment));
-        shards.iter().map(|shard| named.contains(shard) || is_claimed(shard)).collect()
+        shards
+            .iter()
+            .map(|shard| self.inherited_at.is_some() || named.contains(shard) || is_claimed(shard))
+            .collect()
     }
 
     /// The stores that hold shards that it needs, for older snapshots too.

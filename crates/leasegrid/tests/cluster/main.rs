@@ -4,3 +4,4 @@ mod common;
 mod lifecycle;
 mod main_job;
 mod sql_files;
+mod storage;

@@ -201,10 +201,11 @@ impl Run {
     /// Long enough for the stores to delete whatever is let go.
     async fn pass_time(&mut self) {
         self.snapshots.drain(..self.rng.usize(..=self.snapshots.len()));
-        let horizon = self.snapshots.first().copied().unwrap_or(self.cluster.now());
-        // A tablet that has split keeps its memtables for a minute only.
+        // A tablet that has split or moved keeps its memtables for a minute only.
         let fresh = self.cluster.now().minus(50 * SECOND);
-        self.plans.retain(|(_, at, _)| *at >= horizon.max(fresh));
+        self.plans.retain(|(_, at, _)| *at >= fresh && self.rng.u8(..4) > 0);
+        let pins = self.plans.iter().map(|(_, at, _)| at).chain(&self.snapshots);
+        let horizon = pins.min().copied().unwrap_or(self.cluster.now());
         self.cluster.tablets.lock().iter_mut().for_each(|(_, rows)| rows.set_horizon(horizon));
         tokio::time::sleep(3 * SECOND).await;
     }
@@ -232,8 +233,8 @@ impl Run {
             assert_eq!(successor.get(key, Some(old), None).err().unwrap().state, SqlState::SNAPSHOT_TOO_OLD);
         }
         self.cluster.with(key, |rows| *rows = successor);
+        // Its successor cannot read them, but scans that are already planned must still run.
         self.snapshots.clear();
-        self.plans.clear();
     }
 
     fn add_column(&mut self) {

@@ -1,4 +1,4 @@
-//! `COPY` to and from the client. Rows that come in are inserted like any others, in the same transaction.
+//! `COPY` to and from the client. Rows that come in are inserted like any others, or else fill new storage.
 
 use lg_copy::{Direction, Format, Options};
 use lg_types::{Result, error};
@@ -16,6 +16,11 @@ const BATCH_ROWS: usize = 8192;
 /// One message can hold far more than a batch.
 const CHUNK_BYTES: usize = 64 << 10;
 
+/// A COPY of more bytes or rows than this into an empty table fills new storage, which keeps out other writers and changes to
+/// the catalog until its transaction ends.
+const LOAD_BYTES: usize = 16 << 20;
+const LOAD_ROWS: usize = 100_000;
+
 impl Connection {
     pub(super) async fn copy_in(
         &mut self,
@@ -27,7 +32,7 @@ impl Connection {
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         self.session.begin_write("COPY FROM").await?;
-        let (insert, columns) =
+        let (mut insert, columns) =
             self.session.planner(&self.session.catalog(), &[]).copy_from(table, columns)?;
         let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
         self.writer.copy_in(options.format == Format::Binary, columns.len());
@@ -36,6 +41,8 @@ impl Connection {
         let (mut reader, arguments) =
             (lg_copy::Reader::new(options, table, context), Arguments::new(Vec::new(), context));
         let (mut given, mut given_bytes, mut count, mut data) = (Vec::new(), 0, 0, bytes::Bytes::new());
+        // Unknown until the data has ended or passed `LOAD_BYTES`.
+        let mut is_load = None;
         loop {
             if data.is_empty() {
                 match self.next_copy_data().await? {
@@ -46,7 +53,12 @@ impl Connection {
             let chunk = data.split_to(data.len().min(CHUNK_BYTES));
             reader.feed(&chunk, &mut given)?;
             given_bytes += chunk.len();
-            if given.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES {
+            if is_load.is_none() && (given_bytes >= LOAD_BYTES || given.len() >= LOAD_ROWS) {
+                let writing =
+                    watch!(self).over(self.session.begin_load(&insert.writing.stored.table)).await?;
+                is_load = Some(writing.map(|writing| insert.writing = writing).is_some());
+            }
+            if is_load.is_some() && (given.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
                 (count, given_bytes) = (count + given.len() as u64, 0);
                 watch!(self)
                     .over(self.session.insert_given(&insert, std::mem::take(&mut given), &arguments))
@@ -56,6 +68,9 @@ impl Connection {
         reader.finish(&mut given)?;
         count += given.len() as u64;
         watch!(self).over(self.session.insert_given(&insert, given, &arguments)).await?;
+        if is_load == Some(true) {
+            watch!(self).over(self.session.finish_load(&insert.writing.stored.table)).await?;
+        }
         Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
     }
 

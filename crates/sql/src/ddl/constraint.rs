@@ -10,7 +10,6 @@ use sqlparser::ast;
 use super::column::{hide_column, row_id_column};
 use super::{Editor, check_name, free_name};
 use crate::plan::Names;
-use crate::run::index;
 use crate::syntax::{expression_text, refuse, relation_name};
 
 const MAX_KEY_COLUMNS: usize = 32;
@@ -148,7 +147,7 @@ impl Editor<'_> {
                     (declared.positions(table)?, if kind == IndexKind::Constraint { "key" } else { "idx" });
                 let name = self.index_name(table, declared.name, &declared.columns, suffix)?;
                 let mut new = Index { oid: self.new_oid(), name, id: TableId(0), columns, kind };
-                new.id = self.new_storage(index::layout(table, &new)).await?;
+                new.id = self.storage_to_fill(table, Some(&new)).await?;
                 table.indexes.push(new);
                 self.fill_index(table).await
             }

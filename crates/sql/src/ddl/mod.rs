@@ -8,6 +8,7 @@ mod alter;
 mod column;
 mod constraint;
 mod drop;
+mod fill;
 mod role;
 mod sequence;
 mod storage;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use sqlparser::ast;
 use tokio::time::timeout;
 
+pub use self::fill::Fill;
 use crate::run::Output;
 use crate::server::Node;
 use crate::session::Session;
@@ -144,6 +146,8 @@ impl Session {
     async fn edit(&mut self) -> Result<Editor<'_>> {
         self.lane.heavy().await;
         let first = self.transaction.is_blank();
+        // A failed statement may have left some.
+        self.transaction.fills.clear();
         self.begin_write("a change to the catalog").await?;
         if self.transaction.draft.is_none() {
             let wait = self.patience();

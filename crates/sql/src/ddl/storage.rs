@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use lg_catalog::Table;
+use lg_catalog::{Index, Table};
 use lg_txn::{Locking, Reading};
-use lg_types::{Key, KeyRange, Mode, Result, Span, TableId};
+use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
 use lg_value::{Expr, Layout};
 
 use super::Editor;
+use super::fill::{Fill, Unique};
 use crate::plan::{Stored, Writing, constraints};
 use crate::run::{Arguments, Edit, Values, index};
+use crate::session::Session;
 
 /// A table's latest rows, with the transaction's own writes, as its definition was when this began.
 pub(super) struct Rows {
@@ -29,6 +31,46 @@ impl Rows {
 
 fn everything() -> Vec<Span> {
     vec![Span::Range(KeyRange::default())]
+}
+
+impl Session {
+    /// A snapshot that lasts the whole transaction would not show it the rows of its own fill.
+    fn may_fill(&self) -> bool {
+        self.transaction.isolation() != lg_txn::Isolation::RepeatableRead
+    }
+
+    async fn is_empty(&mut self, table: &Table) -> Result<bool> {
+        let first = Reading { limit: Some(1), ..Reading::default() };
+        Ok(self.txn.scan(lg_txn::Table::system(table.id), everything(), first).await?.all().await?.is_empty())
+    }
+
+    /// Moves an empty table to new storage, as `TRUNCATE` would, for a load that then calls
+    /// [`Session::finish_load`]. Returns how to write that storage, or `None` if the table has rows.
+    pub async fn begin_load(&mut self, planned: &Table) -> Result<Option<Writing>> {
+        if !self.may_fill() || planned.require_lease || !self.is_empty(planned).await? {
+            return Ok(None);
+        }
+        let mut editor = self.edit().await?;
+        if editor.catalog.tables.get(&planned.name).is_none_or(|table| **table != *planned) {
+            return Err(error!(SERIALIZATION_FAILURE, "table \"{}\" changed during COPY", planned.name));
+        }
+        editor.lease_whole(planned.id).await?;
+        if !editor.session.is_empty(planned).await? {
+            return Ok(None);
+        }
+        let old = editor.lease_table(&planned.name).await?;
+        let mut table = old.clone();
+        editor.replace_storage_to_fill(&old, &mut table).await?;
+        Ok(Some(editor.writing(&table)?.0))
+    }
+
+    pub async fn finish_load(&mut self, table: &Table) -> Result<()> {
+        let mut editor = Editor { catalog: lg_catalog::Catalog::clone(&self.catalog()), session: self };
+        editor.finish_fills().await?;
+        editor.put_table(table);
+        editor.publish();
+        Ok(())
+    }
 }
 
 impl Editor<'_> {
@@ -54,12 +96,49 @@ impl Editor<'_> {
         self.catalog.tables.insert(table.name.clone(), Arc::new(table.clone()));
     }
 
-    pub(super) async fn new_storage(&mut self, layout: Layout) -> Result<TableId> {
+    async fn create_storage(&mut self) -> Result<TableId> {
         let id = self.session.node.gateway.create_table().await?;
         self.session.transaction.draft.iter_mut().for_each(|draft| draft.created.push(id));
+        Ok(id)
+    }
+
+    pub(super) async fn new_storage(&mut self, layout: Layout) -> Result<TableId> {
+        let id = self.create_storage().await?;
+        self.adopt(id, layout).await.map(|()| id)
+    }
+
+    async fn adopt(&mut self, id: TableId, layout: Layout) -> Result<()> {
         self.lease_whole(id).await?;
         self.session.txn.set_layout(id, layout);
+        Ok(())
+    }
+
+    /// New storage for `table` or one of its indexes, which this statement will write and then
+    /// [`Editor::finish_fills`].
+    pub(super) async fn storage_to_fill(&mut self, table: &Table, of: Option<&Index>) -> Result<TableId> {
+        let layout = of.map_or_else(|| table.layout(), |index| index::layout(table, index));
+        if !self.session.may_fill() {
+            return self.new_storage(layout).await;
+        }
+        let (constraint, names, columns) = match of {
+            Some(index) => (&*index.name, table.names(&index.columns), (0..index.columns.len()).collect()),
+            None => (table.key_name(), table.names(&table.key), table.key.clone()),
+        };
+        let unique =
+            Unique { constraint: constraint.into(), names, columns, context: self.session.context() };
+        let (id, gateway) = (self.create_storage().await?, self.session.node.gateway.clone());
+        let fill =
+            Fill::start(gateway, id, layout, of.is_none_or(Index::is_unique).then_some(unique)).await?;
+        self.session.transaction.fills.push(fill);
         Ok(id)
+    }
+
+    async fn finish_fills(&mut self) -> Result<()> {
+        for mut fill in std::mem::take(&mut self.session.transaction.fills) {
+            fill.finish().await?;
+            self.adopt(fill.id, fill.layout).await?;
+        }
+        Ok(())
     }
 
     /// An index that is no longer kept up must refuse readers at once, though it is destroyed only later.
@@ -72,13 +151,17 @@ impl Editor<'_> {
 
     /// Moves a leased table and its indexes to empty storage. `old` is its definition as it is stored.
     pub(super) async fn replace_storage(&mut self, old: &Table, table: &mut Table) -> Result<()> {
+        self.replace_storage_to_fill(old, table).await?;
+        self.finish_fills().await
+    }
+
+    async fn replace_storage_to_fill(&mut self, old: &Table, table: &mut Table) -> Result<()> {
         for position in 0..old.indexes.len() {
             self.retire_index(old, position).await?;
         }
-        table.id = self.new_storage(table.layout()).await?;
+        table.id = self.storage_to_fill(table, None).await?;
         for position in 0..table.indexes.len() {
-            table.indexes[position].id =
-                self.new_storage(index::layout(table, &table.indexes[position])).await?;
+            table.indexes[position].id = self.storage_to_fill(table, Some(&table.indexes[position])).await?;
         }
         Ok(())
     }
@@ -105,7 +188,7 @@ impl Editor<'_> {
     ) -> Result<()> {
         // The expression may call for a sequence that this statement made.
         self.publish();
-        self.replace_storage(old, table).await?;
+        self.replace_storage_to_fill(old, table).await?;
         let (mut rows, (writing, arguments)) = (self.rows(old).await?, self.writing(table)?);
         while let Some(page) = rows.next().await? {
             let mut edits = Vec::with_capacity(page.len());
@@ -118,7 +201,7 @@ impl Editor<'_> {
             }
             self.session.write(&writing, &edits, &arguments).await?;
         }
-        Ok(())
+        self.finish_fills().await
     }
 
     /// Gives the table's last index its entries.
@@ -128,7 +211,7 @@ impl Editor<'_> {
             let edits: Vec<_> = page.into_iter().map(|(_, row)| Edit { old: None, new: Some(row) }).collect();
             self.session.write_index(&writing, table.indexes.len() - 1, &edits, &arguments).await?;
         }
-        Ok(())
+        self.finish_fills().await
     }
 
     /// Checks every row against the table's `NOT NULL` and `CHECK` constraints.

@@ -78,8 +78,13 @@ impl Session {
     ) -> Result<()> {
         let in_place = |(place, value): (usize, &Expr)| value.kind == Kind::Column(place);
         let whole = insert.rows[0].iter().enumerate().all(in_place);
-        let rows = if whole { given } else { self.proposed_rows(insert, &given, arguments).await? };
-        self.insert_rows(&insert.writing, rows, arguments).await
+        let mut given = given.into_iter();
+        while given.len() > 0 {
+            let batch: Vec<_> = given.by_ref().take(8 * BATCH_ROWS).collect();
+            let rows = if whole { batch } else { self.proposed_rows(insert, &batch, arguments).await? };
+            self.insert_rows(&insert.writing, rows, arguments).await?;
+        }
+        Ok(())
     }
 
     async fn insert_rows(

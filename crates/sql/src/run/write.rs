@@ -114,6 +114,10 @@ impl Session {
         may_clash: bool,
         duplicate: impl Fn(&[Value]) -> Error,
     ) -> Result<()> {
+        if let Some(fill) = self.transaction.fills.iter_mut().find(|fill| fill.id == storage.id) {
+            self.progress.wrote = true;
+            return fill.add(filled.into_iter().map(|(key, row, _)| (key, row))).await;
+        }
         let locking =
             Locking { fetch: may_clash, any_order: true, ..Locking::new(Mode::Exclusive, self.patience()) };
         let keys: Vec<_> = freed.iter().chain(filled.iter().map(|(key, ..)| key)).collect();

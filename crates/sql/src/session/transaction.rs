@@ -8,7 +8,7 @@ use lg_types::{Result, error};
 use lg_wire::Status;
 
 use super::Session;
-use crate::ddl::Draft;
+use crate::ddl::{Draft, Fill};
 use crate::run::Output;
 use crate::settings::{Isolation, Settings};
 use crate::syntax::{Command, Modes, TransactionControl};
@@ -44,6 +44,8 @@ pub struct Transaction {
     /// Roughly, the work that its commit will be.
     pub rows_written: usize,
     pub draft: Option<Draft>,
+    /// New storage that the running statement is filling.
+    pub fills: Vec<Fill>,
     /// A catalog no newer than its snapshot, in which a later index or table would seem empty.
     pinned: Option<Arc<Catalog>>,
     savepoints: Vec<Savepoint>,

@@ -1,0 +1,91 @@
+//! What a table takes on the nodes' disks, and how it heals there.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use futures::SinkExt;
+
+use crate::common::Cluster;
+
+const ROWS: i64 = 60_000;
+const TEXT_BYTES: usize = 500;
+
+/// Random letters, which do not compress, so the encoded size is known.
+fn text(id: i64) -> String {
+    let mut rng = fastrand::Rng::with_seed(id as u64);
+    (0..TEXT_BYTES).map(|_| rng.alphanumeric()).collect()
+}
+
+async fn loaded() -> (Cluster, tokio_postgres::Client) {
+    let cluster = Cluster::start_with(8, &["--", "--row-cache-mib", "1"]);
+    let client = cluster.connect(1).await;
+    client.batch_execute("CREATE TABLE t (id bigint PRIMARY KEY, version int, body text)").await.unwrap();
+    let mut sink = std::pin::pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
+    for id in 0..ROWS {
+        sink.feed(Bytes::from(format!("{id}\t0\t{}\n", text(id)))).await.unwrap();
+    }
+    assert_eq!(sink.finish().await.unwrap(), ROWS as u64);
+    (cluster, client)
+}
+
+async fn check(client: &tokio_postgres::Client, ids: impl Iterator<Item = i64>, version: i32) {
+    let rows = client.query("SELECT id, version, body FROM t ORDER BY id", &[]).await.unwrap();
+    let found = rows.iter().map(|row| (row.get(0), row.get(1), row.get(2)));
+    assert!(found.eq(ids.map(|id| (id, version, text(id)))));
+}
+
+fn files_in(dir: &Path) -> Vec<(PathBuf, u64)> {
+    let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len()))).collect()
+}
+
+fn bytes_in(cluster: &Cluster, dir: &str) -> u64 {
+    (1..=8).flat_map(|node| files_in(&cluster.node_dir(node).join(dir))).map(|(_, len)| len).sum()
+}
+
+/// Waits until the segments take about 1.5 times what these rows do, and the logs are trimmed.
+fn settle(cluster: &Cluster, rows: i64) {
+    // A key takes 9 bytes, and the numbers next to nothing.
+    let encoded = rows as f64 * (TEXT_BYTES + 9) as f64;
+    cluster.wait_for("disk use to settle", |status| {
+        let (ratio, logs) = (bytes_in(cluster, "segments") as f64 / encoded, bytes_in(cluster, "journal"));
+        println!("segments take {ratio:.3} times the data, and logs {} MiB", logs >> 20);
+        status["healthy"] == true && (1.5..1.65).contains(&ratio) && logs <= 8 * (3 << 20)
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disk_use_settles_at_one_and_a_half_times_the_data() {
+    let (cluster, client) = loaded().await;
+    for _ in 0..3 {
+        client.execute("UPDATE t SET version = version + 1", &[]).await.unwrap();
+    }
+    client.execute("DELETE FROM t WHERE id % 2 = 1", &[]).await.unwrap();
+    settle(&cluster, ROWS / 2);
+    check(&client, (0..ROWS).step_by(2), 3).await;
+
+    client.batch_execute("DROP TABLE t").await.unwrap();
+    cluster.wait_for("the table's files to go", |_| bytes_in(&cluster, "segments") < 100_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_disk_and_an_empty_one_heal_and_two_more_nodes_may_go() {
+    let (cluster, client) = loaded().await;
+    settle(&cluster, ROWS);
+    let damaged = files_in(&cluster.node_dir(2).join("segments"));
+    assert!(!damaged.is_empty());
+    for (path, len) in &damaged {
+        std::fs::File::options().write(true).open(path).unwrap().write_all_at(b"damage", len / 2).unwrap();
+    }
+    cluster.kill(3);
+    cluster.wipe(3);
+    cluster.up();
+    check(&client, 0..ROWS, 0).await;
+
+    let is_healed = || damaged.iter().all(|(path, _)| !path.exists());
+    cluster.wait_for("the damaged files to be replaced", |status| status["healthy"] == true && is_healed());
+    cluster.kill(4);
+    cluster.kill(5);
+    check(&client, 0..ROWS, 0).await;
+}

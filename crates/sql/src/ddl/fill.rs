@@ -1,0 +1,184 @@
+//! Filling storage that the running statement has just made.
+//!
+//! Nobody else can name such storage until the transaction commits the catalog, and it is destroyed if
+//! that never happens. So its rows need not wait in the gateway for one huge commit: they are saved as
+//! they come, by small transactions of their own, several at a time. That puts no limit on their size,
+//! and lets the tablets split and spread meanwhile.
+
+use std::sync::Arc;
+
+use lg_txn::{Gateway, Locking};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
+use lg_value::{Context, Layout, Row};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use crate::heavy::Lane;
+
+/// An owner decodes a batch in one step, so it must be small.
+const BATCH_BYTES: usize = 1 << 20;
+const BATCH_ROWS: usize = 4096;
+/// Enough to keep the gateway, an owner and its stores all busy.
+const IN_FLIGHT: usize = 6;
+const MAX_RETRIES: usize = 20;
+
+pub struct Fill {
+    pub id: TableId,
+    pub layout: Layout,
+    gateway: Arc<Gateway>,
+    unique: Option<Unique>,
+    batch: Vec<(Key, Row)>,
+    batch_bytes: usize,
+    highest: Option<Key>,
+    /// Some batch in flight took its keys' absence for granted.
+    appending: bool,
+    /// Each ends with a row whose key was taken, if there was one.
+    saving: JoinSet<Result<Option<Row>>>,
+}
+
+/// How to report two rows with one key.
+pub struct Unique {
+    pub constraint: String,
+    pub names: String,
+    /// In a stored row.
+    pub columns: Vec<usize>,
+    pub context: Context,
+}
+
+impl Fill {
+    pub async fn start(
+        gateway: Arc<Gateway>,
+        id: TableId,
+        layout: Layout,
+        unique: Option<Unique>,
+    ) -> Result<Fill> {
+        let mut side = gateway.session("");
+        let everything = vec![Span::Range(KeyRange::default())];
+        side.lock(lg_txn::Table::system(id), everything, Locking::without_rows(Mode::Exclusive)).await?;
+        side.set_layout(id, Layout { require_lease: false, ..layout.clone() });
+        side.commit().await.map_err(nothing_saved)?;
+        let (batch, saving) = Default::default();
+        Ok(Fill {
+            id,
+            layout,
+            gateway,
+            unique,
+            batch,
+            batch_bytes: 0,
+            highest: None,
+            appending: false,
+            saving,
+        })
+    }
+
+    pub async fn add(&mut self, rows: impl Iterator<Item = (Key, Row)>) -> Result<()> {
+        for (key, row) in rows {
+            self.batch_bytes += key.len() + row.0.len();
+            self.batch.push((key, row));
+            if self.batch.len() >= BATCH_ROWS || self.batch_bytes >= BATCH_BYTES {
+                self.send().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once every row is saved.
+    pub async fn finish(&mut self) -> Result<()> {
+        self.send().await?;
+        self.wait_until_at_most(0).await
+    }
+
+    async fn send(&mut self) -> Result<()> {
+        let mut rows = std::mem::take(&mut self.batch);
+        self.batch_bytes = 0;
+        rows.sort_by(|a, b| a.0.cmp(&b.0));
+        let (Some((first, _)), Some((last, _))) = (rows.first(), rows.last()) else { return Ok(()) };
+        if let Some([_, (_, row)]) = rows.array_windows().find(|[a, b]| a.0 == b.0) {
+            return Err(self.duplicate(row));
+        }
+        // Keys above all earlier ones cannot clash, and one lease covers them.
+        let appends = self.highest.as_ref().is_none_or(|highest| highest < first);
+        self.highest = self.highest.take().max(Some(last.clone()));
+        // A check for clashes must not overtake a batch that makes none.
+        let room =
+            if std::mem::replace(&mut self.appending, appends) && !appends { 0 } else { IN_FLIGHT - 1 };
+        self.wait_until_at_most(room).await?;
+
+        let (gateway, id, checks) = (self.gateway.clone(), self.id, !appends && self.unique.is_some());
+        let (lane, (report, outcome)) = (Lane::default(), oneshot::channel());
+        let work = lane.clone().drive(Box::pin(async move {
+            lane.heavy_if_page(&rows).await;
+            let _ = report.send(save(&gateway, id, &rows, appends, checks).await);
+        }));
+        self.saving.spawn(async {
+            work.await;
+            outcome.await.map_err(Error::internal)?
+        });
+        Ok(())
+    }
+
+    async fn wait_until_at_most(&mut self, in_flight: usize) -> Result<()> {
+        while self.saving.len() > in_flight
+            && let Some(saved) = self.saving.join_next().await
+        {
+            if let Some(row) = saved.map_err(Error::internal)?? {
+                return Err(self.duplicate(&row));
+            }
+        }
+        Ok(())
+    }
+
+    fn duplicate(&self, row: &Row) -> Error {
+        let (Some(unique), Ok(values)) = (&self.unique, row.decode()) else {
+            return Error::internal("two index entries have one key");
+        };
+        let text = |&column: &usize| values[column].to_text(&self.layout.columns[column].ty, &unique.context);
+        let values: Vec<_> = unique.columns.iter().map(text).collect();
+        lg_value::duplicate_key(&unique.constraint, &unique.names, &values.join(", "))
+    }
+}
+
+/// Saves sorted rows, or returns one whose key is taken.
+async fn save(
+    gateway: &Arc<Gateway>,
+    id: TableId,
+    rows: &[(Key, Row)],
+    appends: bool,
+    checks: bool,
+) -> Result<Option<Row>> {
+    let attempt = || async {
+        let spans = match appends {
+            true => vec![Span::Range(KeyRange {
+                start: rows[0].0.clone(),
+                end: Some(rows[rows.len() - 1].0.next()),
+            })],
+            false => rows.iter().map(|(key, _)| Span::Key(key.clone())).collect(),
+        };
+        let locking = Locking { fetch: checks, any_order: true, ..Locking::without_rows(Mode::Exclusive) };
+        let mut side = gateway.session("");
+        if let Some((_, row)) = side.lock(lg_txn::Table::system(id), spans, locking).await?.rows.pop() {
+            return Ok(Some(row));
+        }
+        rows.iter().try_for_each(|(key, row)| side.write(id, key.clone(), Some(row.clone())))?;
+        side.commit().await.map(|()| None)
+    };
+    let is_passing =
+        |error: &Error| [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK].contains(&error.state);
+    for _ in 0..MAX_RETRIES {
+        match attempt().await {
+            Err(error) if is_passing(&error) => {}
+            result => return result.map_err(nothing_saved),
+        }
+    }
+    attempt().await.map_err(nothing_saved)
+}
+
+/// Whatever became of a side transaction, the statement fails and its storage is never seen.
+fn nothing_saved(error: Error) -> Error {
+    match error.state {
+        SqlState::OUTCOME_UNKNOWN => {
+            error!(SERIALIZATION_FAILURE, "the rows could not be stored: {}", error.message)
+        }
+        _ => error,
+    }
+}
