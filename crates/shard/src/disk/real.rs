@@ -115,6 +115,11 @@ impl Disk for RealDisk {
     async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         self.change(name, move |root, path| {
             let file = File::options().write(true).custom_flags(libc::O_DSYNC).open(path)?;
+            // Filling the file left it cached in huge pages, and each commit would walk all of one.
+            #[cfg(target_os = "linux")]
+            if offset == 0 {
+                rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+            }
             root.stop_unless(file.write_all_at(&data, offset))
         })
         .await
