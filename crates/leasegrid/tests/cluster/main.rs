@@ -1,6 +1,8 @@
 //! End-to-end tests on real processes. They are modules of one binary, which is linked once.
 
+mod bank;
 mod common;
+mod faults;
 mod lifecycle;
 mod main_job;
 mod sql_files;
