@@ -42,6 +42,6 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Config {
-        Config { flush_bytes: 8 << 20, node_log_bytes: 32 << 20, split_bytes: 32 << 20, split_rate: 500.0 }
+        Config { flush_bytes: 8 << 20, node_log_bytes: 32 << 20, split_bytes: 32 << 20, split_rate: 1000.0 }
     }
 }

@@ -52,8 +52,9 @@ impl Load {
             return;
         }
         let rate = std::mem::take(&mut self.requests) as f32 / elapsed.as_secs_f32();
-        self.per_second =
-            if rate == 0.0 && self.per_second < 1.0 { 0.0 } else { (self.per_second + rate) / 2.0 };
+        // Smoothed over about a second, so that control does not chase noise; but starts and stops are sharp.
+        let is_sharp = self.per_second == 0.0 || self.per_second + rate < 1.0;
+        self.per_second = if is_sharp { rate } else { 0.75 * self.per_second + 0.25 * rate };
         self.since = now;
         let mut samples = std::mem::take(&mut self.samples);
         samples.sort_unstable();

@@ -149,9 +149,9 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet) -> Option<Change> {
     let least = node.config.split_bytes / 8;
     let large =
         bytes > least && bytes > node.config.split_bytes.saturating_mul(tablets as u64) / nodes() as u64;
-    // Pieces of a third or less let control even out the nodes.
+    // Pieces of half or less let control even out the nodes.
     let busy = rate > node.config.split_rate
-        && 3.0 * rate > node.requests_per_second.load(Relaxed) as f32
+        && 2.0 * rate > node.requests_per_second.load(Relaxed) as f32
         && tablets < MAX_LOAD_SPLITS * nodes();
     let by_load = tablet.load.cut.clone().filter(|_| busy);
     let at = by_load.or_else(|| large.then(|| tablet.rows.split_key()).flatten())?;

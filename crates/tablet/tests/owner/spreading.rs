@@ -39,7 +39,7 @@ async fn total(c: &Cluster) -> Result<i64> {
 
 #[tokio::test(start_paused = true)]
 async fn a_hot_range_splits_but_a_hot_key_does_not() {
-    let c = Cluster::start().await;
+    let c = Cluster::with(Config { split_rate: 500.0, ..Config::default() }).await;
     c.load(0..10_000, 0).await;
     let mut added = hammer(&c, 3 * SECOND, |_| 5000).await;
     assert_eq!(c.tablets().len(), 1);
