@@ -79,7 +79,6 @@ pub struct Replayed {
     /// Older snapshots may need a version that an earlier owner did not pass on.
     pub oldest_snapshot: Timestamp,
     pub txns: Vec<TxnLeases>,
-    pub handed_over: bool,
 }
 
 /// Records before the first checkpoint are leftovers of trimming: that checkpoint replaces the ledger they
@@ -109,9 +108,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
                     state.manifest = manifest.clone();
                     rows.retain(|(logged, _)| logged > flushed);
                 }
-                Entry::Handover { txns, .. } => {
-                    (state.txns, state.handed_over) = (std::mem::take(txns), true)
-                }
+                Entry::Handover { txns, .. } => state.txns = std::mem::take(txns),
                 _ => {}
             }
             if let Some(Batch { at, rows: written, .. }) = state.ledger.apply(entry) {

@@ -1,20 +1,15 @@
 //! The way from a decision to its consequences: entries go into the log, and effects wait until it is saved.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use lg_lease::Holder;
 use lg_log::{Fence, Floor, Health, Log, Lsn, Progress, Ticket};
 use lg_types::{Key, Timestamp, Token};
 use lg_value::Row;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use crate::job::Job;
 use crate::record::{Entry, Record};
-
-/// How long a confirmation is trusted. A successor waits this out, so safety rests on clock rates.
-pub const OWNER_LEASE: Duration = Duration::from_millis(200);
 
 /// Something to do once everything logged before it is saved.
 pub enum Effect {
@@ -39,8 +34,6 @@ pub struct Saving {
     /// All entries of one event share a record.
     record: Record,
     pub fences: Vec<Fence>,
-    leased_until: Option<Instant>,
-    renewal: Option<(Ticket, Instant)>,
     last: Lsn,
     /// Bytes appended in this epoch.
     appended: u64,
@@ -57,8 +50,6 @@ impl Saving {
             progress: Progress::default(),
             record: Record::default(),
             fences: Vec::new(),
-            leased_until: None,
-            renewal: None,
             last: Lsn::default(),
             appended: 0,
             effects: VecDeque::new(),
@@ -111,16 +102,8 @@ impl Saving {
         self.last
     }
 
-    /// Within the owner's lease, the last confirmation stands for a new one.
-    pub fn confirm(&mut self) -> Ticket {
-        let now = Instant::now();
-        let left = self.leased_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now));
-        if left > OWNER_LEASE / 2 || (!left.is_zero() && self.renewal.is_some()) {
-            return self.progress.confirmed;
-        }
-        let ticket = self.log.confirm();
-        self.renewal.get_or_insert((ticket, now));
-        if left.is_zero() { ticket } else { self.progress.confirmed }
+    pub fn confirm(&self) -> Ticket {
+        self.log.confirm()
     }
 
     pub fn answer_when_confirmed(&mut self, mut job: Box<dyn Job>) {
@@ -135,9 +118,6 @@ impl Saving {
 
     pub fn observe(&mut self, progress: &Progress) {
         self.progress.clone_from(progress);
-        if let Some((_, asked)) = self.renewal.take_if(|(ticket, _)| *ticket <= progress.confirmed) {
-            self.leased_until = Some(asked + OWNER_LEASE);
-        }
         while let Some((_, job)) = self.unconfirmed.pop_front_if(|(ticket, _)| *ticket <= progress.confirmed)
         {
             job.answer();

@@ -100,7 +100,6 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         let _ = node.control.refresh().await;
         return std::future::pending().await;
     };
-    let sealed = Instant::now();
     let bytes: usize = recovered.payloads.iter().map(|(_, payload)| payload.len()).sum();
     let replayed = match node.host.blocking(|| replay(recovered.payloads)).await {
         Ok(replayed) => replayed,
@@ -110,9 +109,6 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
             return std::future::pending().await;
         }
     };
-    if info.log.is_some() && !replayed.handed_over {
-        tokio::time::sleep_until(sealed + crate::saving::OWNER_LEASE).await;
-    }
     let mut rows = Rows::open(node.storage.clone(), info.table, info.range.clone(), replayed.manifest);
     if let Some(layout) = &replayed.ledger.layout {
         rows.set_layout(layout.clone());
