@@ -31,6 +31,8 @@ pub struct Ledger {
     pub prepared: BTreeMap<RequestId, Prepared>,
     /// Prepares that committed here, which another participant may yet ask about.
     pub committed: BTreeMap<RequestId, (Timestamp, Participants)>,
+    /// Its table is about to be dropped, after which others would take a vote here for a refusal.
+    pub retired: bool,
     gateways: BTreeMap<NodeId, Gateway>,
 }
 
@@ -122,6 +124,7 @@ impl Ledger {
             }
             Entry::Grant(token, lease) => drop(self.leases.insert(token, lease)),
             Entry::Use(token, user) => self.leases.get_mut(&token)?.user = user,
+            Entry::Retire => self.retired = true,
             Entry::End(token) => drop(self.leases.remove(&token)),
         }
         None

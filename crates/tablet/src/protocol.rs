@@ -385,7 +385,7 @@ pub struct Inquire {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenPrepares;
 
-/// Answers once no transaction's fate rests on this tablet. Ask every tablet of a table that takes no more
-/// writes before dropping it, since a participant that is gone counts as having refused.
+/// Refuses every later [`Prepare`], for good, and answers once no transaction's fate rests on this tablet.
+/// Ask every tablet of a table before dropping it, since a participant that is gone counts as having refused.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Retire;

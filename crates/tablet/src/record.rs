@@ -42,6 +42,7 @@ pub enum Entry<'a> {
         ceiling: Timestamp,
         txns: Vec<TxnLeases>,
     },
+    Retire,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -56,8 +56,6 @@ pub struct Tablet {
     pub flush_after: u64,
     /// Someone waits for a chore that would otherwise keep until a later tick.
     pub urgent: bool,
-    /// Its table is about to be dropped.
-    pub retiring: bool,
     /// Stores may refuse a new lease with a token below this.
     pub floor: Token,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
@@ -100,7 +98,6 @@ impl Tablet {
             flushed_bytes: 0,
             flush_after,
             urgent: false,
-            retiring: false,
             expired: BTreeMap::new(),
             floor: Token::default(),
             serving: false,
@@ -330,7 +327,7 @@ impl Tablet {
     }
 
     fn next_round(&self) -> Instant {
-        if self.retiring && self.is_participant() {
+        if self.ledger.retired && self.is_participant() {
             return self.last_tick + BUSY_TICK / 25;
         }
         let busy = !self.locks.is_empty() || self.load.per_second > 0.0;

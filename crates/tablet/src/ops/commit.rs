@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lg_lease::{Grant, Holder, Term};
 use lg_log::Fence;
-use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, Timestamp, TxnId};
+use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, Timestamp, TxnId, error};
 
 use super::{lost_txn_lease, not_exclusive};
 use crate::job::{After, Need, Progress, Serve, Step};
@@ -191,6 +191,9 @@ impl Serve for Prepare {
     const ENDS_TXN: bool = true;
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Vote, After)> {
+        if tablet.ledger.retired {
+            return Err(error!(SERIALIZATION_FAILURE, "the table is being dropped").into());
+        }
         let (txn, batch) = (self.txn, tablet.admit(self.txn, &mut self.writes, true, progress)?);
         let written = |span: &Span| matches!(span, Span::Key(key) if batch.rows.binary_search_by(|(row, _)| row.cmp(key)).is_ok());
         let grants = tablet.locks.grants(Holder::Txn(txn)).filter(|grant| !written(&grant.span)).collect();
@@ -252,7 +255,9 @@ impl Serve for Retire {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
-        tablet.retiring = true;
+        if !tablet.ledger.retired {
+            tablet.log(Entry::Retire);
+        }
         progress.ticket = None;
         if tablet.is_participant() { Err(Need::Change.into()) } else { Ok(((), After::Settled)) }
     }

@@ -83,7 +83,7 @@ pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
     let mut last_round = Instant::now();
     loop {
         let due = |tablet: &mut Tablet| {
-            let gap = if tablet.retiring { Duration::from_millis(5) } else { FORGET_EVERY };
+            let gap = if tablet.ledger.retired { Duration::from_millis(5) } else { FORGET_EVERY };
             (last_round.elapsed() >= gap && !tablet.ledger.committed.is_empty())
                 .then(|| tablet.ledger.committed.clone())
         };

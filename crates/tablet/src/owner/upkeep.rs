@@ -140,7 +140,7 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet) -> Option<Change> {
         Health::Worn(_) if tablet.uptime.now() > WORN_GRACE => return Some(Change::Move(node.host.node)),
         _ => return None,
     }
-    if tablet.locks.claim_count() > MAX_SPLIT_LEASES || tablet.retiring {
+    if tablet.locks.claim_count() > MAX_SPLIT_LEASES || tablet.ledger.retired {
         return None;
     }
     let tablets = map.tables[&info.table].len();

@@ -93,6 +93,13 @@ async fn a_participant_whose_table_was_dropped_has_refused() {
     let [first, _] = begin(&c).await;
     vote(&c, TABLE, &first).await;
     c.ask(OTHER, 1, Retire).await.unwrap();
+
+    // A vote now could be acknowledged, and then be lost with the table. So none is given, by a successor either.
+    c.kill(c.tablet(OTHER, 1).owner.node);
+    let txn = c.txn();
+    let Commit { once, writes, .. } = c.commit(txn, &c.lock(OTHER, txn, 2).await.unwrap().0, 2, 5);
+    let late = Prepare { once, txn, writes, participants: first.participants };
+    assert_eq!(state(c.ask(OTHER, 2, late).await), SqlState::SERIALIZATION_FAILURE);
     c.control.command(Command::DropTable { table: OTHER });
     assert_eq!(c.get(TABLE, 1).await, None);
 }
