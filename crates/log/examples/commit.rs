@@ -82,6 +82,10 @@ async fn main() {
         all.max(),
         (cpu_time() - cpu_before).as_micros() as f64 / all.len() as f64,
     );
+    let (successor, start) = (&nodes[nodes.len() - 1].node, Instant::now());
+    let recovered = successor.logs.recover(&map.assign(0, successor), |_| ()).await.unwrap();
+    let bytes: usize = recovered.payloads.iter().map(|(_, payload)| payload.len()).sum();
+    println!("one log of {:.1} MB sealed and read in {:.1?}", bytes as f64 / 1e6, start.elapsed());
     nodes.into_iter().for_each(real::Running::kill);
 }
 
