@@ -4,6 +4,7 @@ mod bank;
 mod common;
 mod faults;
 mod lifecycle;
+mod load;
 mod main_job;
 mod sql_files;
 mod storage;
