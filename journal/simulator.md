@@ -1,0 +1,43 @@
+# Simulating the production code
+
+We wanted to kill and freeze real nodes inside one thread, and have a seed replay.
+
+## One runtime or many
+
+With one tokio runtime, a dead node's tasks go on running and a frozen node's timers go on firing, unless every
+spawn in every crate, and in the Raft library, goes through a wrapper of ours. With one runtime for each node, a
+kill is a drop and a freeze is a skipped turn, and the code under test needs no change. The price is a turn for
+every node every 1 to 3 ms, busy or not. We argued this and built only the second. turmoil works the same way, but
+the transport already had an in-memory network, so it would have added only the loop.
+
+Two things stood in the way of replay. Each paused runtime has its own idea of an `Instant`, so the network now
+takes its clock from outside. And tokio wakes a channel's watchers in a random order, seeded through the standard
+library's hash keys and a global counter. The simulator supplies its own `getrandom`, and runs each seed in a new
+process, which also contains hangs and leaks.
+
+## A clean run meant little
+
+The first 4,000 seeds found no wrong answer. Planting bugs showed why not to trust that: with confirmations
+removed altogether, 600 seeds still gave no wrong answer. A deposed owner gives a stale answer only if someone
+asks it, and every client on a cut-off node was soon stuck in a write. Adding readers that time out, and clients
+that hang up, took that bug to 12 failures in 492 seeds.
+
+A restarted store that confirms needs more: the owner cut off with one other node, a takeover, and then a third
+node restarting on the owner's side. Independent faults did not produce that in 600 seeds, so it became one fault.
+
+## What it found
+
+Most of these came only once the workload went beyond transfers and single leases.
+
+| Finding | Cause |
+|---|---|
+| An acknowledged write was lost (2 in 14,000 seeds) | A table being dropped took a prepare after it had reported none. The other participant saw the table gone and aborted, while the gateway had both votes. |
+| A client got a token that never existed | A named batch was retried after one of its leases had ended. Owners returned the surviving tokens, and the gateway returned its own. |
+| A scan failed with missing shards, with no fault at all | After a move, the new owner let stores delete a segment that a running scan still used. |
+| A node never rejoined | It was marked down, and all three nodes that it watched had restarted, so it ignored their news of the map. |
+| No leader was ever elected | The leader's disk was rolled back in the middle of a change of voters. |
+| A cold start waited for ever | It waited for a voter that had already been removed. |
+| A drain could not be undone | The check for too few nodes applied in both directions. |
+
+Twice the checker was wrong. It first called any `72000` without a fault a failure, but a move may end a snapshot.
+It also called any `40003` without a fault a failure, and now accepts one that overlaps the dropping of a table.
