@@ -212,6 +212,9 @@ impl Link {
             return;
         }
         state.closing = Closing::No;
+        if self.outbox.queued_bytes() > 0 {
+            state.pacing.probe(now);
+        }
         let report = state.pacing.report(self.outbox.backlog(), now).map(Header::Report);
         for header in report.into_iter().chain(self.credits_due.drain(..)) {
             frame::write(out, &header, &[]);

@@ -12,6 +12,7 @@ use crate::frame::Report;
 
 /// An older lag is not reported, because the clocks have drifted since.
 const FRESH_MICROS: u64 = 100_000;
+const PROBE_MICROS: u64 = 250_000;
 
 #[derive(Default)]
 pub(crate) struct Budgets {
@@ -34,6 +35,7 @@ pub(crate) struct Pacing {
     /// From the outbound budget.
     pub permitted: u64,
     pub ping: bool,
+    probed_at: u64,
     /// The counters that each budget last saw.
     inbound: (u64, u64),
     outbound: (u64, u64),
@@ -63,6 +65,14 @@ impl Pacing {
         update(&mut budgets.inbound, &mut self.inbound, inbound, self.heard.urgent, self.delays.inbound);
         let outbound = ((self.sent + backlog.bytes).min(self.heard.granted), self.heard.received);
         update(&mut budgets.outbound, &mut self.outbound, outbound, backlog.urgent, self.delays.outbound);
+    }
+
+    /// Times the path now and then, along with messages that are leaving anyway. A connection's first
+    /// round trip is not enough, because it often meets a crowd of other handshakes.
+    pub fn probe(&mut self, now: u64) {
+        if now - self.probed_at >= PROBE_MICROS {
+            (self.probed_at, self.ping) = (now, true);
+        }
     }
 
     /// How many paced bytes may be written now.
