@@ -159,6 +159,9 @@ def first_rows(rng, postgres):
 def test_random_statements(url, postgres_url, seed):
     rng, zone = random.Random(seed), ["UTC", "America/New_York"][seed % 2]
     ours, theirs = Server(url, zone), Server(postgres_url, zone)
+    if seed % 3:
+        # So few rows would otherwise be left to one worker.
+        ours.db.execute(f"SET leasegrid.workers = {3 * (seed % 3)}")
     columns = ", ".join(f"{name} {ty}" for name, (ty, _) in COLUMNS.items())
     rows = ", ".join(f"({row})" for row in first_rows(rng, theirs))
     setup = [f"CREATE TABLE t (id int PRIMARY KEY, {columns})", f"INSERT INTO t VALUES {rows}"]

@@ -85,6 +85,8 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         Type::Text,
         nothing,
     ),
+    // Sizes are known only to the tablets' owners. NULL lets psql's `\dt+` show the rest.
+    ("pg_table_size pg_relation_size pg_total_relation_size", "oid", Type::Int8, nothing),
     ("to_regclass", "text", Type::Reference, |c| Ok(c.by_name("regclass").into())),
     ("to_regtype", "text", Type::Reference, |c| Ok(c.by_name("regtype").into())),
     ("to_regnamespace", "text", Type::Reference, |c| Ok(c.by_name("regnamespace").into())),

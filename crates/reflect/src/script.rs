@@ -52,7 +52,9 @@ impl Script {
         self.roles.push((role.name.clone(), create));
         self.after_rows
             .extend(role.member_of.iter().map(|group| format!("GRANT {} TO {name}", quoted(group))));
-        self.after_rows.extend(role.create.then(|| format!("GRANT CREATE ON SCHEMA {SCHEMA} TO {name}")));
+        self.after_rows.extend(
+            (role.create && !role.superuser).then(|| format!("GRANT CREATE ON SCHEMA {SCHEMA} TO {name}")),
+        );
     }
 
     fn relation(&mut self, kind: &str, name: &str, create: String, access: &Access) {

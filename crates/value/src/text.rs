@@ -150,31 +150,25 @@ fn parse_float(text: &str, ty: &Type) -> Result<f64> {
 
 /// The shortest digits that read back the same, with an exponent where `%g` would use one.
 fn write_float(x: f64, single: bool, out: &mut Vec<u8>) {
+    let mut buffer = ryu::Buffer::new();
+    let shortest = if single { buffer.format(x as f32) } else { buffer.format(x) };
     let plain = if single { 1e-4f32.into()..1e6 } else { 1e-4..1e15 };
-    let text = match x {
-        f64::INFINITY => "Infinity".into(),
-        f64::NEG_INFINITY => "-Infinity".into(),
-        _ if x == 0.0 || x.is_nan() || plain.contains(&x.abs()) => {
-            if single {
-                (x as f32).to_string()
-            } else {
-                x.to_string()
-            }
-        }
-        _ => {
-            let shortest = if single { format!("{:e}", x as f32) } else { format!("{x:e}") };
-            let longer = (shortest.bytes().take_while(|&b| b != b'e').filter(u8::is_ascii_digit).count()..18)
-                .map(|n| format!("{x:.n$e}"));
-            let text = [shortest]
-                .into_iter()
-                .chain(longer)
-                .find(|text| !is_halfway(text, x, single))
-                .unwrap_or_default();
-            let (digits, exponent) = text.split_once('e').unwrap_or_default();
-            format!("{digits}e{:+03}", exponent.parse::<i32>().unwrap_or_default())
-        }
-    };
-    out.extend_from_slice(text.as_bytes());
+    if x == 0.0 || !x.is_finite() || plain.contains(&x.abs()) {
+        return out.extend_from_slice(match shortest {
+            "inf" => b"Infinity",
+            "-inf" => b"-Infinity",
+            _ => shortest.strip_suffix(".0").unwrap_or(shortest).as_bytes(),
+        });
+    }
+    let longer = (0..17).map(|decimals| format!("{x:.decimals$e}"));
+    let reads_back =
+        |text: &String| parse_float(text, if single { &Type::Float4 } else { &Type::Float8 }) == Ok(x);
+    let mut candidates = [shortest.into()].into_iter().chain(longer.filter(reads_back));
+    let chosen =
+        candidates.find(|text| !is_halfway(text, x, single)).and_then(|text| text.parse::<BigDecimal>().ok());
+    let text = chosen.unwrap_or_default().normalized().to_scientific_notation();
+    let (digits, exponent) = text.split_once('e').unwrap_or_default();
+    out.extend(format!("{digits}e{:+03}", exponent.parse::<i32>().unwrap_or_default()).bytes());
 }
 
 /// These digits lie exactly between `x` and its neighbour. PostgreSQL writes more rather than rely on a tie.

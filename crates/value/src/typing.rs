@@ -284,22 +284,17 @@ impl Typer {
 
     /// The result has the type that the first argument is compared as.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
-        let own = left.ty.clone();
-        let args = self.comparable("=", left, right)?;
-        let ty = match (own, operand_types("=", &args[0].ty, &args[1].ty)?.0) {
-            (own @ (Type::Float4 | Type::Date | Type::Timestamp), _) => own,
-            (_, Type::Text) => Type::Text,
-            _ => args[0].ty.clone(),
-        };
-        let shared = if ty == Type::Text {
-            Type::Text
-        } else {
-            common_type(args.iter().map(|arg| &arg.ty), "NULLIF")?
-        };
-        let args = args
-            .into_iter()
-            .map(|arg| self.coerce(arg, &shared, Coercion::Implicit))
-            .collect::<Result<_>>()?;
+        let (a, b) = operand_types("=", &left.ty, &right.ty)?;
+        // PostgreSQL compares these with wider types as they are, and a cast there and back could change them.
+        if matches!(left.ty, Type::Float4 | Type::Date | Type::Timestamp) && left.ty != a {
+            let (equal, ty) = (self.compare(Comparison::Eq, left.copy()?, right)?, left.ty.clone());
+            return Ok(Expr::new(Kind::Case, ty.clone(), vec![equal, Expr::constant(Value::Null, ty), left]));
+        }
+        let shared = std::cmp::max_by_key(&a, &b, |ty| rank(ty));
+        let left = self.operand(left, &a)?;
+        let ty = if a == Type::Text { Type::Text } else { left.ty.clone() };
+        let args = [left, right].into_iter().map(|arg| self.coerce(arg, shared, Coercion::Assignment));
+        let args = args.collect::<Result<_>>()?;
         let call = self.resolved("nullif", args)?;
         self.coerce(call, &ty, Coercion::Assignment)
     }
