@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lg_lease::{Grant, Holder, Term};
 use lg_log::Fence;
-use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, Timestamp, TxnId, error};
+use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, Timestamp, Token, TxnId, error};
 
 use super::{lost_txn_lease, not_exclusive};
 use crate::job::{After, Need, Progress, Serve, Step};
@@ -18,6 +18,17 @@ use crate::tablet::{SLICE, Tablet};
 /// How long a prepare waits for word from its gateway. Asking the others may abort a slow transaction, so
 /// this is longer than the gap between a healthy gateway's renewals.
 pub const GATEWAY_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Six stores each check a record's fences in one step, at about half a microsecond apiece.
+const MAX_FENCES: usize = 16 * SLICE;
+
+/// The least span that has the keys of `rows`, which are sorted.
+fn span_of<T>(rows: &[(Key, T)]) -> Span {
+    match rows {
+        [(first, _), .., (last, _)] => Span::Range(KeyRange { start: first.clone(), end: Some(last.next()) }),
+        _ => Span::Key(rows[0].0.clone()),
+    }
+}
 
 impl Writes {
     fn is_empty(&self) -> bool {
@@ -68,7 +79,9 @@ impl Tablet {
             self.check_writable(progress.fences.iter().all(explicit))?;
         }
         self.locks.set_term(holder, Term::Pinned { at, prepared });
-        self.saving.fences.append(&mut progress.fences);
+        if progress.fences.len() > MAX_FENCES && writes.holds.iter().all(|hold| hold.user.is_none()) {
+            progress.fences = self.widen(holder, &writes.rows, Token(at.0));
+        }
         Ok(Batch { at, rows: std::mem::take(&mut writes.rows), layout: writes.layout.take().map(Arc::new) })
     }
 
@@ -91,17 +104,31 @@ impl Tablet {
         }
         let mut rest = rows;
         while let Some((first, _)) = rest.first() {
-            let mut span = Span::Key(first.clone());
+            let span = Span::Key(first.clone());
             let (claim, token) =
                 self.locks.claim_on(holder, &span, Mode::Exclusive).ok_or_else(not_exclusive)?;
             let run = rest.iter().take_while(|(key, _)| claim.contains(key)).count();
-            if run > 1 {
-                span = Span::Range(KeyRange { start: first.clone(), end: Some(rest[run - 1].0.next()) });
-            }
-            fences.push(Fence { span, token });
+            fences.push(Fence { span: span_of(&rest[..run]), token });
             rest = &rest[run..];
         }
         Ok(())
+    }
+
+    /// Leases the gaps between `rows` too, wherever no one else has a claim, so that a few ranges fence them
+    /// all. Like any upgrade it takes a new token.
+    fn widen<T>(&mut self, holder: Holder, rows: &[(Key, T)], token: Token) -> Vec<Fence> {
+        let others = self.locks.claims().filter(|claim| claim.holder != holder);
+        let mut cuts: Vec<_> =
+            others.map(|claim| rows.partition_point(|(key, _)| key < claim.span.start())).collect();
+        cuts.extend([0, rows.len()]);
+        cuts.sort_unstable();
+        cuts.dedup();
+        let lease = |cut: &[usize]| {
+            let span = span_of(&rows[cut[0]..cut[1]]);
+            self.locks.restore(holder, Grant { span: span.clone(), mode: Mode::Exclusive, token });
+            Fence { span, token }
+        };
+        cuts.windows(2).map(lease).collect()
     }
 
     /// Logs a write, to become visible and free its writer's keys once it is saved.
@@ -164,6 +191,7 @@ impl Serve for Commit {
             progress.ticket = None;
             return Ok((at, After::Confirmed));
         }
+        tablet.saving.fences.append(&mut progress.fences);
         tablet.write(holder, Entry::Write(batch));
         tablet.log(Entry::Outcome(self.once.id, Outcome::Committed(at)));
         Ok((at, After::Saved))
@@ -195,8 +223,14 @@ impl Serve for Prepare {
             return Err(error!(SERIALIZATION_FAILURE, "the table is being dropped").into());
         }
         let (txn, batch) = (self.txn, tablet.admit(self.txn, &mut self.writes, true, progress)?);
-        let written = |span: &Span| matches!(span, Span::Key(key) if batch.rows.binary_search_by(|(row, _)| row.cmp(key)).is_ok());
-        let grants = tablet.locks.grants(Holder::Txn(txn)).filter(|grant| !written(&grant.span)).collect();
+        // A row under a fence is written, or inside a range that is kept.
+        let fenced = |key: &Key| {
+            let before = progress.fences.partition_point(|fence| fence.span.start() <= key);
+            progress.fences[..before].last().is_some_and(|fence| fence.span.contains(key))
+        };
+        let grants = tablet.locks.grants(Holder::Txn(txn));
+        let grants = grants.filter(|grant| !matches!(&grant.span, Span::Key(key) if fenced(key))).collect();
+        tablet.saving.fences.append(&mut progress.fences);
         let (vote, participants) = (Vote::Prepared(batch.at), std::mem::take(&mut self.participants));
         let resolve_at = tablet.uptime.now() + GATEWAY_PATIENCE;
         tablet.log(Entry::Prepare(self.once.id, Prepared { txn, batch, grants, participants, resolve_at }));

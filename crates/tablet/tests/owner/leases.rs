@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use lg_tablet::protocol::*;
-use lg_txn::Table;
+use lg_txn::{Locking, Table};
 use lg_types::{Mode, RequestId, SqlState, Timestamp};
 use lg_value::{Change, Layout, Value};
 use tokio::time::{Instant, sleep};
@@ -187,4 +187,30 @@ async fn time_in_which_the_owner_cannot_serve_is_not_charged_to_leases() {
     tokio::time::advance(8 * SECOND).await;
     sleep(SECOND).await;
     assert!(c.renew(1, hold.token).await);
+}
+
+/// It is checked and applied in slices, and fenced by ranges that must leave others' leases alone.
+#[tokio::test(start_paused = true)]
+async fn a_large_commit_appears_at_once_and_fences_no_one_between_its_keys() {
+    let c = Cluster::start().await;
+    let (explicit, txn, epoch) = (c.acquire(1001).await.unwrap(), c.txn(), c.tablet(TABLE, 0).epoch);
+    let (held, _) = c.lock(TABLE, txn, 2001).await.unwrap();
+    let (mut session, even) = (c.gateway.session("test"), (0..40_000).step_by(2));
+    let locking = Locking::without_rows(Mode::Exclusive);
+    session.lock(Table::system(TABLE), even.clone().map(at).collect(), locking).await.unwrap();
+    even.for_each(|id| session.write(TABLE, key(id), Some(row(id, 1))).unwrap());
+    let watch = async {
+        let ends = Read { spans: vec![at(0), at(39_998)], ..read(0, None) };
+        loop {
+            match c.ask(TABLE, 0, ends.clone()).await.unwrap().rows.len() {
+                0 => {}
+                count => return count,
+            }
+        }
+    };
+    assert_eq!(tokio::join!(session.commit(), watch), (Ok(()), 2));
+    c.write_under(&explicit, 1001, 1).await.unwrap();
+    c.ask(TABLE, 0, c.commit(txn, &held, 2001, 1)).await.unwrap();
+    c.load(3..4, 1).await;
+    assert_eq!(c.tablet(TABLE, 0).epoch, epoch, "a store refused a token");
 }
