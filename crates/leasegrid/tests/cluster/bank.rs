@@ -53,7 +53,7 @@ struct Counter {
     unknown: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Role {
     Transfers,
     Counters,
@@ -121,7 +121,9 @@ impl Bank {
         self.check().await;
         let Record { saved, refused, increments, audits, errors, .. } = &*self.record.lock().unwrap();
         let (saved, refused) = (saved.len(), refused.len());
-        println!("{saved} transfers, {refused} refused, {increments} increments, {audits} audits; {errors:?}");
+        println!(
+            "{saved} transfers, {refused} refused, {increments} increments, {audits} audits; {errors:?}"
+        );
     }
 
     /// Runs a statement on any node, until it succeeds.
@@ -131,7 +133,9 @@ impl Bank {
             let mut client = connect(&self.urls, &mut fastrand::usize(..self.urls.len())).await;
             match timeout(PATIENCE, client.run(sql)).await.expect(sql) {
                 Ok(answer) => return answer,
-                Err(error) => assert!(is_among(&error, &NO_PROMISE) && started.elapsed() < PATIENCE, "{sql}: {error}"),
+                Err(error) => {
+                    assert!(is_among(&error, &NO_PROMISE) && started.elapsed() < PATIENCE, "{sql}: {error}")
+                }
             }
         }
     }
@@ -150,7 +154,8 @@ impl Bank {
         assert_eq!(counters.len() as u64, COUNTERS);
         for row in counters {
             let (id, value): (u64, u64) = (row.get(0).unwrap(), row.get(1).unwrap());
-            let [before, after] = [&before, &after].map(|record| record.counters.get(&id).cloned().unwrap_or_default());
+            let [before, after] =
+                [&before, &after].map(|record| record.counters.get(&id).cloned().unwrap_or_default());
             let (least, most) = (before.latest(), after.written.len() as u64 + after.unknown);
             assert!((least..=most).contains(&value), "counter {id} is {value}, not {least} to {most}");
             assert!(after.written.values().is_sorted_by(|a, b| a < b), "counter {id}'s tokens fell");
@@ -180,7 +185,9 @@ impl Record {
 /// To node `next`, or else the first after it that answers.
 async fn connect(urls: &[Url], next: &mut usize) -> Client {
     loop {
-        if let Ok(Ok(client)) = timeout(Duration::from_secs(1), Client::connect(&urls[*next % urls.len()])).await {
+        if let Ok(Ok(client)) =
+            timeout(Duration::from_secs(1), Client::connect(&urls[*next % urls.len()])).await
+        {
             return client;
         }
         *next += 1;
@@ -200,7 +207,9 @@ async fn work(urls: Arc<Vec<Url>>, home: usize, role: Role, record: Arc<Mutex<Re
             {
                 let mut record = record.lock().unwrap();
                 *record.errors.entry(error.state.as_str().into()).or_default() += 1;
-                record.demand(is_among(&error, &NOTHING_SAVED) || is_among(&error, &NO_PROMISE), || error.to_string());
+                record.demand(is_among(&error, &NOTHING_SAVED) || is_among(&error, &NO_PROMISE), || {
+                    format!("{role:?}: {error}")
+                });
             }
             client = connect(&urls, &mut { home }).await;
         }
@@ -229,7 +238,9 @@ async fn transfer(client: &mut Client, record: &Mutex<Record>) -> Result<()> {
 /// A blind write of what was read plus one, so only the lease keeps updates from being lost.
 async fn increment(client: &mut Client, record: &Mutex<Record>) -> Result<()> {
     let id = fastrand::u64(1..=COUNTERS);
-    let seen = |record: &mut Record| (record.counters.entry(id).or_default().highest_token, record.counters[&id].latest());
+    let seen = |record: &mut Record| {
+        (record.counters.entry(id).or_default().highest_token, record.counters[&id].latest())
+    };
     let (highest, latest) = seen(&mut record.lock().unwrap());
     let acquire = format!("SELECT lease_acquire('counters', {id}, ttl => '1s')");
     let token: u64 = client.run(&acquire).await?.only_row()?.get(0)?;
@@ -243,7 +254,8 @@ async fn increment(client: &mut Client, record: &Mutex<Record>) -> Result<()> {
     let (value, writer): (u64, u64) = (read.only_row()?.get(0)?, read.only_row()?.get(1)?);
     {
         let mut record = record.lock().unwrap();
-        record.demand(value >= latest && writer < token, || format!("lease {token} read {value} by {writer}"));
+        record
+            .demand(value >= latest && writer < token, || format!("lease {token} read {value} by {writer}"));
         record.counters.get_mut(&id).unwrap().unknown += 1;
     }
     let write = format!("UPDATE counters SET value = {value} + 1, token = {token} WHERE id = {id}");
@@ -251,7 +263,8 @@ async fn increment(client: &mut Client, record: &Mutex<Record>) -> Result<()> {
     {
         let mut record = record.lock().unwrap();
         let counter = record.counters.get_mut(&id).unwrap();
-        counter.unknown -= u64::from(written.as_ref().err().is_none_or(|error| is_among(error, &NOTHING_SAVED)));
+        counter.unknown -=
+            u64::from(written.as_ref().err().is_none_or(|error| is_among(error, &NOTHING_SAVED)));
         if written.is_ok() {
             let rival = counter.written.insert(value + 1, token);
             record.demand(rival.is_none(), || format!("leases {token} and {rival:?} both read {value}"));

@@ -155,9 +155,10 @@ async fn bytes_flip_on_two_nodes() {
     bank.close().await;
 }
 
-/// Runs `during` while `strace` tampers with a node's system calls.
-async fn tampering(cluster: &Cluster, node: u16, calls: &str, how: &str, during: impl Future<Output = ()>) {
+/// Runs `during` while `strace` tampers with a node's writes and syncs. The journal's writes are both.
+async fn tampering(cluster: &Cluster, node: u16, how: &str, during: impl Future<Output = ()>) {
     let pid = cluster.status()["nodes"][usize::from(node - 1)]["pid"].to_string();
+    let calls = "pwrite64,fsync,fdatasync";
     let (trace, inject) = (format!("trace={calls}"), format!("inject={calls}:{how}"));
     let record = cluster.dir().join("strace");
     let mut strace = Command::new("strace");
@@ -174,13 +175,9 @@ async fn tampering(cluster: &Cluster, node: u16, calls: &str, how: &str, during:
 #[ignore = "needs strace, and the right to attach it"]
 async fn an_owners_disk_stalls_fills_up_and_fails() {
     let (cluster, bank) = start().await;
-    for (calls, how) in [
-        ("fsync,fdatasync", "delay_enter=20s"),
-        ("pwrite64,fallocate", "error=ENOSPC"),
-        ("fsync,fdatasync", "error=EIO"),
-    ] {
+    for how in ["delay_enter=20s", "error=ENOSPC", "error=EIO"] {
         let node = busiest(&bank).await;
-        tampering(&cluster, node, calls, how, bank.progress()).await;
+        tampering(&cluster, node, how, bank.progress()).await;
         assert!(how != "error=EIO" || !cluster.is_running(node), "a failed fsync must stop the node");
         heal(&cluster, &bank).await;
     }
