@@ -24,6 +24,11 @@ A consequence we like: the journal needs no repair logic. A damaged record ends 
   nobody polls a node that is not a voter. The test for it hung. Polls now carry the removals in both directions.
 - With two voters lost, the first `remove` timed out and was forgotten, although the other voters had already stopped
   waiting on its word. The node that takes a `remove` now keeps asking until a leader answers.
+- The whole-system simulator removed a voter and restarted the rest before it had been replaced. The cold start then
+  waited for ever for a node that had exited. Polls now carry the removals in each log, and a removed voter keeps
+  running until it has been replaced.
+- In about one seed in 10,000 the longest log was a learner's. Every voter took it as its floor, so none could be
+  elected, and the learner could not campaign. Only voters' logs set the floor now.
 
 ## Deltas, not commands
 

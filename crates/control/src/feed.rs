@@ -12,7 +12,7 @@ use lg_mux::{Lane, Net};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::delta::Delta;
@@ -30,6 +30,8 @@ pub struct Feed {
     net: Net,
     map: watch::Sender<Arc<ClusterMap>>,
     reign: watch::Sender<Option<Reign>>,
+    /// Raised when the map seems stale and no neighbour says so.
+    pub doubts: Notify,
     history: Mutex<History>,
     /// The peers being fetched from. There may be several, so that a paused one holds nothing up.
     fetching: Mutex<Vec<NodeId>>,
@@ -50,6 +52,7 @@ impl Feed {
             net,
             map: watch::Sender::default(),
             reign: watch::Sender::default(),
+            doubts: Notify::new(),
             history: Mutex::default(),
             fetching: Mutex::default(),
             encoded: tokio::sync::Mutex::default(),

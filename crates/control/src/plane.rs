@@ -94,6 +94,7 @@ impl Plane {
         }
         self.spawn(witness::watch_neighbours(self.host.node, self.net.clone(), self.feed.clone()));
         self.spawn(self.clone().stay_joined());
+        self.spawn(self.clone().settle_doubts());
         self.spawn(self.clone().send_reports());
         Ok(())
     }
@@ -218,6 +219,14 @@ impl Plane {
                 self.fatal.send_replace(Some(reason));
                 return;
             }
+        }
+    }
+
+    async fn settle_doubts(self: Arc<Self>) {
+        loop {
+            self.feed.doubts.notified().await;
+            let _ = self.refresh().await;
+            sleep(HEDGE_AFTER).await;
         }
     }
 

@@ -30,6 +30,9 @@ const REPEAT_ACCUSATION: Duration = Duration::from_millis(25);
 /// A node that has only just come into view may still be setting up connections.
 const GRACE: Duration = Duration::from_millis(1500);
 
+/// If accusations have no effect for this long, it may be the witness's own map that is out of date.
+const IGNORED: Duration = Duration::from_secs(3);
+
 /// Answers pings, from before the node has joined.
 pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
     let pong = move || Pong { boot: host.boot, version: feed.version(), reign: feed.reign() };
@@ -71,6 +74,9 @@ pub async fn watch_neighbours(me: NodeId, net: Net, feed: Arc<Feed>) {
 async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
     let mut accuse_from = Instant::now() + GRACE;
     let accuse = |from: Instant, silent: bool| {
+        if from.elapsed() > IGNORED {
+            feed.doubts.notify_one();
+        }
         if let Some(reign) = feed.reign().filter(|_| Instant::now() >= from) {
             net.notify(reign.leader, Lane::Lease, &Accuse { member, silent });
         }
@@ -87,12 +93,12 @@ async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
                 accuse(accuse_from, true);
             }
         };
+        if let Ok(pong) = &result {
+            pong.reign.into_iter().for_each(|reign| feed.learn(reign));
+            feed.notice(member.node, pong.version);
+        }
         match result {
-            Ok(pong) if pong.boot == member.boot => {
-                (slices, accuse_from) = (0, Instant::now());
-                pong.reign.into_iter().for_each(|reign| feed.learn(reign));
-                feed.notice(member.node, pong.version);
-            }
+            Ok(pong) if pong.boot == member.boot => (slices, accuse_from) = (0, Instant::now()),
             Err(NetError::Broken) if slices < SILENT_SLICES => accuse(accuse_from, false),
             _ => {
                 slices = SILENT_SLICES;

@@ -81,8 +81,11 @@ fn decide(seeds: &Addresses, accounts: &BTreeMap<NodeId, Account>, given_up: &BT
     if let Some(longest) = longest {
         let votes = accounts.values().filter_map(|account| account.reached.vote);
         let vote = votes.reduce(|highest, vote| if vote > highest { vote } else { highest });
+        // A learner's log may be the longest. Its copy committed nothing, and it could not campaign.
+        let voting = accounts.iter().filter(|(node, account)| account.voters.contains_key(node));
+        let last = voting.filter_map(|(_, account)| account.reached.last).max();
         return match silent(&longest.voters).as_str() {
-            "" => Decision::Resume(Floor { vote, last: longest.reached.last }),
+            "" => Decision::Resume(Floor { vote, last }),
             silent => Decision::Wait(format!(
                 "a cold start needs every voter; start these nodes, or `remove` those lost for good: {silent}"
             )),
@@ -232,6 +235,13 @@ mod tests {
         let waiting = decide(&seeds, &accounts, &BTreeSet::new());
         assert!(matches!(&waiting, Decision::Wait(reason) if reason.ends_with(": 7")), "{waiting:?}");
         assert_eq!(decide(&seeds, &accounts, &[NodeId(7)].into()), Decision::Resume(voter(20, &new).reached));
+    }
+
+    #[test]
+    fn a_learner_does_not_set_a_floor_that_no_voter_reaches() {
+        let voters = nodes(1..=5);
+        let accounts = (1..=6).map(|id| (NodeId(id), voter(id.into(), &voters))).collect();
+        assert_eq!(decide(&voters, &accounts, &BTreeSet::new()), Decision::Resume(voter(5, &voters).reached));
     }
 
     #[test]

@@ -143,3 +143,15 @@ async fn a_node_that_stays_away_is_removed_unless_many_are() {
     sleep(ms(5000)).await;
     assert_eq!(cluster.state(14), NodeState::Removed);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_cut_off_returns_even_if_all_that_it_watched_are_gone() {
+    let mut cluster = Cluster::start(14).await;
+    cluster.network.partition(&ids(&[10]), &ids(&[1, 2, 3, 4, 5, 6, 7, 8, 9, 11, 12, 13, 14]));
+    sleep(ms(15_000)).await;
+    assert_eq!(cluster.state(10), NodeState::Down);
+    (7..=9).for_each(|node| cluster.kill(node));
+    sleep(ms(5000)).await;
+    cluster.network.heal();
+    cluster.settle().await;
+}
