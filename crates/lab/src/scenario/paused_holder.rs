@@ -62,6 +62,8 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     // The writes leave once the node is surely stopped, and wait in its sockets.
     sleep(Duration::from_millis(100)).await;
     pause.send_replace(true);
+    sleep_until(start + TAKEOVER).await;
+    let expiries = expiries(&mut admin, leases).await?;
     sleep_until(start + PAUSE).await;
     cluster.signal(victim, Signal::CONT)?;
     let refused: u64 = try_join_all(old_holders).await?.into_iter().sum::<Result<_>>()?;
@@ -73,6 +75,9 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     report.figure("leases", leases);
     report.figure("first_waiter_granted_after_s", first);
     report.figure("last_waiter_granted_after_s", last);
+    let delays =
+        grants.iter().zip(expiries).map(|(grant, expiry)| grant.at.saturating_duration_since(expiry));
+    report.figure("longest_ms_from_expiry_to_grant", delays.max().unwrap_or_default().as_secs_f64() * 1e3);
     report.figure("stale_writes_refused", refused);
     report.promise("no waiter is granted while the holder still renews", first > 0.0);
     report.promise("every waiter is granted before the holder wakes", last < PAUSE.as_secs_f64());
@@ -104,6 +109,18 @@ async fn hold(mut client: Client, keys: Range<u64>, mut paused: watch::Receiver<
         }
     }
     Ok(refused)
+}
+
+/// When each key's lease runs out. Timed from before the question, so no delay after it is understated.
+async fn expiries(admin: &mut Client, leases: u64) -> Result<Vec<Instant>> {
+    let asked = Instant::now();
+    let mut expiries = vec![asked; leases as usize];
+    let sql = "SELECT key, expires_in_ms FROM leasegrid.leases WHERE table_name = 'lab_paused' AND granted";
+    for row in admin.run(sql).await?.rows {
+        let key: usize = row.get(0)?;
+        expiries[key] += Duration::from_secs_f64(row.get::<f64>(1).unwrap_or_default() / 1e3);
+    }
+    Ok(expiries)
 }
 
 struct Grant {
