@@ -10,6 +10,8 @@ use crate::common::Cluster;
 
 const ROWS: i64 = 60_000;
 const TEXT_BYTES: usize = 500;
+/// On each node: a few journal files in use, and four spares.
+const LOG_BYTES: u64 = 10 << 20;
 
 /// Random letters, which do not compress, so the encoded size is known.
 fn text(id: i64) -> String {
@@ -51,7 +53,7 @@ fn settle(cluster: &Cluster, rows: i64) {
     cluster.wait_for("disk use to settle", |status| {
         let (ratio, logs) = (bytes_in(cluster, "segments") as f64 / encoded, bytes_in(cluster, "journal"));
         println!("segments take {ratio:.3} times the data, and logs {} MiB", logs >> 20);
-        status["healthy"] == true && (1.5..1.65).contains(&ratio) && logs <= 8 * (3 << 20)
+        status["healthy"] == true && (1.5..1.65).contains(&ratio) && logs <= 8 * LOG_BYTES
     });
 }
 
