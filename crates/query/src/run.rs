@@ -60,7 +60,7 @@ impl Run {
         let (site, counted, mut orders) = (open.0.clone(), Arc::new(Semaphore::new(0)), Vec::new());
 
         if roster.workers > 0 {
-            statement.progress.workers.fetch_max(roster.workers, Relaxed);
+            
             site.spawn(watch_map(site.clone()));
             let Memory { buffer_bytes, table_bytes } = if may_queue { memory } else { Memory::default() };
             let assign = |assignment| Assign {
@@ -74,8 +74,8 @@ impl Run {
             for (node, mut sender, reports) in unless_failed(&site, admit(statement, assigns)).await? {
                 sender.send(site::encode(&Order::Start)).await.map_err(|cause| lost(node, cause))?;
                 site.spawn(watch_site(site.clone(), node, reports, counted.clone()));
-                orders.push(sender);
-            }
+                orders.push(sender); }
+statement.progress.workers.fetch_max(roster.workers, Relaxed);
         }
         site.start()?;
         let result: Vec<_> = root.columns.iter().map(Column::expr).collect();

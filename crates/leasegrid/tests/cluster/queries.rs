@@ -1,0 +1,174 @@
+//! Distributed queries with little memory, skewed keys, slow clients and failing nodes.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Error, NoTls, SimpleQueryMessage};
+
+use crate::common::Cluster;
+
+/// Each row with its cells joined by `|`.
+pub async fn lines(client: &Client, query: &str) -> Result<Vec<String>, Error> {
+    let line = |message| match message {
+        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| row.get(at).unwrap_or("")).collect::<Vec<_>>().join("|")),
+        _ => None,
+    };
+    Ok(client.simple_query(query).await?.into_iter().filter_map(line).collect())
+}
+
+async fn wide(cluster: &Cluster, node: u16, workers: usize) -> Client {
+    let client = cluster.connect(node).await;
+    client.batch_execute(&format!("SET leasegrid.workers = {workers}")).await.unwrap();
+    client
+}
+
+async fn plan(client: &Client, query: &str) -> String {
+    lines(client, &format!("EXPLAIN ANALYZE {query}")).await.unwrap().join("\n")
+}
+
+async fn wait_until(client: &Client, condition: &str) {
+    let started = Instant::now();
+    while lines(client, &format!("SELECT {condition}")).await.unwrap() != ["t"] {
+        assert!(started.elapsed() < Duration::from_secs(120), "still waiting until {condition}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+const RUNNING: &str = "EXISTS (SELECT FROM leasegrid.queries WHERE workers > 0)";
+
+/// A join of two series that shuffles both, and its answer.
+fn series_join(rows: u64) -> (String, [String; 1]) {
+    let query = format!(
+        "SELECT count(*), sum(a + b) FROM generate_series(1, {rows}::int8) a JOIN generate_series(1, {rows}::int8) b ON a = b"
+    );
+    (query, [format!("{rows}|{}", rows * (rows + 1))])
+}
+
+#[tokio::test]
+async fn joins_groups_and_sorts_that_do_not_fit_spill_or_queue_and_keep_their_answers() {
+    let cluster = Cluster::start_with(6, &["--", "--query-memory-mib", "16"]);
+    let client = wide(&cluster, 1, 6).await;
+    let (join, joined) = series_join(6_000_000);
+    let full = "SELECT count(a), count(b), count(*) FROM generate_series(1, 6000000) a
+        FULL JOIN generate_series(3000001, 9000000) b ON a = b";
+    let groups = "SELECT count(*), min(n), max(n) FROM (SELECT count(*) n FROM generate_series(1, 8000000) i GROUP BY i % 4000000) g";
+    for (query, answer) in [(&*join, &*joined[0]), (full, "6000000|6000000|9000000"), (groups, "4000000|2|2")] {
+        assert_eq!(lines(&client, query).await.unwrap(), [answer]);
+        let plan = plan(&client, query).await;
+        assert!(plan.contains("Spilled: ") && !plan.contains("Spilled: 0 "), "{plan}");
+    }
+    let sorted = "SELECT i FROM generate_series(1, 5000000::int8) i ORDER BY -i OFFSET 4999998";
+    assert_eq!(lines(&client, sorted).await.unwrap(), ["2", "1"]);
+
+    let (join, joined) = series_join(2_000_000);
+    let run = async |node| lines(&wide(&cluster, node, 12).await, &join).await.unwrap();
+    for answer in join_all((1..=6).cycle().take(12).map(run)).await {
+        assert_eq!(answer, joined);
+    }
+    let one_group = lines(&client, "SELECT cardinality(array_agg(i)) FROM generate_series(1, 9000000) i").await;
+    assert_eq!(one_group.unwrap_err().code(), Some(&SqlState::OUT_OF_MEMORY));
+}
+
+#[tokio::test]
+async fn hot_keys_stay_in_place_and_join_filters_reach_the_scan() {
+    let cluster = Cluster::start();
+    let client = wide(&cluster, 2, 16).await;
+    let setup = "CREATE TABLE parcels (id int PRIMARY KEY, sender int);
+        CREATE TABLE senders (id int PRIMARY KEY, tier int);
+        INSERT INTO parcels SELECT i, CASE WHEN i % 10 < 3 THEN 7 ELSE i END FROM generate_series(1, 40000) i;
+        INSERT INTO senders SELECT i, i % 100 FROM generate_series(1, 20000) i";
+    client.batch_execute(setup).await.unwrap();
+
+    let skewed = "SELECT count(*), count(s.id), sum(tier) FROM parcels p LEFT JOIN senders s ON s.id = p.sender";
+    assert_eq!(lines(&client, skewed).await.unwrap(), ["40000|26000|798000"]);
+    let shown = plan(&client, skewed).await;
+    assert!(shown.contains("leaving 1 hot keys in place"), "{shown}");
+
+    let selective = "SELECT count(*) FROM parcels p JOIN senders s ON s.id = p.sender WHERE tier = 5";
+    assert_eq!(lines(&client, selective).await.unwrap(), ["200"]);
+    let shown = plan(&client, selective).await;
+    let scan = shown.lines().find(|line| line.contains("with join filter on sender")).expect(&shown);
+    let rows: u32 = scan.rsplit("rows=").next().unwrap().trim_end_matches(')').parse().unwrap();
+    assert!((200..1000).contains(&rows), "{shown}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_worker_is_retried_before_the_first_row_and_an_error_after_it() {
+    let cluster = Cluster::start();
+    let (client, watcher) = (wide(&cluster, 1, 16).await, cluster.connect(1).await);
+    let (join, joined) = series_join(10_000_000);
+    for (victim, pause) in [(8, false), (7, true)] {
+        let fault = async {
+            wait_until(&watcher, RUNNING).await;
+            if pause { cluster.pause(victim) } else { cluster.kill(victim) }
+        };
+        assert_eq!(tokio::join!(lines(&client, &join), fault).0.unwrap(), joined);
+    }
+    cluster.resume(7);
+
+    let endless = client.query_raw("SELECT * FROM generate_series(1, 100000000000)", [0; 0]).await.unwrap();
+    let mut rows = std::pin::pin!(endless);
+    rows.next().await.unwrap().unwrap();
+    cluster.kill(6);
+    let ending = rows.try_for_each(async |_| Ok(())).await.unwrap_err();
+    assert_eq!(ending.code(), Some(&SqlState::SYSTEM_ERROR));
+}
+
+/// This query never ends, and each node has the memory for two of it. So a queued one starts only when
+/// another has been freed on every node.
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelling_or_losing_the_gateway_frees_every_worker() {
+    const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 100000000000) a
+        JOIN generate_series(1, 2500000) b ON a + b < 0";
+    let cluster = Cluster::start_with(8, &["--", "--query-memory-mib", "256"]);
+    let watcher = cluster.connect(2).await;
+    let wait_for = async |running: u32, queued: u32| {
+        let states = format!(
+            "(SELECT count(*) FILTER (WHERE NOT queued) = {running} AND count(*) FILTER (WHERE queued) = {queued}
+            FROM leasegrid.queries WHERE workers > 0 OR queued)"
+        );
+        wait_until(&watcher, &states).await
+    };
+    let start = async |node| {
+        let client = wide(&cluster, node, 8).await;
+        (client.cancel_token(), tokio::spawn(async move { lines(&client, ENDLESS).await }))
+    };
+    let (cancel, cancelled) = start(1).await;
+    wait_for(1, 0).await;
+    let _orphan = start(8).await;
+    wait_for(2, 0).await;
+    let _waiting = (start(3).await, start(4).await);
+    wait_for(2, 2).await;
+
+    cancel.cancel_query(NoTls).await.unwrap();
+    assert_eq!(cancelled.await.unwrap().unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+    wait_for(2, 1).await;
+    cluster.kill(8);
+    wait_for(2, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_sees_one_snapshot_while_transfers_commit() {
+    let cluster = Cluster::start();
+    let (analyst, writer) = (wide(&cluster, 1, 16).await, cluster.connect(5).await);
+    for table in ["here", "there"] {
+        let setup = format!("CREATE TABLE {table} (id int PRIMARY KEY, n int); INSERT INTO {table} SELECT generate_series(1, 5000), 100");
+        writer.batch_execute(&setup).await.unwrap();
+    }
+    let transfers = tokio::spawn(async move {
+        for id in (1..=5000).step_by(7).cycle() {
+            let both = format!("UPDATE here SET n = n - 1 WHERE id = {id}; UPDATE there SET n = n + 1 WHERE id = {id}");
+            writer.batch_execute(&both).await.unwrap();
+        }
+    });
+    let audit = "SELECT count(*) FILTER (WHERE h.n + t.n = 200), sum(t.n) FROM here h JOIN there t USING (id)";
+    let mut states = std::collections::BTreeSet::new();
+    while states.len() < 30 {
+        let state = lines(&analyst, audit).await.unwrap().remove(0);
+        assert!(state.starts_with("5000|") && !transfers.is_finished(), "{state}");
+        states.insert(state);
+    }
+    transfers.abort();
+}

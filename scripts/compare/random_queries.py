@@ -1,0 +1,182 @@
+#!/usr/bin/env python3
+"""Runs seeded random queries on Leasegrid and on PostgreSQL, and prints those whose answers differ.
+
+Usage: random_queries.py LEASEGRID_URL POSTGRESQL_URL [FIRST_SEED [COUNT]]
+
+Needs psycopg. It replaces the tables r0 to r2 in both. PostgreSQL must use the C locale.
+"""
+
+import random
+import sys
+from decimal import Decimal
+
+import psycopg
+
+Columns = list[tuple[str, str]]
+COLUMNS: Columns = [("id", "int"), ("a", "int"), ("b", "int"), ("n", "num"), ("u", "num"), ("s", "text")]
+TABLE_ROWS = {"r0": 7, "r1": 30, "r2": 120}
+
+
+class Generator:
+    """Makes one query. A scope lists the columns in reach, each with its kind."""
+
+    def __init__(self, seed: int) -> None:
+        self.random = random.Random(seed)
+        self.aliases = 0
+
+    def pick(self, *choices: str) -> str:
+        return self.random.choice(choices)
+
+    def chance(self, share: float) -> bool:
+        return self.random.random() < share
+
+    def column(self, scope: Columns, kind: str) -> str:
+        names = [name for name, own in scope if own == kind]
+        return self.pick(*names) if names else self.literal(kind)
+
+    def literal(self, kind: str) -> str:
+        return self.pick(*{"int": "0 1 2 5 11", "num": "0.5 2.00 3", "text": "'a'::text 'bb'::text"}[kind].split())
+
+    def value(self, scope: Columns, kind: str, depth: int) -> str:
+        roll = self.random.random()
+        if roll < 0.65 or depth == 0:
+            return self.column(scope, kind)
+        a, b = self.value(scope, kind, depth - 1), self.pick(self.column(scope, kind), self.literal(kind))
+        if roll < 0.75:
+            return f"({a} {'||' if kind == 'text' else self.pick('+', '-', '*')} {b})"
+        if roll < 0.82:
+            return f"coalesce({a}, {b})"
+        if roll < 0.90:
+            return f"CASE WHEN {self.condition(scope, depth - 1)} THEN {a} ELSE {b} END"
+        rest, own = self.subquery(scope, depth - 1)
+        item = self.column(own, kind)
+        first = f"(SELECT {item} {rest} ORDER BY {item} || '' DESC LIMIT 1)"
+        return first if self.chance(0.2) else f"(SELECT {self.aggregate(own, kind)} {rest})"
+
+    def aggregate(self, scope: Columns, kind: str) -> str:
+        item = self.column(scope, kind)
+        counts = ["count(*)", f"count({item})", f"count(DISTINCT {item})", f"sum({item})", f"sum(DISTINCT {item})"]
+        more = {
+            "int": counts,
+            "num": [f"sum({item})", f"round(avg({item}), 4)"],
+            "text": [f"string_agg({item}, ',' ORDER BY {item})"],
+        }
+        call = self.pick(f"min({item})", f"max({item})", *more[kind])
+        filtered = self.chance(0.1) and not call.startswith("round")
+        return f"{call} FILTER (WHERE {self.condition(scope, 0)})" if filtered else call
+
+    def condition(self, scope: Columns, depth: int) -> str:
+        roll, kind = self.random.random(), self.pick("int", "int", "num", "text")
+        left, op = self.value(scope, kind, depth), self.pick("=", "=", "<>", "<", ">=", "IS DISTINCT FROM")
+        if roll < 0.1:
+            return f"{left} IS {self.pick('', 'NOT ')}NULL"
+        if roll < 0.2:
+            return f"{left} {self.pick('', 'NOT ')}IN ({self.literal(kind)}, {self.literal(kind)})"
+        if roll < 0.55 or depth == 0:
+            return f"{left} {op} {self.pick(self.value(scope, kind, depth), self.literal(kind))}"
+        if roll < 0.75:
+            both = f" {self.pick('AND', 'OR')} ".join(self.condition(scope, depth - 1) for _ in range(2))
+            return f"{self.pick('', '', 'NOT ')}({both})"
+        rest, own = self.subquery(scope, depth - 1)
+        if roll < 0.87:
+            return f"{self.pick('', 'NOT ')}EXISTS (SELECT {rest})"
+        return f"{left} {self.pick('IN', 'NOT IN', '> ANY', '<= ALL')} (SELECT {self.column(own, kind)} {rest})"
+
+    def equality(self, left: Columns, right: Columns) -> str:
+        kind = self.pick("int", "int", "int", "num", "text")
+        return f"{self.column(left, kind)} = {self.column(right, kind)}"
+
+    def subquery(self, outer: Columns, depth: int) -> tuple[str, Columns]:
+        source, own = self.source(depth, self.random.choice([0, 0, 1]))
+        tests = [self.equality(outer, own)] * self.chance(0.7)
+        tests += [self.condition(own + outer * self.chance(0.4), depth)] * self.chance(0.6)
+        return f"FROM {source} WHERE {' AND '.join(tests) or 'true'}", own
+
+    def table(self, depth: int) -> tuple[str, Columns]:
+        self.aliases += 1
+        alias = f"t{self.aliases}"
+        if depth == 0 or self.chance(0.75):
+            return f"{self.pick(*TABLE_ROWS)} {alias}", [(f"{alias}.{name}", kind) for name, kind in COLUMNS]
+        kinds = ["int", "int", "num", "text"]
+        columns = [(f"{alias}.c{index}", kind) for index, kind in enumerate(kinds)]
+        return f"({self.query(kinds, depth - 1)}) {alias}(c0, c1, c2, c3)", columns
+
+    def source(self, depth: int, joins: int) -> tuple[str, Columns]:
+        text, scope = self.table(depth)
+        for _ in range(joins):
+            right, own = self.table(depth)
+            kind = self.pick("", "", "LEFT", "LEFT", "RIGHT", "FULL")
+            tests = [self.equality(scope, own)] * (kind == "FULL" or self.chance(0.9))
+            tests += [self.condition(scope + own, 0)] * (not tests or self.chance(0.4))
+            text, scope = f"{text} {kind} JOIN {right} ON {' AND '.join(tests)}", scope + own
+        return text, scope
+
+    def window(self, scope: Columns, kind: str) -> str:
+        key, item = self.column(scope, "int"), self.column(scope, kind)
+        frame = self.pick("", "RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING", "GROUPS 1 PRECEDING")
+        calls = [f"max({item})"] + ["rank()", "dense_rank()", f"sum({item})", "count(*)"] * (kind == "int")
+        order = f"{key} {self.pick('', 'DESC', 'NULLS FIRST')}"
+        return f"{self.pick(*calls)} OVER (PARTITION BY {self.column(scope, 'text')} ORDER BY {order} {frame})"
+
+    def query(self, kinds: list[str], depth: int) -> str:
+        if depth > 0 and self.chance(0.1):
+            op = f"{self.pick('UNION', 'INTERSECT', 'EXCEPT')} {self.pick('', 'ALL')}"
+            return f"({self.query(kinds, depth - 1)}) {op} ({self.query(kinds, depth - 1)})"
+        source, scope = self.source(depth, self.random.choice([0, 1, 1, 2]))
+        rest = f"FROM {source}" + f" WHERE {self.condition(scope, depth)}" * self.chance(0.7)
+        if self.chance(0.35):
+            keys = [self.column(scope, kind) if self.chance(0.4) else "" for kind in kinds]
+            items = [key or self.aggregate(scope, kind) for key, kind in zip(keys, kinds)]
+            rest += f" GROUP BY {self.pick('', '', 'ROLLUP')}({', '.join(filter(None, keys))})" * any(keys)
+            rest += " HAVING count(*) > 1" * self.chance(0.2)
+        else:
+            items = [self.window(scope, kind) if self.chance(0.07) else self.value(scope, kind, depth) for kind in kinds]
+        if self.chance(0.15):
+            rest += f" ORDER BY {', '.join(str(n + 1) for n in range(len(kinds)))} LIMIT 9 OFFSET {self.pick('0', '3')}"
+        return f"SELECT {'DISTINCT' * self.chance(0.1)} {', '.join(items)} {rest}"
+
+
+def load(connection: psycopg.Connection) -> None:
+    rng = random.Random(0)
+    for table, rows in TABLE_ROWS.items():
+        connection.execute(f"DROP TABLE IF EXISTS {table}")
+        connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, a int2, b int8, n numeric(6,2), u numeric, s text)")
+        with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+            for key in range(rows):
+                values = [rng.randrange(6), rng.randrange(-3, 25), rng.randrange(9) / 2, rng.randrange(9) / 4]
+                cells = [*values, rng.choice(["a", "bb", "", "é", "ab"])]
+                copy.write_row([key, *(None if rng.random() < 0.15 else cell for cell in cells)])
+
+
+def answer(connection: psycopg.Connection, query: str) -> list[str] | str:
+    """The sorted rows, or the error's SQLSTATE. Which of several equal numerics is shown is not defined."""
+    try:
+        rows = connection.execute(query).fetchall()
+    except psycopg.Error as error:
+        return str(error.sqlstate)
+    return sorted(repr([cell.normalize() + 0 if isinstance(cell, Decimal) else cell for cell in row]) for row in rows)
+
+
+def main(ours_url: str, theirs_url: str, first: str = "0", count: str = "1000") -> int:
+    ours, theirs = (psycopg.connect(url, autocommit=True) for url in (ours_url, theirs_url))
+    load(ours)
+    load(theirs)
+    theirs.execute("SET statement_timeout = '1s'")
+    compared = differing = 0
+    for seed in range(int(first), int(first) + int(count)):
+        query = Generator(seed).query(["int", "num", "text"], 1 + seed % 2)
+        expected = answer(theirs, query)
+        # Whether a row that overflows is ever computed depends on the plan.
+        if isinstance(expected, str):
+            continue
+        compared += 1
+        ours.execute(f"SET leasegrid.workers = {[0, 3, 11][seed % 3]}")
+        if (found := answer(ours, query)) != expected:
+            differing += 1
+            print(f"seed {seed}: {query}\n  PostgreSQL: {len(expected)} {expected[:5]}\n  Leasegrid: {len(found)} {found[:5]}")
+    print(f"{differing} of {compared} queries differ")
+    return int(differing > 0 or compared == 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
