@@ -60,7 +60,6 @@ impl Run {
         let (site, counted, mut orders) = (open.0.clone(), Arc::new(Semaphore::new(0)), Vec::new());
 
         if roster.workers > 0 {
-            
             site.spawn(watch_map(site.clone()));
             let Memory { buffer_bytes, table_bytes } = if may_queue { memory } else { Memory::default() };
             let assign = |assignment| Assign {
@@ -71,11 +70,14 @@ impl Run {
                 wait: false,
             };
             let assigns = roster.nodes[1..].iter().copied().zip(assignments.map(assign)).collect();
-            for (node, mut sender, reports) in unless_failed(&site, admit(statement, assigns)).await? {
+            let admitted = unless_failed(&site, admit(statement, assigns)).await;
+            statement.progress.queued.store(false, Relaxed);
+            for (node, mut sender, reports) in admitted? {
                 sender.send(site::encode(&Order::Start)).await.map_err(|cause| lost(node, cause))?;
                 site.spawn(watch_site(site.clone(), node, reports, counted.clone()));
-                orders.push(sender); }
-statement.progress.workers.fetch_max(roster.workers, Relaxed);
+                orders.push(sender);
+            }
+            statement.progress.workers.fetch_max(roster.workers, Relaxed);
         }
         site.start()?;
         let result: Vec<_> = root.columns.iter().map(Column::expr).collect();
@@ -141,7 +143,7 @@ async fn admit(
         Ok(all)
     };
     let all = tokio::time::timeout(MAX_QUEUE_TIME, in_turn).await;
-    statement.progress.queued.store(false, Relaxed);
+
     all.unwrap_or_else(|_| Err(busy(&format!("none came free in {} s", MAX_QUEUE_TIME.as_secs()))))
 }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Engine;
 use crate::batch::{self, Batch};
-use crate::exchange::codec::{self, Packing};
+use crate::exchange::codec;
 use crate::hash;
 
 const SAMPLE_ROWS: u64 = 2048;
@@ -122,6 +122,6 @@ impl Draw {
             (seen, bytes) = (seen + batch.rows as u64, bytes + taken.bytes());
             drawn.push(taken);
         }
-        Ok(codec::encode(&Batch::concat(drawn, &schema)?, &schema, Packing::None)?.into())
+        Ok(codec::encode(&Batch::concat(drawn, &schema)?, &schema)?.into())
     }
 }

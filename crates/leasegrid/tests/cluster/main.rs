@@ -6,5 +6,7 @@ mod faults;
 mod lifecycle;
 mod load;
 mod main_job;
+mod queries;
 mod sql_files;
 mod storage;
+mod tpch;

@@ -12,7 +12,9 @@ use crate::common::Cluster;
 /// Each row with its cells joined by `|`.
 pub async fn lines(client: &Client, query: &str) -> Result<Vec<String>, Error> {
     let line = |message| match message {
-        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| row.get(at).unwrap_or("")).collect::<Vec<_>>().join("|")),
+        SimpleQueryMessage::Row(row) => {
+            Some((0..row.len()).map(|at| row.get(at).unwrap_or("")).collect::<Vec<_>>().join("|"))
+        }
         _ => None,
     };
     Ok(client.simple_query(query).await?.into_iter().filter_map(line).collect())
@@ -54,7 +56,8 @@ async fn joins_groups_and_sorts_that_do_not_fit_spill_or_queue_and_keep_their_an
     let full = "SELECT count(a), count(b), count(*) FROM generate_series(1, 6000000) a
         FULL JOIN generate_series(3000001, 9000000) b ON a = b";
     let groups = "SELECT count(*), min(n), max(n) FROM (SELECT count(*) n FROM generate_series(1, 8000000) i GROUP BY i % 4000000) g";
-    for (query, answer) in [(&*join, &*joined[0]), (full, "6000000|6000000|9000000"), (groups, "4000000|2|2")] {
+    for (query, answer) in [(&*join, &*joined[0]), (full, "6000000|6000000|9000000"), (groups, "4000000|2|2")]
+    {
         assert_eq!(lines(&client, query).await.unwrap(), [answer]);
         let plan = plan(&client, query).await;
         assert!(plan.contains("Spilled: ") && !plan.contains("Spilled: 0 "), "{plan}");
@@ -67,7 +70,8 @@ async fn joins_groups_and_sorts_that_do_not_fit_spill_or_queue_and_keep_their_an
     for answer in join_all((1..=6).cycle().take(12).map(run)).await {
         assert_eq!(answer, joined);
     }
-    let one_group = lines(&client, "SELECT cardinality(array_agg(i)) FROM generate_series(1, 9000000) i").await;
+    let one_group =
+        lines(&client, "SELECT cardinality(array_agg(i)) FROM generate_series(1, 9000000) i").await;
     assert_eq!(one_group.unwrap_err().code(), Some(&SqlState::OUT_OF_MEMORY));
 }
 
@@ -81,7 +85,8 @@ async fn hot_keys_stay_in_place_and_join_filters_reach_the_scan() {
         INSERT INTO senders SELECT i, i % 100 FROM generate_series(1, 20000) i";
     client.batch_execute(setup).await.unwrap();
 
-    let skewed = "SELECT count(*), count(s.id), sum(tier) FROM parcels p LEFT JOIN senders s ON s.id = p.sender";
+    let skewed =
+        "SELECT count(*), count(s.id), sum(tier) FROM parcels p LEFT JOIN senders s ON s.id = p.sender";
     assert_eq!(lines(&client, skewed).await.unwrap(), ["40000|26000|798000"]);
     let shown = plan(&client, skewed).await;
     assert!(shown.contains("leaving 1 hot keys in place"), "{shown}");
@@ -126,8 +131,8 @@ async fn cancelling_or_losing_the_gateway_frees_every_worker() {
     let watcher = cluster.connect(2).await;
     let wait_for = async |running: u32, queued: u32| {
         let states = format!(
-            "(SELECT count(*) FILTER (WHERE NOT queued) = {running} AND count(*) FILTER (WHERE queued) = {queued}
-            FROM leasegrid.queries WHERE workers > 0 OR queued)"
+            "(SELECT count(*) FILTER (WHERE state <> 'queued') = {running} AND count(*) FILTER (WHERE state = 'queued') = {queued}
+            FROM leasegrid.queries WHERE workers > 0 OR state = 'queued')"
         );
         wait_until(&watcher, &states).await
     };
@@ -154,16 +159,21 @@ async fn a_join_sees_one_snapshot_while_transfers_commit() {
     let cluster = Cluster::start();
     let (analyst, writer) = (wide(&cluster, 1, 16).await, cluster.connect(5).await);
     for table in ["here", "there"] {
-        let setup = format!("CREATE TABLE {table} (id int PRIMARY KEY, n int); INSERT INTO {table} SELECT generate_series(1, 5000), 100");
+        let setup = format!(
+            "CREATE TABLE {table} (id int PRIMARY KEY, n int); INSERT INTO {table} SELECT generate_series(1, 5000), 100"
+        );
         writer.batch_execute(&setup).await.unwrap();
     }
     let transfers = tokio::spawn(async move {
         for id in (1..=5000).step_by(7).cycle() {
-            let both = format!("UPDATE here SET n = n - 1 WHERE id = {id}; UPDATE there SET n = n + 1 WHERE id = {id}");
+            let both = format!(
+                "UPDATE here SET n = n - 1 WHERE id = {id}; UPDATE there SET n = n + 1 WHERE id = {id}"
+            );
             writer.batch_execute(&both).await.unwrap();
         }
     });
-    let audit = "SELECT count(*) FILTER (WHERE h.n + t.n = 200), sum(t.n) FROM here h JOIN there t USING (id)";
+    let audit =
+        "SELECT count(*) FILTER (WHERE h.n + t.n = 200), sum(t.n) FROM here h JOIN there t USING (id)";
     let mut states = std::collections::BTreeSet::new();
     while states.len() < 30 {
         let state = lines(&analyst, audit).await.unwrap().remove(0);

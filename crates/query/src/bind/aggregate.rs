@@ -131,7 +131,13 @@ impl Binder<'_> {
             ("sum", [arg]) if adds(arg) => self.sum(call, arg.clone()),
             ("avg", [arg]) if adds(arg) => self.average(call, arg)?,
             ("min" | "max", [arg]) if arg.ty.is_ordered() && !matches!(arg.ty, Type::Bool | Type::Uuid) => {
-                same(self, if name == "min" { Reduce::Min } else { Reduce::Max })
+                let arg = if let Type::Varchar(_) = arg.ty {
+                    expr::cast(arg.clone(), &Type::Text)
+                } else {
+                    arg.clone()
+                };
+                let ty = arg.ty.clone();
+                self.reduce(call, if name == "min" { Reduce::Min } else { Reduce::Max }, vec![arg], ty)
             }
             ("bool_and" | "every", [_]) => same(self, Reduce::Min),
             ("bool_or", [_]) => same(self, Reduce::Max),

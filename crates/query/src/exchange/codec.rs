@@ -5,45 +5,28 @@
 use arrow::buffer::Buffer;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
-use arrow::ipc::{CompressionType, MetadataVersion, reader, root_as_message};
+use arrow::ipc::{MetadataVersion, reader, root_as_message};
 use bytes::Bytes;
 use lg_types::{Error, Result};
 
 use crate::batch::Batch;
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Packing {
-    None,
-    Compressed,
-}
-
 /// Enough for the widest value, a 128-bit decimal.
 const ALIGNMENT: usize = 16;
+/// For the metadata's length, and for what the exchange appends.
+const TRAILER_BYTES: usize = 32;
 
-pub fn encode(batch: &Batch, schema: &SchemaRef, packing: Packing) -> Result<Vec<u8>> {
-    let record = batch.to_record(schema)?;
-    let encode = || {
-        let mut options = IpcWriteOptions::try_new(ALIGNMENT, false, MetadataVersion::V5)?;
-        if packing == Packing::Compressed {
-            options = options
-                .try_with_compression(Some(CompressionType::ZSTD))?
-                .try_with_compression_level(Some(1))?;
-        }
-        CONTEXT.with_borrow_mut(|context| {
-            IpcDataGenerator::default().encode(&record, &mut DictionaryTracker::new(false), &options, context)
-        })
-    };
-    let (_, encoded) = encode().map_err(Error::internal)?;
+pub fn encode(batch: &Batch, schema: &SchemaRef) -> Result<Vec<u8>> {
+    let options = IpcWriteOptions::try_new(ALIGNMENT, false, MetadataVersion::V5).map_err(Error::internal)?;
+    let (dictionaries, context) = (&mut DictionaryTracker::new(false), &mut Default::default());
+    let encoded =
+        IpcDataGenerator::default().encode(&batch.to_record(schema)?, dictionaries, &options, context);
+    let (_, encoded) = encoded.map_err(Error::internal)?;
     let mut bytes = encoded.arrow_data;
-    bytes.reserve_exact(encoded.ipc_message.len() + 32);
+    bytes.reserve_exact(encoded.ipc_message.len() + TRAILER_BYTES);
     bytes.extend(&encoded.ipc_message);
     bytes.extend((encoded.ipc_message.len() as u32).to_le_bytes());
     Ok(bytes)
-}
-
-thread_local! {
-    /// Holds the compressor, which is costly to make.
-    static CONTEXT: std::cell::RefCell<arrow::ipc::writer::IpcWriteContext> = Default::default();
 }
 
 pub fn decode(bytes: Bytes, schema: &SchemaRef) -> Result<Batch> {

@@ -11,11 +11,14 @@
 //! arrived. Anything else fails the query.
 
 pub mod codec;
+pub mod compress;
 pub mod sieve;
 pub mod split;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::time::Instant;
 
 use arrow::datatypes::SchemaRef;
 use async_stream::try_stream;
@@ -27,7 +30,6 @@ use lg_types::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, mpsc};
 
-use self::codec::Packing;
 use self::split::Splitter;
 use crate::batch::{self, Batch, Batches};
 use crate::hash::Keys;
@@ -39,11 +41,6 @@ use crate::site::{Roster, Site, SiteId, lost};
 const QUEUED_MESSAGES: usize = 16;
 /// Rows that are not split by key travel in messages of this size.
 const MESSAGE_BYTES: usize = 128 << 10;
-/// A stream that has had to wait for the wire compresses this many of its next messages.
-const COMPRESSED_MESSAGES: u32 = 64;
-/// In place of a consumer, it marks the end frame.
-const END: u32 = u32::MAX;
-
 /// Opens one exchange's stream to one node.
 #[derive(Serialize, Deserialize)]
 pub struct Channel {
@@ -58,20 +55,35 @@ impl Open for Channel {
 enum Piece {
     Local(Batch),
     Encoded(Bytes),
+    Compressed(Bytes),
     /// One source has sent all its rows.
     End,
 }
 
-/// Every message ends with its consumer on the node and its rows; the end frame, with all the rows.
-fn seal(mut body: Vec<u8>, consumer: u32, rows: u64) -> Bytes {
-    body.extend(consumer.to_le_bytes().into_iter().chain(rows.to_le_bytes()));
+#[derive(Clone, Copy)]
+enum Frame {
+    Plain,
+    Compressed,
+    End,
+}
+
+/// Every message ends with its consumer on the node, its rows and its kind. The end frame counts all rows.
+fn seal(mut body: Vec<u8>, consumer: usize, rows: u64, frame: Frame) -> Bytes {
+    body.extend((consumer as u32).to_le_bytes().into_iter().chain(rows.to_le_bytes()).chain([frame as u8]));
     body.into()
 }
 
-fn unseal(message: &Bytes) -> Option<(Bytes, u32, u64)> {
-    let (rest, rows) = message.split_last_chunk()?;
+fn unseal(message: &Bytes) -> Option<(Bytes, usize, u64, Frame)> {
+    let (frame, rest) = message.split_last()?;
+    let (rest, rows) = rest.split_last_chunk()?;
     let (body, consumer) = rest.split_last_chunk()?;
-    Some((message.slice(..body.len()), u32::from_le_bytes(*consumer), u64::from_le_bytes(*rows)))
+    let frame = *[Frame::Plain, Frame::Compressed, Frame::End].get(usize::from(*frame))?;
+    Some((
+        message.slice(..body.len()),
+        u32::from_le_bytes(*consumer) as usize,
+        u64::from_le_bytes(*rows),
+        frame,
+    ))
 }
 
 /// One exchange's consumers on one node.
@@ -104,6 +116,7 @@ impl Inbox {
                 match queue.recv().await.ok_or_else(|| Error::internal("an exchange was closed early"))? {
                     Piece::Local(batch) => yield batch,
                     Piece::Encoded(bytes) => yield codec::decode(bytes, &schema)?,
+                    Piece::Compressed(bytes) => yield codec::decode(compress::decompress(&bytes)?.into(), &schema)?,
                     Piece::End => sources -= 1,
                 }
             }
@@ -127,10 +140,13 @@ impl Inbox {
         loop {
             let message = stream.recv().await.map_err(|cause| lost(from, cause))?;
             match message.as_ref().and_then(unseal) {
-                Some((_, END, sent)) if sent == received => break,
-                Some((body, consumer, rows)) if (consumer as usize) < self.queues.len() => {
+                Some((_, _, sent, Frame::End)) if sent == received => break,
+                Some((body, consumer, rows, frame @ (Frame::Plain | Frame::Compressed)))
+                    if consumer < self.queues.len() =>
+                {
                     received += rows;
-                    self.deliver(consumer as usize, Piece::Encoded(body)).await;
+                    let piece = if let Frame::Plain = frame { Piece::Encoded } else { Piece::Compressed };
+                    self.deliver(consumer, piece(body)).await;
                 }
                 _ => return Err(lost(from, "its rows do not match their end frame")),
             }
@@ -148,11 +164,8 @@ pub struct Outbox {
     unfinished: AtomicUsize,
 }
 
-struct Link {
-    /// The stream, and how many rows it has carried.
-    stream: Mutex<(Sender, u64)>,
-    to_compress: AtomicU32,
-}
+/// A stream, and how many rows it has carried.
+type Link = Mutex<(Sender, u64)>;
 
 impl Outbox {
     pub fn open(site: &Site, exchange: &Plan, producers: usize) -> Outbox {
@@ -160,7 +173,7 @@ impl Outbox {
         let link = |index| {
             let header = Channel { site: SiteId { index, ..site.id }, exchange: exchange.number };
             let (stream, _) = site.engine.net.open(site.roster.nodes[index], Lane::Exchange, &header);
-            Link { stream: Mutex::new((stream, 0)), to_compress: AtomicU32::new(0) }
+            Mutex::new((stream, 0))
         };
         let is_remote = |index| destinations.contains(&index) && index != site.id.index;
         let links = (0..site.roster.nodes.len()).map(|index| is_remote(index).then(|| link(index))).collect();
@@ -172,7 +185,7 @@ impl Outbox {
 pub fn produce(
     worker: Worker,
     exchange: &Plan,
-    outbox: std::sync::Arc<Outbox>,
+    outbox: Arc<Outbox>,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let (input, Op::Exchange(route)) = (&exchange.inputs[0], &exchange.op) else {
         unreachable!("the caller saw an exchange")
@@ -215,7 +228,7 @@ pub fn produce(
 
 struct Producer {
     worker: Worker,
-    outbox: std::sync::Arc<Outbox>,
+    outbox: Arc<Outbox>,
     number: usize,
     schema: SchemaRef,
 }
@@ -248,20 +261,14 @@ impl Producer {
                 site.inboxes[&self.number].deliver(consumer, Piece::Local(batch.clone())).await;
                 continue;
             };
-            let compress =
-                link.to_compress.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
-            let body = codec::encode(
-                batch,
-                &self.schema,
-                if compress { Packing::Compressed } else { Packing::None },
-            )?;
+            let (plain, gauge) = (codec::encode(batch, &self.schema)?, &site.engine.gauge);
+            let packed = gauge.should_compress(Instant::now()).then(|| compress::compress(&plain)).flatten();
+            let (body, frame) = packed.map_or((plain, Frame::Plain), |packed| (packed, Frame::Compressed));
             counters.wire_bytes.fetch_add(body.len() as u64, Relaxed);
-            let (stream, rows) = &mut *link.stream.lock().await;
-            if stream.is_link_bound() {
-                link.to_compress.store(COMPRESSED_MESSAGES, Relaxed);
-            }
+            let (stream, rows) = &mut *link.lock().await;
+            gauge.record(body.len(), stream.is_link_bound(), Instant::now());
             *rows += batch.rows as u64;
-            self.check(to, stream.send(seal(body, consumer as u32, batch.rows as u64)).await)?;
+            self.check(to, stream.send(seal(body, consumer, batch.rows as u64, frame)).await)?;
         }
         Ok(())
     }
@@ -273,8 +280,8 @@ impl Producer {
                 self.worker.site.inboxes[&self.number].end_source().await;
                 return Ok(());
             };
-            let (stream, rows) = &mut *link.stream.lock().await;
-            self.check(to, stream.send(seal(Vec::new(), END, *rows)).await)
+            let (stream, rows) = &mut *link.lock().await;
+            self.check(to, stream.send(seal(Vec::new(), 0, *rows, Frame::End)).await)
         };
         if self.outbox.unfinished.fetch_sub(1, AcqRel) == 1 {
             try_join_all(self.outbox.destinations.clone().map(|to| end(to))).await?;

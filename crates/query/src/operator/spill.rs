@@ -16,7 +16,7 @@ use lg_value::{Expr, Type};
 use super::Turn;
 use crate::batch::{self, Batch, Batches};
 use crate::eval::Evaluator;
-use crate::exchange::codec::{self, Packing};
+use crate::exchange::codec;
 use crate::exchange::split::Splitter;
 use crate::hash::Keys;
 use crate::memory;
@@ -116,7 +116,7 @@ impl Spill {
             return Err(error!(DISK_FULL, "the query needs to spill to disk, which is nearly full"));
         }
         for (share, batch) in splitter.drain()? {
-            let bytes = codec::encode(&batch, &self.schema, Packing::None)?;
+            let bytes = codec::encode(&batch, &self.schema)?;
             self.file.write_all(&bytes).map_err(failed)?;
             self.shares[share].push(self.length..self.length + bytes.len() as u64);
             self.length += bytes.len() as u64;
