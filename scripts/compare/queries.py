@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Times TPC-H, or the main job's join, on Leasegrid and on other engines, and compares their answers.
 
-Usage: queries.py URL tpch SCALE [ENGINE ...]    loads TPC-H into the cluster unless it is there
-       queries.py URL main-job [ENGINE ...]      uses the tables that `leasegrid bench main-job` loaded
+Usage: queries.py URLS tpch SCALE [ENGINE ...]    loads TPC-H into the cluster unless it is there
+       queries.py URLS main-job [ENGINE ...]      uses the tables that `leasegrid bench main-job` loaded
 
 ENGINE is duckdb or spark. Needs psycopg, duckdb, tpchgen-cli and, for spark, pyspark. DuckDB reads its own
-tables in memory, and Spark reads Parquet files. Engines take turns at each query, and the best run counts.
+database file, and Spark reads Parquet files. Engines take turns at each query, and the best run counts.
 """
 
 import math
@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 
@@ -26,7 +27,10 @@ Rows = Sequence[Sequence[object]]
 Engine = Callable[[str], Rows]
 ROOT = Path(__file__).resolve().parents[2]
 TPCH = ROOT / "crates/leasegrid/tests/tpch"
+MEMORY = os.environ.get("MEMORY", "10g")
 RUNS = int(os.environ.get("RUNS", "3"))
+# Files for each unit of scale, so that each is about 100 MB.
+PARTS = {"lineitem": 8, "orders": 2, "partsupp": 1, "part": 0.3, "customer": 0.3}
 MAIN_JOB_TABLES = {
     "bench_shipments": "id, customer_id, manifest, version, balance_cents",
     "bench_events": "shipment_id, seq, parcel",
@@ -34,40 +38,50 @@ MAIN_JOB_TABLES = {
 }
 
 
-def load_tpch(ours: psycopg.Connection, duck: duckdb.DuckDBPyConnection, scale: str, work: Path) -> list[str]:
+def load_tpch(urls: list[str], duck: duckdb.DuckDBPyConnection, scale: str, work: Path) -> list[str]:
     schema = (TPCH / "schema.sql").read_text()
     tables = re.findall(r"CREATE TABLE (\w+)", schema)
-    is_loaded = ours.execute("SELECT FROM pg_class WHERE relname = 'lineitem'").rowcount > 0
-    if not is_loaded:
-        ours.execute(schema)
-    duck.execute(re.sub(r",\s*PRIMARY KEY \(.*?\)| PRIMARY KEY", "", schema))
-    for table in tables:
-        subprocess.run(["tpchgen-cli", "csv", "-s", scale, "-T", table, "-o", work], check=True)
-        path = work / f"{table}.csv"
-        duck.execute(f"COPY {table} FROM '{path}' (HEADER)")
+    with psycopg.connect(urls[0]) as ours:
+        is_loaded = ours.execute("SELECT FROM pg_class WHERE relname = 'lineitem'").rowcount > 0
         if not is_loaded:
-            with ours.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)") as copy, path.open("rb") as file:
-                while chunk := file.read(1 << 20):
-                    copy.write(chunk)
+            ours.execute(schema)
+    duck.execute(re.sub(r",\s*PRIMARY KEY \(.*?\)| PRIMARY KEY", "", schema))
+
+    def load(table: str, parts: int, part: int) -> None:
+        command = f"tpchgen-cli csv -s {scale} -T {table} --parts {parts} --part {part} -o {work}"
+        subprocess.run(command.split(), check=True, capture_output=True)
+        path = work / table / f"{table}.{part}.csv"
+        duck.cursor().execute(f"COPY {table} FROM '{path}' (HEADER)")
+        if not is_loaded:
+            psql(urls[part % len(urls)], f"\\copy {table} FROM '{path}' (FORMAT csv, HEADER)")
         path.unlink()
+
+    counts = {table: math.ceil(float(scale) * PARTS.get(table, 0)) or 1 for table in tables}
+    with ThreadPoolExecutor(4) as pool:
+        loads = [pool.submit(load, table, n, part + 1) for table, n in counts.items() for part in range(n)]
+    for done in loads:
+        done.result()
     return tables
+
+
+def psql(url: str, command: str) -> None:
+    subprocess.run(["psql", "-Xq", url, "-c", command], check=True)
 
 
 def export_main_job(url: str, duck: duckdb.DuckDBPyConnection, work: Path) -> list[str]:
     for table, columns in MAIN_JOB_TABLES.items():
         path = work / f"{table}.csv"
-        query = f"COPY (SELECT {columns} FROM {table}) TO STDOUT (FORMAT csv, HEADER)"
-        subprocess.run(["psql", "-Xq", url, "-c", query, "-o", path], check=True)
+        psql(url, f"\\copy (SELECT {columns} FROM {table}) TO '{path}' (FORMAT csv, HEADER)")
         duck.execute(f"CREATE TABLE {table} AS FROM read_csv('{path}')")
         path.unlink()
     return list(MAIN_JOB_TABLES)
 
 
 def start_spark(duck: duckdb.DuckDBPyConnection, tables: list[str], work: Path) -> Engine:
-    from pyspark.sql import SparkSession  # type: ignore[import-not-found]
+    from pyspark.sql import SparkSession
 
-    settings = {
-        "spark.driver.memory": "24g",
+    settings: dict[str, bool | float | str | None] = {
+        "spark.driver.memory": MEMORY,
         "spark.driver.host": "127.0.0.1",
         "spark.driver.bindAddress": "127.0.0.1",
         "spark.local.dir": str(work),
@@ -93,7 +107,9 @@ def agree(a: Rows, b: Rows) -> bool:
             return math.isclose(x, y, rel_tol=1e-12, abs_tol=1e-6)
         return x == y
 
-    return len(a) == len(b) and all(same(x, y) for left, right in zip(a, b) for x, y in zip(left, right, strict=True))
+    return len(a) == len(b) and all(
+        same(x, y) for left, right in zip(a, b, strict=True) for x, y in zip(left, right, strict=True)
+    )
 
 
 def compare(engines: dict[str, Engine], queries: list[str]) -> bool:
@@ -115,18 +131,21 @@ def compare(engines: dict[str, Engine], queries: list[str]) -> bool:
     return all_agree
 
 
-def main(url: str, workload: str, *rest: str) -> int:
-    ours, duck = psycopg.connect(url, autocommit=True), duckdb.connect()
+def main(urls: str, workload: str, *rest: str) -> int:
+    url = urls.split(",")[0]
+    ours = psycopg.connect(url, autocommit=True)
     with tempfile.TemporaryDirectory() as directory:
         work = Path(directory)
+        duck = duckdb.connect(work / "duck.db", config={"memory_limit": MEMORY + "b"})
         if workload == "tpch":
-            tables = load_tpch(ours, duck, rest[0], work)
+            tables = load_tpch(urls.split(","), duck, rest[0], work)
             queries = (TPCH / "queries.sql").read_text().split(";\n")[:-1]
         else:
             tables = export_main_job(url, duck, work)
             source = (ROOT / "crates/bench/src/main_job/analyst.rs").read_text()
             queries = [re.findall(r'const JOIN: &str = "(.*?)";', source, re.DOTALL)[0] + " ORDER BY 1"]
             ours.execute("SET leasegrid.workers = 64")
+        duck.execute("CHECKPOINT")
         engines: dict[str, Engine] = {"leasegrid": lambda query: ours.execute(query).fetchall()}
         if "duckdb" in rest:
             engines["duckdb"] = lambda query: duck.execute(query).fetchall()

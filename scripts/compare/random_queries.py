@@ -55,7 +55,13 @@ class Generator:
 
     def aggregate(self, scope: Columns, kind: str) -> str:
         item = self.column(scope, kind)
-        counts = ["count(*)", f"count({item})", f"count(DISTINCT {item})", f"sum({item})", f"sum(DISTINCT {item})"]
+        counts = [
+            "count(*)",
+            f"count({item})",
+            f"count(DISTINCT {item})",
+            f"sum({item})",
+            f"sum(DISTINCT {item})",
+        ]
         more = {
             "int": counts,
             "num": [f"sum({item})", f"round(avg({item}), 4)"],
@@ -126,11 +132,13 @@ class Generator:
         rest = f"FROM {source}" + f" WHERE {self.condition(scope, depth)}" * self.chance(0.7)
         if self.chance(0.35):
             keys = [self.column(scope, kind) if self.chance(0.4) else "" for kind in kinds]
-            items = [key or self.aggregate(scope, kind) for key, kind in zip(keys, kinds)]
+            items = [key or self.aggregate(scope, kind) for key, kind in zip(keys, kinds, strict=True)]
             rest += f" GROUP BY {self.pick('', '', 'ROLLUP')}({', '.join(filter(None, keys))})" * any(keys)
             rest += " HAVING count(*) > 1" * self.chance(0.2)
         else:
-            items = [self.window(scope, kind) if self.chance(0.07) else self.value(scope, kind, depth) for kind in kinds]
+            items = [
+                self.window(scope, kind) if self.chance(0.07) else self.value(scope, kind, depth) for kind in kinds
+            ]
         if self.chance(0.15):
             rest += f" ORDER BY {', '.join(str(n + 1) for n in range(len(kinds)))} LIMIT 9 OFFSET {self.pick('0', '3')}"
         return f"SELECT {'DISTINCT' * self.chance(0.1)} {', '.join(items)} {rest}"
@@ -140,7 +148,9 @@ def load(connection: psycopg.Connection) -> None:
     rng = random.Random(0)
     for table, rows in TABLE_ROWS.items():
         connection.execute(f"DROP TABLE IF EXISTS {table}")
-        connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, a int2, b int8, n numeric(6,2), u numeric, s text)")
+        connection.execute(
+            f"CREATE TABLE {table} (id int PRIMARY KEY, a int2, b int8, n numeric(6,2), u numeric, s text)"
+        )
         with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
             for key in range(rows):
                 values = [rng.randrange(6), rng.randrange(-3, 25), rng.randrange(9) / 2, rng.randrange(9) / 4]
@@ -162,7 +172,7 @@ def main(ours_url: str, theirs_url: str, first: str = "0", count: str = "1000") 
     load(ours)
     load(theirs)
     theirs.execute("SET statement_timeout = '1s'")
-    compared = differing = 0
+    compared = with_rows = differing = 0
     for seed in range(int(first), int(first) + int(count)):
         query = Generator(seed).query(["int", "num", "text"], 1 + seed % 2)
         expected = answer(theirs, query)
@@ -170,11 +180,13 @@ def main(ours_url: str, theirs_url: str, first: str = "0", count: str = "1000") 
         if isinstance(expected, str):
             continue
         compared += 1
+        with_rows += bool(expected)
         ours.execute(f"SET leasegrid.workers = {[0, 3, 11][seed % 3]}")
         if (found := answer(ours, query)) != expected:
             differing += 1
-            print(f"seed {seed}: {query}\n  PostgreSQL: {len(expected)} {expected[:5]}\n  Leasegrid: {len(found)} {found[:5]}")
-    print(f"{differing} of {compared} queries differ")
+            print(f"seed {seed}: {query}")
+            print(f"  PostgreSQL: {len(expected)} {expected[:5]}\n  Leasegrid: {len(found)} {found[:5]}")
+    print(f"{differing} of {compared} queries differ; {with_rows} of them have rows")
     return int(differing > 0 or compared == 0)
 
 
