@@ -16,3 +16,7 @@ backup records the clock and the restore moves the new cluster's past it. The te
 a day ahead, since it could not fail otherwise.
 
 The schema is saved as SQL and not as the catalog's own structures, so that a backup outlives changes to them.
+
+The first run beside the main job failed after 29 s with `72000`. A tablet keeps old versions only in its owner's
+memory, so a move or split ends every snapshot older than its last write, and a freshly loaded cluster reopens
+tablets every second. The small test had never met one. `backup` now starts again when that happens.

@@ -12,6 +12,7 @@ use indicatif::ProgressBar;
 use lg_client::{Client, Url};
 use lg_copy::Direction;
 use lg_reflect::{Script, TableColumns};
+use lg_types::SqlState;
 use lg_value::{Type, Value, quote_identifier, quote_literal};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
@@ -24,6 +25,7 @@ use crate::{Summary, copy_options, progress_bar, stored_columns, table_name};
 const BATCH_BYTES: usize = 1 << 20;
 /// A file ends after this much of the stream. It is built in memory, and restored by one connection.
 const FILE_BYTES: usize = 128 << 20;
+const TRIES: usize = 5;
 
 /// Writes a backup into `dir`, which must be new or empty.
 pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
@@ -36,17 +38,41 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
         .with_context(|| format!("cannot create {}", dir.display()))?;
     ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty", dir.display());
 
+    let mut tries = 1;
+    loop {
+        match write_snapshot(&mut client, dir, &script).await {
+            Ok(files) => return complete(&mut client, dir, script, files).await,
+            Err(error) if tries < TRIES && is_passing(&error) => eprintln!("Starting again: {error:#}"),
+            Err(error) => return Err(error),
+        }
+        tries += 1;
+        client.run("ROLLBACK").await?;
+        // The directory was empty, so all that it holds is ours.
+        fs::read_dir(dir)?.try_for_each(|table| fs::remove_dir_all(table?.path()))?;
+    }
+}
+
+/// A snapshot does not survive a lost worker, nor a written tablet's change of owner.
+fn is_passing(error: &anyhow::Error) -> bool {
+    let passing = [SqlState::SNAPSHOT_TOO_OLD, SqlState::SYSTEM_ERROR, SqlState::SERIALIZATION_FAILURE];
+    error.downcast_ref::<lg_types::Error>().is_some_and(|error| passing.contains(&error.state))
+}
+
+async fn write_snapshot(client: &mut Client, dir: &Path, script: &Script) -> Result<Vec<DataFile>> {
     client.run("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY").await?;
     let (bar, mut files) = (progress_bar("Backing up", script.tables.len() as u64), Vec::new());
     for (index, table) in script.tables.iter().enumerate() {
-        let written = copy_table(&mut client, table, Files::new(dir, index, table, &bar)?).await;
+        let written = copy_table(client, table, Files::new(dir, index, table, &bar)?).await;
         files.extend(written.with_context(|| format!("cannot back up the table {}", table.name))?);
         bar.inc(1);
     }
     client.run("COMMIT").await?;
     bar.finish_and_clear();
+    Ok(files)
+}
 
-    // Sequences and the clock are read after the snapshot, so they are past every value in it.
+/// Sequences and the clock are read after the snapshot, so they are past every value in it.
+async fn complete(client: &mut Client, dir: &Path, script: Script, files: Vec<DataFile>) -> Result<Summary> {
     let mut sequence_values = Vec::new();
     for (name, _) in &script.sequences {
         let answer = client.run(&format!("SELECT pg_sequence_last_value({})", quote_literal(name))).await?;
@@ -54,7 +80,7 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
     }
     let clock = client.run("SELECT leasegrid_clock(0)").await?.only_row()?.get(0)?;
     ensure!(
-        definitions(&mut client).await? == script,
+        definitions(client).await? == script,
         "a table or role was changed during the backup: run it again"
     );
     let manifest = Manifest { version: VERSION, clock, script, sequence_values, files };

@@ -63,10 +63,7 @@ async fn fill(client: &mut Client, url: &Url, dir: &Path, manifest: &Manifest) -
     let load = async |file: &DataFile| {
         load_file(url, dir, manifest, file, &bar).await.with_context(|| format!("cannot load {}", file.path))
     };
-    futures::stream::iter(&manifest.files)
-        .map(Ok)
-        .try_for_each_concurrent(CONNECTIONS, load)
-        .await?;
+    futures::stream::iter(&manifest.files).map(Ok).try_for_each_concurrent(CONNECTIONS, load).await?;
     bar.finish_and_clear();
     for ((_, name), value) in manifest.script.sequences.iter().zip(&manifest.sequence_values) {
         if let Some(value) = value {

@@ -146,7 +146,7 @@ fn length(length: &CharacterLength) -> Result<u32> {
 }
 
 fn named_type(name: &str, modifiers: &[String]) -> Result<Type> {
-    const LACKING: [&str; 16] = [
+    const LACKING: [&str; 19] = [
         "money",
         "inet",
         "cidr",
@@ -160,6 +160,9 @@ fn named_type(name: &str, modifiers: &[String]) -> Result<Type> {
         "int8range",
         "numrange",
         "jsonpath",
+        "unknown",
+        "void",
+        "regclass",
         "regproc",
         "regtype",
         "regnamespace",
