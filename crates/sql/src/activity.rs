@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -22,10 +22,6 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::server::Node;
 use crate::session::{Session, micros_since_1970};
-
-/// Sessions on one node. A superuser may use the spare ones beyond that.
-pub const MAX_CONNECTIONS: usize = 20_000;
-const SPARE_CONNECTIONS: usize = 100;
 
 /// With the node's 12 bits, a pid stays a positive 32-bit number.
 const SESSION_BITS: u32 = 19;
@@ -45,6 +41,7 @@ pub struct Activity {
     doing: Mutex<Doing>,
     cancelled: AtomicBool,
     terminated: AtomicBool,
+    leasing: AtomicBool,
     waker: AtomicWaker,
 }
 
@@ -84,6 +81,22 @@ impl Activity {
         let mut doing = self.doing();
         (doing.statement, doing.statement_started, doing.active) =
             (statement, Some(micros_since_1970()), true);
+    }
+
+    /// Shows the session as waiting for a lease, until the result is dropped.
+    pub fn leasing(&self) -> impl Drop {
+        struct Waiting<'a>(&'a AtomicBool);
+        impl Drop for Waiting<'_> {
+            fn drop(&mut self) {
+                self.0.store(false, Relaxed);
+            }
+        }
+        self.leasing.store(true, Relaxed);
+        Waiting(&self.leasing)
+    }
+
+    pub fn is_leasing(&self) -> bool {
+        self.leasing.load(Relaxed)
     }
 
     pub fn interrupt(&self, terminate: bool) {
@@ -171,14 +184,12 @@ impl Sessions {
     pub fn add(
         &self,
         node: NodeId,
-        role: &str,
-        superuser: bool,
-        address: SocketAddr,
+        role: &str, limit: usize, address: SocketAddr,
     ) -> Result<Arc<Activity>> {
         let secret = ring::rand::generate(&SystemRandom::new())
             .map_err(|_| Error::internal("the system gave no randomness"))?;
         let (all, last) = &mut *self.0.lock();
-        if all.len() >= MAX_CONNECTIONS + if superuser { SPARE_CONNECTIONS } else { 0 } {
+        if all.len() >= limit {
             return Err(error!(TOO_MANY_CONNECTIONS, "this node already has {} connections", all.len()));
         }
         let pid = loop {
@@ -188,7 +199,7 @@ impl Sessions {
                 break pid;
             }
         };
-        let (doing, cancelled, terminated, waker) = Default::default();
+        let (doing, cancelled, terminated, leasing, waker) = Default::default();
         let (secret, connected) = (u32::from_be_bytes(secret.expose()), micros_since_1970());
         let activity = Arc::new(Activity {
             pid,
@@ -199,6 +210,7 @@ impl Sessions {
             doing,
             cancelled,
             terminated,
+            leasing,
             waker,
         });
         all.insert(pid, activity.clone());

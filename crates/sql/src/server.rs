@@ -19,17 +19,27 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::ADMIN;
-use crate::activity::{PEER_TIMEOUT, Sender, Sessions, Signal};
+use crate::activity::{Sender, Sessions, Signal};
 use crate::connection::Connection;
 use crate::heavy::Lane;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::store::Store;
 
+/// Sessions on one node. A superuser may use the spare ones beyond that.
+const MAX_CONNECTIONS: usize = 20_000;
+const SPARE_CONNECTIONS: usize = 100;
+
+/// Of the process's file descriptors, clients leave this many, or a quarter, to files and other nodes.
+const RESERVED_FILES: usize = 2048;
+
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Past this many logins under way the oldest is dropped, so silent strangers cannot keep clients out.
 const MAX_LOGINS: usize = 10_000;
+
+/// More TLS handshakes than this at once would hold up the core thread.
+const LIGHT_LOGINS: usize = 8;
 
 /// How long running transactions have to end when the node stops.
 const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -55,6 +65,8 @@ pub struct Node {
     pub engine: Arc<Engine>,
     pub store: Arc<Store>,
     pub sessions: Sessions,
+    /// For sessions and logins together.
+    max_sockets: usize,
     tls: Tls,
     admin_password: String,
     admin_verifier: OnceCell<String>,
@@ -71,6 +83,8 @@ pub struct Server {
 pub fn start(config: Config) -> Server {
     let Config { host, net, control, gateway, engine, listener, admin_password, tls } = config;
     let (store, (sessions, admin_verifier, logins)) = (Store::start(gateway.clone()), Default::default());
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let max_sockets = files - RESERVED_FILES.min(files / 4);
     let node = Arc::new(Node {
         host,
         net,
@@ -78,9 +92,7 @@ pub fn start(config: Config) -> Server {
         gateway,
         engine,
         store,
-        sessions,
-        tls,
-        admin_password,
+        sessions, max_sockets, tls, admin_password,
         admin_verifier,
         logins,
     });
@@ -125,8 +137,12 @@ async fn accept(node: Arc<Node>, listener: TcpListener) {
                     lane,
                     socket,
                     address,
-                    arrival,
-                ))));
+                    arrival))));
+                // So that it is counted, and another dropped for it, before the next takes a descriptor.
+                if arrival % 16 == 0 {
+                    tokio::task::yield_now().await;
+                }
+
             }
             Err(cause) => {
                 tracing::warn!(%cause, "a SQL connection could not be accepted");
@@ -139,13 +155,15 @@ async fn accept(node: Arc<Node>, listener: TcpListener) {
 
 async fn serve(node: Arc<Node>, lane: Lane, socket: TcpStream, address: SocketAddr, arrival: u64) {
     let (keep, dropped) = oneshot::channel();
-    {
+    let crowded = {
         let mut logins = node.logins.lock();
         logins.insert(arrival, keep);
-        if logins.len() > MAX_LOGINS {
+        if logins.len() > MAX_LOGINS.min(node.max_sockets.saturating_sub(node.sessions.count())) {
             logins.pop_first();
         }
-    }
+        logins.len() > LIGHT_LOGINS
+    };
+    lane.heavy_if(crowded).await;
     let connection = tokio::select! {
         connection = Box::pin(timeout(LOGIN_TIMEOUT, log_in(&node, lane, socket, address))) => connection.ok().flatten(),
         _ = dropped => None,
@@ -199,8 +217,7 @@ async fn admit(node: &Arc<Node>, lane: Lane, login: &mut Login, address: SocketA
     let name = named("user").ok_or_else(|| error!(INVALID_AUTHORIZATION, "no user name was given"))?;
     node.store.mark_in_use();
     if name != ADMIN {
-        // While the catalog cannot be read, roles stay as they were last known.
-        let _ = timeout(PEER_TIMEOUT, node.store.refresh()).await;
+        node.store.try_refresh().await;
     }
     let role = node.store.known().catalog.roles.get(name).cloned();
     let verifier = match role.as_ref().and_then(|role| role.verifier.clone()) {
@@ -217,10 +234,13 @@ async fn admit(node: &Arc<Node>, lane: Lane, login: &mut Login, address: SocketA
             .with_detail(format!("The only database is \"{DATABASE}\".")));
     }
     let settings = startup_settings(&parameters)?;
+    // Room stays for logins, if only to refuse them.
+    let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));
+    let limit = if role.superuser { usual + SPARE_CONNECTIONS } else { usual };
     Ok(Session::new(
         node.clone(),
         lane,
-        node.sessions.add(node.host.node, name, role.superuser, address)?,
+        node.sessions.add(node.host.node, name, limit, address)?,
         settings,
     ))
 }

@@ -43,8 +43,8 @@ pub struct Planning {
     pub catalog: Arc<Catalog>,
     /// The plan's own result.
     pub columns: Arc<Columns>,
-    /// A view's definition has no tablet that could refuse a stale plan.
-    pub reads_views: bool,
+    /// It reads views or the catalog itself, where no tablet could refuse a stale plan.
+    pub needs_fresh_catalog: bool,
 }
 
 /// What becomes of a plan's rows.
@@ -294,13 +294,14 @@ impl Session {
             }
             _ => None,
         };
-        let reads_views = planner.relations.iter().any(|name| catalog.views.contains_key(name));
+        let needs_fresh_catalog = planner.system.shows_catalog()
+            || planner.relations.iter().any(|name| catalog.views.contains_key(name));
         let planning = Planning {
             plan,
             purpose,
             catalog: catalog.clone(),
             columns: own.unwrap_or_default(),
-            reads_views,
+            needs_fresh_catalog,
         };
         Ok(Arc::new(Statement { text: text.into(), params, columns, kind: Kind::Planned(planning) }))
     }

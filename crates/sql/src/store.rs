@@ -143,6 +143,11 @@ impl Store {
         Ok(self.known().catalog.clone())
     }
 
+    /// While the catalog cannot be read, the copy stays as it was last known.
+    pub async fn try_refresh(&self) {
+        let _ = tokio::time::timeout(2 * RECHECK, self.refresh()).await;
+    }
+
     /// A node that has had no client has no copy to keep up.
     pub async fn refresh_if_loaded(&self) -> Result<()> {
         let loaded = self.checked.lock().await.is_some();

@@ -3,6 +3,7 @@
 mod bank;
 mod common;
 mod faults;
+mod indexes;
 mod lifecycle;
 mod load;
 mod main_job;
@@ -10,3 +11,5 @@ mod queries;
 mod sql_files;
 mod storage;
 mod tpch;
+mod protocol;
+mod stories;

@@ -199,6 +199,7 @@ impl Session {
         }
         let table = self.leased_table(&first.args[0], Some(Privilege::Update)).await?;
         let spans = requests.iter().map(|request| request.span(&table)).collect::<Result<_>>()?;
+        let _waiting = self.activity.leasing();
         let tokens =
             self.txn.acquire(lg_txn::Table::new(table.id, table.version), spans, &first.terms()?).await?;
         self.progress.acted = true;

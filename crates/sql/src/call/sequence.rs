@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Privilege, Sequence};
+use lg_catalog::{Catalog, Privilege, Sequence, Table};
 use lg_txn::Wait;
 use lg_types::{Error, Result, error};
 use lg_value::{Action, Arithmetic, Change, Conflict, Expr, Kind, Type, Update, Value};
@@ -48,16 +48,18 @@ impl Session {
         self.in_catalog(|catalog: &Catalog| {
             let sequence =
                 catalog.sequences.get(&*name).ok_or_else(|| lg_catalog::no_such_relation(&name))?;
-            let table =
-                sequence.owned_by.and_then(|(oid, _)| catalog.tables.values().find(|table| table.oid == oid));
+            let may = |relation: &str, privilege| catalog.check_privilege(&role, relation, privilege).is_ok();
             // Whoever may insert into a table may take values for its serial columns.
-            let inserts = table
-                .filter(|_| privileges.contains(&Privilege::Usage))
-                .map(|table| (&*table.name, Privilege::Insert));
-            let checks = privileges.iter().map(|&privilege| (&*name, privilege)).chain(inserts);
-            let allowed =
-                checks.map(|(relation, privilege)| catalog.check_privilege(&role, relation, privilege));
-            allowed.reduce(Result::or).unwrap_or(Ok(())).map(|()| sequence.clone())
+            let inserts = |table: &Arc<Table>| {
+                sequence.owned_by.is_some_and(|(oid, _)| oid == table.oid)
+                    && may(&table.name, Privilege::Insert)
+            };
+            if !privileges[1..].iter().any(|&privilege| may(&name, privilege))
+                && !(privileges[0] == Privilege::Usage && catalog.tables.values().any(inserts))
+            {
+                catalog.check_privilege(&role, &name, privileges[0])?;
+            }
+            Ok(sequence.clone())
         })
         .await
     }

@@ -159,7 +159,7 @@ impl Connection {
     async fn fail(&mut self, mut error: Error) -> Result<()> {
         if error.state == SqlState::STALE_PLAN {
             // So that the client's next try is planned afresh.
-            let _ = tokio::time::timeout(activity::PEER_TIMEOUT, self.session.node.store.refresh()).await;
+            self.session.node.store.try_refresh().await;
             error = error!(
                 SERIALIZATION_FAILURE,
                 "could not serialize access due to a concurrent change of a table's definition"
@@ -276,6 +276,9 @@ impl Connection {
         };
         let declared = oids.iter().map(known).collect::<Result<Vec<_>>>()?;
         self.start_statement(shown(text).into());
+        if name.is_empty() {
+            self.session.statements.remove(name);
+        }
         let statement = watch!(self).over(self.session.prepare(text, &declared)).await?;
         self.session.keep_statement(name, statement)?;
         self.writer.parse_complete();

@@ -42,6 +42,7 @@ pub struct Plan {
 
 pub struct Subplan {
     pub select: Arc<Select>,
+    pub columns: Columns,
     pub yields: Yields,
 }
 

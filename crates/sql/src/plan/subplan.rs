@@ -124,12 +124,12 @@ impl Planner<'_> {
         for (query, yields) in finder.found {
             let (select, columns) = Box::pin(self.select(query)).await?;
             match (yields, &columns[..]) {
-                (Yields::Table, _) => self.system.staged.push((columns, Vec::new())),
+                (Yields::Table, _) => self.system.staged.push((columns.clone(), Vec::new())),
                 (Yields::Value, [(_, ty)]) => self.typer.params.push(ty.clone()),
                 (Yields::Array, [(_, ty)]) => self.typer.params.push(ty.clone().array()),
                 _ => return Err(error!(SYNTAX_ERROR, "subquery must return only one column")),
             }
-            subplans.push(Subplan { select: Arc::new(select), yields });
+            subplans.push(Subplan { select: Arc::new(select), columns, yields });
         }
         Ok(subplans)
     }

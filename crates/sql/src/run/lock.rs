@@ -89,7 +89,7 @@ impl Session {
             Source::Lookup(lookup) if self.leases_outright(lookup, wait, wanted) => {
                 let spans = lookup.spans(&arguments.over(&[]))?;
                 self.lane.heavy_if_rows(spans.len()).await;
-                let rows = self.txn.lock(lookup.stored.storage(), spans, locking).await?.rows;
+                let rows = self.lease(lookup.stored.storage(), spans, locking).await?;
                 self.lane.heavy_if_page(&rows).await;
                 let mut found = Vec::with_capacity(rows.len());
                 for (key, row) in rows {
@@ -231,7 +231,17 @@ impl Session {
         locking: Locking,
     ) -> Result<Vec<(Key, Row)>> {
         let spans: Vec<_> = keys.cloned().map(Span::Key).collect();
-        if spans.is_empty() { Ok(Vec::new()) } else { Ok(self.txn.lock(table, spans, locking).await?.rows) }
+        if spans.is_empty() { Ok(Vec::new()) } else { self.lease(table, spans, locking).await }
+    }
+
+    pub async fn lease(
+        &mut self,
+        table: lg_txn::Table,
+        spans: Vec<Span>,
+        locking: Locking,
+    ) -> Result<Vec<(Key, Row)>> {
+        let _waiting = self.activity.leasing();
+        Ok(self.txn.lock(table, spans, locking).await?.rows)
     }
 }
 

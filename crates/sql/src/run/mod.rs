@@ -17,7 +17,7 @@ use lg_value::{Context, Inputs, Value};
 pub use read::Stream;
 pub use write::{Edit, check_key_size};
 
-use crate::plan::{Body, Plan, Yields};
+use crate::plan::{Body, Columns, Plan, Yields};
 use crate::session::Session;
 
 pub type Values = Vec<Value>;
@@ -34,7 +34,7 @@ pub struct Arguments {
     pub params: Values,
     pub context: Context,
     /// The rows of the subplans that yield tables.
-    tables: Vec<Vec<Values>>,
+    tables: Vec<(Columns, Vec<Values>)>,
 }
 
 impl Arguments {
@@ -123,7 +123,7 @@ impl Session {
             self.drain(&mut output).await?;
             let rows = Vec::from(output.rows);
             match subplan.yields {
-                Yields::Table => arguments.tables.push(rows),
+                Yields::Table => arguments.tables.push((subplan.columns.clone(), rows)),
                 Yields::Array => arguments.params.push(Value::Array(rows.concat())),
                 Yields::Value if rows.len() <= 1 => {
                     arguments.params.push(rows.concat().pop().unwrap_or(Value::Null))

@@ -128,6 +128,7 @@ impl Session {
             || matches!(plan.action, lg_value::Action::Insert(lg_value::Conflict::Update(_)));
         let params = if needs_params { arguments.params.clone() } else { Vec::new() };
         let change = Change { plan, params, context: arguments.context, proposed };
+        let _waiting = self.activity.leasing();
         let applied =
             self.txn.apply(writing.stored.storage(), key, &change, self.patience(), interrupt).await?;
         let rows =

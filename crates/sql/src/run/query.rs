@@ -50,7 +50,7 @@ impl Session {
         arguments: &Arguments,
     ) -> Result<(Query, Arc<Seen>)> {
         let mut system = self.system();
-        system.staged.extend(arguments.tables.iter().map(|rows| (Vec::new(), rows.clone())));
+        system.staged.clone_from(&arguments.tables);
         let request = Request {
             params: arguments.params.clone(),
             context: arguments.context,

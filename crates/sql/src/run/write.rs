@@ -39,16 +39,21 @@ pub fn check_key_size(key: &Key) -> Result<()> {
 
 impl Writing {
     pub fn check(&self, row: &[Value], arguments: &Arguments) -> Result<()> {
-        self.constraints
-            .iter()
-            .try_for_each(|constraint| constraint.check(&self.stored.table.name, &arguments.over(row)))
+        let table = &self.stored.table;
+        let broken = self.constraints.iter().try_for_each(|constraint| constraint.check(&table.name, &arguments.over(row)));
+        broken.map_err(|error| match table.primary_key {
+            Some(_) => error.with_detail(format!("The failing row has the key ({})=({}).", table.names(&table.key), self.show(&table.key, row, arguments))),
+            None => error,
+        })
+    }
+
+    fn show(&self, columns: &[usize], row: &[Value], arguments: &Arguments) -> String {
+        let text = |&at: &usize| if row[at].is_null() { "null".into() } else { row[at].to_text(&self.stored.table.columns[at].ty, &arguments.context) };
+        columns.iter().map(text).collect::<Vec<_>>().join(", ")
     }
 
     fn duplicate(&self, constraint: &str, columns: &[usize], row: &[Value], arguments: &Arguments) -> Error {
-        let table = &self.stored.table;
-        let values: Vec<_> =
-            columns.iter().map(|&at| row[at].to_text(&table.columns[at].ty, &arguments.context)).collect();
-        lg_value::duplicate_key(constraint, &table.names(columns), &values.join(", "))
+        lg_value::duplicate_key(constraint, &self.stored.table.names(columns), &self.show(columns, row, arguments))
     }
 }
 

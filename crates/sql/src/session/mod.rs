@@ -221,10 +221,16 @@ impl Session {
     }
 
     async fn try_plan(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
-        if matches!(&bound.statement.kind, Kind::Planned(Planning { reads_views: true, .. })) {
-            watch.over(Box::pin(self.node.store.refresh())).await?;
-        }
+        self.start_transaction();
         let first = !self.transaction.has_run;
+        let pins_catalog = first
+            && !self.progress.alone
+            && self.transaction.isolation() == lg_txn::Isolation::RepeatableRead;
+        if pins_catalog
+            || matches!(&bound.statement.kind, Kind::Planned(planning) if planning.needs_fresh_catalog)
+        {
+            Box::pin(self.node.store.try_refresh()).await;
+        }
         self.begin_work();
         while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog))
         {
@@ -251,11 +257,11 @@ impl Session {
             Purpose::Send if self.progress.alone && plan.runs_at_owner() => {
                 self.apply(plan, arguments, watch.tripped()).await?
             }
-            _ => watch.over(self.run(plan, arguments)).await?,
+            _ => watch.over(std::pin::pin!(self.run(plan, arguments))).await?,
         };
         if self.progress.alone && output.more.is_none() {
             self.commit().await?;
-        } else if first && self.transaction.isolation() == lg_txn::Isolation::RepeatableRead {
+        } else if pins_catalog {
             // Also after a statement that read nothing. After an acquire, it then shows all that the lease promises.
             watch.over(Box::pin(self.txn.transaction_snapshot())).await?;
         }

@@ -146,7 +146,7 @@ impl Session {
         for name in tables {
             let stored = self.planner(&self.catalog(), &[]).table(name, Privilege::Update)?;
             let locking = Locking { wait, ..Locking::without_rows(mode) };
-            self.txn.lock(stored.storage(), vec![Span::Range(KeyRange::default())], locking).await?;
+            self.lease(stored.storage(), vec![Span::Range(KeyRange::default())], locking).await?;
         }
         self.transaction.holds_tables = true;
         Ok(())

@@ -7,11 +7,14 @@ use lg_types::{Result, error};
 use lg_value::Type;
 
 /// A syntax tree takes a few hundred bytes a token.
-pub const MAX_TOKENS: usize = 2_000_000;
+const MAX_TOKENS: usize = 2_000_000;
 
 /// Bounds the depth of a tree, which is walked and dropped by recursion. It counts the tokens of an
 /// expression and of those around it; the items of a list count apart.
-pub const MAX_CHAIN: usize = 5_000;
+const MAX_CHAIN: usize = 5_000;
+
+/// Of brackets and `CASE`.
+const MAX_NESTING: usize = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {
@@ -162,6 +165,12 @@ pub fn check_size(statement: &str) -> Result<()> {
         }
         if level.depth() + outer.len() > MAX_CHAIN {
             return Err(error!(STATEMENT_TOO_COMPLEX, "an expression is more than {MAX_CHAIN} tokens deep"));
+        }
+        if outer.len() > MAX_NESTING {
+            return Err(error!(
+                STATEMENT_TOO_COMPLEX,
+                "a statement is nested more than {MAX_NESTING} levels deep"
+            ));
         }
         if count >= MAX_TOKENS {
             return Err(error!(LIMIT_EXCEEDED, "a statement has more than {MAX_TOKENS} tokens: use COPY"));

@@ -9,8 +9,9 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::{Data, relation_name};
 
-/// Of brackets, subqueries and calls.
-const MAX_NESTING: usize = 200;
+/// The lexer has bounded the depth already. At a limit of its own, the parser would not fail but backtrack,
+/// and might read a keyword as a name.
+const NO_LIMIT: usize = usize::MAX;
 
 pub struct Words<'a> {
     text: &'a str,
@@ -21,7 +22,7 @@ pub struct Words<'a> {
 fn syntax_error(error: impl Into<ParserError>) -> Error {
     match error.into() {
         ParserError::RecursionLimitExceeded => {
-            error!(STATEMENT_TOO_COMPLEX, "a statement is nested more than {MAX_NESTING} levels deep")
+            error!(STATEMENT_TOO_COMPLEX, "a statement is nested too deeply")
         }
         ParserError::TokenizerError(cause) | ParserError::ParserError(cause) => {
             error!(SYNTAX_ERROR, "syntax error: {cause}")
@@ -61,8 +62,7 @@ impl<'a> Words<'a> {
         blank(&mut tokens, &["for", "no", "key"], 1);
         blank(&mut tokens, &["for", "key"], 1);
         let overriding_identity = blank(&mut tokens, &["overriding", "system", "value"], 0);
-        let parser =
-            Parser::new(dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+        let parser = Parser::new(dialect).with_recursion_limit(NO_LIMIT).with_tokens_with_locations(tokens);
         Ok(Words { text, parser, overriding_identity })
     }
 

@@ -16,7 +16,7 @@ use crate::server::Node;
 
 pub const ACTIVITY: &str = "datname name, pid int4, node int4, usename name, application_name text, client_addr text, \
     client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz, state text, query text, \
-    backend_type text";
+    backend_type text, wait_event_type text";
 
 pub const QUERIES: &str =
     "node int4, id int8, role text, state text, elapsed_ms float8, workers int4, rows_sent int8, query text";
@@ -101,6 +101,7 @@ impl Gather {
                     text(state),
                     private(text(&doing.statement)),
                     text("client backend"),
+                    if session.is_leasing() { text("Lock") } else { Value::Null },
                 ]
             })),
             Topic::Queries => Vec::from_iter(node.engine.running().into_iter().map(|query| {

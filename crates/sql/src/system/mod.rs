@@ -4,6 +4,8 @@ mod cluster;
 mod gather;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use lg_bind::{Argument, Scope};
 use lg_catalog::Catalog;
@@ -46,11 +48,19 @@ pub struct Viewer {
     node: Arc<Node>,
     catalog: Arc<Catalog>,
     facts: Facts,
+    /// Set once a statement names something that shows the catalog.
+    shows_catalog: Arc<AtomicBool>,
 }
 
 impl Session {
     pub fn system(&self) -> Viewer {
-        Viewer { staged: Vec::new(), node: self.node.clone(), catalog: self.catalog(), facts: self.facts() }
+        Viewer {
+            staged: Vec::new(),
+            node: self.node.clone(),
+            catalog: self.catalog(),
+            facts: self.facts(),
+            shows_catalog: Arc::default(),
+        }
     }
 }
 
@@ -60,6 +70,14 @@ pub fn staged_name(number: usize) -> String {
 }
 
 impl Viewer {
+    pub fn shows_catalog(&self) -> bool {
+        self.shows_catalog.load(Relaxed)
+    }
+
+    fn noting<T>(&self, found: Option<T>) -> Option<T> {
+        found.inspect(|_| self.shows_catalog.store(true, Relaxed))
+    }
+
     fn staged(&self, name: &str) -> Option<&(Columns, Vec<Values>)> {
         self.staged.get(name.strip_prefix('\0')?.parse::<usize>().ok()?)
     }
@@ -92,8 +110,11 @@ impl System for Viewer {
                     (*schema, columns.split(',').map(column).collect::<Option<_>>()?)
                 }
                 None if let Some((columns, _)) = self.staged(name) => ("leasegrid", columns.clone()),
-                None => lg_reflect::table(schema, name).map(|table| (table.schema, table.columns()))?,
+                None => self
+                    .noting(lg_reflect::table(schema, name))
+                    .map(|table| (table.schema, table.columns()))?,
             };
+        self.noting(["tablets", "leases"].contains(&name).then_some(()));
         Some(SystemTable { schema: schema.into(), name: name.into(), columns })
     }
 
@@ -117,14 +138,14 @@ impl System for Viewer {
     }
 
     fn intercept(&self, scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
-        lg_reflect::intercept(scope, expr)
+        lg_reflect::intercept(scope, expr).map(|found| self.noting(found))
     }
 
     fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
         match call::bind(typer, &self.catalog, name, args)? {
             Some(own) if call::acts(&own) => Err(call::misplaced()),
             Some(own) => Ok(Some(own)),
-            None => lg_reflect::function(typer, name, args),
+            None => lg_reflect::function(typer, name, args).map(|found| self.noting(found)),
         }
     }
 

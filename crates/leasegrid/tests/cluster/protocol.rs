@@ -1,0 +1,253 @@
+//! The PostgreSQL protocol, message by message: pipelines, suspended portals, and clients that misbehave.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
+use postgres_protocol::message::frontend;
+use tokio_postgres::types::Type;
+
+use crate::common::Cluster;
+
+struct Raw {
+    socket: TcpStream,
+    /// The body of BackendKeyData.
+    key: Vec<u8>,
+}
+
+fn dial(cluster: &Cluster, node: u16) -> TcpStream {
+    let config: tokio_postgres::Config = cluster.url(node).parse().unwrap();
+    let socket = TcpStream::connect(("127.0.0.1", config.get_ports()[0])).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket
+}
+
+fn message(tag: u8, parts: &[&[u8]]) -> Vec<u8> {
+    let body = parts.concat();
+    [&[tag][..], &(body.len() as u32 + 4).to_be_bytes(), &body].concat()
+}
+
+fn query(sql: &str) -> Vec<u8> {
+    message(b'Q', &[sql.as_bytes(), b"\0"])
+}
+
+/// Parses and binds the portal `p`.
+fn bound(sql: &str) -> Vec<u8> {
+    [message(b'P', &[b"\0", sql.as_bytes(), &[0; 3]]), message(b'B', &[b"p\0", &[0; 7]])].concat()
+}
+
+fn execute(max_rows: u32) -> Vec<u8> {
+    message(b'E', &[b"p\0", &max_rows.to_be_bytes()])
+}
+
+fn whole(sql: &str) -> Vec<u8> {
+    [bound(sql), execute(0), message(b'C', &[b"Pp\0"])].concat()
+}
+
+fn sync() -> Vec<u8> {
+    message(b'S', &[])
+}
+
+impl Raw {
+    fn log_in(cluster: &Cluster, node: u16) -> Raw {
+        let config: tokio_postgres::Config = cluster.url(node).parse().unwrap();
+        let (mut raw, mut out) = (Raw { socket: dial(cluster, node), key: Vec::new() }, BytesMut::new());
+        let mut scram = ScramSha256::new(config.get_password().unwrap(), ChannelBinding::unsupported());
+        frontend::startup_message([("user", config.get_user().unwrap())], &mut out).unwrap();
+        frontend::sasl_initial_response("SCRAM-SHA-256", scram.message(), &mut out).unwrap();
+        raw.socket.write_all(&out).unwrap();
+        raw.next().unwrap();
+        scram.update(&raw.next().unwrap().1[4..]).unwrap();
+        raw.socket.write_all(&message(b'p', &[scram.message()])).unwrap();
+        scram.finish(&raw.next().unwrap().1[4..]).unwrap();
+        raw.until_ready();
+        raw
+    }
+
+    fn next(&mut self) -> Option<(u8, Vec<u8>)> {
+        let mut header = [0; 5];
+        self.socket.read_exact(&mut header).ok()?;
+        let mut body = vec![0; u32::from_be_bytes(*header.last_chunk()?) as usize - 4];
+        self.socket.read_exact(&mut body).ok().map(|()| (header[0], body))
+    }
+
+    /// The replies in short: a row's first value, a tag, a SQLSTATE, or else the message's letter.
+    fn until_ready(&mut self) -> String {
+        let mut replies = Vec::new();
+        while let Some((tag, body)) = self.next() {
+            let text = String::from_utf8_lossy(&body).into_owned();
+            match tag {
+                b'D' => replies.push(String::from_utf8_lossy(body.get(6..).unwrap_or_default()).into()),
+                b'C' => replies.push(format!("[{}]", text.trim_end_matches('\0'))),
+                b'E' => replies
+                    .extend(text.split('\0').find_map(|field| field.strip_prefix('C')).map(String::from)),
+                b'K' => self.key = body,
+                b'Z' => return format!("{} Z{text}", replies.join(" ")),
+                b'1' | b'2' | b'3' | b'T' | b'S' | b'R' => {}
+                other => replies.push(char::from(other).into()),
+            }
+        }
+        replies.join(" ") + " closed"
+    }
+
+    fn ask(&mut self, messages: &[Vec<u8>]) -> String {
+        self.socket.write_all(&messages.concat()).unwrap();
+        self.until_ready()
+    }
+}
+
+#[test]
+fn pipelines_portals_and_copy_follow_the_protocol() {
+    let cluster = Cluster::start();
+    let mut client = Raw::log_in(&cluster, 1);
+    assert_eq!(client.ask(&[query("CREATE TABLE t (id int PRIMARY KEY)")]), "[CREATE TABLE] ZI");
+    assert_eq!(client.ask(&[query(";"), whole(""), sync()]) + &client.until_ready(), "I ZII ZI");
+
+    // All before a Sync is one transaction, and what follows an error is dropped.
+    let insert = |id| whole(&format!("INSERT INTO t VALUES ({id})"));
+    assert_eq!(client.ask(&[insert(1), insert(1), insert(2), sync()]), "[INSERT 0 1] 23505 ZI");
+    assert_eq!(client.ask(&[insert(1), insert(2), sync()]), "[INSERT 0 1] [INSERT 0 1] ZI");
+
+    // A portal pauses, survives a Sync inside a block, and ends with its transaction.
+    let select = bound("SELECT id FROM t ORDER BY id");
+    assert_eq!(client.ask(&[whole("BEGIN"), select, execute(1), sync()]), "[BEGIN] 1 s ZT");
+    assert_eq!(client.ask(&[execute(5), sync()]), "2 [SELECT 1] ZT");
+    assert_eq!(
+        client.ask(&[query("COMMIT"), execute(1), sync()]) + &client.until_ready(),
+        "[COMMIT] ZI34000 ZI"
+    );
+
+    // COPY data may be cut anywhere. A failed COPY loads nothing, and its remaining data is dropped.
+    let (copy, data) = (query("COPY t FROM STDIN"), |text: &str| message(b'd', &[text.as_bytes()]));
+    let done = message(b'c', &[]);
+    assert_eq!(client.ask(&[copy.clone(), data("3\nx\n"), data("4\n"), done.clone()]), "G 22P02 ZI");
+    assert_eq!(client.ask(&[copy, data("3\n"), message(b'f', &[b"no\0"])]), "G 57014 ZI");
+    let extended = [bound("COPY t FROM STDIN"), execute(0), sync(), data("3\n4"), data("0"), done, sync()];
+    assert_eq!(client.ask(&extended), "G [COPY 2] ZI");
+    assert_eq!(client.ask(&[query("SELECT id FROM t")]), "1 2 3 40 [SELECT 4] ZI");
+
+    // A result far larger than any buffer waits for its reader, and is cancelled through another node.
+    client.socket.write_all(&query("SELECT n FROM generate_series(1, 100000000000) n")).unwrap();
+    assert_eq!([client.next().unwrap().0, client.next().unwrap().0], *b"TD");
+    let cancel = |key: &[u8]| {
+        let mut socket = dial(&cluster, 2);
+        socket.write_all(&message(0, &[&80877102_u32.to_be_bytes(), key])[1..]).unwrap();
+        assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+    };
+    cancel(&client.key);
+    assert!(client.until_ready().ends_with(" 57014 ZI"));
+
+    // A cancel between statements does nothing.
+    cancel(&client.key);
+    assert_eq!(client.ask(&[query("SELECT pg_sleep(0.01)")]), " [SELECT 1] ZI");
+}
+
+#[test]
+fn bad_input_gets_an_error_and_the_node_stays_up() {
+    let cluster = Cluster::start();
+    let mut client = Raw::log_in(&cluster, 1);
+    client.ask(&[query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")]);
+
+    let mut stranger = Raw { socket: dial(&cluster, 1), key: Vec::new() };
+    assert_eq!(stranger.ask(&[b"GET ".to_vec()]), "08P01 closed");
+    assert_eq!(Raw::log_in(&cluster, 1).ask(&[message(b'?', &[])]), "08P01 closed");
+    assert_eq!(Raw::log_in(&cluster, 1).ask(&[b"Q\x7f\xff\xff\xff".to_vec()]), "54000 closed");
+    assert_eq!(client.ask(&[message(b'B', &[b"\0\0\x7f"]), sync()]), "08P01 ZI");
+    assert_eq!(client.ask(&[message(b'Q', &[b"SELECT '\xff'\0"])]), "22021 ZI");
+    assert_eq!(client.ask(&[bound("SELECT $1::int"), sync()]), "08P01 ZI");
+    assert_eq!(client.ask(&[bound("SELECT $99999999999"), sync()]), "54000 ZI");
+
+    let deep = [
+        ("(", "1", ")"),
+        ("abs(", "1", ")"),
+        ("(SELECT ", "1", ")"),
+        ("NOT ", "true", ""),
+        ("", "1", " + 1"),
+        ("", "1", "::int"),
+    ];
+    for (open, core, close) in
+        deep.into_iter().chain([("", "1", " UNION SELECT 1"), ("CASE WHEN true THEN ", "1", " END")])
+    {
+        for (depth, tail) in [
+            (30, ""),
+            (150, ""),
+            (450, " FROM t"),
+            (2400, " FROM t WHERE id = 1"),
+            (2400, " FROM t GROUP BY id"),
+            (100_000, ""),
+        ] {
+            let answer = client.ask(&[query(&format!(
+                "SELECT {}{core}{}{tail}",
+                open.repeat(depth),
+                close.repeat(depth)
+            ))]);
+            let expected = (depth < 100_000 && answer.ends_with(" [SELECT 1] ZI"))
+                || (depth > 30 && answer == "54001 ZI");
+            assert!(expected, "{depth} of {open}{close}: {answer}");
+        }
+    }
+    let alternatives = Vec::from_iter((1..=1000).map(|id| format!("id = {id}"))).join(" OR ");
+    assert_eq!(client.ask(&[query(&format!("UPDATE t SET id = id WHERE {alternatives}"))]), "[UPDATE 1] ZI");
+
+    // Each statement, with each of its words left out or doubled. Any answer will do but an internal error.
+    let sources = [include_str!("../stories/writes.story"), include_str!("../stories/definitions.story")];
+    for statement in
+        sources.iter().flat_map(|story| story.lines()).filter_map(|line| line.get(1..)?.strip_prefix("> "))
+    {
+        let words: Vec<_> = statement.split(' ').collect();
+        for at in (0..words.len())
+            .filter(|_| !statement.contains("repeat") && !statement.contains("generate_series"))
+        {
+            for damaged in [[&words[..at], &words[at + 1..]].concat(), [&words[..=at], &words[at..]].concat()]
+            {
+                let damaged = damaged.join(" ").replace("COMMIT", "ROLLBACK");
+                let answer =
+                    client.ask(&[query(&format!("BEGIN; {damaged}"))]) + &client.ask(&[query("ROLLBACK")]);
+                assert!(answer.ends_with("ZI") && !answer.contains("XX000"), "{damaged}: {answer}");
+            }
+        }
+    }
+    assert!(cluster.is_running(1) && !cluster.log(1).contains("panicked"));
+}
+
+#[tokio::test]
+async fn lease_arguments_may_be_parameters_typed_or_not() {
+    let cluster = Cluster::start();
+    let client = cluster.connect(1).await;
+    client
+        .batch_execute("CREATE TABLE events (shipment bigint, kind text, PRIMARY KEY (shipment, kind))")
+        .await
+        .unwrap();
+
+    let acquire = client
+        .prepare("SELECT lease_acquire('events', ROW($1, $2), mode => $3, ttl => '1 min')")
+        .await
+        .unwrap();
+    assert_eq!(acquire.params(), [Type::INT8, Type::TEXT, Type::TEXT]);
+    let token: i64 = client.query_one(&acquire, &[&42_i64, &"scan", &"exclusive"]).await.unwrap().get(0);
+
+    // As JDBC declares strings, and psycopg small integers.
+    let types = [Type::VARCHAR, Type::INT2, Type::VARCHAR, Type::VARCHAR];
+    let other = cluster.connect(2).await;
+    let again =
+        other.prepare_typed("SELECT lease_try_acquire($1, ROW($2, $3), ttl => $4)", &types).await.unwrap();
+    assert_eq!(
+        other
+            .query_one(&again, &[&"events", &42_i16, &"scan", &"5s"])
+            .await
+            .unwrap()
+            .get::<_, Option<i64>>(0),
+        None
+    );
+
+    let release = other
+        .query_one("SELECT lease_release($1, ROW($2, $3), $4)", &[&"events", &"42", &"scan", &token])
+        .await;
+    assert!(release.unwrap().get::<_, bool>(0));
+
+    let batch = "SELECT lease_acquire('events', id) FROM unnest($1::bigint[]) AS id";
+    let tokens = other.query(batch, &[&vec![42_i64, 7]]).await.unwrap();
+    assert!(tokens.len() == 2 && tokens[0].get::<_, i64>(0) > token);
+}
