@@ -181,11 +181,7 @@ impl Watch<'_> {
 pub struct Sessions(Mutex<(BTreeMap<u32, Arc<Activity>>, u32)>);
 
 impl Sessions {
-    pub fn add(
-        &self,
-        node: NodeId,
-        role: &str, limit: usize, address: SocketAddr,
-    ) -> Result<Arc<Activity>> {
+    pub fn add(&self, node: NodeId, role: &str, limit: usize, address: SocketAddr) -> Result<Arc<Activity>> {
         let secret = ring::rand::generate(&SystemRandom::new())
             .map_err(|_| Error::internal("the system gave no randomness"))?;
         let (all, last) = &mut *self.0.lock();

@@ -83,7 +83,9 @@ pub struct Server {
 pub fn start(config: Config) -> Server {
     let Config { host, net, control, gateway, engine, listener, admin_password, tls } = config;
     let (store, (sessions, admin_verifier, logins)) = (Store::start(gateway.clone()), Default::default());
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |limit| limit as usize);
     let max_sockets = files - RESERVED_FILES.min(files / 4);
     let node = Arc::new(Node {
         host,
@@ -92,7 +94,10 @@ pub fn start(config: Config) -> Server {
         gateway,
         engine,
         store,
-        sessions, max_sockets, tls, admin_password,
+        sessions,
+        max_sockets,
+        tls,
+        admin_password,
         admin_verifier,
         logins,
     });
@@ -137,12 +142,12 @@ async fn accept(node: Arc<Node>, listener: TcpListener) {
                     lane,
                     socket,
                     address,
-                    arrival))));
+                    arrival,
+                ))));
                 // So that it is counted, and another dropped for it, before the next takes a descriptor.
                 if arrival % 16 == 0 {
                     tokio::task::yield_now().await;
                 }
-
             }
             Err(cause) => {
                 tracing::warn!(%cause, "a SQL connection could not be accepted");
@@ -237,12 +242,7 @@ async fn admit(node: &Arc<Node>, lane: Lane, login: &mut Login, address: SocketA
     // Room stays for logins, if only to refuse them.
     let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));
     let limit = if role.superuser { usual + SPARE_CONNECTIONS } else { usual };
-    Ok(Session::new(
-        node.clone(),
-        lane,
-        node.sessions.add(node.host.node, name, limit, address)?,
-        settings,
-    ))
+    Ok(Session::new(node.clone(), lane, node.sessions.add(node.host.node, name, limit, address)?, settings))
 }
 
 impl Node {

@@ -54,9 +54,9 @@ impl Session {
                 sequence.owned_by.is_some_and(|(oid, _)| oid == table.oid)
                     && may(&table.name, Privilege::Insert)
             };
-            if !privileges[1..].iter().any(|&privilege| may(&name, privilege))
-                && !(privileges[0] == Privilege::Usage && catalog.tables.values().any(inserts))
-            {
+            let allowed_otherwise = privileges[1..].iter().any(|&privilege| may(&name, privilege))
+                || privileges[0] == Privilege::Usage && catalog.tables.values().any(inserts);
+            if !allowed_otherwise {
                 catalog.check_privilege(&role, &name, privileges[0])?;
             }
             Ok(sequence.clone())

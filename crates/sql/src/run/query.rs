@@ -17,8 +17,10 @@ use crate::session::Session;
 struct Seen {
     gateway: Arc<Gateway>,
     snapshot: lg_txn::Snapshot,
-    tables: HashMap<TableId, (lg_txn::Table, Vec<(Key, Option<Row>)>)>,
+    tables: HashMap<TableId, (lg_txn::Table, Writes)>,
 }
+
+type Writes = Vec<(Key, Option<Row>)>;
 
 #[async_trait::async_trait]
 impl lg_query::Snapshot for Seen {
@@ -29,7 +31,7 @@ impl lg_query::Snapshot for Seen {
         Ok(self.gateway.ask_each(saved, range, plan).await?.into_iter().flatten().collect())
     }
 
-    fn unsaved_writes(&self, table: TableId) -> Vec<(Key, Option<Row>)> {
+    fn unsaved_writes(&self, table: TableId) -> Writes {
         self.tables.get(&table).map_or_else(Vec::new, |(_, writes)| writes.clone())
     }
 }

@@ -33,6 +33,7 @@ enum Origin {
 }
 
 /// The stored rows that a lookup's paths reach, before its filter.
+#[expect(clippy::large_enum_variant, reason = "a box would cost every point read an allocation")]
 pub(super) enum Cursor {
     Scan(Scan),
     Index(Opened),

@@ -40,20 +40,37 @@ pub fn check_key_size(key: &Key) -> Result<()> {
 impl Writing {
     pub fn check(&self, row: &[Value], arguments: &Arguments) -> Result<()> {
         let table = &self.stored.table;
-        let broken = self.constraints.iter().try_for_each(|constraint| constraint.check(&table.name, &arguments.over(row)));
+        let broken = self
+            .constraints
+            .iter()
+            .try_for_each(|constraint| constraint.check(&table.name, &arguments.over(row)));
         broken.map_err(|error| match table.primary_key {
-            Some(_) => error.with_detail(format!("The failing row has the key ({})=({}).", table.names(&table.key), self.show(&table.key, row, arguments))),
+            Some(_) => error.with_detail(format!(
+                "The failing row has the key ({})=({}).",
+                table.names(&table.key),
+                self.show(&table.key, row, arguments)
+            )),
             None => error,
         })
     }
 
     fn show(&self, columns: &[usize], row: &[Value], arguments: &Arguments) -> String {
-        let text = |&at: &usize| if row[at].is_null() { "null".into() } else { row[at].to_text(&self.stored.table.columns[at].ty, &arguments.context) };
+        let text = |&at: &usize| {
+            if row[at].is_null() {
+                "null".into()
+            } else {
+                row[at].to_text(&self.stored.table.columns[at].ty, &arguments.context)
+            }
+        };
         columns.iter().map(text).collect::<Vec<_>>().join(", ")
     }
 
     fn duplicate(&self, constraint: &str, columns: &[usize], row: &[Value], arguments: &Arguments) -> Error {
-        lg_value::duplicate_key(constraint, &self.stored.table.names(columns), &self.show(columns, row, arguments))
+        lg_value::duplicate_key(
+            constraint,
+            &self.stored.table.names(columns),
+            &self.show(columns, row, arguments),
+        )
     }
 }
 
