@@ -72,21 +72,22 @@ impl Fetched {
     fn plan(&self, storage: &Storage, run: &Run, lookups: &mut Vec<(Source, Vec<Span>)>) -> Option<KeyRange> {
         let (limit, first) = (self.limit, lookups.len());
         for span in limit.walk(self.spans.iter()) {
-            // Two files of a range nearly always fill a page.
-            let sources: [Option<Source>; 3] = match span {
-                Span::Key(key) => [storage.file_for(run, key, Filter::hash(key)), None, None],
-                Span::Range(range) => {
-                    let mut sources = limit.walk(run.sources_in(range));
-                    std::array::from_fn(|_| sources.next())
-                }
-            };
-            for (nth, source) in sources.into_iter().flatten().enumerate() {
+            let (mut point, mut range) = (None, None);
+            match span {
+                Span::Key(key) => point = storage.file_for(run, key, Filter::hash(key)),
+                Span::Range(keys) => range = Some(limit.walk(run.sources_in(keys))),
+            }
+            // Once a range's files could fill a page, what the next one gave would only be thrown away.
+            let (mut rows, mut bytes) = (0, 0);
+            for source in point.into_iter().chain(range.into_iter().flatten()) {
+                let is_enough = rows > limit.rows || bytes > limit.bytes;
+                (rows, bytes) = (rows + source.file().rows as usize, bytes + source.file().bytes as usize);
                 let shard = |source: &Source| source.segment.shard(source.position);
                 if let Some((_, spans)) =
                     lookups[first..].last_mut().filter(|(last, _)| shard(last) == shard(&source))
                 {
                     spans.insert(if limit.reverse { 0 } else { spans.len() }, span.clone());
-                } else if nth == 2 || lookups.len() - first == MAX_FILES {
+                } else if is_enough || lookups.len() - first == MAX_FILES {
                     let file = source.file();
                     return Some(limit.rest_from(if limit.reverse { &file.last } else { &file.first }));
                 } else {

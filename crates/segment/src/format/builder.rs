@@ -18,7 +18,7 @@ use crate::descriptor::Extent;
 use crate::{Batch, File};
 
 /// A lookup reads and decodes one block, and a scan pays a little for each.
-const BLOCK_BYTES: usize = 16 << 10;
+pub(super) const BLOCK_BYTES: usize = 16 << 10;
 const BLOCK_ROWS: usize = 512;
 
 pub struct Builder {

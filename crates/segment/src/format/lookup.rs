@@ -5,6 +5,7 @@ use bytes::Bytes;
 use lg_types::{KeyRange, Result, Span};
 use serde::{Deserialize, Serialize};
 
+use super::builder::BLOCK_BYTES;
 use super::index::{Index, Pages, rows_in};
 use super::{DELETED, FIRST_VALUE, KEY, QUICK_BYTES};
 use crate::Entry;
@@ -79,7 +80,7 @@ impl Search {
                 // A range's first block may hold none of its keys.
                 if nth > 0 {
                     sure_rows += usize::from(index.rows[block]);
-                    sure_bytes += index.block_bytes(block);
+                    sure_bytes += index.block_bytes(block).max(BLOCK_BYTES);
                 }
             }
         }
