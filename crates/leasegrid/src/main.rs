@@ -9,7 +9,7 @@ mod node;
 mod secrets;
 mod status;
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -73,14 +73,12 @@ enum Command {
 fn main() -> ExitCode {
     run(Cli::parse().command).unwrap_or_else(|error| {
         // A reader such as `head` that has seen enough is no failure.
-        if error
-            .downcast_ref::<std::io::Error>()
-            .is_some_and(|io| io.kind() == std::io::ErrorKind::BrokenPipe)
-        {
+        let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
+        if kind == Some(ErrorKind::BrokenPipe) {
             return ExitCode::SUCCESS;
         }
         eprintln!("error: {error:#}");
-        ExitCode::FAILURE
+        if kind == Some(ErrorKind::AddrInUse) { node::PORT_TAKEN.into() } else { ExitCode::FAILURE }
     })
 }
 

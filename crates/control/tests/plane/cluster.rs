@@ -164,6 +164,12 @@ impl Cluster {
     }
 }
 
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes().into_iter().for_each(|node| self.kill(node));
+    }
+}
+
 async fn own_tablets(
     host: Arc<Host>,
     plane: Arc<Plane>,

@@ -96,10 +96,23 @@ impl LocalCluster {
         if cluster.nodes().any(|node| dying(&node)) {
             sleep(Duration::from_millis(500));
         }
-        let down = cluster.lay_out(args)?;
-        let everything = down.len() == cluster.nodes().count();
+        let everything = cluster.nodes().all(|node| cluster.pid(node.id).is_none());
         let mut started = BTreeMap::new();
-        if let Err(error) = cluster.launch(&down, &args.node_flags, &mut started) {
+        // A port may be taken between the check and the node's start.
+        let mut retries = 0..3;
+        while let Err(error) =
+            cluster.lay_out(args).and_then(|down| cluster.launch(&down, &args.node_flags, &mut started))
+        {
+            if error.is::<PortTaken>() && retries.next().is_some() {
+                // Others may have been told of its old port, and would wait for it there.
+                if everything {
+                    cluster.stop()?;
+                }
+                started.retain(|_, child| {
+                    if everything { child.wait().is_err() } else { matches!(child.try_wait(), Ok(None)) }
+                });
+                continue;
+            }
             // Nodes that wait for a lost one stay, so that `remove` can release them.
             if everything && !error.is::<Stuck>() {
                 cluster.stop()?;
@@ -143,9 +156,11 @@ impl LocalCluster {
         let sql_ports = usize::from(port)..usize::from(port) + layout.nodes.len();
         let usable =
             |port: u16| !sql_ports.contains(&port.into()) && TcpListener::bind(loopback(port)).is_ok();
-        let taken: BTreeSet<u16> =
+        let mut taken: BTreeSet<u16> =
             layout.nodes.iter().flat_map(|node| [node.peer_port, node.http_port]).collect();
-        let mut spares = OTHER_PORTS.rev().filter(|port| !taken.contains(port) && usable(*port));
+        // At random, since another cluster may be choosing at the same moment.
+        let anywhere = std::iter::repeat_with(|| fastrand::u16(OTHER_PORTS)).take(10 * OTHER_PORTS.len());
+        let mut spares = anywhere.filter(|port| taken.insert(*port) && usable(*port));
         for node in layout.nodes.iter_mut().filter(|node| is_down(node)) {
             for port in [&mut node.peer_port, &mut node.http_port].into_iter().filter(|port| !usable(**port))
             {
@@ -167,7 +182,9 @@ impl LocalCluster {
         for node in down {
             started.insert(node.id, self.spawn(node, flags)?);
         }
-        let mut unready: Vec<_> = down.iter().rev().collect();
+        let mut unready: Vec<_> =
+            self.nodes().filter(|node| started.contains_key(&node.id)).copied().collect();
+        unready.reverse();
         let (mut least, mut improved) = (usize::MAX, Instant::now());
         loop {
             self.reap(started)?;
@@ -227,7 +244,9 @@ impl LocalCluster {
     fn reap(&mut self, started: &mut BTreeMap<u16, Child>) -> Result<()> {
         let ended = started.iter_mut().filter_map(|(id, child)| Some((*id, child.try_wait().ok()??)));
         for (id, exit) in ended.collect::<Vec<_>>() {
-            if exit.code() != Some(crate::node::REMOVED.into()) {
+            if exit.code() == Some(crate::node::PORT_TAKEN.into()) {
+                bail!(PortTaken(id));
+            } else if exit.code() != Some(crate::node::REMOVED.into()) {
                 let path = self.run_file(id, "log");
                 let log = String::from_utf8_lossy(&fs::read(&path)?).into_owned();
                 let last = log
@@ -258,14 +277,13 @@ impl LocalCluster {
     }
 }
 
-#[derive(Debug)]
-struct Stuck(String);
+#[derive(Debug, thiserror::Error)]
+#[error("something else keeps taking the ports of node {0}")]
+struct PortTaken(u16);
 
-impl std::fmt::Display for Stuck {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "the nodes are running, but the cluster does not take writes: {}", self.0)
-    }
-}
+#[derive(Debug, thiserror::Error)]
+#[error("the nodes are running, but the cluster does not take writes: {0}")]
+struct Stuck(String);
 
 fn create(dir: &Path, port: u16) -> Result<()> {
     create_private_dir(dir)?;

@@ -56,14 +56,9 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
     Ok(lock)
 }
 
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is damaged")]
 struct Damaged(PathBuf);
-
-impl std::fmt::Display for Damaged {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} is damaged", self.0.display())
-    }
-}
 
 /// Reads a TOML file that has a `format` key. `None` if there is no such file.
 pub fn read_versioned<T: serde::de::DeserializeOwned>(path: &Path, format: u32) -> Result<Option<T>> {

@@ -28,6 +28,8 @@ use crate::secrets::Secrets;
 
 /// The exit code of a node that the cluster will not take back. Restarting it is useless.
 pub const REMOVED: u8 = 3;
+/// The exit code of a node that found one of its ports in use.
+pub const PORT_TAKEN: u8 = 4;
 /// Deeply nested SQL is planned on these threads.
 const STACK_BYTES: usize = 32 << 20;
 /// Each waits on the disk. More would only lengthen its queue.

@@ -2,11 +2,13 @@
 
 mod bank;
 mod common;
+mod console;
 mod faults;
 mod indexes;
 mod lifecycle;
 mod load;
 mod main_job;
+mod operations;
 mod queries;
 mod sql_files;
 mod storage;
