@@ -76,7 +76,8 @@ impl Rows {
         if self.memtables.back()?.writes > 0 {
             self.start_memtable();
         }
-        let (mut memtables, unflushed) = (self.unflushed_memtables(), self.memtables.back()?.number);
+        let (mut memtables, unflushed) =
+            (self.memtables_after(self.current()), self.memtables.back()?.number);
         memtables.pop();
         let is_first = self.current().manifest.runs.is_empty();
         let job = self.job(Work::Flush { layout, memtables, unflushed, is_first });

@@ -22,6 +22,7 @@ pub use fetch::{Fetch, Fetched};
 pub use job::{Edit, Job};
 pub use lg_segment::{ColumnBounds, Config as SegmentConfig, InUse, Limit, ShardRef};
 pub use manifest::Manifest;
+pub use memtable::Written;
 pub use read::{Page, Read, Version};
 pub use rows::Rows;
 pub use scan::{ScanOptions, ScanPart};

@@ -76,7 +76,7 @@ impl Drop for Memtable {
     }
 }
 
-pub(crate) type Written = (Key, Timestamp, Option<Row>);
+pub type Written = (Key, Timestamp, Option<Row>);
 
 /// Each key's last version at or below `at`, in key order. The memtables come oldest first.
 pub(crate) fn visible(memtables: &[Arc<Memtable>], range: &KeyRange, at: Timestamp) -> Vec<Written> {

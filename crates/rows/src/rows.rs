@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::job::Claim;
 use crate::manifest::Source;
-use crate::memtable::{self, Memtable, too_old};
+use crate::memtable::{self, Memtable, Written, too_old};
 use crate::redundancy::Redundancy;
 use crate::{Manifest, Storage, Version};
 
@@ -168,12 +168,23 @@ impl Rows {
     }
 
     /// The latest version of each key that [`Rows::manifest`] lacks, for a new log's first record.
-    pub fn unflushed(&self) -> Vec<(Key, Timestamp, Option<Row>)> {
-        memtable::visible(&self.unflushed_memtables(), &self.range, Timestamp::MAX)
+    pub fn unflushed(&self) -> Vec<Written> {
+        memtable::visible(&self.memtables_after(self.current()), &self.range, Timestamp::MAX)
     }
 
-    pub(crate) fn unflushed_memtables(&self) -> Vec<Arc<Memtable>> {
-        self.memtables_from(self.current().unflushed).map(|generation| generation.memtable.clone()).collect()
+    /// What another node needs to read at `at`: a manifest to open, and the versions to put.
+    pub fn snapshot(&self, at: Timestamp) -> Result<(Manifest, Vec<Written>)> {
+        let state = self.state_at(at)?;
+        Ok((state.manifest.clone(), memtable::visible(&self.memtables_after(state), &self.range, at)))
+    }
+
+    /// [`Rows::snapshot`] without the walk through the memtables.
+    pub fn snapshot_manifest(&self, at: Timestamp) -> Result<Manifest> {
+        self.state_at(at).map(|state| state.manifest.clone())
+    }
+
+    pub(crate) fn memtables_after(&self, state: &State) -> Vec<Arc<Memtable>> {
+        self.memtables_from(state.unflushed).map(|generation| generation.memtable.clone()).collect()
     }
 
     pub fn unflushed_bytes(&self) -> u64 {

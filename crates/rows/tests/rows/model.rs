@@ -59,7 +59,7 @@ impl Run {
             180..188 => self.snapshots.push(self.cluster.now()),
             188..196 => self.pass_time().await,
             196 | 197 => self.split(&somewhere),
-            198 => self.take_over(&somewhere),
+            198 => self.take_over(&somewhere).await,
             199 => self.add_column(),
             _ => {}
         }
@@ -224,9 +224,17 @@ impl Run {
         }
     }
 
-    fn take_over(&mut self, key: &Key) {
+    async fn take_over(&mut self, key: &Key) {
         let range = self.cluster.ranges().into_iter().find(|range| range.contains(key)).unwrap();
         let (manifest, unflushed) = self.cluster.with(key, |rows| (rows.manifest(), rows.unflushed()));
+        for &at in &self.snapshots {
+            let (manifest, versions) = self.cluster.with(key, |rows| rows.snapshot(at)).unwrap();
+            let mut copy = self.cluster.open(range.clone(), manifest);
+            versions.into_iter().for_each(|(key, at, row)| copy.put(key, at, row));
+            let copied = self.cluster.run(copy.plan_scan(&range, at).unwrap(), &self.cluster.options()).await;
+            let expected = self.table_at(at).into_iter().filter(|(key, _)| range.contains(key));
+            assert!(expected.map(|(_, values)| values).eq(copied.unwrap()));
+        }
         let mut successor = self.cluster.open(range, manifest.clone());
         unflushed.into_iter().for_each(|(key, at, row)| successor.put(key, at, row));
         if let Some(&old) = self.snapshots.iter().find(|&&snapshot| snapshot < manifest.newest) {
