@@ -34,6 +34,7 @@ Most of these came only once the workload went beyond transfers and single lease
 | An acknowledged write was lost (2 in 14,000 seeds) | A table being dropped took a prepare after it had reported none. The other participant saw the table gone and aborted, while the gateway had both votes. |
 | A client got a token that never existed | A named batch was retried after one of its leases had ended. Owners returned the surviving tokens, and the gateway returned its own. |
 | A scan failed with missing shards, with no fault at all | After a move, the new owner let stores delete a segment that a running scan still used. |
+| A log could not be read after only two losses | A store that restarted on a full disk could not record its new run, and so later passed for a third wiped disk. We had seen this case and judged it too unlikely to matter. |
 | A node never rejoined | It was marked down, and all three nodes that it watched had restarted, so it ignored their news of the map. |
 | No leader was ever elected | The leader's disk was rolled back in the middle of a change of voters. |
 | A cold start waited for ever | It waited for a voter that had already been removed. |

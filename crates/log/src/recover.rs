@@ -59,6 +59,7 @@ impl Recovery<'_> {
                         fetches.extend(self.members.iter().enumerate().map(fetch));
                     }
                     report_at = Instant::now() + REPORT_EVERY;
+                    tracing::debug!(tablet = %self.id.tablet, epoch = %self.id.epoch, "{delay}");
                     delayed(delay);
                 }
                 Err(_) => {}

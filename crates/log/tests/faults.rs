@@ -22,6 +22,8 @@ struct Cluster {
     map: Map,
     network: MemoryNetwork,
     rng: fastrand::Rng,
+    /// This node starts with a full disk.
+    full: Option<u16>,
     nodes: Vec<(Node, Arc<MemoryDisk>)>,
 }
 
@@ -29,7 +31,7 @@ impl Cluster {
     async fn start(seed: u64, size: u16) -> Cluster {
         let (network, rng) = (MemoryNetwork::new(seed), fastrand::Rng::with_seed(seed));
         network.set_delay(Duration::ZERO, Duration::from_millis(1));
-        let mut cluster = Cluster { map: Map::new(), network, rng, nodes: Vec::new() };
+        let mut cluster = Cluster { map: Map::new(), network, rng, full: None, nodes: Vec::new() };
         for id in 1..=size {
             let node = cluster.boot(id, Image::default()).await;
             cluster.nodes.push(node);
@@ -41,6 +43,7 @@ impl Cluster {
         let (host, disk) =
             (Host::simulated(NodeId(id), SECOND, self.rng.u64(..)), MemoryDisk::new(self.rng.u64(..)));
         disk.restore(image);
+        disk.set_full(self.full == Some(id));
         disk.set_sync_time(Duration::from_millis(2));
         (Node::start(host, self.network.start(NodeId(id)), disk.clone(), &self.map, CONFIG).await, disk)
     }
@@ -189,6 +192,25 @@ async fn a_failed_sync_stops_the_store_and_a_full_disk_is_named() {
     assert_eq!(cluster.node(3).store.trouble().unwrap(), "its disk is full");
     cluster.disk(3).set_full(false);
     owned.until(|progress| progress.saved == lsn && progress.health == Health::Sound).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_could_write_nothing_is_not_mistaken_for_a_third_loss() {
+    let mut cluster = Cluster::start(11, 8).await;
+    cluster.full = Some(8);
+    for _each_spare_file in 0..3 {
+        cluster.restart(8, None).await;
+        sleep(SECOND).await;
+    }
+    let owned = cluster.open(1).await;
+    // Five shards arrive, and two of those are then wiped.
+    (6..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+    owned.log.append("unsaved".into(), &[]);
+    sleep(SECOND).await;
+    for id in 1..=8 {
+        cluster.restart(id, (id <= 2).then(Image::default)).await;
+    }
+    assert_eq!(timeout(SECOND, cluster.recover(3)).await.unwrap(), ["first"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -91,13 +91,10 @@ impl Ring {
         used.sort_by_key(|file| file.last_frame);
         frames.sort_by_key(|frame| frame.number);
         let damaged = !frames.iter().map(|frame| frame.number).eq(oldest..=last);
-        let ring = Ring {
-            disk,
-            file_bytes,
-            used: used.into(),
-            offset: file_bytes,
-            spares: watch::Sender::new(spares),
-        };
+        // Goes on in the same file, so that a restart needs no free space.
+        let newest = all().find(|(_, frame)| is_needed(frame) && frame.number == last);
+        let offset = newest.map_or(file_bytes, |(offset, frame)| offset + frame.blocks.len());
+        let ring = Ring { disk, file_bytes, used: used.into(), offset, spares: watch::Sender::new(spares) };
         Ok((ring, Found { frames, damaged }))
     }
 
@@ -109,6 +106,15 @@ impl Ring {
     /// At three to one, at most a third of what is written is a copy.
     pub fn frame_to_release(&self, needed_bytes: usize) -> Option<u64> {
         (self.used.len() > 4 + 3 * needed_bytes / self.file_bytes).then(|| self.used[0].last_frame)
+    }
+
+    /// Whether one block can be written without waiting for space.
+    pub async fn make_room(&self) -> io::Result<bool> {
+        let has_room = || self.offset + BLOCK <= self.file_bytes || !self.spares.borrow().names.is_empty();
+        if !has_room() {
+            create_spare(&*self.disk, self.file_bytes, &self.spares).await?;
+        }
+        Ok(has_room())
     }
 
     /// Returns once the frame is durable. On a full disk it waits.

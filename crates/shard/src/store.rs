@@ -68,16 +68,23 @@ impl Store {
         map: watch::Receiver<Arc<ClusterMap>>,
         config: Config,
     ) -> io::Result<Store> {
-        let (ring, found) = Ring::open(&host, disk, config.file_bytes).await?;
+        let (mut ring, found) = Ring::open(&host, disk, config.file_bytes).await?;
         if found.damaged {
             tracing::warn!("the journal is damaged; other stores will stand in for what it lost");
         }
         let last = found.frames.last().map(|frame| (frame.salt, frame.number, frame.oldest));
-        let (salt, durable_frame, oldest) = last.unwrap_or_else(|| (host.random(), 0, 1));
+        let (salt, mut durable_frame, oldest) = last.unwrap_or_else(|| (host.random(), 0, 1));
         let (boot, queue) = (host.boot, Queue::new(salt, durable_frame, oldest, config.file_bytes / 4));
         let shelf = host.blocking(move || Shelf::replay(boot, &found.frames, found.damaged, queue)).await;
-        let shelf =
+        let mut shelf =
             shelf.map_err(|_| io::Error::other("the journal holds an entry that cannot be decoded"))?;
+        // Records this run before any epoch can name it. A store that does not know a run counts as lost.
+        if ring.make_room().await?
+            && let Some(frame) = shelf.queue.pop()
+        {
+            durable_frame = frame.number;
+            ring.write(frame).await?;
+        }
         let state = Mutex::new(State { shelf, durable_frame, writing_since: None, waiting: VecDeque::new() });
         let (work, failure) = (Notify::new(), watch::Sender::new(None));
         let shared = Arc::new(Shared { boot, config, map, spares: ring.spares(), state, work, failure });
