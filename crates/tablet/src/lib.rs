@@ -21,6 +21,7 @@ mod owner;
 pub mod protocol;
 mod record;
 mod saving;
+mod snapshots;
 mod tablet;
 mod time;
 

@@ -11,6 +11,7 @@ use lg_value::Row;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
+use crate::snapshots::Carried;
 
 const VERSION: u8 = 1;
 
@@ -37,10 +38,11 @@ pub enum Entry<'a> {
     Grant(Token, Lease),
     Use(Token, RequestId),
     End(Token),
-    /// The owner has stopped for good, so its transaction leases and its exact clock can pass on.
+    /// The owner has stopped for good, so its exact clock, transaction leases and snapshots can pass on.
     Handover {
         ceiling: Timestamp,
         txns: Vec<TxnLeases>,
+        snapshots: Vec<Carried>,
     },
     Retire,
 }
@@ -80,6 +82,7 @@ pub struct Replayed {
     /// Older snapshots may need a version that an earlier owner did not pass on.
     pub oldest_snapshot: Timestamp,
     pub txns: Vec<TxnLeases>,
+    pub snapshots: Vec<Carried>,
 }
 
 /// Records before the first checkpoint are leftovers of trimming: that checkpoint replaces the ledger they
@@ -109,7 +112,9 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
                     state.manifest = manifest.clone();
                     rows.retain(|(logged, _)| logged > flushed);
                 }
-                Entry::Handover { txns, .. } => state.txns = std::mem::take(txns),
+                Entry::Handover { txns, snapshots, .. } => {
+                    (state.txns, state.snapshots) = (std::mem::take(txns), std::mem::take(snapshots))
+                }
                 _ => {}
             }
             if let Some(Batch { at, rows: written, .. }) = state.ledger.apply(entry) {

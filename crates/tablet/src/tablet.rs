@@ -20,7 +20,8 @@ use crate::ops::{GATEWAY_PATIENCE, Ride};
 use crate::protocol::TRANSACTION_TERM;
 use crate::record::{Entry, TxnLeases};
 use crate::saving::{Effect, Saving};
-use crate::time::{BUSY_TICK, IDLE_TICK, Snapshots, Uptime};
+use crate::snapshots::Snapshots;
+use crate::time::{BUSY_TICK, IDLE_TICK, Uptime};
 
 /// Rows or jobs handled before the core thread gets a turn at other work: about a millisecond's worth.
 pub const SLICE: usize = 1024;
@@ -106,6 +107,7 @@ impl Tablet {
         };
         tablet.restore_leases(from.txns);
         let (manifest, rows) = (tablet.rows.manifest(), tablet.rows.unflushed());
+        tablet.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
         tablet.saving.push(&Entry::Checkpoint { ledger: Cow::Borrowed(&tablet.ledger), manifest, rows });
         tablet.saving.append(None);
         // Set after the leap above, so that the clock is under it.
@@ -243,6 +245,14 @@ impl Tablet {
     pub fn stop(&mut self) {
         self.serving = false;
         self.parked = Parked::default();
+    }
+
+    /// The last entry of a tablet that has stopped and settled.
+    pub fn hand_over(&mut self) {
+        let ceiling = self.host.clock.now();
+        let undecided = self.ledger.prepared.values().map(|prepared| prepared.batch.at);
+        let snapshots = self.snapshots.carry(&self.rows, undecided.fold(ceiling, Timestamp::min));
+        self.log(Entry::Handover { ceiling, txns: self.txn_leases(), snapshots });
     }
 
     /// The leases of transactions that are neither saving nor prepared.

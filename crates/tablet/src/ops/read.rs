@@ -2,7 +2,7 @@
 
 use lg_lease::Holder;
 use lg_rows::{InUse, Limit, ScanPart};
-use lg_types::{Key, NodeId, Span, Timestamp, error};
+use lg_types::{Key, NodeId, Span, Timestamp};
 
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
@@ -11,7 +11,7 @@ use crate::tablet::Tablet;
 
 impl Tablet {
     pub(super) fn page(
-        &self,
+        &mut self,
         spans: &[Span],
         at: Option<Timestamp>,
         window: Window,
@@ -21,18 +21,16 @@ impl Tablet {
             return Ok(Page::default());
         }
         let limit = Limit { rows: window.max_rows as usize, bytes: PAGE_BYTES, reverse: window.reverse };
-        let page = ready(self.rows.read(spans, at, limit, progress.fetched.as_ref())?)?;
-        Ok(Page { rows: page.rows, rest: page.rest, newest: page.newest })
+        let (rows, is_current) = self.snapshots.rows_at(at.unwrap_or(Timestamp::MAX), &mut self.rows)?;
+        let page = ready(rows.read(spans, at, limit, progress.fetched.as_ref())?)?;
+        // An earlier owner's rows know nothing of later writes.
+        let newest = if is_current { page.newest } else { self.host.clock.now() };
+        Ok(Page { rows: page.rows, rest: page.rest, newest })
     }
 
     /// Once this succeeds, every write in `spans` at or below `at` is visible, and neither this owner nor a
     /// successor will add one.
     fn fix_snapshot(&mut self, at: Timestamp, spans: &[Span]) -> Step<()> {
-        if at < self.snapshots.oldest {
-            return Err(
-                error!(SNAPSHOT_TOO_OLD, "the snapshot is older than the last change of owner").into()
-            );
-        }
         self.host.clock.observe(at);
         self.issue()?;
         spans.iter().try_for_each(|span| self.await_writes(span, |written, _| written <= at))
@@ -86,12 +84,13 @@ impl Serve for PlanScan {
         check_count(self.ranges.len(), MAX_SPANS)?;
         let spans: Vec<_> = self.ranges.iter().cloned().map(Span::Range).collect();
         tablet.check_inside(spans.iter())?;
-        tablet.snapshots.pin(self.at, tablet.uptime.instant());
+        tablet.snapshots.pin(self.at, tablet.uptime.instant(), false);
         tablet.fix_snapshot(self.at, &spans)?;
-        let mut parts = Vec::new();
+        let (mut parts, (rows, _)) = (Vec::new(), tablet.snapshots.rows_at(self.at, &mut tablet.rows)?);
         for range in &self.ranges {
-            parts.extend(tablet.rows.plan_scan(range, self.at)?);
+            parts.extend(rows.plan_scan(range, self.at)?);
         }
+        tablet.snapshots.pin(self.at, tablet.uptime.instant(), true);
         Ok((parts, After::Confirmed))
     }
 }
@@ -112,7 +111,7 @@ impl Serve for Pin {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
-        tablet.snapshots.pin(self.at, tablet.uptime.instant());
+        tablet.snapshots.pin(self.at, tablet.uptime.instant(), false);
         Ok(((), After::Nothing))
     }
 }

@@ -16,9 +16,9 @@ use super::slot::Slot;
 use super::upkeep::{self, Change};
 use super::{Node, resolve};
 use crate::ledger::clip;
-use crate::record::{Entry, TxnLeases, replay};
+use crate::record::{TxnLeases, replay};
+use crate::snapshots::Snapshots;
 use crate::tablet::{Inheritance, SLICE, Tablet};
-use crate::time::Snapshots;
 
 /// A log that ends at once, for want of stores, must not make epochs as fast as control can count them.
 const REOPEN_DELAY: Duration = Duration::from_millis(50);
@@ -109,10 +109,13 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
             return std::future::pending().await;
         }
     };
-    let mut rows = Rows::open(node.storage.clone(), info.table, info.range.clone(), replayed.manifest);
-    if let Some(layout) = &replayed.ledger.layout {
-        rows.set_layout(layout.clone());
-    }
+    let layout = replayed.ledger.layout.clone();
+    let open_rows = |manifest| {
+        let mut rows = Rows::open(node.storage.clone(), info.table, info.range.clone(), manifest);
+        layout.iter().for_each(|layout| rows.set_layout(layout.clone()));
+        rows
+    };
+    let mut rows = open_rows(replayed.manifest);
     for (count, (key, at, row)) in (1..).zip(replayed.rows) {
         rows.put(key, at, row);
         if count % SLICE == 0 {
@@ -124,7 +127,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         ledger: replayed.ledger,
         rows,
         txns: replayed.txns,
-        snapshots: Snapshots::since(replayed.oldest_snapshot),
+        snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.snapshots, open_rows),
         requests_per_second: 0.0,
     };
     let Half { id, log } = start_log(node, slot, info, inheritance).await;
@@ -149,10 +152,7 @@ async fn start_log(node: &Node, slot: &Arc<Slot>, origin: &TabletInfo, from: Inh
 }
 
 async fn hand_over(node: &Node, slot: &Arc<Slot>, to: NodeId) {
-    let last_entry = |tablet: &mut Tablet| {
-        tablet.log(Entry::Handover { ceiling: node.host.clock.now(), txns: tablet.txn_leases() });
-    };
-    slot.on(last_entry).await;
+    slot.on(Tablet::hand_over).await;
     slot.settled().await;
     reassign(node, slot, to).await;
 }
@@ -211,14 +211,15 @@ fn divide(tablet: &mut Tablet, info: &TabletInfo, at: &Key) -> [Inheritance; 2] 
     let txns = tablet.txn_leases();
     let below = KeyRange { start: info.range.start.clone(), end: Some(at.clone()) };
     let above = KeyRange { start: at.clone(), end: info.range.end.clone() };
-    [(below, left), (above, right)].map(|(range, rows)| {
+    let [left_snapshots, right_snapshots] = tablet.snapshots.split(at);
+    [(below, left, left_snapshots), (above, right, right_snapshots)].map(|(range, rows, snapshots)| {
         let mut ledger = tablet.ledger.half(info.table, &range);
         // The halves keep this clock, so they need no leap past the parent's ceiling.
         ledger.ceiling = tablet.host.clock.now();
         let part = |txn: &TxnLeases| TxnLeases { grants: clip(&txn.grants, &range), ..*txn };
         let txns = txns.iter().map(part).filter(|txn| !txn.grants.is_empty()).collect();
         let requests_per_second = tablet.load.per_second / 2.0;
-        Inheritance { range, ledger, rows, txns, snapshots: tablet.snapshots.clone(), requests_per_second }
+        Inheritance { range, ledger, rows, txns, snapshots, requests_per_second }
     })
 }
 

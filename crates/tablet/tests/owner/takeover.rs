@@ -131,3 +131,27 @@ async fn everything_survives_restarts_of_all_nodes_between_flushes() {
         assert!(c.renew(5000 + round, token).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_snapshot_follows_its_tablet_through_moves_splits_and_compactions() {
+    let c = Cluster::with(Config { flush_bytes: 8 << 10, split_bytes: 128 << 10, ..Config::default() }).await;
+    c.load(0..500, 1).await;
+    sleep(SECOND).await;
+    c.load(0..5, 2).await;
+    let snapshot = c.now();
+    for round in 1..=80 {
+        for tablet in c.tablets() {
+            c.send(&tablet, Pin { at: snapshot }).await;
+        }
+        c.load(0..500 + 20 * round, -round).await;
+        c.control.request_move(c.tablet(TABLE, 0).id, NodeId(round as u16 % 8 + 1));
+        sleep(SECOND).await;
+    }
+    assert!(c.tablets().len() > 1 && c.tablet(TABLE, 0).epoch.0 > 50);
+    for (id, expected) in [(0, Some(2)), (5, Some(1)), (499, Some(1)), (500, None)] {
+        let page = c.ask(TABLE, id, read(id, Some(snapshot))).await.unwrap();
+        assert_eq!(page.rows.first().map(|(_, row)| value_of(row)), expected);
+    }
+    sleep(2 * SNAPSHOT_TERM).await;
+    assert_eq!(state(c.ask(TABLE, 0, read(0, Some(snapshot))).await), SqlState::SNAPSHOT_TOO_OLD);
+}
