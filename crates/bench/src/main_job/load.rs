@@ -1,18 +1,22 @@
 //! Loads fresh tables with `COPY`, through all nodes at once.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use lg_client::{Client, Url};
-use lg_types::SqlState;
+use tokio::time::{Instant, sleep};
 
 use super::data::{HUBS, SCHEMA, TABLES, Tidewater};
+use super::orders::saved_nothing;
 use super::progress_bar;
 
 const LOADERS: u64 = 16;
 const BATCH: u64 = 5_000;
+/// How long one batch is tried again while a slow disk pushes back.
+const PATIENCE: Duration = Duration::from_secs(300);
 
 type WriteRows = fn(&Tidewater, u64, &mut String);
 
@@ -62,10 +66,12 @@ async fn copy(
             bytes::Bytes::from(text)
         });
         let (text, statement) = (text.await?, format!("COPY {table} FROM STDIN"));
+        let started = Instant::now();
         while let Err(error) = client.copy_in(&statement, [Ok(text.clone())]).await {
-            if error.state != SqlState::SERIALIZATION_FAILURE {
+            if !saved_nothing(&error) || started.elapsed() > PATIENCE {
                 return Err(error.into());
             }
+            sleep(Duration::from_millis(100)).await;
         }
         progress.inc(count);
     }
