@@ -24,14 +24,32 @@ class Server:
         self.db = psycopg.connect(url, autocommit=True)
         self.db.execute(f"SET TimeZone = '{zone}'")
 
-    def answer(self, sql):
+    def answer(self, sql, params=None):
         """The types and text of the rows, or the class of the error."""
-        result = self.db.pgconn.exec_(sql.encode())
+        result = self.db.pgconn.exec_params(sql.encode(), params) if params else self.db.pgconn.exec_(sql.encode())
         if state := result.error_field(psycopg.pq.DiagnosticField.SQLSTATE):
             return state[:2].decode()
         columns = range(result.nfields)
         rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
         return result.command_status, [result.ftype(column) for column in columns], rows
+
+    def copied(self, table, options):
+        with self.db.cursor().copy(f"COPY (SELECT * FROM {table} ORDER BY id) TO STDOUT ({options})") as copy:
+            return b"".join(copy)
+
+
+def with_parameters(sql):
+    """Turns keys and typed literals into parameters, whose types the server must infer."""
+    params = []
+
+    def parameter(match):
+        text, cast, key = match.groups("")
+        if not (cast or key):
+            return match[0]
+        params.append((key or text.replace("''", "'")).encode())
+        return f"${len(params)}{cast}"
+
+    return re.sub(r"'((?:[^']|'')*)'(::)?|(?<=id = )(\d+)(?![\d.])", parameter, sql), params
 
 
 class Statements(Expressions):
@@ -167,15 +185,19 @@ def test_random_statements(url, postgres_url, seed):
     setup = [f"CREATE TABLE t (id int PRIMARY KEY, {columns})", f"INSERT INTO t VALUES {rows}"]
     setup += [f"CREATE INDEX ON t ({column})" for column in rng.sample([c for c in COLUMNS if c != "j"], seed % 4)]
     statements = Statements(rng)
-    script = [*setup, *(statements.any() for _ in range(STATEMENTS)), "SELECT * FROM t ORDER BY id", "DROP TABLE t"]
+    script = [*setup, *(statements.any() for _ in range(STATEMENTS)), "SELECT * FROM t ORDER BY id"]
     differences, failures = [], 0
     for sql in script:
         sql = re.sub(r"(?<=[A-Z] )t\b", f"random_{seed}", sql)
-        found, expected = ours.answer(sql), theirs.answer(sql)
+        request = with_parameters(sql) if rng.random() < 0.4 else (sql,)
+        found, expected = ours.answer(*request), theirs.answer(*request)
         failures += isinstance(expected, str)
         if found != expected:
-            differences.append(f"{sql}\n     is {found}\n    not {expected}")
-    ours.db.close()
-    theirs.db.close()
+            differences.append(f"{request}\n     is {found}\n    not {expected}")
     assert not differences, "\n".join(differences)
+    for options in ("FORMAT text", "FORMAT csv, HEADER, DELIMITER ' ', ESCAPE '\\'"):
+        assert ours.copied(f"random_{seed}", options) == theirs.copied(f"random_{seed}", options)
+    for server in (ours, theirs):
+        server.db.execute(f"DROP TABLE random_{seed}")
+        server.db.close()
     assert failures < len(script) / 3, "too few statements get as far as an answer"

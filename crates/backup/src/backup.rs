@@ -52,7 +52,7 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
     }
 }
 
-/// A snapshot does not survive a lost worker, nor a written tablet's change of owner.
+/// A snapshot does not survive a lost worker, nor the death of a tablet's owner.
 fn is_passing(error: &anyhow::Error) -> bool {
     let passing = [SqlState::SNAPSHOT_TOO_OLD, SqlState::SYSTEM_ERROR, SqlState::SERIALIZATION_FAILURE];
     error.downcast_ref::<lg_types::Error>().is_some_and(|error| passing.contains(&error.state))
