@@ -2,9 +2,10 @@
 
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lg_client::Client;
+use lg_types::SqlState;
 
 use crate::cluster::Cluster;
 
@@ -26,7 +27,9 @@ pub async fn load(cluster: &Cluster, rows: u64) -> Result<()> {
                 let end = end.min(first + ROWS_A_COPY);
                 let pieces = (first..end).step_by(ROWS_A_PIECE as usize);
                 let pieces = pieces.map(|first| Ok(piece(first..end.min(first + ROWS_A_PIECE), rows)));
-                client.copy_in("COPY lab_freight FROM STDIN", pieces).await?;
+                while let Err(error) = client.copy_in("COPY lab_freight FROM STDIN", pieces.clone()).await {
+                    ensure!(error.state == SqlState::SERIALIZATION_FAILURE, error);
+                }
             }
             anyhow::Ok(())
         })

@@ -11,7 +11,7 @@ use anyhow::Result;
 use lg_client::Client;
 use lg_types::SqlState;
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::Cluster;
@@ -26,7 +26,8 @@ const TERM: Duration = Duration::from_secs(3);
 
 pub struct Holders {
     logs: Vec<Arc<Mutex<Log>>>,
-    _running: JoinSet<()>,
+    /// Their thread ends when this is dropped.
+    _alive: mpsc::Sender<()>,
 }
 
 struct Log {
@@ -38,12 +39,26 @@ struct Log {
 
 impl Holders {
     /// They connect to every node but the last, which scenarios are free to harm.
+    /// They get a thread of their own, so that the scenario's other clients do not delay them.
     pub async fn start(cluster: &Cluster) -> Result<Holders> {
+        let (cluster, (started, holders)) = (cluster.clone(), oneshot::channel());
+        let runtime = crate::runtime()?;
+        std::thread::spawn(move || {
+            runtime.block_on(async {
+                let (alive, mut dropped) = mpsc::channel(1);
+                let _ = started.send(Holders::start_here(&cluster, alive).await);
+                dropped.recv().await;
+            })
+        });
+        holders.await?
+    }
+
+    async fn start_here(cluster: &Cluster, alive: mpsc::Sender<()>) -> Result<Holders> {
         let mut admin = cluster.connect(1).await?;
         for table in 0..TABLES {
             admin.run(&format!("CREATE TABLE lab_leases_{table} (id bigint PRIMARY KEY)")).await?;
         }
-        let (mut logs, mut running) = (Vec::new(), JoinSet::new());
+        let mut logs = Vec::new();
         for holder in 0..HOLDERS {
             let mut client = cluster.connect(holder as u16 % (cluster.nodes - 1) + 1).await?;
             let (table, first) = (holder * TABLES / HOLDERS, holder * LEASES_EACH);
@@ -52,11 +67,11 @@ impl Holders {
             client.run(&acquire).await?;
             let start = Instant::now() + PERIOD.mul_f64(fastrand::f64());
             let log = Arc::new(Mutex::new(Log { start, renewals: Vec::new(), leases_lost: 0 }));
-            running.spawn(renew(client, acquire, log.clone()));
+            tokio::spawn(renew(client, acquire, log.clone()));
             logs.push(log);
         }
         sleep(PERIOD).await;
-        Ok(Holders { logs, _running: running })
+        Ok(Holders { logs, _alive: alive })
     }
 
     /// The renewals that fell due in `window`. It waits up to a lease's term for their answers.
@@ -78,9 +93,14 @@ impl Holders {
 
     /// Reports the renewals since `start`, and whether they kept the promise. Returns their p99.
     pub async fn judge(&self, phase: &str, start: Instant, report: &mut Report) -> f64 {
-        let renewals = self.renewals(start..Instant::now()).await;
+        let (end, second) = (Instant::now(), Duration::from_secs(1));
+        let (renewals, mut by_second) = (self.renewals(start..end).await, Vec::new());
+        for from in (0..(end - start).as_secs() as u32).map(|past| start + past * second) {
+            by_second.push(self.renewals(from..from + second).await.quantile_ms(0.99).round());
+        }
         let p99 = renewals.quantile_ms(0.99);
         report.latencies(&format!("{phase}_renewal"), &renewals);
+        report.figure(format!("{phase}_renewal_p99_ms_by_second"), by_second);
         report.promise(format!("{phase}: renewal p99 is under 200 ms"), p99 < RENEWAL_LIMIT_MS);
         p99
     }

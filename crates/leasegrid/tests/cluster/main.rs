@@ -9,9 +9,11 @@ mod lifecycle;
 mod load;
 mod main_job;
 mod operations;
+mod protocol;
 mod queries;
+#[cfg(target_os = "linux")]
+mod sockets;
 mod sql_files;
 mod storage;
-mod tpch;
-mod protocol;
 mod stories;
+mod tpch;
