@@ -128,6 +128,11 @@ fn pipelines_portals_and_copy_follow_the_protocol() {
     assert_eq!(client.ask(&extended), "G [COPY 2] ZI");
     assert_eq!(client.ask(&[query("SELECT id FROM t")]), "1 2 3 40 [SELECT 4] ZI");
 
+    assert_eq!(
+        client.ask(&[query("SELECT 'one '\n'string' FROM ONLY t LIMIT 1")]),
+        "one string [SELECT 1] ZI"
+    );
+
     // A result far larger than any buffer waits for its reader, and is cancelled through another node.
     client.socket.write_all(&query("SELECT n FROM generate_series(1, 100000000000) n")).unwrap();
     assert_eq!([client.next().unwrap().0, client.next().unwrap().0], *b"TD");
@@ -250,4 +255,29 @@ async fn lease_arguments_may_be_parameters_typed_or_not() {
     let batch = "SELECT lease_acquire('events', id) FROM unnest($1::bigint[]) AS id";
     let tokens = other.query(batch, &[&vec![42_i64, 7]]).await.unwrap();
     assert!(tokens.len() == 2 && tokens[0].get::<_, i64>(0) > token);
+}
+
+#[test]
+fn parallel_loads_of_an_empty_table_all_succeed() {
+    const ROWS: usize = 120_000;
+    let cluster = Cluster::start();
+    let mut client = Raw::log_in(&cluster, 1);
+    client.ask(&[query("CREATE TABLE t (id int PRIMARY KEY)")]);
+    let mut loaders = [1, 2, 3].map(|node| Raw::log_in(&cluster, node));
+    // Each has its plan before any has sent a row.
+    for loader in &mut loaders {
+        loader.socket.write_all(&query("COPY t FROM STDIN")).unwrap();
+        assert_eq!(loader.next().unwrap().0, b'G');
+    }
+    std::thread::scope(|scope| {
+        for (part, loader) in loaders.iter_mut().enumerate() {
+            let rows = String::from_iter((part * ROWS..(part + 1) * ROWS).map(|id| format!("{id}\n")));
+            let messages = [message(b'd', &[rows.as_bytes()]), message(b'c', &[])];
+            scope.spawn(move || assert_eq!(loader.ask(&messages), format!("[COPY {ROWS}] ZI")));
+        }
+    });
+    assert_eq!(
+        client.ask(&[query("SELECT count(DISTINCT id) FROM t")]),
+        format!("{} [SELECT 1] ZI", 3 * ROWS)
+    );
 }

@@ -121,6 +121,11 @@ c> SELECT count(DISTINCT lease_acquire('shipments', id, ttl => '1 min')) FROM ge
 c> SELECT lease_renew(), lease_release()
 10000|10000
 
+c> SELECT token > 0 FROM lease_acquire('shipments', 5, ttl => '1 min') AS token
+t
+c> SELECT * FROM lease_release()
+1
+
 # An older snapshot must not hide a write from a lease's holder.
 a> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT status FROM shipments WHERE id = 150
 ranged

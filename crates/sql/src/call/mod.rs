@@ -222,6 +222,10 @@ pub fn bind(
     if let Some(constant) = constant(name).filter(|_| args.is_empty()) {
         return Ok(Some(constant));
     }
+    if name.starts_with("pg_advisory_") || name.starts_with("pg_try_advisory_") {
+        return Err(Error::unsupported("an advisory lock")
+            .with_detail("lease_acquire() takes a lease on any key of a table."));
+    }
     let mut overloads = FUNCTIONS.iter().enumerate().filter(|(_, function)| function.name == name).peekable();
     if overloads.peek().is_none() {
         return Ok(None);

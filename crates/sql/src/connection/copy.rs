@@ -1,12 +1,13 @@
 //! `COPY` to and from the client. Rows that come in are inserted like any others, or else fill new storage.
 
 use lg_copy::{Direction, Format, Options};
-use lg_types::{Result, error};
+use lg_types::{Result, SqlState, error};
 use lg_wire::{Frame, Message, framed};
 
 use super::{Connection, patiently, watch};
 use crate::activity::{Watch, cancelled};
-use crate::run::{Arguments, Count, Output};
+use crate::plan::{Columns, Insert};
+use crate::run::{Arguments, Count, Output, Values};
 use crate::statement::Bound;
 use crate::syntax::CopyOption;
 
@@ -29,6 +30,7 @@ impl Connection {
         options: &[CopyOption],
     ) -> Result<Output> {
         self.session.transaction.check_not_failed()?;
+        self.session.progress = Default::default();
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         self.session.begin_write("COPY FROM").await?;
@@ -59,19 +61,54 @@ impl Connection {
                 is_load = Some(writing.map(|writing| insert.writing = writing).is_some());
             }
             if is_load.is_some() && (given.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
-                (count, given_bytes) = (count + given.len() as u64, 0);
-                watch!(self)
-                    .over(self.session.insert_given(&insert, std::mem::take(&mut given), &arguments))
-                    .await?;
+                let batch = std::mem::take(&mut given);
+                count += self.insert_batch(&mut insert, &columns, batch, count == 0, &arguments).await?;
+                given_bytes = 0;
             }
         }
         reader.finish(&mut given)?;
-        count += given.len() as u64;
-        watch!(self).over(self.session.insert_given(&insert, given, &arguments)).await?;
+        count += self.insert_batch(&mut insert, &columns, given, count == 0, &arguments).await?;
         if is_load == Some(true) {
             watch!(self).over(self.session.finish_load(&insert.writing.stored.table)).await?;
         }
         Ok(Output::rows("COPY", Count::Affected(count), Vec::new()))
+    }
+
+    /// Until the `first` batch has its leases the table may change, as another load of it does. That batch is
+    /// then planned again, unless its columns now mean something else.
+    async fn insert_batch(
+        &mut self,
+        insert: &mut Insert,
+        columns: &Columns,
+        rows: Vec<Values>,
+        first: bool,
+        arguments: &Arguments,
+    ) -> Result<u64> {
+        let count = rows.len() as u64;
+        if !first {
+            return watch!(self)
+                .over(self.session.insert_given(insert, rows, arguments))
+                .await
+                .map(|()| count);
+        }
+        loop {
+            let stale = match watch!(self)
+                .over(self.session.insert_given(insert, rows.clone(), arguments))
+                .await
+            {
+                Err(error) if error.state == SqlState::STALE_PLAN && !self.session.progress.wrote => error,
+                result => return result.map(|()| count),
+            };
+            watch!(self).over(self.session.node.store.refresh()).await?;
+            let (old, names) =
+                (&insert.writing.stored.table, Vec::from_iter(columns.iter().map(|(name, _)| name.clone())));
+            let (new, new_columns) =
+                self.session.planner(&self.session.catalog(), &[]).copy_from(&old.name, &names)?;
+            if new_columns != *columns || new.writing.stored.table == *old {
+                return Err(stale);
+            }
+            *insert = new;
+        }
     }
 
     async fn next_copy_data(&mut self) -> Result<Option<Frame>> {

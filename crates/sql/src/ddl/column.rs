@@ -10,7 +10,7 @@ use sqlparser::ast;
 use super::constraint::Declared;
 use super::{Editor, check_name, free_name};
 use crate::plan::Names;
-use crate::syntax::{SequenceOption, expression_text, name_parts, refuse};
+use crate::syntax::{SequenceOption, expression_text, name_parts};
 
 /// PostgreSQL's limit. Dropped columns count.
 const MAX_COLUMNS: usize = 1600;
@@ -74,20 +74,6 @@ fn serial(ty: &ast::DataType) -> Option<Type> {
         "bigserial" | "serial8" => Some(Type::Int8),
         _ => None,
     }
-}
-
-fn sequence_option(option: &ast::SequenceOptions) -> Result<Option<SequenceOption>> {
-    let number = |expr: &ast::Expr| {
-        expr.to_string().parse().map_err(|_| error!(SYNTAX_ERROR, "{expr} is not an integer"))
-    };
-    Ok(Some(match option {
-        ast::SequenceOptions::IncrementBy(step, _) => SequenceOption::Increment(number(step)?),
-        ast::SequenceOptions::MinValue(min) => SequenceOption::Min(min.as_ref().map(number).transpose()?),
-        ast::SequenceOptions::MaxValue(max) => SequenceOption::Max(max.as_ref().map(number).transpose()?),
-        ast::SequenceOptions::StartWith(start, _) => SequenceOption::Start(number(start)?),
-        ast::SequenceOptions::Cache(count) => SequenceOption::Cache(number(count)?),
-        ast::SequenceOptions::Cycle(never) => return refuse([(!never, "CYCLE")]).map(|()| None),
-    }))
 }
 
 impl Editor<'_> {
@@ -181,13 +167,15 @@ impl Editor<'_> {
         when: ast::GeneratedAs,
         options: &[ast::SequenceOptions],
     ) -> Result<()> {
-        let options = options
-            .iter()
-            .filter_map(|option| sequence_option(option).transpose())
-            .collect::<Result<Vec<_>>>()?;
+        let options = match options {
+            [ast::SequenceOptions::StartWith(number, _)] => {
+                number.to_string().parse().ok().and_then(|at: usize| self.identities.get(at))
+            }
+            _ => None,
+        };
         table.columns[position].identity =
             Some(if when == ast::GeneratedAs::Always { Identity::Always } else { Identity::ByDefault });
-        self.number_from_sequence(table, position, &options)
+        self.number_from_sequence(table, position, options.map_or(&[], Vec::as_slice))
     }
 
     fn number_from_sequence(
@@ -197,7 +185,12 @@ impl Editor<'_> {
         options: &[SequenceOption],
     ) -> Result<()> {
         let column = &mut table.columns[position];
-        let name = free_name(&[&table.name, &column.name], "seq", |name| self.catalog.has_relation(name));
+        let given = options.iter().find_map(|option| {
+            if let SequenceOption::Name(name) = option { Some(name.clone()) } else { None }
+        });
+        let name = given.unwrap_or_else(|| {
+            free_name(&[&table.name, &column.name], "seq", |name| self.catalog.has_relation(name))
+        });
         let options = [&[SequenceOption::Type(column.ty.clone())], options].concat();
         (column.not_null, column.default) = (true, Some(next_value_of(&name)));
         self.create_sequence(&name, &options, Some((table, position)))

@@ -31,7 +31,7 @@ use crate::run::Output;
 use crate::server::Node;
 use crate::session::Session;
 use crate::store;
-use crate::syntax::Admin;
+use crate::syntax::{Admin, SequenceOption};
 
 /// How long a commit waits for the other nodes to reload the catalog. One that is late finds out by itself.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -85,12 +85,18 @@ pub fn serve(node: &Arc<Node>) {
 struct Editor<'a> {
     session: &'a mut Session,
     catalog: Catalog,
+    /// As in [`crate::syntax::Command::Define`].
+    identities: &'a [Vec<SequenceOption>],
 }
 
 impl Session {
-    pub async fn define(&mut self, statement: &ast::Statement) -> Result<Output> {
+    pub async fn define(
+        &mut self,
+        statement: &ast::Statement,
+        identities: &[Vec<SequenceOption>],
+    ) -> Result<Output> {
         use ast::Statement as S;
-        let mut editor = self.edit().await?;
+        let mut editor = Editor { identities, ..self.edit().await? };
         let output = match statement {
             S::CreateTable(create) => editor.create_table(create).await?,
             S::CreateIndex(create) => {
@@ -160,7 +166,7 @@ impl Session {
             }
             self.transaction.draft = Some(Draft { current: base.clone(), base, created: Vec::new() });
         }
-        Ok(Editor { catalog: Catalog::clone(&self.catalog()), session: self })
+        Ok(Editor { catalog: Catalog::clone(&self.catalog()), session: self, identities: &[] })
     }
 
     pub async fn commit_draft(&mut self, draft: Draft) -> Result<()> {

@@ -68,6 +68,12 @@ impl Editor<'_> {
                 SequenceOption::Start(value) => start = Some(*value),
                 SequenceOption::Restart(value) => restart = Some(*value),
                 SequenceOption::Cache(count) => sequence.cache = *count,
+                SequenceOption::Name(name) if new && sequence.owned_by.is_some() => {
+                    self.name_is_free(name, false)?;
+                }
+                SequenceOption::Name(_) => {
+                    return Err(error!(SYNTAX_ERROR, "SEQUENCE NAME belongs to an identity column"));
+                }
                 SequenceOption::OwnedBy(None) => sequence.owned_by = None,
                 SequenceOption::OwnedBy(Some((table, column))) => {
                     self.check_owner(table)?;

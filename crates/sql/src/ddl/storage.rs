@@ -1,10 +1,11 @@
 //! The stored side of a change to a table: making storage, retiring it, and passing over its rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lg_catalog::{Index, Table};
-use lg_txn::{Locking, Reading};
-use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
+use lg_txn::{Locking, Reading, Wait};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId};
 use lg_value::{Expr, Layout};
 
 use super::Editor;
@@ -45,17 +46,28 @@ impl Session {
     }
 
     /// Moves an empty table to new storage, as `TRUNCATE` would, for a load that then calls
-    /// [`Session::finish_load`]. Returns how to write that storage, or `None` if the table has rows.
+    /// [`Session::finish_load`]. Returns how to write that storage, or `None` if the table has rows
+    /// or other writers.
     pub async fn begin_load(&mut self, planned: &Table) -> Result<Option<Writing>> {
-        if !self.may_fill() || planned.require_lease || !self.is_empty(planned).await? {
+        let empty = match self.is_empty(planned).await {
+            Err(replaced) if replaced.state == SqlState::STALE_PLAN => false,
+            empty => empty?,
+        };
+        if !self.may_fill() || planned.require_lease || !empty {
             return Ok(None);
         }
         let mut editor = self.edit().await?;
         if editor.catalog.tables.get(&planned.name).is_none_or(|table| **table != *planned) {
-            return Err(error!(SERIALIZATION_FAILURE, "table \"{}\" changed during COPY", planned.name));
+            return Ok(None);
         }
-        editor.lease_whole(planned.id).await?;
-        if !editor.session.is_empty(planned).await? {
+        // Queueing behind another COPY would deadlock with its next batch.
+        let locking = Locking { wait: Wait::For(Duration::ZERO), ..Locking::without_rows(Mode::Exclusive) };
+        let alone =
+            match editor.session.txn.lock(lg_txn::Table::system(planned.id), everything(), locking).await {
+                Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => false,
+                leased => leased.map(|_| true)?,
+            };
+        if !alone || !editor.session.is_empty(planned).await? {
             return Ok(None);
         }
         let old = editor.lease_table(&planned.name).await?;
@@ -65,7 +77,8 @@ impl Session {
     }
 
     pub async fn finish_load(&mut self, table: &Table) -> Result<()> {
-        let mut editor = Editor { catalog: lg_catalog::Catalog::clone(&self.catalog()), session: self };
+        let mut editor =
+            Editor { catalog: lg_catalog::Catalog::clone(&self.catalog()), session: self, identities: &[] };
         editor.finish_fills().await?;
         editor.put_table(table);
         editor.publish();

@@ -1,7 +1,7 @@
 //! What names mean in the expressions that a session evaluates itself.
 
 use lg_bind::{Argument, Scope, bind, identifier};
-use lg_catalog::{Catalog, Identity, Table};
+use lg_catalog::{Catalog, Identity, SCHEMA, Table};
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Constraint, Expr, Type, Value};
@@ -45,7 +45,9 @@ impl Scope for Names<'_> {
             return Ok(Expr::column(offset + position, self.lifted[position].1.clone()));
         }
         for (alias, table) in &self.tables {
-            if qualifier.last().is_none_or(|qualifier| qualifier == alias) {
+            if matches!(qualifier, [] | [_]) && qualifier.iter().all(|own| own == alias)
+                || qualifier == [SCHEMA, alias]
+            {
                 let position = table.position(name)?;
                 return Ok(Expr::column(offset + position, table.columns[position].ty.clone()));
             }

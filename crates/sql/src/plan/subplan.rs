@@ -68,6 +68,34 @@ impl Finder {
     }
 }
 
+/// `FROM lease_acquire(..)` is `FROM (SELECT lease_acquire(..))`.
+fn call_as_subquery(factor: &ast::TableFactor) -> Result<Option<ast::TableFactor>> {
+    let ast::TableFactor::Table { name, args: Some(args), alias, with_ordinality: false, .. } = factor else {
+        return Ok(None);
+    };
+    let Ok(mut call) = syntax::expression(&format!("{name}()")) else { return Ok(None) };
+    if !call::names_action(&call) {
+        return Ok(None);
+    }
+    if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = &mut call {
+        list.args.clone_from(&args.args);
+    }
+    let name = alias
+        .as_ref()
+        .map_or_else(|| ast::Ident::new(lg_bind::column_name(&call)), |alias| alias.name.clone());
+    let alias = alias.clone().or(Some(ast::TableAlias {
+        explicit: true,
+        name: name.clone(),
+        columns: Vec::new(),
+        at: None,
+    }));
+    let mut subquery = Box::new(blank_query(None)?);
+    if let Some(select) = select_of(&mut subquery) {
+        select.projection.push(ast::SelectItem::ExprWithAlias { expr: call, alias: name });
+    }
+    Ok(Some(ast::TableFactor::Derived { lateral: false, subquery, alias, sample: None }))
+}
+
 fn flow<T>(result: Result<T>) -> ControlFlow<lg_types::Error, T> {
     result.map_or_else(ControlFlow::Break, Continue)
 }
@@ -99,6 +127,9 @@ impl ast::VisitorMut for Finder {
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> ControlFlow<Self::Break> {
+        if let Some(subquery) = flow(call_as_subquery(factor))? {
+            *factor = subquery;
+        }
         if let ast::TableFactor::Derived { lateral: false, subquery, .. } = factor {
             self.table(subquery)
         } else {

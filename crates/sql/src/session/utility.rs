@@ -71,7 +71,7 @@ impl Session {
                     .await?;
                 tag
             }
-            Command::Define(statement) => return self.define(statement).await,
+            Command::Define(statement, identities) => return self.define(statement, identities).await,
             Command::Admin(admin) => self.administer(admin).await?,
             _ => return Err(Error::internal("this command belongs to the connection")),
         };

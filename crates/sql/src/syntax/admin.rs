@@ -49,6 +49,8 @@ pub enum SequenceOption {
     Start(i64),
     Restart(Option<i64>),
     Cache(i64),
+    /// Of an identity column's sequence.
+    Name(String),
     OwnedBy(Option<(String, String)>),
 }
 
@@ -158,8 +160,8 @@ fn granted_on(words: &mut Words, names: &[String]) -> Result<GrantOn> {
     })
 }
 
-fn sequence_options(words: &mut Words) -> Result<Vec<SequenceOption>> {
-    const OPTIONS: [&str; 14] = [
+pub(super) fn sequence_options(words: &mut Words) -> Result<Vec<SequenceOption>> {
+    const OPTIONS: [&str; 15] = [
         "as",
         "increment by",
         "increment",
@@ -174,6 +176,7 @@ fn sequence_options(words: &mut Words) -> Result<Vec<SequenceOption>> {
         "cache",
         "owned by",
         "no cycle",
+        "sequence name",
     ];
     let mut options = Vec::new();
     while !words.at_end() {
@@ -188,6 +191,7 @@ fn sequence_options(words: &mut Words) -> Result<Vec<SequenceOption>> {
                 "start with" | "start" => SequenceOption::Start(words.integer()?),
                 "restart" if words.at_end() => SequenceOption::Restart(None),
                 "restart with" | "restart" => SequenceOption::Restart(Some(words.integer()?)),
+                "sequence name" => SequenceOption::Name(words.relation()?),
                 "cache" => SequenceOption::Cache(words.integer()?),
                 "owned by" if words.eat("none") => SequenceOption::OwnedBy(None),
                 "owned by" => {

@@ -78,7 +78,8 @@ pub enum Command {
         mode: lg_types::Mode,
         nowait: bool,
     },
-    Define(Box<ast::Statement>),
+    /// With the options of its identity columns. Each column's `START WITH` is a position among these.
+    Define(Box<ast::Statement>, Vec<Vec<SequenceOption>>),
     Admin(Admin),
     /// Cannot change any result, so it only answers with this tag.
     Hint {
@@ -173,7 +174,9 @@ fn stored_text<T: ast::VisitMut + ToString + PartialEq>(
     if has_parameter {
         return Err(error!(UNDEFINED_PARAMETER, "a definition cannot have parameters"));
     }
+    // As PostgreSQL prints it, and as a serial column's default has it.
     let text = node.to_string();
+    let text = text.strip_suffix("'::REGCLASS)").map_or(text.clone(), |call| format!("{call}'::regclass)"));
     if parse(&text).is_ok_and(|parsed| parsed == node) {
         Ok(text)
     } else {

@@ -54,7 +54,9 @@ pub fn command(words: &mut Words) -> Result<Command> {
         return Ok(Command::Admin(admin));
     }
     if DEFINITIONS.iter().any(|phrase| words.sees(phrase)) {
-        return Ok(Command::Define(Box::new(words.statement()?)));
+        let identities =
+            words.identities().map(|mut list| admin::sequence_options(&mut list)).collect::<Result<_>>()?;
+        return Ok(Command::Define(Box::new(words.statement()?), identities));
     }
     if let Some(control) = transaction_control(words)? {
         return Ok(Command::Transaction(control));

@@ -5,7 +5,7 @@ use lg_value::Type;
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 
 use super::{Data, relation_name};
 
@@ -17,6 +17,8 @@ pub struct Words<'a> {
     text: &'a str,
     parser: Parser<'static>,
     overriding_identity: bool,
+    /// See [`set_aside_identity_options`].
+    identities: Vec<Vec<TokenWithSpan>>,
 }
 
 fn syntax_error(error: impl Into<ParserError>) -> Error {
@@ -46,12 +48,60 @@ fn blank(tokens: &mut [TokenWithSpan], phrase: &[&str], keep: usize) -> bool {
             if words.len() == phrase.len() {
                 found = true;
                 for (token, _) in words.into_iter().skip(keep) {
-                    token.token = Token::Whitespace(sqlparser::tokenizer::Whitespace::Space);
+                    token.token = Token::Whitespace(Whitespace::Space);
                 }
             }
         }
     }
     found
+}
+
+/// Strings on consecutive lines are one. The parser would take the second for an alias.
+fn join_strings(tokens: &mut [TokenWithSpan]) {
+    let mut open: Option<&mut TokenWithSpan> = None;
+    for token in tokens.iter_mut().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
+        if let Some(first) = open.as_mut().filter(|first| first.span.end.line < token.span.start.line)
+            && let (Token::SingleQuotedString(text), Token::SingleQuotedString(more)) =
+                (&mut first.token, &token.token)
+        {
+            text.push_str(more);
+            (first.span.end, token.token) = (token.span.end, Token::Whitespace(Whitespace::Space));
+        } else {
+            open = Some(token);
+        }
+    }
+}
+
+/// The parser takes an identity's options only in one order, and not all that `pg_dump` writes. So each list
+/// is set aside, and `(START WITH n)` in its place says that it was the nth.
+fn set_aside_identity_options(tokens: &mut Vec<TokenWithSpan>) -> Vec<Vec<TokenWithSpan>> {
+    let mut lists = Vec::new();
+    if tokens.first().is_some_and(|verb| is_word(&verb.token, "create") || is_word(&verb.token, "alter")) {
+        if tokens.iter().any(|token| is_word(&token.token, "identity")) {
+            tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+        }
+        let starts = |[first, second, open]: &[TokenWithSpan; 3]| {
+            is_word(&first.token, "as") && is_word(&second.token, "identity") && open.token == Token::LParen
+        };
+        let mut at = 0;
+        while let Some(start) = tokens[at..].array_windows().position(starts)
+            && let Some(length) =
+                tokens[at + start + 3..].iter().position(|token| token.token == Token::RParen)
+        {
+            at += start + 3;
+            let mark = [
+                Token::make_keyword("START"),
+                Token::make_keyword("WITH"),
+                Token::Number(lists.len().to_string(), false),
+            ];
+            lists.push(tokens.splice(at..at + length, mark.map(TokenWithSpan::wrap)).collect());
+        }
+    }
+    lists
+}
+
+fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+    Parser::new(&PostgreSqlDialect {}).with_recursion_limit(NO_LIMIT).with_tokens_with_locations(tokens)
 }
 
 impl<'a> Words<'a> {
@@ -61,9 +111,23 @@ impl<'a> Words<'a> {
         // Leases have two modes, so the weaker row locks take the next stronger one.
         blank(&mut tokens, &["for", "no", "key"], 1);
         blank(&mut tokens, &["for", "key"], 1);
+        // No table has children.
+        blank(&mut tokens, &["from", "only"], 1);
+        blank(&mut tokens, &["update", "only"], 1);
+        join_strings(&mut tokens);
         let overriding_identity = blank(&mut tokens, &["overriding", "system", "value"], 0);
-        let parser = Parser::new(dialect).with_recursion_limit(NO_LIMIT).with_tokens_with_locations(tokens);
-        Ok(Words { text, parser, overriding_identity })
+        let identities = set_aside_identity_options(&mut tokens);
+        Ok(Words { text, parser: parser(tokens), overriding_identity, identities })
+    }
+
+    /// The option lists that were set aside.
+    pub fn identities(&mut self) -> impl Iterator<Item = Words<'a>> {
+        self.identities.drain(..).map(|tokens| Words {
+            text: "",
+            parser: parser(tokens),
+            overriding_identity: false,
+            identities: Vec::new(),
+        })
     }
 
     /// Whether these space-separated keywords come next.
