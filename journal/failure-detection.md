@@ -28,6 +28,15 @@ The first cold start of 1,000 nodes took 4.4 s but went through four leaders, an
 joiner dialled each new leader, and so did `status`; our reading is that the TLS handshakes kept the leader's one thread
 from its heartbeats. Joiners now go through their seeds, and `status` spaces its dials out.
 
+## What 200 overloaded processes found
+
+With 200 nodes splitting tablets on a machine at a load average of 70 to 125, leadership changed 27 times in 45 s,
+though only one node was declared down. Our first guess was that slow fsyncs held up the answers to heartbeats. A
+simulated test with 600 ms syncs did not reproduce it, and openraft's source shows that heartbeats do not wait for the
+disk. The next suspect was our cure for the deaf leader: openraft's setting silences a leader for a fixed period once a
+majority's answers are 200 ms late. A leader now falls silent only while it hears nobody at all, and resumes at the
+next word from any neighbour.
+
 ## Partial partitions
 
 We looked for a voting rule that always picks the right side of a partial partition, and found none. If nodes 1 and 2

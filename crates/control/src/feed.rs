@@ -13,7 +13,7 @@ use lg_types::cluster::ClusterMap;
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::delta::Delta;
 use crate::protocol::{Fetch, Reign, Spread, Update};
@@ -32,6 +32,8 @@ pub struct Feed {
     reign: watch::Sender<Option<Reign>>,
     /// Raised when the map seems stale and no neighbour says so.
     pub doubts: Notify,
+    /// When a neighbour or a voter last answered. `None` until the first neighbour has.
+    heard: Mutex<Option<Instant>>,
     history: Mutex<History>,
     /// The peers being fetched from. There may be several, so that a paused one holds nothing up.
     fetching: Mutex<Vec<NodeId>>,
@@ -53,6 +55,7 @@ impl Feed {
             map: watch::Sender::default(),
             reign: watch::Sender::default(),
             doubts: Notify::new(),
+            heard: Mutex::default(),
             history: Mutex::default(),
             fetching: Mutex::default(),
             encoded: tokio::sync::Mutex::default(),
@@ -99,6 +102,19 @@ impl Feed {
 
     pub fn learn(&self, reign: Reign) {
         self.reign.send_if_modified(|known| *known < Some(reign) && known.replace(reign) != Some(reign));
+    }
+
+    pub fn hear_neighbour(&self) {
+        *self.heard.lock() = Some(Instant::now());
+    }
+
+    pub fn hear_voter(&self) {
+        self.heard.lock().iter_mut().for_each(|heard| *heard = Instant::now());
+    }
+
+    /// Zero for a node that has no neighbours yet, since nothing would show that it hears again.
+    pub fn silence(&self) -> Duration {
+        self.heard.lock().map_or(Duration::ZERO, |heard| heard.elapsed())
     }
 
     /// Sends a committed delta to every live node. An empty one only announces the leader.

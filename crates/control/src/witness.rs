@@ -94,6 +94,7 @@ async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
             }
         };
         if let Ok(pong) = &result {
+            feed.hear_neighbour();
             pong.reign.into_iter().for_each(|reign| feed.learn(reign));
             feed.notice(member.node, pong.version);
         }

@@ -1,5 +1,6 @@
 //! How long keys are unwritable when their owner fails: the slowest update around each fault, on eight
-//! real nodes under a closed loop of one-statement updates. Takes the number of clients (default 32).
+//! real nodes under a closed loop of one-statement updates. //!
+//! `CLIENTS` defaults to 32. `SPLIT_KIB` defaults to 128; 1 gives each node dozens of tablets.
 
 #[path = "../tests/cluster/common.rs"]
 mod common;
@@ -24,8 +25,9 @@ struct Record {
 
 #[tokio::main(worker_threads = 2)]
 async fn main() {
-    let clients = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(32);
-    let cluster = Cluster::start_with(8, &["--", "--split-kib", "128"]);
+    let clients = std::env::var("CLIENTS").map_or(32, |clients| clients.parse().unwrap());
+    let split_kib = std::env::var("SPLIT_KIB").unwrap_or("128".into());
+    let cluster = Cluster::start_with(8, &["--", "--split-kib", &split_kib]);
     let loader = cluster.connect(GATEWAY).await;
     loader.batch_execute("CREATE TABLE t (id bigint PRIMARY KEY, n bigint, note text)").await.unwrap();
     for first in (0..ROWS).step_by(1000) {
@@ -65,10 +67,8 @@ async fn main() {
                 slowest.push(record.slowest_micros.load(Relaxed) / 1000);
             }
             slowest.sort();
-            println!(
-                "{name:<8} {:<7} slowest update, ms: {slowest:?}",
-                if leader { "leader" } else { "owner" }
-            );
+            let (role, tablets) = (if leader { "leader" } else { "owner" }, &cluster.status()["tablets"]);
+            println!("{name:<8} {role:<7} {tablets} tablets; slowest update, ms: {slowest:?}");
         }
     }
 }

@@ -6,6 +6,8 @@
 mod balance;
 mod court;
 mod health;
+#[cfg(test)]
+mod scale;
 mod term;
 mod voters;
 

@@ -133,7 +133,11 @@ impl Voter {
             if let Some(vote) = floor.vote.filter(|_| floor.vote > self.journal.read(|saved| saved.vote)) {
                 self.journal.save(vec![Record::Vote(vote)]).await;
             }
-            let network = network::Network { net: self.net.clone(), journal: self.journal.clone() };
+            let network = network::Network {
+                net: self.net.clone(),
+                journal: self.journal.clone(),
+                feed: self.feed.clone(),
+            };
             let raft =
                 Raft::new(self.host.node, config(), network, self.journal.clone(), self.machine.clone())
                     .await;
@@ -178,8 +182,7 @@ fn config() -> Arc<openraft::Config> {
         enable_leader_restore: Some(false),
         election_timeout_min: lease - 1,
         election_timeout_max: lease,
-        // A leader that can send but not hear must fall silent, or nobody would replace it.
-        quorum_loss_probe_interval: Some(2 * lease),
+
         // Floors make it safe for a follower's log to have shrunk.
         allow_log_reversion: Some(true),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(2000),

@@ -1,6 +1,7 @@
 //! Raft's messages, over the nodes' one connection, and the floor's checks on the way in.
 
 use std::sync::Arc;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,10 +21,13 @@ use tokio::time::{Instant, timeout};
 use super::journal::{Journal, SnapshotMeta};
 use super::recovery::{Account, Poll};
 use super::{LogId, Raft, Types, Vote, Voter};
+use crate::feed::Feed;
 use crate::protocol::{Reign, calls};
 
 /// A leader whose own disk has hung for this long falls silent, so that another is elected.
 const STALLED_DISK: Duration = Duration::from_millis(1000);
+/// So does one that has heard nothing for this long, as it may be able to send but not to receive.
+const DEAF: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -122,6 +126,7 @@ where
 pub struct Network {
     pub net: Net,
     pub journal: Journal,
+    pub feed: Arc<Feed>,
 }
 
 pub struct Peer {
@@ -149,7 +154,9 @@ impl Peer {
             return Err(unreachable(&"this node's disk has stalled"));
         }
         let reply = timeout(limit, self.network.net.call(self.node, lane, &request));
-        reply.await.map_err(|late| unreachable(&late))?.map_err(|error| unreachable(&error))
+        let reply = reply.await.map_err(|late| unreachable(&late))?.map_err(|error| unreachable(&error))?;
+        self.network.feed.hear_voter();
+        Ok(reply)
     }
 }
 
@@ -163,6 +170,9 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
+        if self.network.feed.silence() > DEAF {
+            return Err(Unreachable::new(&AnyError::error("this node hears nobody")).into());
+        }
         let lane = if request.entries.is_empty() { Lane::Lease } else { Lane::Commit };
         Ok(match self.call(lane, Append(request), CALL_TIMEOUT).await? {
             Appended::Matched(matched) => Ok(matched),

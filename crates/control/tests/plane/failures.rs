@@ -155,3 +155,14 @@ async fn a_node_that_was_cut_off_returns_even_if_all_that_it_watched_are_gone() 
     cluster.network.heal();
     cluster.settle().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_disks_everywhere_do_not_unseat_the_leader() {
+    let (cluster, _) = victim(1, true).await;
+    cluster.disks.values().for_each(|disk| disk.set_sync_time(ms(600)));
+    let leader = cluster.plane(7).leader();
+    for table in 100..200 {
+        cluster.plane(7).propose(Command::CreateTable { table: lg_types::TableId(table) }).await.unwrap();
+        assert_eq!(cluster.plane(7).leader(), leader);
+    }
+}

@@ -48,7 +48,7 @@ pub struct UpArgs {
 
 pub fn up(args: &UpArgs) -> Result<()> {
     if args.detach {
-        return LocalCluster::start(args).map(|(cluster, started)| cluster.greet(started.len()));
+        return LocalCluster::start(args).and_then(|(cluster, started)| cluster.greet(started.len()));
     }
     crate::block_on(async {
         // Listening first, so that an interrupt during the start also stops the nodes.
@@ -56,7 +56,7 @@ pub fn up(args: &UpArgs) -> Result<()> {
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let mut hang_up = signal(SignalKind::hangup())?;
         let (cluster, mut started) = LocalCluster::start(args)?;
-        cluster.greet(started.len());
+        cluster.greet(started.len())?;
         // Nodes that were already running belong to whoever started them.
         if started.len() < cluster.nodes().count() {
             return Ok(());
@@ -264,16 +264,13 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn greet(&self, started: usize) {
-        let Some(first) = self.nodes().next() else { return };
-        println!("The cluster takes writes: {} nodes, {started} of them just started.", self.nodes().count());
-        println!("  SQL:      psql \"$(leasegrid urls --dir {} | head -1)\"", self.dir.display());
-        let password = self.dir.join("secrets/password");
-        println!(
-            "  Console:  http://{} (the password is in {})",
-            loopback(first.http_port),
-            password.display()
-        );
+    fn greet(&self, started: usize) -> Result<()> {
+        let (nodes, dir) = (self.nodes().count(), self.dir.display());
+        let console = loopback(self.nodes().next().context("every node has been removed")?.http_port);
+        let mut out = std::io::stdout();
+        writeln!(out, "The cluster takes writes: {nodes} nodes, {started} of them just started.")?;
+        writeln!(out, "  SQL:      psql \"$(leasegrid urls --dir {dir} | head -1)\"")?;
+        Ok(writeln!(out, "  Console:  http://{console} (the password is in {dir}/secrets/password)")?)
     }
 }
 
