@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times TPC-H, or the main job's join, on Leasegrid and on other engines, and compares their answers.
 
-Usage: queries.py URLS tpch SCALE [ENGINE ...]    loads TPC-H into the cluster unless it is there
-       queries.py URLS main-job [ENGINE ...]      uses the tables that `leasegrid bench main-job` loaded
+Usage: queries.py URL tpch SCALE [ENGINE ...]    loads TPC-H into the cluster unless it is there
+       queries.py URL main-job [ENGINE ...]      uses the tables that `leasegrid bench main-job` loaded
 
 ENGINE is duckdb or spark. Needs psycopg, duckdb, tpchgen-cli and, for spark, pyspark. DuckDB reads its own
 database file, and Spark reads Parquet files. Engines take turns at each query, and the best run counts.
@@ -16,7 +16,6 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 
@@ -29,8 +28,6 @@ ROOT = Path(__file__).resolve().parents[2]
 TPCH = ROOT / "crates/leasegrid/tests/tpch"
 MEMORY = os.environ.get("MEMORY", "10g")
 RUNS = int(os.environ.get("RUNS", "3"))
-# Files for each unit of scale, so that each is about 100 MB.
-PARTS = {"lineitem": 8, "orders": 2, "partsupp": 1, "part": 0.3, "customer": 0.3}
 MAIN_JOB_TABLES = {
     "bench_shipments": "id, customer_id, manifest, version, balance_cents",
     "bench_events": "shipment_id, seq, parcel",
@@ -38,29 +35,22 @@ MAIN_JOB_TABLES = {
 }
 
 
-def load_tpch(urls: list[str], duck: duckdb.DuckDBPyConnection, scale: str, work: Path) -> list[str]:
+def load_tpch(url: str, duck: duckdb.DuckDBPyConnection, scale: str, work: Path) -> list[str]:
     schema = (TPCH / "schema.sql").read_text()
     tables = re.findall(r"CREATE TABLE (\w+)", schema)
-    with psycopg.connect(urls[0]) as ours:
+    with psycopg.connect(url) as ours:
         is_loaded = ours.execute("SELECT FROM pg_class WHERE relname = 'lineitem'").rowcount > 0
         if not is_loaded:
             ours.execute(schema)
     duck.execute(re.sub(r",\s*PRIMARY KEY \(.*?\)| PRIMARY KEY", "", schema))
 
-    def load(table: str, parts: int, part: int) -> None:
-        command = f"tpchgen-cli csv -s {scale} -T {table} --parts {parts} --part {part} -o {work}"
-        subprocess.run(command.split(), check=True, capture_output=True)
-        path = work / table / f"{table}.{part}.csv"
+    for table in tables:
+        subprocess.run(["tpchgen-cli", "csv", "-s", scale, "-T", table, "-o", work], check=True, capture_output=True)
+        path = work / f"{table}.csv"
         duck.cursor().execute(f"COPY {table} FROM '{path}' (HEADER)")
         if not is_loaded:
-            psql(urls[part % len(urls)], f"\\copy {table} FROM '{path}' (FORMAT csv, HEADER)")
+            psql(url, f"\\copy {table} FROM '{path}' (FORMAT csv, HEADER)")
         path.unlink()
-
-    counts = {table: math.ceil(float(scale) * PARTS.get(table, 0)) or 1 for table in tables}
-    with ThreadPoolExecutor(4) as pool:
-        loads = [pool.submit(load, table, n, part + 1) for table, n in counts.items() for part in range(n)]
-    for done in loads:
-        done.result()
     return tables
 
 
@@ -131,14 +121,13 @@ def compare(engines: dict[str, Engine], queries: list[str]) -> bool:
     return all_agree
 
 
-def main(urls: str, workload: str, *rest: str) -> int:
-    url = urls.split(",")[0]
+def main(url: str, workload: str, *rest: str) -> int:
     ours = psycopg.connect(url, autocommit=True)
     with tempfile.TemporaryDirectory() as directory:
         work = Path(directory)
         duck = duckdb.connect(work / "duck.db", config={"memory_limit": MEMORY + "b"})
         if workload == "tpch":
-            tables = load_tpch(urls.split(","), duck, rest[0], work)
+            tables = load_tpch(url, duck, rest[0], work)
             queries = (TPCH / "queries.sql").read_text().split(";\n")[:-1]
         else:
             tables = export_main_job(url, duck, work)

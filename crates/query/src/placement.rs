@@ -15,8 +15,8 @@ use crate::site::Roster;
 
 /// Without `leasegrid.workers`, a query gets no more than this.
 const DEFAULT_MAX_WORKERS: u64 = 64;
-/// A worker takes about as long to start and stop as to process this many rows.
-const ROWS_PER_WORKER: u64 = 50_000;
+/// Every pair of workers exchanges a message or more, so more workers must each have enough to do.
+const ROWS_PER_WORKER: u64 = 400_000;
 /// The gateway fetches and processes this much sooner than workers could start.
 const GATEWAY_BYTES: u64 = 1 << 20;
 

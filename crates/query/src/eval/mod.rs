@@ -7,6 +7,8 @@
 
 mod decimal;
 mod kernels;
+#[cfg(test)]
+mod tests;
 
 use std::cell::Cell;
 use std::sync::Arc;

@@ -12,6 +12,7 @@
 
 pub mod codec;
 pub mod compress;
+mod frame;
 pub mod sieve;
 pub mod split;
 
@@ -30,6 +31,7 @@ use lg_types::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, mpsc};
 
+use self::frame::{Frame, Kind};
 use self::split::Splitter;
 use crate::batch::{self, Batch, Batches};
 use crate::hash::Keys;
@@ -41,6 +43,9 @@ use crate::site::{Roster, Site, SiteId, lost};
 const QUEUED_MESSAGES: usize = 16;
 /// Rows that are not split by key travel in messages of this size.
 const MESSAGE_BYTES: usize = 128 << 10;
+/// Smaller frames for one node share a message, since each message wakes the transport's thread twice.
+const MIN_MESSAGE_BYTES: usize = 32 << 10;
+
 /// Opens one exchange's stream to one node.
 #[derive(Serialize, Deserialize)]
 pub struct Channel {
@@ -58,32 +63,6 @@ enum Piece {
     Compressed(Bytes),
     /// One source has sent all its rows.
     End,
-}
-
-#[derive(Clone, Copy)]
-enum Frame {
-    Plain,
-    Compressed,
-    End,
-}
-
-/// Every message ends with its consumer on the node, its rows and its kind. The end frame counts all rows.
-fn seal(mut body: Vec<u8>, consumer: usize, rows: u64, frame: Frame) -> Bytes {
-    body.extend((consumer as u32).to_le_bytes().into_iter().chain(rows.to_le_bytes()).chain([frame as u8]));
-    body.into()
-}
-
-fn unseal(message: &Bytes) -> Option<(Bytes, usize, u64, Frame)> {
-    let (frame, rest) = message.split_last()?;
-    let (rest, rows) = rest.split_last_chunk()?;
-    let (body, consumer) = rest.split_last_chunk()?;
-    let frame = *[Frame::Plain, Frame::Compressed, Frame::End].get(usize::from(*frame))?;
-    Some((
-        message.slice(..body.len()),
-        u32::from_le_bytes(*consumer) as usize,
-        u64::from_le_bytes(*rows),
-        frame,
-    ))
 }
 
 /// One exchange's consumers on one node.
@@ -136,23 +115,23 @@ impl Inbox {
 
     /// Passes one node's stream on to the consumers.
     pub async fn fill(&self, from: NodeId, mut stream: Receiver) -> Result<()> {
-        let mut received = 0;
+        let (mut received, broken) = (0, || lost(from, "its rows do not match their end frame"));
         loop {
             let message = stream.recv().await.map_err(|cause| lost(from, cause))?;
-            match message.as_ref().and_then(unseal) {
-                Some((_, _, sent, Frame::End)) if sent == received => break,
-                Some((body, consumer, rows, frame @ (Frame::Plain | Frame::Compressed)))
-                    if consumer < self.queues.len() =>
-                {
-                    received += rows;
-                    let piece = if let Frame::Plain = frame { Piece::Encoded } else { Piece::Compressed };
-                    self.deliver(consumer, piece(body)).await;
-                }
-                _ => return Err(lost(from, "its rows do not match their end frame")),
+            for Frame { kind, consumer, rows, body } in message.and_then(frame::split).ok_or_else(broken)? {
+                let piece = match kind {
+                    Kind::End if rows == received => {
+                        self.end_source().await;
+                        return Ok(());
+                    }
+                    Kind::Plain if consumer < self.queues.len() => Piece::Encoded(body),
+                    Kind::Compressed if consumer < self.queues.len() => Piece::Compressed(body),
+                    _ => return Err(broken()),
+                };
+                received += rows;
+                self.deliver(consumer, piece).await;
             }
         }
-        self.end_source().await;
-        Ok(())
     }
 }
 
@@ -254,21 +233,26 @@ impl Producer {
 
     async fn send(&self, to: usize, pieces: Vec<(usize, &Batch)>) -> Result<()> {
         let site = &self.worker.site;
-        let counters = &site.counters[self.number];
-        for (consumer, batch) in pieces {
+        let (counters, gauge) = (&site.counters[self.number], &site.engine.gauge);
+        let (mut message, mut rows, count) = (Vec::new(), 0, pieces.len());
+        for ((consumer, batch), sent) in pieces.into_iter().zip(1..) {
             counters.bytes.fetch_add(batch.bytes() as u64, Relaxed);
             let Some(link) = &self.outbox.links[to] else {
                 site.inboxes[&self.number].deliver(consumer, Piece::Local(batch.clone())).await;
                 continue;
             };
-            let (plain, gauge) = (codec::encode(batch, &self.schema)?, &site.engine.gauge);
+            let plain = codec::encode(batch, &self.schema)?;
             let packed = gauge.should_compress(Instant::now()).then(|| compress::compress(&plain)).flatten();
-            let (body, frame) = packed.map_or((plain, Frame::Plain), |packed| (packed, Frame::Compressed));
-            counters.wire_bytes.fetch_add(body.len() as u64, Relaxed);
-            let (stream, rows) = &mut *link.lock().await;
-            gauge.record(body.len(), stream.is_link_bound(), Instant::now());
-            *rows += batch.rows as u64;
-            self.check(to, stream.send(seal(body, consumer, batch.rows as u64, frame)).await)?;
+            let (body, kind) = packed.map_or((plain, Kind::Plain), |packed| (packed, Kind::Compressed));
+            frame::append(&mut message, kind, consumer, batch.rows as u64, body);
+            rows += batch.rows as u64;
+            if message.len() >= MIN_MESSAGE_BYTES || sent == count {
+                counters.wire_bytes.fetch_add(message.len() as u64, Relaxed);
+                let (stream, carried) = &mut *link.lock().await;
+                gauge.record(message.len(), stream.is_link_bound(), Instant::now());
+                *carried += std::mem::take(&mut rows);
+                self.check(to, stream.send(std::mem::take(&mut message).into()).await)?;
+            }
         }
         Ok(())
     }
@@ -281,7 +265,9 @@ impl Producer {
                 return Ok(());
             };
             let (stream, rows) = &mut *link.lock().await;
-            self.check(to, stream.send(seal(Vec::new(), 0, *rows, Frame::End)).await)
+            let mut message = Vec::new();
+            frame::append(&mut message, Kind::End, 0, *rows, Vec::new());
+            self.check(to, stream.send(message.into()).await)
         };
         if self.outbox.unfinished.fetch_sub(1, AcqRel) == 1 {
             try_join_all(self.outbox.destinations.clone().map(|to| end(to))).await?;

@@ -120,16 +120,20 @@ impl Worker {
     fn finish(&self, plan: &Plan, input: Batches) -> Batches {
         let (site, number, schema) =
             (self.site.clone(), plan.number, batch::schema(batch::types(&plan.output)));
-        let (mut input, mut turn) = (input.fuse(), Turn::new());
+        let (mut input, mut turn, mut resting) = (input.fuse(), Turn::new(), false);
         let poll = move |cx: &mut std::task::Context| {
             let (mut ready, mut rows, mut bytes) = (Vec::new(), 0, 0);
             while rows < BATCH_ROWS / 8 && bytes < BATCH_BYTES / 32 {
-                let next = if turn.is_over() {
+                let next = if ready.is_empty() && std::mem::take(&mut resting) {
                     cx.waker().wake_by_ref();
                     Poll::Pending
+                } else if resting {
+                    break;
                 } else {
                     input.poll_next_unpin(cx)?
                 };
+                // Resting only after a batch ensures progress, however many operators are stacked.
+                resting = next.is_ready() && turn.is_over();
                 match next {
                     Poll::Ready(Some(batch)) if batch.rows == 0 => {}
                     Poll::Ready(Some(batch)) => {

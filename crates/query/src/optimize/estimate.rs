@@ -197,7 +197,9 @@ impl Domain {
             let values = lg_columns::to_values(&column.ty, &sample.columns[0])?;
             let numbers = || values.iter().filter_map(ranges::as_integer);
             if let Some((min, max)) = numbers().min().zip(numbers().max()) {
-                self.distinct = self.distinct.min(max as f64 - min as f64 + 1.0);
+                // A few repeats among neighbouring rows say little of how many keys there are.
+                let most = if once > size * 0.9 { self.rows } else { self.distinct };
+                self.distinct = most.min(max as f64 - min as f64 + 1.0);
             }
         }
         Ok(())

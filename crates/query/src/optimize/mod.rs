@@ -58,7 +58,7 @@ pub fn arrange(root: Rooted, estimator: &mut Estimator, width: Width, names: &mu
 }
 
 /// Computes an expression whose arguments are constant. One that fails is left to fail if it is reached.
-fn fold(expr: &mut Expr, params: &[Value], eval: &Evaluator) {
+pub fn fold(expr: &mut Expr, params: &[Value], eval: &Evaluator) {
     let value = match expr.kind {
         Kind::Param(index) => params.get(index).cloned(),
         Kind::Const(_) | Kind::Column(_) => None,

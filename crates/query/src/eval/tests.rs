@@ -1,0 +1,79 @@
+//! Every kernel against the row-by-row definition, on the values where they are most likely to part.
+
+use lg_bind::Scope;
+use lg_value::typing::Typer;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+
+use super::*;
+
+const BIG: &str = "99999999999999999999999999999999999999";
+
+fn samples() -> Vec<(Type, Vec<&'static str>)> {
+    vec![
+        (Type::Int2, vec!["0", "-1", "7", "32767", "-32768"]),
+        (Type::Int4, vec!["0", "-1", "3", "2147483647", "-2147483648"]),
+        (Type::Int8, vec!["0", "-1", "7", "9223372036854775807", "-9223372036854775808"]),
+        (Type::Float4, vec!["0.1", "-0", "NaN"]),
+        (Type::Float8, vec!["0", "-0", "0.1", "1e308", "1e-308", "NaN", "-Infinity"]),
+        (Type::Numeric(Some((15, 2))), vec!["0", "-0.01", "7", "9999999999999.99"]),
+        (Type::Numeric(Some((38, 0))), vec!["0", "7", BIG]),
+        (Type::Numeric(None), vec!["7.000", "1e40"]),
+        (Type::Text, vec!["", "a", "é", "bé\na", "a ", "%"]),
+        (Type::Char(Some(3)), vec!["a", "ab "]),
+        (Type::Date, vec!["2026-02-28", "0044-03-15 BC", "infinity"]),
+        (Type::Bool, vec!["t", "f"]),
+    ]
+}
+
+const EXPRESSIONS: &str = "a + b; a - b; a * b; a / b; a % b; a * b * b; 1 - a; a * 0.5; a + NULL; a = b; a < b;
+    a >= b; a <> 7; 0.5 < a; a IN (0, 7); a NOT IN (0, NULL); a NOT IN ('a', 'é'); a IS NULL; a AND b; a OR NOT b;
+    coalesce(a, b); coalesce(a, 0); CASE WHEN a > b THEN a ELSE b END; CASE WHEN b <> 0 THEN a / b END;
+    CASE WHEN a > 0 THEN 1 WHEN a < 0 THEN 2.5 END; a::int4; a::int8; a::float8; a::text; a::numeric;
+    a::numeric(20,4); a::numeric(3,0); a::timestamp; a LIKE 'a'; a LIKE '%a'; a NOT LIKE '_'; a LIKE 'b_%';
+    a LIKE '\\%'; strpos(a, b); strpos(a, 'a'); extract(year FROM a); extract(day FROM a) + 1";
+
+struct Pair([Type; 2], Typer);
+
+impl Scope for Pair {
+    fn typer(&mut self) -> &mut Typer {
+        &mut self.1
+    }
+
+    fn column(&mut self, _: &[String], name: &str) -> Result<Expr> {
+        let position = usize::from(name == "b");
+        Ok(Expr::column(position, self.0[position].clone()))
+    }
+}
+
+#[test]
+fn kernels_agree_with_the_definitions() {
+    let eval = Evaluator { context: Context::default(), system: None };
+    let values = |(ty, texts): &(Type, Vec<&str>)| -> Vec<Value> {
+        texts.iter().map(|text| Value::parse(text, ty, &eval.context).unwrap()).chain([Value::Null]).collect()
+    };
+    let (samples, mut compared) = (samples(), 0);
+    for text in EXPRESSIONS.split(';') {
+        let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).unwrap().parse_expr().unwrap();
+        for (a, b) in samples.iter().flat_map(|a| samples.iter().map(move |b| (a, b))) {
+            let types = [a.0.clone(), b.0.clone()];
+            let Ok(mut expr) = lg_bind::bind(&mut Pair(types.clone(), Typer::default()), &parsed) else {
+                continue;
+            };
+            expr.rewrite(&mut |part| crate::optimize::fold(part, &[], &eval));
+            // One row at a time, or a row that a kernel declines would hide its answers for the others.
+            for row in
+                values(a).into_iter().flat_map(|x| values(b).into_iter().map(move |y| vec![x.clone(), y]))
+            {
+                let show = |value: Value| (value.is_null(), value.to_text(&expr.ty, &eval.context));
+                let batch = Batch::from_rows(&types, std::slice::from_ref(&row)).unwrap();
+                let projected = eval.project(std::slice::from_ref(&expr), &batch);
+                let found =
+                    projected.map(|batch| show(batch.to_rows([&expr.ty]).unwrap().remove(0).remove(0)));
+                assert_eq!(found, eval.value(&expr, &row).map(show), "{text} of {row:?} as {types:?}");
+                compared += 1;
+            }
+        }
+    }
+    assert!(compared > 50_000, "only {compared} cases were bound");
+}
