@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use lg_mux::{Lane, NetError, Receiver, Sender};
 use lg_types::cluster::{ClusterMap, NodeState};
-use lg_types::{NodeId, Result, error};
+use lg_types::{Error, NodeId, Result, error};
 use tokio::sync::Semaphore;
 
 use crate::batch::{Batch, Batches};
@@ -95,7 +95,7 @@ impl Run {
             orders.send(site::encode(&Order::Count)).await?;
         }
         unless_failed(&self.site.0, async {
-            Ok(drop(self.counted.acquire_many(self.orders.len() as u32).await))
+            self.counted.acquire_many(self.orders.len() as u32).await.map(drop).map_err(Error::internal)
         })
         .await
     }
@@ -118,7 +118,7 @@ async fn admit(
     let ask = |node: NodeId, assign: &Assign| {
         let (sender, mut reports) = engine.net.open(node, Lane::Exchange, assign);
         async move {
-            Ok::<_, lg_types::Error>(
+            Ok::<_, Error>(
                 matches!(report(node, &mut reports).await?, Report::Ready).then_some((node, sender, reports)),
             )
         }

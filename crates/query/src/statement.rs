@@ -29,6 +29,8 @@ const MAX_ATTEMPTS: u32 = 8;
 /// A join of fewer rows takes less time than sampling them.
 const MIN_SAMPLED_ROWS: u64 = 20_000;
 
+type HeldRows = Arc<Vec<Batch>>;
+
 pub struct Statement {
     pub engine: Arc<Engine>,
     pub prepared: Arc<Prepared>,
@@ -37,7 +39,7 @@ pub struct Statement {
     pub progress: Arc<Progress>,
     snapshot: Arc<dyn Snapshot>,
     names: Names,
-    held: Mutex<HashMap<Source, Arc<OnceCell<Arc<Vec<Batch>>>>>>,
+    held: Mutex<HashMap<Source, Arc<OnceCell<HeldRows>>>>,
     held_memory: datafusion_execution::memory_pool::MemoryReservation,
 }
 
@@ -179,7 +181,7 @@ impl Statement {
     }
 
     /// The rows of a system table or a shared `WITH` query, read once in the statement.
-    async fn hold(self: &Arc<Self>, source: Source) -> Result<Arc<Vec<Batch>>> {
+    async fn hold(self: &Arc<Self>, source: Source) -> Result<HeldRows> {
         let cell = self.held.lock().entry(source.clone()).or_default().clone();
         let read = async || {
             let mut batches = Vec::new();

@@ -270,7 +270,7 @@ impl Producer {
             self.check(to, stream.send(message.into()).await)
         };
         if self.outbox.unfinished.fetch_sub(1, AcqRel) == 1 {
-            try_join_all(self.outbox.destinations.clone().map(|to| end(to))).await?;
+            try_join_all(self.outbox.destinations.clone().map(end)).await?;
         }
         Ok(())
     }
