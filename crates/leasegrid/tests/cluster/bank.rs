@@ -42,6 +42,8 @@ struct Record {
     audits: usize,
     errors: BTreeMap<String, usize>,
     broken_promises: Vec<String>,
+    /// When each client began what it is doing.
+    began: BTreeMap<(Role, usize), Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -53,7 +55,7 @@ struct Counter {
     unknown: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Role {
     Transfers,
     Counters,
@@ -103,7 +105,7 @@ impl Bank {
         };
         let (before, started) = (counts(), Instant::now());
         while counts().iter().zip(before).any(|(now, before)| *now < before + 2) {
-            assert!(started.elapsed() < PATIENCE, "no progress: {:?}", self.record.lock().unwrap().errors);
+            assert!(started.elapsed() < PATIENCE, "no progress: {}", self.record.lock().unwrap().stalls());
             sleep(Duration::from_millis(20)).await;
         }
         self.check().await;
@@ -175,6 +177,11 @@ impl Counter {
 }
 
 impl Record {
+    fn stalls(&self) -> String {
+        let stuck = self.began.iter().filter(|(_, began)| began.elapsed() > PATIENCE / 2);
+        format!("stuck: {:?}; errors: {:?}", stuck.map(|(client, _)| client).collect::<Vec<_>>(), self.errors)
+    }
+
     fn demand(&mut self, kept: bool, promise: impl FnOnce() -> String) {
         if !kept {
             self.broken_promises.push(promise());
@@ -198,6 +205,7 @@ async fn connect(urls: &[Url], next: &mut usize) -> Client {
 async fn work(urls: Arc<Vec<Url>>, home: usize, role: Role, record: Arc<Mutex<Record>>) {
     let mut client = connect(&urls, &mut { home }).await;
     while !record.lock().unwrap().stop {
+        record.lock().unwrap().began.insert((role, home), Instant::now());
         let (result, rest_ms) = match role {
             Role::Transfers => (transfer(&mut client, &record).await, 5),
             Role::Counters => (increment(&mut client, &record).await, 5),
