@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use lg_log::Health;
 use lg_rows::Rows;
+use lg_shard::coding::SHARDS;
 use lg_types::cluster::{Command, Half, TabletInfo};
 use lg_types::{Key, KeyRange, NodeId, TabletId};
 use tokio::time::{Instant, sleep, timeout};
@@ -67,6 +68,7 @@ async fn unless_over<T>(node: &Node, slot: &Arc<Slot>, work: impl Future<Output 
         biased;
         () = superseded() => return None,
         why = log_ended(slot) => why,
+        () = slot.until(|| is_stranded(node, slot).then_some(())) => "too few of its stores are up".into(),
         result = work => return Some(result),
     };
     let TabletInfo { id, epoch, .. } = *slot.info;
@@ -79,6 +81,15 @@ async fn unless_over<T>(node: &Node, slot: &Arc<Slot>, work: impl Future<Output 
     // If a successor sealed it, this changes nothing, and brings the map that says so.
     reassign(node, slot, node.host.node).await;
     None
+}
+
+/// Control offers a better group, but the last entry that a planned move needs cannot be saved.
+fn is_stranded(node: &Node, slot: &Slot) -> bool {
+    let Some(info) = node.current(&slot.info).filter(|info| info.is_open() && info.move_to.is_some()) else {
+        return false;
+    };
+    let (map, members) = (node.control.map(), info.log.iter().flat_map(|log| &log.members));
+    members.filter(|member| map.is_live(**member)).count() < SHARDS
 }
 
 /// Keeps the tablet's time until then.

@@ -155,3 +155,21 @@ async fn a_pinned_snapshot_follows_its_tablet_through_moves_splits_and_compactio
     sleep(2 * SNAPSHOT_TERM).await;
     assert_eq!(state(c.ask(TABLE, 0, read(0, Some(snapshot))).await), SqlState::SNAPSHOT_TOO_OLD);
 }
+
+/// Its log began while a node was away, so two more losses leave it five stores in a cluster of six.
+#[tokio::test(start_paused = true)]
+async fn a_log_that_can_no_longer_save_is_left_without_a_handover() {
+    let c = Cluster::start().await;
+    let (tablet, owner) = (c.tablet(TABLE, 1).id, c.owner());
+    let [away, first, second] = [1, 2, 3].map(|step| NodeId((owner.0 + step - 1) % 8 + 1));
+    c.kill(away);
+    c.control.request_move(tablet, owner);
+    sleep(SECOND / 2).await;
+    c.load(1..2, 1).await;
+    c.boot(away).await;
+    c.kill(first);
+    c.kill(second);
+    c.control.request_move(tablet, owner);
+    c.write_under(&c.acquire(2).await.unwrap(), 2, 2).await.unwrap();
+    assert_eq!(c.get(TABLE, 1).await, Some(1));
+}
