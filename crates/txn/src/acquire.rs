@@ -1,6 +1,7 @@
 //! Acquires explicit leases: one key in one request, and more in two steps, so that it is all or none.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -125,7 +126,7 @@ impl Acquiring<'_> {
             self.request(holder.id, vec![(spans[0].clone(), None)], deadline - Instant::now())
         };
         let answer =
-            holder.wait(false, self.session.gateway.step(self.route(), spans, &all, acquire)).await?;
+            holder.wait(false, pin!(self.session.gateway.step(self.route(), spans, &all, acquire))).await?;
         let (leg, tokens) = answer.expect("one key takes one step");
         holder.leave(&leg.tablet);
         Ok(tokens)
@@ -142,7 +143,7 @@ impl Acquiring<'_> {
             Lock { txn: holder.id, spans: leg.spans(), mode, wait, max_spans: u32::MAX, window: NO_ROWS }
         };
         holder
-            .wait(true, gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock))
+            .wait(true, pin!(gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock)))
             .await?;
         let leases = self.with_new_tokens(spans);
         match self.convert(holder.id, &leases).await {

@@ -49,8 +49,8 @@ impl Session {
             }
         };
         let all = KeyRange::default();
-        let mut answer =
-            pin!(holder.wait(false, self.gateway.step(Route::saving(table), &spans, &all, request)));
+        let step = pin!(self.gateway.step(Route::saving(table), &spans, &all, request));
+        let mut answer = pin!(holder.wait(false, step));
         let cause = tokio::select! {
             biased;
             answer = &mut answer => {

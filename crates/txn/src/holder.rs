@@ -1,6 +1,7 @@
 //! Keeps a transaction's leases and queued requests alive, and frees them when it ends.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use lg_mux::Lane;
@@ -70,7 +71,11 @@ impl Holder {
 
     /// Runs requests that may queue for leases. `takes_several` says that they may hold one lease while
     /// they wait for the next.
-    pub async fn wait<T>(&self, takes_several: bool, requests: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn wait<T>(
+        &self,
+        takes_several: bool,
+        requests: Pin<&mut impl Future<Output = Result<T>>>,
+    ) -> Result<T> {
         let aborted = self.with(|holding| {
             let (abort, aborted) =
                 (takes_several || !holding.tablets.is_empty()).then(oneshot::channel).unzip();

@@ -1,5 +1,7 @@
 //! Takes transaction leases, and gets the latest rows with the grants.
 
+use std::pin::pin;
+
 use lg_tablet::protocol::{Lock, Locked as Grant, Wait, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
 use lg_value::Row;
@@ -149,7 +151,7 @@ impl Session {
             }
             Ok(grants)
         };
-        let grants = holder.wait(!matches!(spans, [Span::Key(_)]), requests).await?;
+        let grants = holder.wait(!matches!(spans, [Span::Key(_)]), pin!(requests)).await?;
         for (leg, grant) in grants {
             self.record(table, &leg, grant, locking, progress);
         }

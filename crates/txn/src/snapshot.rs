@@ -58,12 +58,21 @@ impl Gateway {
         // A table that this node has not heard of yet would be left unasked.
         let _ = self.control.refresh().await;
         let tables = self.control.map().tables.keys().map(|&table| (table, KeyRange::default())).collect();
-        self.snapshot_of(tables).await
+        let snapshot = self.snapshot_of(tables).await?;
+        // At once, since a tablet that moves takes along only the snapshots that it has heard of.
+        self.pin(&snapshot.0);
+        Ok(snapshot)
+    }
+
+    fn pin(&self, taken: &Taken) {
+        let map = self.control.map();
+        for tablet in taken.ranges.iter().flat_map(|(table, range)| map.tablets_in(*table, range)) {
+            self.tell(tablet, Lane::Lease, &Pin { at: taken.at });
+        }
     }
 
     pub(crate) fn pin_snapshots(&self) {
-        let (now, map) = (Instant::now(), self.control.map());
-        let mut due = Vec::new();
+        let (now, mut due) = (Instant::now(), Vec::new());
         self.snapshots.0.lock().retain_mut(|(taken, pinned)| {
             if now - *pinned >= SNAPSHOT_TERM / 5 {
                 *pinned = now;
@@ -71,10 +80,6 @@ impl Gateway {
             }
             taken.strong_count() > 0
         });
-        for taken in due {
-            for tablet in taken.ranges.iter().flat_map(|(table, range)| map.tablets_in(*table, range)) {
-                self.tell(tablet, Lane::Lease, &Pin { at: taken.at });
-            }
-        }
+        due.iter().for_each(|taken| self.pin(taken));
     }
 }
