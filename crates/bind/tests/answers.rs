@@ -75,7 +75,15 @@ fn expressions_that_would_exhaust_a_node_are_refused() {
     for sql in [vec!["1"; 300].join(" + "), doubling] {
         assert_eq!(bind(&sql).unwrap_err().state, SqlState::STATEMENT_TOO_COMPLEX);
     }
-    assert_eq!(answer("repeat('abc', 100000000)").unwrap_err().state, SqlState::LIMIT_EXCEEDED);
+    for sql in [
+        "repeat('abc', 100000000)",
+        "repeat('a', 9000000) LIKE '%' || repeat('a', 1000000) || 'b'",
+        "translate(repeat('a', 9000000), repeat('b', 1000000), '')",
+    ] {
+        assert_eq!(answer(sql).unwrap_err().state, SqlState::LIMIT_EXCEEDED);
+        assert!(bind(sql).unwrap().0.may_be_slow());
+    }
+    assert!(!bind("~int8 + 1 > length(substring(text, 2))").unwrap().0.may_be_slow());
     assert_eq!(answer(&vec!["1 = 2"; 2000].join(" OR ")).unwrap(), "boolean: f");
 }
 

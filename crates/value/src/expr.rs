@@ -166,6 +166,11 @@ impl Expr {
         })
     }
 
+    /// See [`Function::may_be_slow`].
+    pub fn may_be_slow(&self) -> bool {
+        self.any(&mut |expr| matches!(expr.kind, Kind::Call(function) if function.may_be_slow()))
+    }
+
     /// The conditions that this one joins with `AND`, or else itself.
     pub fn conjuncts(&self) -> Vec<&Expr> {
         match self.kind {

@@ -2,7 +2,7 @@
 
 use lg_types::{Result, error};
 
-use super::{Call, Table, within_limit};
+use super::{Call, Table, affordable, within_limit};
 use crate::{Type, Value};
 
 /// The most items that a function may put in one array.
@@ -46,9 +46,9 @@ pub const TABLE: Table = &[
             |items: &[Value]| items.iter().filter(|item| item.compare(&c.args[1]).is_ne()).cloned().collect();
         Ok(c.args[0].as_array().map(others).map(Value::Array).into())
     }),
-    ("@>(T[], T[]) bool", |c| Ok(items(c, 1).iter().all(|item| holds(items(c, 0), item)).into())),
-    ("<@(T[], T[]) bool", |c| Ok(items(c, 0).iter().all(|item| holds(items(c, 1), item)).into())),
-    ("&&(T[], T[]) bool", |c| Ok(items(c, 0).iter().any(|item| holds(items(c, 1), item)).into())),
+    ("@>(T[], T[]) bool", |c| Ok(found(c, 1, 0)?.all(|found| found).into())),
+    ("<@(T[], T[]) bool", |c| Ok(found(c, 0, 1)?.all(|found| found).into())),
+    ("&&(T[], T[]) bool", |c| Ok(found(c, 0, 1)?.any(|found| found).into())),
     ("array_to_string(T[], text) text; array_to_string(T[], text, text) text lax", |c| {
         let (Some(items), Some(between)) = (c.args[0].as_array(), c.args[1].as_str()) else {
             return Ok(Value::Null);
@@ -87,8 +87,11 @@ fn length(call: &Call) -> Result<Option<i64>> {
     Ok(Some(call.array(0)?.len() as i64).filter(|&length| length > 0 && call.int_or(1, 1) == 1))
 }
 
-fn holds(items: &[Value], wanted: &Value) -> bool {
-    !wanted.is_null() && items.iter().any(|item| item.compare(wanted).is_eq())
+/// For each item of one argument, whether another has it.
+fn found<'a>(call: &Call<'a>, wanted: usize, among: usize) -> Result<impl Iterator<Item = bool> + 'a> {
+    let (wanted, among) = (items(call, wanted), items(call, among));
+    affordable(wanted.len() * among.len())?;
+    Ok(wanted.iter().map(|item| !item.is_null() && among.iter().any(|other| other.compare(item).is_eq())))
 }
 
 fn few_enough(items: usize) -> Result<()> {

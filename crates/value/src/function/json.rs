@@ -2,7 +2,7 @@
 
 use lg_types::Result;
 
-use super::{Call, Table, failure};
+use super::{Call, Table, affordable, failure};
 use crate::json::{Json, as_text, from_value, members, quote};
 use crate::{Type, Value};
 
@@ -22,8 +22,8 @@ pub const TABLE: Table = &[
         |c| follow(c, &c.args[1..], true),
     ),
     ("jsonb_eq(jsonb, jsonb) bool", |c| Ok((parsed(c, 0)? == parsed(c, 1)?).into())),
-    ("@>(jsonb, jsonb) bool", |c| Ok(contains(parsed(c, 0)?, parsed(c, 1)?).into())),
-    ("<@(jsonb, jsonb) bool", |c| Ok(contains(parsed(c, 1)?, parsed(c, 0)?).into())),
+    ("@>(jsonb, jsonb) bool", |c| contains(c, 0, 1)),
+    ("<@(jsonb, jsonb) bool", |c| contains(c, 1, 0)),
     ("?(jsonb, text) bool; jsonb_exists(jsonb, text) bool", |c| Ok(has(&parsed(c, 0)?, c.text(1)?).into())),
     ("?|(jsonb, text[]) bool; ?&(jsonb, text[]) bool", |c| {
         let json = parsed(c, 0)?;
@@ -128,12 +128,15 @@ fn follow(call: &Call, steps: &[Value], is_path: bool) -> Result<Value> {
 }
 
 /// At the top only, an array also contains a bare scalar.
-fn contains(outer: Json, inner: Json) -> bool {
-    match (&outer, &inner) {
+fn contains(call: &Call, outer: usize, inner: usize) -> Result<Value> {
+    let parts = |index| call.text(index).map(|text| text.matches(',').count());
+    affordable(parts(outer)? * parts(inner)?)?;
+    let (outer, inner) = (parsed(call, outer)?, parsed(call, inner)?);
+    Ok(Value::Bool(match (&outer, &inner) {
         (Json::Array(_), Json::Object(_)) => false,
         (Json::Array(_), _) => outer.contains(&Json::Array(items(inner))),
         _ => outer.contains(&inner),
-    }
+    }))
 }
 
 fn has(json: &Json, name: &str) -> bool {

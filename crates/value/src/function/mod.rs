@@ -27,6 +27,9 @@ use crate::{Coercion, Context, Expr, Interval, Type, Value};
 /// The largest string that a function may build.
 const MAX_BYTES: usize = 64 << 20;
 
+/// The most comparisons that one search may make. A call cannot be cancelled, so it must not run for long.
+const MAX_STEPS: usize = 1 << 28;
+
 type Code = fn(&Call) -> Result<Value>;
 /// Signatures that share code are separated by `; `.
 type Table = &'static [(&'static str, Code)];
@@ -217,6 +220,16 @@ impl Function {
         self.0.volatile
     }
 
+    /// Even short arguments can make a call take milliseconds, so it should not run on the core thread.
+    pub fn may_be_slow(self) -> bool {
+        let name = self.0.name;
+        let exact = self.0.result == Slot::Exact(Type::Numeric(None));
+        matches!(name, "repeat" | "lpad" | "rpad" | "replace" | "~*")
+            || name.starts_with("regexp_")
+            || matches!(name, "~" | "substring") && self.0.params.last() == Some(&Slot::Exact(Type::Text))
+            || exact && matches!(name, "^" | "pow" | "power" | "exp" | "ln" | "log" | "log10" | "sqrt")
+    }
+
     /// Any NULL argument makes the result NULL.
     pub fn is_strict(self) -> bool {
         !self.0.lax
@@ -236,6 +249,13 @@ fn within_limit(bytes: usize) -> Result<()> {
     match bytes {
         ..=MAX_BYTES => Ok(()),
         _ => Err(error!(LIMIT_EXCEEDED, "a function's result would pass {} MiB", MAX_BYTES >> 20)),
+    }
+}
+
+fn affordable(steps: usize) -> Result<()> {
+    match steps {
+        ..=MAX_STEPS => Ok(()),
+        _ => Err(error!(LIMIT_EXCEEDED, "a search would take more than {MAX_STEPS} comparisons")),
     }
 }
 

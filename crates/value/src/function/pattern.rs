@@ -6,7 +6,7 @@ use std::rc::Rc;
 use lg_types::{Error, HashMap, Result};
 use regex::{Captures, Regex, RegexBuilder};
 
-use super::{Call, Table, failure, within_limit};
+use super::{Call, Table, affordable, failure, within_limit};
 use crate::{Type, Value};
 
 pub const TABLE: Table = &[
@@ -63,8 +63,9 @@ fn subject<'a>(call: &Call<'a>) -> Result<std::borrow::Cow<'a, str>> {
 /// On a mismatch it only goes back to the last `%`, so the time is at most the product of the lengths.
 fn like(text: &str, pattern: &str, any_case: bool) -> Result<bool> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
-    let mut retry = None;
+    let (mut retry, mut steps) = (None, 0);
     loop {
+        steps += 1;
         let matched = match pattern.next() {
             Some('%') if pattern.as_str().is_empty() => return Ok(true),
             Some('%') => {
@@ -84,6 +85,7 @@ fn like(text: &str, pattern: &str, any_case: bool) -> Result<bool> {
         };
         if !matched {
             let Some((from, rest)) = &mut retry else { return Ok(false) };
+            affordable(steps)?;
             from.next();
             (text, pattern) = (from.clone(), rest.clone());
         }

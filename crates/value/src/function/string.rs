@@ -6,7 +6,7 @@ use lg_types::{Error, Result, error};
 use md5::{Digest, Md5};
 use ring::rand::{SecureRandom, SystemRandom};
 
-use super::{Call, Table, failure, within_limit};
+use super::{Call, Table, affordable, failure, within_limit};
 use crate::text::{parse_hex, utf8};
 use crate::{Coercion, Type, Value};
 
@@ -70,15 +70,9 @@ pub const TABLE: Table = &[
         Ok(text.find(c.text(1)?).map_or(0, |at| count(&text[..at]) + 1).into())
     }),
     ("starts_with(text, text) bool; ^@(text, text) bool", |c| Ok(c.text(0)?.starts_with(c.text(1)?).into())),
-    ("btrim(text) text; btrim(text, text) text", |c| {
-        Ok(c.text(0)?.trim_matches(|x| c.text_or(1, " ").contains(x)).into())
-    }),
-    ("ltrim(text) text; ltrim(text, text) text", |c| {
-        Ok(c.text(0)?.trim_start_matches(|x| c.text_or(1, " ").contains(x)).into())
-    }),
-    ("rtrim(text) text; rtrim(text, text) text", |c| {
-        Ok(c.text(0)?.trim_end_matches(|x| c.text_or(1, " ").contains(x)).into())
-    }),
+    ("btrim(text) text; btrim(text, text) text", trim),
+    ("ltrim(text) text; ltrim(text, text) text", trim),
+    ("rtrim(text) text; rtrim(text, text) text", trim),
     (
         "lpad(text, int4) text; lpad(text, int4, text) text; rpad(text, int4) text; rpad(text, int4, text) text",
         |c| {
@@ -102,6 +96,7 @@ pub const TABLE: Table = &[
     }),
     ("translate(text, text, text) text", |c| {
         let (from, to) = (c.text(1)?, c.text(2)?);
+        affordable(c.text(0)?.len() * from.len())?;
         let translate =
             |x| from.chars().position(|known| known == x).map_or(Some(x), |at| to.chars().nth(at));
         Ok(c.text(0)?.chars().filter_map(translate).collect::<String>().into())
@@ -190,6 +185,13 @@ pub fn quote_literal(text: &str) -> String {
         if text.contains('\\') { "E" } else { "" },
         text.replace('\'', "''").replace('\\', "\\\\")
     )
+}
+
+fn trim(call: &Call) -> Result<Value> {
+    let (text, unwanted) = (call.text(0)?, call.text_or(1, " "));
+    affordable(text.len() * unwanted.len())?;
+    let text = if call.name == "rtrim" { text } else { text.trim_start_matches(|c| unwanted.contains(c)) };
+    Ok(if call.name == "ltrim" { text } else { text.trim_end_matches(|c| unwanted.contains(c)) }.into())
 }
 
 fn as_text(call: &Call, index: usize) -> Result<String> {
