@@ -12,6 +12,7 @@ use crate::limit::Limit;
 /// Two full packets, less headers.
 const MIN_SHARE: u64 = 2700;
 const MAX_SHARE: u64 = 128 << 10;
+const PATH_MICROS_A_SHARE: u64 = 300;
 /// TCP's initial window, to which it also returns after an idle time.
 const FIRST_WINDOW: u64 = 14_000;
 const IDLE_MICROS: u64 = 200_000;
@@ -119,9 +120,11 @@ impl Budget {
     /// Gives the next flow in turn a share, if there is room. Returns its new `allowed`.
     pub fn allot(&mut self, now: u64) -> Option<(NodeId, u64)> {
         let limit = self.limit.bytes();
-        // Even shares keep every flow moving. One that idles between turns loses its TCP window.
-        let flows = self.waiting.iter().map(VecDeque::len).sum::<usize>();
-        let share = (limit / flows.max(4) as u64).min(self.limit.burst()).clamp(MIN_SHARE, MAX_SHARE);
+        // Large shares cost few system calls. But on a long path a flow that idles between turns loses
+        // its TCP window, so there each gets a smaller share, more often.
+        let flows = self.waiting.iter().map(VecDeque::len).sum::<usize>() as u64;
+        let shares = flows.clamp(4, 4 + self.limit.round_trip / PATH_MICROS_A_SHARE);
+        let share = (limit / shares).min(self.limit.burst()).clamp(MIN_SHARE, MAX_SHARE);
         self.is_early = false;
         while self.is_contended() {
             let is_full = self.in_flight > 0 && self.in_flight + share > limit;
