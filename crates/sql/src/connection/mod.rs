@@ -243,8 +243,14 @@ impl Connection {
         Ok(())
     }
 
+    /// Freeing a huge plan takes long too.
+    async fn forget_unnamed(&mut self) {
+        let old = self.session.statements.remove("");
+        self.session.lane.heavy_if(old.as_ref().is_some_and(|old| old.text.len() > LIGHT_BYTES)).await;
+    }
+
     async fn simple_query(&mut self, script: &str) -> Result<()> {
-        self.session.statements.remove("");
+        self.forget_unnamed().await;
         let mut statements = syntax::statements(script).peekable();
         let Some(mut text) = statements.next() else {
             self.writer.empty_query();
@@ -277,7 +283,7 @@ impl Connection {
         let declared = oids.iter().map(known).collect::<Result<Vec<_>>>()?;
         self.start_statement(shown(text).into());
         if name.is_empty() {
-            self.session.statements.remove(name);
+            self.forget_unnamed().await;
         }
         let statement = watch!(self).over(self.session.prepare(text, &declared)).await?;
         self.session.keep_statement(name, statement)?;
