@@ -31,6 +31,7 @@ pub(crate) struct Compaction {
     layout: Arc<Layout>,
     replaced: Range<usize>,
     steps: Vec<Step>,
+    is_quiet: bool,
 }
 
 /// Segments that are neighbours in key order, each with the position of its run.
@@ -68,12 +69,13 @@ impl Compaction {
             // A lone run has only leftovers to rewrite, such as a segment shared since a split.
             let is_due =
                 if runs.len() == 1 { steps.iter().any(|step| step.rewrite) } else { cost <= ratio * newer };
-            is_due.then(|| Compaction { layout: layout.clone(), replaced: from..runs.len(), steps })
+            is_due.then(|| Compaction { layout: layout.clone(), replaced: from..runs.len(), steps, is_quiet })
         })
     }
 
     pub async fn run(self, tablet: &KeyRange, out: &mut Output<'_>) -> Result<Change> {
         let (storage, layout) = (out.storage, &*self.layout);
+        out.is_busy = !self.is_quiet;
         let _turn = storage.compactions.acquire().await;
         let columns: Vec<usize> = (0..layout.columns.len()).collect();
         let wanted = Projection { layout, columns: &columns, keys: true, bounds: &[] };

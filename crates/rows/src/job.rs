@@ -179,8 +179,16 @@ impl Job {
         let Job { storage, table, range, claim, work } = self;
         let map = storage.control.map();
         let (next_id, segments, filters) = (*claim.0[0].start(), Vec::new(), Vec::new());
-        let mut out =
-            Output { storage: &storage, table, group: &group, next_id, builder: None, segments, filters };
+        let mut out = Output {
+            storage: &storage,
+            is_busy: true,
+            table,
+            group: &group,
+            next_id,
+            builder: None,
+            segments,
+            filters,
+        };
         let change = match work {
             Work::Flush { layout, memtables, unflushed, is_first } => {
                 let _turn = storage.flushes.acquire().await;
@@ -203,6 +211,8 @@ impl Job {
 /// Writes sorted rows as a run of segments.
 pub(crate) struct Output<'a> {
     pub storage: &'a Storage,
+    /// More rows may come to fill the gaps between keys.
+    pub is_busy: bool,
     table: TableId,
     group: &'a [NodeId],
     next_id: u64,
@@ -232,8 +242,9 @@ impl Output<'_> {
     pub async fn push(&mut self, layout: &Layout, batch: &Batch) -> Result<()> {
         let mut pushed = 0;
         while pushed < batch.len() {
-            let builder =
-                self.builder.get_or_insert_with(|| Builder::new(layout, self.storage.config.segment_bytes));
+            let builder = self
+                .builder
+                .get_or_insert_with(|| Builder::new(layout, self.storage.config.segment_bytes, self.is_busy));
             pushed = builder.push(batch, pushed);
             if builder.is_full() {
                 self.write().await?;

@@ -4,7 +4,6 @@
 //! keys, and the owner's unflushed rows, are brought to it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema};
@@ -22,7 +21,6 @@ use crate::memtable::Recent;
 use crate::{Rows, Storage, merge};
 
 const BATCH_ROWS: usize = 8192;
-const OWNER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Planning counts up to this many of a memtable's keys in each part, and estimates beyond.
 const COUNTED_KEYS: usize = 32;
@@ -165,7 +163,8 @@ impl Storage {
 
     async fn recent(&self, part: &ScanPart) -> Result<Vec<Entry>> {
         let Some((owner, recent)) = &part.recent else { return Ok(Vec::new()) };
-        let reply = timeout(OWNER_PATIENCE, self.segments.ask(*owner, Lane::Exchange, recent)).await;
+        let reply =
+            timeout(lg_segment::BULK_PATIENCE, self.segments.ask(*owner, Lane::Exchange, recent)).await;
         let lost = || error!(SYSTEM_ERROR, "node {owner} did not send its latest rows");
         reply.map_err(|_| lost())?.map_err(|cause| lost().with_detail(cause.to_string()))?
     }

@@ -25,6 +25,7 @@ pub use client::{Projection, Segments};
 pub use descriptor::{File, Segment, SegmentId, ShardRef};
 pub use format::{Builder, ColumnBounds, Encoded, Filter, Found, Limit};
 pub use protocol::InUse;
+pub use rebuild::BULK_PATIENCE;
 
 #[derive(Clone, Debug)]
 pub struct Config {

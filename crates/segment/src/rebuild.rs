@@ -10,17 +10,19 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lg_mux::Lane;
 use lg_shard::coding::{self, DATA, SHARDS};
-use lg_types::{Error, Result, error};
-use tokio::time::{sleep, timeout};
+use lg_types::{Error, NodeId, Result, error};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::descriptor::Extent;
 use crate::protocol::{Read, Suspect};
 use crate::store::checksum_error;
 use crate::{Segment, Segments};
 
-/// Bulk reads queue behind shuffles, and a rebuild moves four times their bytes, so they hedge late.
-const BULK_HEDGE: Duration = Duration::from_secs(2);
-const BULK_PATIENCE: Duration = Duration::from_secs(30);
+/// Bulk reads queue behind shuffles, and a rebuild moves four times their bytes. So they hedge when
+/// the map says that the store is down, and on time alone only very late.
+const BULK_HEDGE: Duration = Duration::from_secs(60);
+const MAP_POLL: Duration = Duration::from_millis(250);
+pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Segments {
@@ -62,7 +64,8 @@ impl Segments {
                 return or_else(rebuild().await, direct).await;
             }
             let mut direct = pin!(direct);
-            let late = sleep(self.hedge_after(lane)).then(|()| self.hedges.acquire());
+            let late =
+                self.until_late(&segment.stores[position..=position], lane).then(|()| self.hedges.acquire());
             let _permit = tokio::select! { biased;
                 result = &mut direct => return match result {
                     Ok(value) => Ok(value),
@@ -79,8 +82,15 @@ impl Segments {
         timeout(patience, attempts).await.unwrap_or_else(|_| Err(unreadable(segment, "they did not answer")))
     }
 
-    fn hedge_after(&self, lane: Lane) -> Duration {
-        if lane == Lane::Commit { self.config.hedge_after } else { BULK_HEDGE }
+    /// Returns when it is time to stop relying on all of `stores`.
+    async fn until_late(&self, stores: &[NodeId], lane: Lane) {
+        if lane == Lane::Commit {
+            return sleep(self.config.hedge_after).await;
+        }
+        let started = Instant::now();
+        while started.elapsed() < BULK_HEDGE && stores.iter().all(|&store| self.is_live(store)) {
+            sleep(MAP_POLL).await;
+        }
     }
 
     /// Asks four other stores, and the fifth if one fails or is slow, or the result fails its check.
@@ -97,13 +107,14 @@ impl Segments {
         let ranges = &ranges;
         let ask = |other| async move { (other, self.read_padded(segment, other, ranges, lane).await) };
         let mut fifth = others.pop();
+        let stores: Vec<NodeId> = others.iter().map(|&other| segment.stores[other]).collect();
         let mut asked: FuturesUnordered<_> = others.into_iter().map(ask).collect();
         let mut have: [Option<Bytes>; SHARDS] = Default::default();
         let mut causes = Vec::new();
         loop {
             let answer = tokio::select! { biased;
                 answer = asked.next() => answer,
-                () = sleep(self.hedge_after(lane)), if fifth.is_some() => None,
+                () = self.until_late(&stores, lane), if fifth.is_some() => None,
             };
             match answer {
                 Some((other, Ok(bytes))) => {

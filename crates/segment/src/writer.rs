@@ -1,14 +1,15 @@
 //! Storing a segment's shards on six distinct stores, and replacing those that are lost.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use lg_mux::Lane;
-use lg_shard::coding::SHARDS;
+use lg_shard::coding::{DATA, SHARDS};
 use lg_types::{NodeId, Result, TableId, error};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::descriptor::Extent;
 use crate::format::Label;
@@ -17,8 +18,10 @@ use crate::{Encoded, Segment, SegmentId, Segments, placement};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// How long a store may make no progress before a spare takes its place. Each failure adds as much again.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// Once four shards are durable, the others get as long again and this much more before spares take
+/// their place. If all are slow, the link or the disks are busy, and starting again would only add to that.
+const STRAGGLER_PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(60);
 const MAX_FAILURES: usize = 8;
 
 impl Segments {
@@ -46,7 +49,7 @@ impl Segments {
         };
         let bodies = futures::future::try_join_all(positions.iter().map(read)).await?;
         let bytes = bodies.iter().map(|(_, body)| body.len() as u64).sum();
-        let repaired = self.place(segment.clone(), bodies, group).await?;
+        let repaired = self.place(segment.clone(), bodies.into_iter().collect(), group).await?;
         self.host.meters.segment_bytes_repaired.add(bytes);
         Ok(repaired)
     }
@@ -54,59 +57,62 @@ impl Segments {
     async fn place(
         &self,
         mut segment: Segment,
-        bodies: Vec<(usize, Bytes)>,
+        mut bodies: BTreeMap<usize, Bytes>,
         group: &[NodeId],
     ) -> Result<Segment> {
         let mut stores = segment.stores.map(Some);
-        bodies.iter().for_each(|(position, _)| stores[*position] = None);
-        let (mut waiting, mut failed, mut cause) = (bodies, Vec::new(), String::new());
+        bodies.keys().for_each(|&position| stores[position] = None);
+        let (started, all) = (Instant::now(), bodies.len());
+        let (mut failed, mut cause, mut fourth_took) = (Vec::new(), String::new(), None);
         let (labelled, mut puts) = (&segment.clone(), FuturesUnordered::new());
-        loop {
-            for (position, body) in waiting.drain(..) {
+        while !bodies.is_empty() {
+            for (&position, body) in &bodies {
+                if stores[position].is_some() {
+                    continue;
+                }
                 let holders: Vec<NodeId> = stores.iter().flatten().copied().collect();
                 let store = placement::choose(&self.control.map(), segment.id, group, &holders, &failed);
                 let store = store.filter(|_| failed.len() < MAX_FAILURES).ok_or_else(|| {
                     error!(INSUFFICIENT_RESOURCES, "fewer than six nodes can store a segment{cause}")
                 })?;
                 (stores[position], segment.stores[position]) = (Some(store), store);
-                let patience = PATIENCE * (1 + failed.len() as u32);
-                puts.push(async move {
-                    (position, self.put(labelled, position, store, &body, patience).await, body)
-                });
+                puts.push(self.put(labelled, position, store, body.clone()).map(move |put| (position, put)));
             }
-            match puts.next().await {
-                None => return Ok(segment),
-                Some((_, Ok(()), _)) => {}
-                Some((position, Err(error), body)) => {
-                    cause = format!(" (node {}: {})", segment.stores[position], error.message);
-                    failed.extend(stores[position].take());
-                    waiting.push((position, body));
+            if all - bodies.len() >= DATA {
+                fourth_took.get_or_insert(started.elapsed());
+            }
+            let patience =
+                fourth_took.map_or(PATIENCE, |took| took + STRAGGLER_PATIENCE * (1 + failed.len() as u32));
+            let (positions, why) = match timeout(patience, puts.next()).await.ok().flatten() {
+                Some((position, Ok(()))) => {
+                    bodies.remove(&position);
+                    continue;
                 }
-            }
+                Some((position, Err(error))) => (vec![position], error.message),
+                None => {
+                    puts.clear();
+                    (bodies.keys().copied().collect(), format!("no answer in {patience:.0?}"))
+                }
+            };
+            cause = format!(" (node {}: {why})", segment.stores[positions[0]]);
+            failed.extend(positions.into_iter().filter_map(|position| stores[position].take()));
         }
+        Ok(segment)
     }
 
-    async fn put(
-        &self,
-        segment: &Segment,
-        position: usize,
-        store: NodeId,
-        body: &Bytes,
-        patience: Duration,
-    ) -> Result<()> {
+    async fn put(&self, segment: &Segment, position: usize, store: NodeId, body: Bytes) -> Result<()> {
         let put = Put { table: segment.table, shard: segment.shard(position) };
         let (mut sender, mut done) = self.net.open(store, Lane::Background, &put);
-        let stalled = |_| error!(SYSTEM_ERROR, "the store made no progress for {patience:?}");
         let label = Bytes::from(Label::encode(segment, position));
         for chunk in [label].into_iter().chain(body.chunks(CHUNK_BYTES).map(|chunk| body.slice_ref(chunk))) {
             // A store that stopped reading says why on its own side of the stream.
-            if timeout(patience, sender.send(chunk)).await.map_err(stalled)?.is_err() {
-                timeout(patience, done.recv()).await.map_err(stalled)??;
+            if sender.send(chunk).await.is_err() {
+                done.recv().await?;
                 return Err(error!(SYSTEM_ERROR, "the store did not take the whole shard"));
             }
         }
         sender.finish();
-        timeout(2 * patience, done.recv()).await.map_err(stalled)??;
+        done.recv().await?;
         Ok(())
     }
 }

@@ -61,6 +61,22 @@ async fn rows_that_arrive_in_key_order_are_written_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn several_loaders_in_one_tablet_do_not_rewrite_each_others_rows() {
+    let (cluster, mut table) = (start().await, Table::new());
+    for start in (0..40_000).step_by(2000) {
+        let ids = (0..3).flat_map(|loader| (start..start + 2000).map(move |id| loader * 40_000 + id));
+        cluster.load(ids, &mut table).await;
+        while let Some(job) = cluster.with(&key(0), |rows| rows.maintain(&cluster.control.map())) {
+            cluster.finish(&key(0), job).await.unwrap();
+        }
+    }
+    let kept = cluster.with(&key(0), |rows| rows.manifest().stored_bytes());
+    let times_written = disk_bytes(&cluster).await as f64 / kept as f64;
+    assert!(times_written < 1.5, "{times_written}");
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_jobs_segments_stay_while_it_lives_and_go_when_it_is_dropped() {
     let cluster = start().await;
     cluster.put(1, cluster.now(), Some(&[lg_value::Value::Int(1)]));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use arrow::array::Array;
+use arrow::array::{Array, BinaryArray};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use lg_shard::coding::{self, DATA, SHARDS};
@@ -28,6 +28,8 @@ pub struct Builder {
     hashes: Vec<u64>,
     bytes: usize,
     target_bytes: usize,
+    ends_at_gaps: bool,
+    met_gap: bool,
 }
 
 struct Column {
@@ -56,10 +58,22 @@ pub struct Encoded {
 
 impl Builder {
     /// The segment is full once it holds `target_bytes` of values.
-    pub fn new(layout: &Layout, target_bytes: usize) -> Builder {
+    ///
+    /// With `ends_at_gaps` it also ends before a wide gap in the keys. Loaders that each add keys in
+    /// order then make segments that do not overlap, and need no merging.
+    pub fn new(layout: &Layout, target_bytes: usize, ends_at_gaps: bool) -> Builder {
         let columns = stored_types(layout).map(|ty| Column { ty, bytes: Vec::new(), pages: Vec::new() });
         let (layout, columns) = (layout.clone(), columns.collect());
-        Builder { layout, columns, blocks: Vec::new(), hashes: Vec::new(), bytes: 0, target_bytes }
+        Builder {
+            layout,
+            columns,
+            blocks: Vec::new(),
+            hashes: Vec::new(),
+            bytes: 0,
+            target_bytes,
+            ends_at_gaps,
+            met_gap: false,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -67,7 +81,7 @@ impl Builder {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= self.target_bytes
+        self.bytes >= self.target_bytes || self.met_gap
     }
 
     /// Adds rows from `start` until the segment is full, and returns where it stopped.
@@ -84,6 +98,12 @@ impl Builder {
             let before = bytes_before(start);
             let longest = batch.len().min(start + BLOCK_ROWS);
             let end = partition_point(start + 1..longest, |end| bytes_before(end) - before < block_bytes);
+            let gap = self.find_gap(&batch.keys, start..end);
+            let end = gap.unwrap_or(end);
+            self.met_gap = gap.is_some();
+            if end == start {
+                break;
+            }
             let bytes = bytes_before(end) - before;
             self.blocks.push(Block {
                 first: batch.keys.value(start).into(),
@@ -104,6 +124,21 @@ impl Builder {
             start = end;
         }
         start
+    }
+
+    /// The first of `rows` that lies farther from its predecessor than an eighth of all keys so far span.
+    fn find_gap(&self, keys: &BinaryArray, mut rows: Range<usize>) -> Option<usize> {
+        let is_sizeable = self.bytes >= self.target_bytes / 128 && self.hashes.len() >= 256;
+        let (first, last) =
+            self.blocks.first().zip(self.blocks.last()).filter(|_| self.ends_at_gaps && is_sizeable)?;
+        let mut previous = position(&last.last);
+        let wide = (previous - position(&first.first)) / 8;
+        if position(keys.value(rows.end - 1)) - previous <= wide || wide == 0 {
+            return None;
+        }
+        rows.find(|&row| {
+            position(keys.value(row)) - std::mem::replace(&mut previous, position(keys.value(row))) > wide
+        })
     }
 
     fn stored_bytes(&self) -> usize {
@@ -169,6 +204,11 @@ impl Builder {
         encoded.files.push(file);
         encoded.filters.push(filter);
     }
+}
+
+/// Where a key lies among all keys, going by its first bytes.
+fn position(key: &[u8]) -> u128 {
+    u128::from_be_bytes(std::array::from_fn(|nth| key.get(nth).copied().unwrap_or(0)))
 }
 
 fn append(body: &mut Vec<u8>, bytes: &[u8]) -> Extent {

@@ -65,7 +65,7 @@ fn to_batch(entries: &[Entry]) -> Batch {
 
 /// Each data file as it is on disk.
 fn files(entries: &[Entry]) -> (Encoded, Vec<Bytes>) {
-    let mut builder = Builder::new(&layout(), 32 << 20);
+    let mut builder = Builder::new(&layout(), 32 << 20, false);
     assert_eq!(builder.push(&to_batch(entries), 0), entries.len());
     let encoded = builder.finish();
     let bodies = encoded.bodies.each_ref().map(|body| Extent::of(Label::BYTES, body));
