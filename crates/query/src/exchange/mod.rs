@@ -143,16 +143,25 @@ pub struct Outbox {
     unfinished: AtomicUsize,
 }
 
-/// A stream, and how many rows it has carried.
-type Link = Mutex<(Sender, u64)>;
+struct Link {
+    /// The stream, and how many rows it has carried.
+    stream: Mutex<(Sender, u64)>,
+    /// Between nodes on one machine there is no wire to spare.
+    leaves_machine: bool,
+}
 
 impl Outbox {
     pub fn open(site: &Site, exchange: &Plan, producers: usize) -> Outbox {
         let destinations = if exchange.spread { site.roster.worker_sites() } else { 0..1 };
+        let map = site.engine.control.map();
+        let machine = |node| map.nodes.get(&node).map(|node| &node.machine);
         let link = |index| {
             let header = Channel { site: SiteId { index, ..site.id }, exchange: exchange.number };
             let (stream, _) = site.engine.net.open(site.roster.nodes[index], Lane::Exchange, &header);
-            Mutex::new((stream, 0))
+            Link {
+                stream: Mutex::new((stream, 0)),
+                leaves_machine: machine(site.roster.nodes[index]) != machine(site.engine.host.node),
+            }
         };
         let is_remote = |index| destinations.contains(&index) && index != site.id.index;
         let links = (0..site.roster.nodes.len()).map(|index| is_remote(index).then(|| link(index))).collect();
@@ -233,7 +242,7 @@ impl Producer {
 
     async fn send(&self, to: usize, pieces: Vec<(usize, &Batch)>) -> Result<()> {
         let site = &self.worker.site;
-        let (counters, gauge) = (&site.counters[self.number], &site.engine.gauge);
+        let counters = &site.counters[self.number];
         let (mut message, mut rows, count) = (Vec::new(), 0, pieces.len());
         for ((consumer, batch), sent) in pieces.into_iter().zip(1..) {
             counters.bytes.fetch_add(batch.bytes() as u64, Relaxed);
@@ -242,14 +251,17 @@ impl Producer {
                 continue;
             };
             let plain = codec::encode(batch, &self.schema)?;
-            let packed = gauge.should_compress(Instant::now()).then(|| compress::compress(&plain)).flatten();
+            let gauge = link.leaves_machine.then_some(&site.engine.gauge);
+            let packed = gauge
+                .filter(|gauge| gauge.should_compress(Instant::now()))
+                .and_then(|_| compress::compress(&plain));
             let (body, kind) = packed.map_or((plain, Kind::Plain), |packed| (packed, Kind::Compressed));
             frame::append(&mut message, kind, consumer, batch.rows as u64, body);
             rows += batch.rows as u64;
             if message.len() >= MIN_MESSAGE_BYTES || sent == count {
                 counters.wire_bytes.fetch_add(message.len() as u64, Relaxed);
-                let (stream, carried) = &mut *link.lock().await;
-                gauge.record(message.len(), stream.is_link_bound(), Instant::now());
+                let (stream, carried) = &mut *link.stream.lock().await;
+                gauge.inspect(|gauge| gauge.record(message.len(), stream.is_link_bound(), Instant::now()));
                 *carried += std::mem::take(&mut rows);
                 self.check(to, stream.send(std::mem::take(&mut message).into()).await)?;
             }
@@ -264,7 +276,7 @@ impl Producer {
                 self.worker.site.inboxes[&self.number].end_source().await;
                 return Ok(());
             };
-            let (stream, rows) = &mut *link.lock().await;
+            let (stream, rows) = &mut *link.stream.lock().await;
             let mut message = Vec::new();
             frame::append(&mut message, Kind::End, 0, *rows, Vec::new());
             self.check(to, stream.send(message.into()).await)
