@@ -34,11 +34,13 @@ struct Run {
     world: World,
     faults: Faults,
     clients: Vec<JoinHandle<()>>,
+    /// Nodes that nobody restarts.
+    dead: Vec<NodeId>,
 }
 
 pub fn run(seed: u64) -> Report {
     let mut world = World::new(seed);
-    let mut run = Run { faults: Faults::draw(&mut world), world, clients: Vec::new() };
+    let mut run = Run { faults: Faults::draw(&mut world), world, clients: Vec::new(), dead: Vec::new() };
     tracing::info!(
         "{} nodes; faults {:?}; victims {:?}",
         run.world.sizes.nodes,
@@ -130,7 +132,7 @@ impl Run {
     }
 
     /// A healed cluster must write and read every register, and return to full redundancy by itself.
-    /// Now and then that claim is put to the test, by wiping any two nodes.
+    /// Now and then that claim is put to the test, by wiping any two nodes, which may then stay dead.
     fn conclude(&mut self, workload: &Workload, last_read: &mut Option<OpId>) -> Result<(), String> {
         *last_read = Some(self.write_and_read(workload)?);
         self.insist("returning to health", async |services| {
@@ -138,15 +140,22 @@ impl Run {
             if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
         })?;
         // A flipped bit is a loss that the cluster may not have found yet.
-        if self.world.rng.u8(..4) == 0 && !self.faults.struck.contains(&Fault::Corrupt) {
-            let members = self.members();
-            for node in self.world.rng.choose_multiple(members, 2) {
-                tracing::info!("wiping node {node} of a healthy cluster");
-                self.world.cut_power(node);
-                self.world.machine(node).disk.restore(Image::default());
-            }
-            *last_read = Some(self.write_and_read(workload)?);
+        if self.world.rng.u8(..3) > 0 || self.faults.struck.contains(&Fault::Corrupt) {
+            return Ok(());
         }
+        let members = self.members();
+        let stay_dead = members.len() >= lg_control::MIN_NODES + 2 && self.world.rng.bool();
+        for node in self.world.rng.choose_multiple(members, 2) {
+            tracing::info!("wiping node {node} of a healthy cluster; it stays dead: {stay_dead}");
+            self.world.cut_power(node);
+            self.world.machine(node).disk.restore(Image::default());
+            if stay_dead {
+                self.dead.push(node);
+                // The second dies while the cluster is still making up for the first.
+                (0..self.world.rng.u16(..100)).for_each(|_| self.world.step());
+            }
+        }
+        *last_read = Some(self.write_and_read(workload)?);
         Ok(())
     }
 
@@ -159,7 +168,11 @@ impl Run {
     }
 
     fn members(&self) -> Vec<NodeId> {
-        self.world.nodes().into_iter().filter(|node| !self.faults.removed.contains(node)).collect()
+        self.world
+            .nodes()
+            .into_iter()
+            .filter(|node| !self.faults.removed.contains(node) && !self.dead.contains(node))
+            .collect()
     }
 
     /// Tries `work` on one node after another until it succeeds.
@@ -194,7 +207,10 @@ impl Run {
             world.map().nodes.get(&node).is_some_and(|node| node.state == NodeState::Removed)
         };
         for node in self.world.nodes() {
-            if self.world.process(node).is_none() && !is_removed(&self.world, node) {
+            if self.world.process(node).is_none()
+                && !self.dead.contains(&node)
+                && !is_removed(&self.world, node)
+            {
                 self.world.start(node);
             }
         }
