@@ -21,10 +21,11 @@ PROGRAM = os.environ.get("LEASEGRID", ROOT / "target/release/leasegrid")
 PG_BIN = Path(os.environ.get("PG_BIN") or max(glob.glob("/usr/lib/postgresql/*/bin")))
 
 
-def run(*command, **options):
+def run(*command, stderr=subprocess.PIPE, **options):
     """Runs a program that must succeed, and returns what it printed."""
-    done = subprocess.run([str(part) for part in command], capture_output=True, text=True, timeout=300, **options)
-    assert done.returncode == 0, done.stdout + done.stderr
+    command = [str(part) for part in command]
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=stderr, text=True, timeout=300, **options)
+    assert done.returncode == 0, done.stdout + (done.stderr or "")
     return done.stdout
 
 

@@ -1,6 +1,7 @@
 """psql describes a schema just as it does on PostgreSQL, and pgbench runs unchanged."""
 
 import re
+from subprocess import STDOUT
 
 import pytest
 from conftest import PG_BIN, run
@@ -95,7 +96,20 @@ def test_pgbench(pgbench_url, mode, script):
         return [int(total) for total in psql(pgbench_url, *sums).split()]
 
     before, _ = totals()
-    report = run(PG_BIN / "pgbench", "-M", mode, "-b", script, "-c", "8", "-t", "25", pgbench_url)
+    report = run(
+        PG_BIN / "pgbench",
+        "-M",
+        mode,
+        "-b",
+        script,
+        "-c",
+        "8",
+        "-t",
+        "25",
+        "--verbose-errors",
+        pgbench_url,
+        stderr=STDOUT,
+    )
     assert re.search(r"processed: 200/200\n.*failed transactions: 0 ", report), report
     # pgbench empties the history before each run.
     after, deltas = totals()
