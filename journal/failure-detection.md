@@ -37,6 +37,13 @@ disk. The next suspect was our cure for the deaf leader: openraft's setting sile
 majority's answers are 200 ms late. A leader now falls silent only while it hears nobody at all, and resumes at the
 next word from any neighbour.
 
+The next run met a load average above 200, and control answered nothing for 20 s at a time. openraft commits only while
+a majority has answered within the leader's lease, and we had made that lease 200 ms so that a killed leader would be
+replaced quickly. One setting served two ends. The lease is now 5 s, ballots override it, and the pre-vote is our own. A
+simulated test commits and elects over round trips of 300 ms, and a killed leader no longer costs a lease: the slowest
+update across its death had been 247 to 364 ms. With 600 ms syncs, rival candidates then kept overtaking each other
+for over 8 s, so a voter now gives a candidate three of its own recent write times.
+
 ## Partial partitions
 
 We looked for a voting rule that always picks the right side of a partial partition, and found none. If nodes 1 and 2

@@ -53,6 +53,7 @@ struct Shared {
     /// Unbounded, as Raft bounds its own writes in flight.
     writes: Mutex<Option<mpsc::UnboundedSender<Write>>>,
     writing_since: Mutex<Option<Instant>>,
+    slow_write: Mutex<Duration>,
     fatal: watch::Sender<Option<String>>,
 }
 
@@ -74,6 +75,7 @@ impl Journal {
             saved: Mutex::new(saved),
             writes: Mutex::new(Some(writes)),
             writing_since: Mutex::default(),
+            slow_write: Mutex::default(),
             fatal,
         }));
         // A damaged tail goes with the next write. Appending after it would hide the new records too.
@@ -116,6 +118,11 @@ impl Journal {
         self.0.writing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
+    /// About the slowest of the last few writes.
+    pub fn slow_write(&self) -> Duration {
+        *self.0.slow_write.lock()
+    }
+
     pub fn fail(&self, cause: impl std::fmt::Display) {
         self.0.fatal.send_replace(Some(format!("{FILE} cannot be used: {cause}")));
     }
@@ -147,7 +154,9 @@ impl Journal {
                 }
                 sleep(Duration::from_millis(500)).await;
             }
-            *self.0.writing_since.lock() = None;
+            let took = self.0.writing_since.lock().take().map_or(Duration::ZERO, |since| since.elapsed());
+            let slow_write = took.max(self.slow_write() * 3 / 4);
+            *self.0.slow_write.lock() = slow_write;
             end = Some(at.unwrap_or(0) + bytes.len() as u64);
             batch.into_iter().for_each(|write| (write.done)());
         }

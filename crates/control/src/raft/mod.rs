@@ -32,9 +32,10 @@ use crate::feed::Feed;
 
 pub const VOTERS: usize = 5;
 const HEARTBEAT: Duration = Duration::from_millis(60);
-/// A follower refuses other candidates for this long after hearing from the leader. It bounds how fast a
-/// killed leader is replaced, and voters' round trips must stay under it, less a heartbeat.
-const LEADER_LEASE: Duration = Duration::from_millis(200);
+/// A leader commits only while a majority has answered within this. `election` says why it is long.
+const LEADER_LEASE: Duration = Duration::from_secs(5);
+/// A leader whose own disk has hung for this long falls silent, so that another is elected.
+const STALLED_DISK: Duration = Duration::from_secs(1);
 
 openraft::declare_raft_types!(pub Types: D = Arc<Delta>, R = bool, NodeId = NodeId);
 
@@ -62,8 +63,7 @@ pub struct Voter {
     floor: Mutex<Option<Floor>>,
     starting: OnceCell<Raft>,
     started: watch::Sender<Option<Raft>>,
-    /// When a leader or a candidate that got this node's vote was last heard from.
-    heard: Mutex<Instant>,
+    news: Mutex<election::News>,
     recovery: Mutex<recovery::Progress>,
 }
 
@@ -88,7 +88,7 @@ impl Voter {
             floor: Mutex::default(),
             starting: OnceCell::new(),
             started: watch::Sender::default(),
-            heard: Mutex::new(Instant::now()),
+            news: Mutex::new(election::News::Heard(Instant::now())),
             recovery: Mutex::default(),
         });
         let remembered = voter.journal.read(|saved| saved.contacts.clone());

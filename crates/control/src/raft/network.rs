@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_mux::{Call, Lane, Net};
 use lg_types::NodeId;
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -16,17 +17,16 @@ use openraft::raft::{
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
+use super::election::PreVote;
 use super::journal::{Journal, SnapshotMeta};
 use super::recovery::{Account, Poll};
-use super::{LogId, Raft, Types, Vote, Voter};
+use super::{LogId, Raft, STALLED_DISK, Types, Vote, Voter};
 use crate::feed::Feed;
 use crate::protocol::{Reign, calls};
 
-/// A leader whose own disk has hung for this long falls silent, so that another is elected.
-const STALLED_DISK: Duration = Duration::from_millis(1000);
-/// So does one that has heard nothing for this long, as it may be able to send but not to receive.
+/// A leader that has heard nothing for this long falls silent, as it may be able to send but not to receive.
 const DEAF: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -43,10 +43,7 @@ enum Appended {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Ballot {
-    request: VoteRequest<Types>,
-    pre_vote: bool,
-}
+struct Ballot(VoteRequest<Types>);
 
 #[derive(Serialize, Deserialize)]
 struct Install(Vote, SnapshotMeta, Bytes);
@@ -60,6 +57,7 @@ calls! {
     0x212 Install => SnapshotResponse<Types>,
     0x213 Transfer => TransferLeaderResponse<Types>,
     0x214 Poll => Account,
+    0x215 PreVote => bool,
 }
 
 pub fn serve(voter: &Arc<Voter>) {
@@ -67,7 +65,7 @@ pub fn serve(voter: &Arc<Voter>) {
         let leader = request.vote.leader_id;
         // Noted on arrival, as the answer may wait for the disk.
         if Some(request.vote) >= voter.journal.read(|saved| saved.vote) {
-            *voter.heard.lock() = Instant::now();
+            voter.hear_leader();
         }
         let result = raft.append_entries(request).await.ok()?;
         let appended = match result {
@@ -80,16 +78,15 @@ pub fn serve(voter: &Arc<Voter>) {
         voter.feed.learn(Reign { term: leader.term, leader: leader.node_id });
         Some(appended)
     });
-    handle(voter, |voter, raft, Ballot { request, pre_vote }| async move {
+    handle(voter, |voter, raft, Ballot(mut request)| async move {
         voter.is_complete(request.last_log_id).then_some(())?;
-        if pre_vote {
-            return raft.pre_vote(request).await.ok();
+        // As if the leader had handed over, which is how openraft lets a ballot override its lease.
+        request.leadership_transfer_from = Some(raft.metrics().borrow_watched().vote);
+        if voter.journal.read(|saved| Some(request.vote) > saved.vote && request.last_log_id >= saved.last())
+        {
+            voter.back_candidate();
         }
-        let response = raft.vote(request).await.ok()?;
-        if response.vote_granted {
-            *voter.heard.lock() = Instant::now();
-        }
-        Some(response)
+        raft.vote(request).await.ok()
     });
     handle(voter, |_, raft, Install(vote, meta, snapshot)| async move {
         raft.install_full_snapshot(vote, SnapshotOf::<Types, Bytes> { meta, snapshot }).await.ok()
@@ -98,6 +95,8 @@ pub fn serve(voter: &Arc<Voter>) {
         voter.may_campaign().then_some(())?;
         raft.handle_transfer_leader(request).await.ok()
     });
+    let this = voter.clone();
+    voter.net.serve::<PreVote>(move |_, request, responder| responder.reply(&this.would_vote(request)));
     let this = voter.clone();
     voter.net.serve::<Poll>(move |_, poll, responder| responder.reply(&this.account(poll)));
 }
@@ -184,11 +183,7 @@ impl RaftNetworkV2<Types> for Peer {
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.call(Lane::Lease, Ballot { request, pre_vote: false }, CALL_TIMEOUT).await?)
-    }
-
-    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.call(Lane::Lease, Ballot { request, pre_vote: true }, CALL_TIMEOUT).await?)
+        Ok(self.call(Lane::Lease, Ballot(request), CALL_TIMEOUT).await?)
     }
 
     async fn full_snapshot(

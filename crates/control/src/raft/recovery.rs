@@ -19,11 +19,10 @@ use lg_mux::Lane;
 use lg_types::NodeId;
 use lg_types::cluster::NodeState;
 use openraft::EntryPayload;
-use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Addresses, Floor, LEADER_LEASE, Voter, members};
+use super::{Addresses, Floor, Voter, members};
 use crate::MIN_NODES;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -121,8 +120,7 @@ impl Voter {
     }
 
     pub(super) fn account(&self, poll: Poll) -> Account {
-        let acknowledged =
-            self.started.borrow().as_ref().and_then(|raft| raft.metrics().borrow_watched().last_quorum_acked);
+        let leading = self.is_followed();
         let applied = self.machine.map();
         let mut progress = self.recovery.lock();
         progress.polled = true;
@@ -153,7 +151,7 @@ impl Voter {
                 reached: Floor { vote: saved.vote, last: saved.last() },
                 voters: voters.collect(),
                 contacts: saved.contacts.clone(),
-                leading: acknowledged.is_some_and(|at| openraft::Instant::elapsed(&*at) < LEADER_LEASE),
+                leading,
                 given_up: progress.given_up.clone(),
             }
         })

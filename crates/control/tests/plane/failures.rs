@@ -21,7 +21,7 @@ async fn victim(seed: u64, leader: bool) -> (Cluster, u16) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_killed_owner_is_replaced_at_once_and_a_killed_leader_after_its_lease() {
+async fn a_killed_owner_is_replaced_at_once_and_so_is_a_killed_leader() {
     for (seed, (leader, limit)) in (1..).zip([(false, 50), (true, 350)].repeat(6)) {
         let (mut cluster, node) = victim(seed, leader).await;
         cluster.kill(node);
@@ -157,12 +157,25 @@ async fn a_node_that_was_cut_off_returns_even_if_all_that_it_watched_are_gone() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_disks_everywhere_do_not_unseat_the_leader() {
-    let (cluster, _) = victim(1, true).await;
+async fn slow_disks_neither_unseat_a_leader_nor_prevent_an_election() {
+    let (mut cluster, victim) = victim(1, true).await;
     cluster.disks.values().for_each(|disk| disk.set_sync_time(ms(600)));
     let leader = cluster.plane(7).leader();
     for table in 100..200 {
         cluster.plane(7).propose(Command::CreateTable { table: lg_types::TableId(table) }).await.unwrap();
         assert_eq!(cluster.plane(7).leader(), leader);
     }
+    cluster.kill(victim);
+    assert!(cluster.until("takeover", served_without(victim)).await < ms(8000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn control_works_over_round_trips_of_300_ms() {
+    let (mut cluster, leader) = victim(1, true).await;
+    cluster.network.set_delay(ms(145), ms(155));
+    sleep(ms(5000)).await;
+    cluster.create_tables(100..110).await;
+    cluster.kill(leader);
+    cluster.until("takeover", served_without(leader)).await;
+    assert_eq!(cluster.map().nodes.values().filter(|node| node.state == NodeState::Up).count(), 7);
 }
