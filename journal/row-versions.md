@@ -40,3 +40,17 @@ One rule then covers compaction, splits, orphans, drained stores and dropped tab
 
 A test that cut the power with two disks lost found one bug: a read was sent down a connection to an earlier
 run of a third store, broke, and had no spare left. Reads now try a broken connection once more.
+
+The simulator found another. A scan was planned, its tablet moved, and the new owner told the stores that a
+segment replaced just before was unused. A new owner now vouches for every shard until its horizon passes its opening.
+
+## What the first real loads showed
+
+With three loaders in one tablet, each flush made one segment that spanned all three ranges, so everything
+overlapped and each row was written 4.4 times. A segment now ends at a wide gap in its keys, and the same test
+stays under 1.5.
+
+Bulk reads first hedged after 2 s, and a shard write gave up on a store after 2 s without progress. On links of
+100 Mbit/s, joins failed with every node up. Our reading, not confirmed by a trace, is that each hedge asked a full
+link for four times the bytes. Bulk reads now hedge when the map says that a store is down, and a write leaves
+a store only when it lags the other four.

@@ -18,8 +18,8 @@ use crate::heavy::Lane;
 /// An owner decodes a batch in one step, so it must be small.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_ROWS: usize = 4096;
-/// Enough to go on reading while a tablet stops to split.
-const IN_FLIGHT: usize = 32;
+/// Enough to keep the gateway, an owner and its stores all busy.
+const IN_FLIGHT: usize = 6;
 const MAX_RETRIES: usize = 20;
 
 pub struct Fill {
