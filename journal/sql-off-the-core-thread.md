@@ -28,8 +28,8 @@ CPU time by thread on the node that served the client, from `/proc`, in one run 
 What stays on the core thread is the transport's work, a frame at a time. The workers run at normal priority, since they take the
 gateway's locks: at idle priority one could be descheduled while the core thread waits for it.
 
-Size is judged from text and rows, not from what an expression computes. `SELECT repeat('x', 100000000)` is short, and runs on the core
-thread.
+At first size was judged only from text and rows, which misses `SELECT md5(repeat('x', 60000000))`. Now a plan that calls such a function
+moves too, and is never sent to a row's owner to run. That costs `repeat(name, 2)` a hand-over that it does not need.
 
 ## Depth
 

@@ -63,6 +63,12 @@ b> INSERT INTO counters VALUES ('x', '2027-01-01', 1) ON CONFLICT (day, hub) DO 
 2
 a> UPDATE counters SET n = n + 1 WHERE hub = 'x' AND day = '2027-01-01'
 ERROR 23514
+a> EXPLAIN DELETE FROM counters WHERE hub = 'x' AND day = '2027-01-01'
+DELETE on counters (outside a transaction: one request to the row's owner)
+Lookup on counters using counters_pkey: by key
+a> EXPLAIN DELETE FROM counters WHERE hub = 'x' AND day = '2027-01-01' RETURNING repeat(hub, 9)
+DELETE on counters
+Lookup on counters using counters_pkey: by key
 a> INSERT INTO counters VALUES (NULL, '2027-01-01', 1)
 ERROR 23502
 a> INSERT INTO counters SELECT 'x', '2027-01-02', 0; INSERT INTO counters VALUES ('y', '2027-01-01', 0)

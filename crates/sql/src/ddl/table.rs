@@ -108,7 +108,7 @@ impl Editor<'_> {
         let (mut insert, _) =
             self.session.planner(&self.session.catalog(), &[]).copy_from(&table.name, &[])?;
         insert.source = source.into();
-        let plan = Plan { subplans: Vec::new(), body: Body::Insert(Box::new(insert)) };
+        let plan = Plan::new(Vec::new(), Body::Insert(Box::new(insert)));
         let arguments = Arguments::new(Vec::new(), self.session.context());
         let count: Count = self.session.run(&plan, &arguments).await?.count;
         Ok(Output::rows("SELECT", count, Vec::new()))

@@ -38,6 +38,8 @@ pub struct Plan {
     /// These run first.
     pub subplans: Vec<Subplan>,
     pub body: Body,
+    /// It calls a function whose cost does not show in its text, so it must leave the core thread.
+    pub may_be_slow: bool,
 }
 
 pub struct Subplan {
@@ -163,7 +165,57 @@ impl Stored {
     }
 }
 
+impl Source {
+    fn condition(&self) -> Option<&Expr> {
+        match self {
+            Source::Lookup(lookup) => lookup.condition.as_ref(),
+            Source::Search(search) => search.filter.as_ref(),
+            Source::Unit | Source::Query(_) => None,
+        }
+    }
+}
+
+impl Select {
+    fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.output.iter().flatten().chain(&self.offset).chain(&self.limit).chain(self.source.condition())
+    }
+}
+
+impl Writing {
+    fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let checks = self.constraints.iter().filter_map(|constraint| match constraint {
+            Constraint::Check { condition, .. } => Some(condition),
+            Constraint::NotNull { .. } => None,
+        });
+        checks.chain(self.returning.iter().flatten())
+    }
+}
+
 impl Plan {
+    pub fn new(subplans: Vec<Subplan>, body: Body) -> Plan {
+        let own: Vec<_> = match &body {
+            Body::Select(select) => select.exprs().collect(),
+            Body::Insert(insert) => {
+                let update = insert.on_conflict.iter().flat_map(|own| &own.update).flat_map(modify::exprs_of);
+                insert
+                    .rows
+                    .iter()
+                    .flatten()
+                    .chain(update)
+                    .chain(insert.source.exprs())
+                    .chain(insert.writing.exprs())
+                    .collect()
+            }
+            Body::Modify(modify) => {
+                let set = modify.set.iter().flatten().map(|(_, value)| value);
+                set.chain(modify.source.condition()).chain(modify.writing.exprs()).collect()
+            }
+        };
+        let may_be_slow =
+            subplans.iter().flat_map(|own| own.select.exprs()).chain(own).any(Expr::may_be_slow);
+        Plan { subplans, body, may_be_slow }
+    }
+
     /// What to call it when a read-only transaction refuses it.
     pub fn write_command(&self) -> Option<&'static str> {
         match &self.body {
@@ -237,7 +289,7 @@ impl Planner<'_> {
         }
         let mut params = self.typer.clone().finish();
         params.truncate(own_params);
-        Ok(Planned { plan: Plan { subplans, body }, params, columns })
+        Ok(Planned { plan: Plan::new(subplans, body), params, columns })
     }
 
     /// Has the engine plan `query`, and checks that the role may read all that it names.

@@ -34,7 +34,8 @@ pub(super) fn exprs_of(update: &Update) -> impl Iterator<Item = &Expr> {
 }
 
 impl Writing {
-    /// Lets the row's owner run `action`, unless one of its expressions needs the session.
+    /// Lets the row's owner run `action`, unless one of its expressions needs the session, or could hold
+    /// up the owner's thread.
     pub(super) fn offer_to_owner(&mut self, action: Action) {
         let own: Vec<_> = match &action {
             Action::Update(update) | Action::Insert(lg_value::Conflict::Update(update)) => {
@@ -43,12 +44,10 @@ impl Writing {
             Action::Delete { filter } => filter.iter().collect(),
             Action::Insert(_) => Vec::new(),
         };
-        let returning = self.returning.clone().unwrap_or_default();
-        if !own
-            .into_iter()
-            .chain(&returning)
-            .any(|expr| expr.any(&mut |part| matches!(part.kind, Kind::External(_))))
-        {
+        let stays =
+            |expr: &Expr| expr.may_be_slow() || expr.any(&mut |part| matches!(part.kind, Kind::External(_)));
+        if !own.into_iter().chain(self.exprs()).any(stays) {
+            let returning = self.returning.clone().unwrap_or_default();
             let (table, constraints) = (self.stored.table.name.clone(), self.constraints.clone());
             self.at_owner = Some(Arc::new(ChangePlan { table, action, constraints, returning }));
         }

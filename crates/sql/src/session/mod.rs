@@ -250,6 +250,7 @@ impl Session {
                 watch.over(Box::pin(self.settle_portals(false))).await?;
             }
         }
+        self.lane.heavy_if(plan.may_be_slow).await;
         let output = match *purpose {
             Purpose::Explain { analyze } => {
                 watch.over(Box::pin(self.explain(plan, analyze, arguments))).await?
