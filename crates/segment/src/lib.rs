@@ -33,7 +33,7 @@ pub struct Config {
     pub index_cache_bytes: u64,
     /// A lookup that has waited this long for its store starts a rebuild as well.
     pub hedge_after: Duration,
-    /// How often a store asks about all its files. Owners point out most of the unused ones sooner.
+    /// How often a store asks about all its files, at most. Owners point out most of the unused ones sooner.
     pub sweep_every: Duration,
     /// The shortest rest between two scrubs of a store.
     pub scrub_rest: Duration,
@@ -44,7 +44,7 @@ impl Default for Config {
         Config {
             index_cache_bytes: 128 << 20,
             hedge_after: Duration::from_millis(15),
-            sweep_every: Duration::from_secs(60),
+            sweep_every: Duration::from_secs(20),
             scrub_rest: Duration::from_secs(60),
         }
     }

@@ -112,9 +112,10 @@ impl Upkeep {
             }
             let files = self.store.files.load_full();
             if Instant::now() >= next_sweep {
-                next_sweep = Instant::now() + self.config.sweep_every;
+                let started = Instant::now();
                 // Whatever this leaves undecided waits for the next one.
                 self.sweep(files.values().cloned().collect()).await;
+                next_sweep = Instant::now() + self.config.sweep_every.max(5 * started.elapsed());
             } else {
                 doubtful =
                     self.sweep(doubtful.iter().filter_map(|shard| files.get(shard).cloned()).collect()).await;

@@ -78,7 +78,10 @@ async fn a_damaged_disk_and_an_empty_one_heal_and_two_more_nodes_may_go() {
     let damaged = files_in(&cluster.node_dir(2).join("segments"));
     assert!(!damaged.is_empty());
     for (path, len) in &damaged {
-        std::fs::File::options().write(true).open(path).unwrap().write_all_at(b"damage", len / 2).unwrap();
+        // A compaction may just have deleted it.
+        if let Ok(file) = std::fs::File::options().write(true).open(path) {
+            file.write_all_at(b"damage", len / 2).unwrap();
+        }
     }
     cluster.kill(3);
     cluster.wipe(3);
