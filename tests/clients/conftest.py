@@ -115,3 +115,14 @@ def postgres_url():
             yield f"postgresql://postgres@127.0.0.1:{port}/postgres"
         finally:
             program("pg_ctl", "-m", "immediate", "stop")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    """Shows the end of the nodes' logs beside a failure, since they are deleted afterwards."""
+    report = yield
+    for cluster in item.funcargs.values() if report.failed else ():
+        if isinstance(cluster, Cluster):
+            lines = [line for log in Path(cluster.dir).glob("run/*.log") for line in log.read_text().splitlines()]
+            report.sections.append(("node logs", "\n".join(sorted(lines)[-40:])))
+    return report
