@@ -1,10 +1,11 @@
 //! A one-row statement outside a transaction: one request, which the owner runs from lease to release.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use lg_tablet::protocol::{Applied, Apply, Wait};
+use lg_tablet::protocol::{Applied, Apply, Hold, Wait};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TxnId};
 use lg_value::Change;
 
@@ -12,7 +13,7 @@ use crate::holder::Holder;
 use crate::lock::write_under_shared_lease;
 use crate::once::Identity;
 use crate::route::{Leg, Route, unknown};
-use crate::{Session, Table};
+use crate::{Gateway, Session, Table};
 
 /// How long a cancelled statement waits to learn whether it was too late.
 const CANCEL_GRACE: Duration = Duration::from_secs(1);
@@ -30,33 +31,56 @@ impl Session {
         wait: Wait,
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
-        let spans = [Span::Key(key)];
+        let (spans, mut cancel) = ([Span::Key(key)], pin!(cancel));
+        if !self.attached.unsettled.is_empty() {
+            tokio::select! {
+                biased;
+                settled = Box::pin(self.settle(table.id)) => settled?,
+                cause = &mut cancel => return Err(cause),
+            }
+        }
         let lease = self.attached.overlapping(table.id, &spans[0]).next();
         if lease.is_some_and(|lease| lease.mode == Mode::Shared) {
             return Err(write_under_shared_lease());
         }
-        let identity = Identity::new(&self.gateway);
-        let holder = Holder::new(&self.gateway, TxnId(identity.once.id.0));
+        let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
+        let apply = pin!(self.gateway.apply(table, &spans, under, change, wait, cancel));
+        self.attached.guard(token.as_slice(), apply).await
+    }
+}
+
+impl Gateway {
+    async fn apply(
+        self: &Arc<Self>,
+        table: Table,
+        spans: &[Span; 1],
+        under: Option<Hold>,
+        change: &Change,
+        wait: Wait,
+        cancel: impl Future<Output = Error>,
+    ) -> Result<Applied> {
+        let identity = Identity::new(self);
+        let holder = Holder::new(self, TxnId(identity.once.id.0));
         let cancelled = AtomicBool::new(false);
         let request = |leg: &Leg<Span>| {
             holder.visit(&leg.tablet);
             Apply {
                 once: identity.once,
                 key: spans[0].start().clone(),
-                under: lease.map(|lease| lease.hold()),
+                under: under.clone(),
                 wait: if cancelled.load(Relaxed) { Wait::For(Duration::ZERO) } else { wait },
                 change: change.clone(),
             }
         };
         let all = KeyRange::default();
-        let step = pin!(self.gateway.step(Route::saving(table), &spans, &all, request));
+        let step = pin!(self.step(Route::saving(table), spans, &all, request));
         let mut answer = pin!(holder.wait(false, step));
         let cause = tokio::select! {
             biased;
             answer = &mut answer => {
                 let (leg, applied) = answer?.expect("one key takes one step");
                 holder.leave(&leg.tablet);
-                self.gateway.host.meters.commits.add(applied.affected.into());
+                self.host.meters.commits.add(applied.affected.into());
                 return Ok(applied);
             }
             cause = cancel => cause,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lg_tablet::protocol::Hold;
-use lg_types::{Key, KeyRange, Mode, RequestId, Span, TableId, Token};
+use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lease {
@@ -27,6 +27,8 @@ impl Lease {
 pub(crate) struct Attached {
     by_start: BTreeMap<(TableId, Key), Lease>,
     starts: BTreeMap<Token, (TableId, Key)>,
+    /// A write under each of these may still be on its way. `true` once we have begun to shut it out.
+    pub unsettled: BTreeMap<Token, bool>,
 }
 
 impl Attached {
@@ -36,6 +38,19 @@ impl Attached {
 
     pub fn get(&self, token: Token) -> Option<&Lease> {
         self.by_start.get(self.starts.get(&token)?)
+    }
+
+    /// Runs `write`, and leaves these leases unsettled if it is dropped or its outcome is unknown.
+    pub async fn guard<T>(&mut self, tokens: &[Token], write: impl Future<Output = Result<T>>) -> Result<T> {
+        let attached = tokens.iter().filter(|token| self.starts.contains_key(token));
+        self.unsettled.extend(attached.map(|&token| (token, false)));
+        let result = write.await;
+        if !result.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+            for token in tokens {
+                self.unsettled.remove(token);
+            }
+        }
+        result
     }
 
     /// By table, then by key.
@@ -52,6 +67,7 @@ impl Attached {
     }
 
     pub fn remove(&mut self, token: Token) -> Option<Lease> {
+        self.unsettled.remove(&token);
         self.by_start.remove(&self.starts.remove(&token)?)
     }
 

@@ -125,6 +125,37 @@ impl Session {
         Ok(())
     }
 
+    /// Shuts out this connection's earlier writes of unknown outcome, by becoming their leases' next user.
+    /// Otherwise one could land between a later read and its write, and be overwritten unseen.
+    pub(crate) async fn settle(&mut self, table: TableId) -> Result<()> {
+        for (token, begun) in self.attached.unsettled.clone() {
+            let Some(lease) = self.attached.get(token).filter(|lease| lease.table == table).cloned() else {
+                continue;
+            };
+            // One that has ended, or passed to another user, already refuses them.
+            if !begun && !self.is_live(&lease).await? {
+                self.attached.unsettled.remove(&token);
+                continue;
+            }
+            self.attached.unsettled.insert(token, true);
+            let (identity, route) =
+                (Identity::new(&self.gateway), Route { saves: false, ..Route::saving(Table::system(table)) });
+            let take_over = |leg: &Leg<(Span, Token)>| Use {
+                once: identity.once,
+                lease: references(leg).remove(0),
+                role: self.role.clone(),
+            };
+            match self.gateway.each(route, &[(lease.span.clone(), token)], take_over).await {
+                Err(error) if !matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+            self.attached.insert(Lease { user: identity.once.id, ..lease });
+        }
+        Ok(())
+    }
+
     /// Ends every explicit lease that overlaps `span`, whoever holds it. `false` if there was none.
     pub async fn revoke(&mut self, table: TableId, span: Span) -> Result<bool> {
         let revoke = |leg: &Leg<Span>| Revoke { span: leg.spans().remove(0) };

@@ -52,6 +52,9 @@ struct Progress {
 impl Session {
     /// `spans` may come in any order, and overlap. Keys of attached leases are used under those.
     pub async fn lock(&mut self, table: Table, spans: Vec<Span>, locking: Locking) -> Result<Locked> {
+        if !self.attached.unsettled.is_empty() {
+            Box::pin(self.settle(table.id)).await?;
+        }
         let snapshot = match self.isolation_for(table) {
             Isolation::RepeatableRead if locking.fetch => Some(self.transaction_snapshot().await?),
             _ => None,

@@ -51,6 +51,9 @@ impl Session {
 
     /// `spans` may come in any order, and overlap.
     pub async fn scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
+        if !self.attached.unsettled.is_empty() {
+            Box::pin(self.settle(table.id)).await?;
+        }
         let spans = normalize(spans);
         let snapshot = match self.isolation_for(table) {
             Isolation::ReadCommitted => reading.snapshot,

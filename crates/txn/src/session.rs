@@ -1,6 +1,7 @@
 //! One connection's transaction: its life, its buffered writes and its savepoints.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use lg_types::{Key, KeyRange, Result, Span, TableId, Token, TxnId, error};
@@ -154,7 +155,13 @@ impl Session {
     /// Saves the transaction and ends it, whatever the result. One that only locked confirms its leases.
     pub async fn commit(&mut self) -> Result<()> {
         let (mut txn, releases) = self.end();
-        let result = if txn.tables.is_empty() { Ok(()) } else { txn.commit(&self.gateway).await };
+        let written = txn.tables.values().filter(|footprint| footprint.has_writes());
+        let under: Vec<Token> = written.flat_map(|footprint| footprint.explicit.keys().copied()).collect();
+        let result = if txn.tables.is_empty() {
+            Ok(())
+        } else {
+            self.attached.guard(&under, pin!(txn.commit(&self.gateway))).await
+        };
         drop(txn);
         self.release_deferred(releases).await;
         result

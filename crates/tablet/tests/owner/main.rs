@@ -4,4 +4,5 @@ mod cluster;
 mod leases;
 mod prepares;
 mod spreading;
+mod strays;
 mod takeover;
