@@ -179,13 +179,13 @@ impl Feed {
         });
     }
 
-    /// Returns once the cached map has reached `version`, which `peer` has or soon will.
-    pub async fn reach(self: &Arc<Self>, peer: NodeId, version: u64) {
-        let mut map = self.watch();
+    /// Returns once the cached map has reached `version`, which one of `peers` has or soon will.
+    pub async fn reach(self: &Arc<Self>, peers: [NodeId; 2], version: u64) {
+        let (mut map, mut peers) = (self.watch(), peers.into_iter().cycle());
         // The delta is usually on its way already.
         let mut patience = Duration::from_millis(10);
         while timeout(patience, map.wait_for(|map| map.version >= version)).await.is_err() {
-            self.notice(peer, version);
+            peers.next().into_iter().for_each(|peer| self.notice(peer, version));
             patience = (patience * 2).min(Duration::from_millis(200));
         }
     }

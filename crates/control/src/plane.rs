@@ -286,7 +286,8 @@ impl Plane {
                 *self.route.lock() = Some((outcome.reign, via));
             }
             self.feed.learn(outcome.reign);
-            self.feed.reach(via, outcome.version).await;
+            // The relay may be behind as well, or be this very node.
+            self.feed.reach([via, outcome.reign.leader], outcome.version).await;
             outcome.answer
         };
         timeout(ASK_TIMEOUT, answered).await.map_err(|_| ControlUnavailable)

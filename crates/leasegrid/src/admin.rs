@@ -87,18 +87,20 @@ pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &Drai
     }
     contact.act(*id, "drain")?;
     println!("Node {id} is draining. The drain goes on if this command is interrupted.");
-    while !no_wait {
+    if *no_wait {
+        return Ok(());
+    }
+    loop {
         let status = contact.status()?;
         if status.notes.contains(&Health::drained(NodeId(*id))) {
             println!("Node {id} is drained. `leasegrid remove {id}` takes it out of the cluster.");
-            break;
+            return Ok(());
         }
         if let Some(node) = status.nodes.iter().find(|node| node.id == *id && node.state != "draining") {
             bail!("node {id} is {}, so it is not draining", node.state);
         }
         sleep(Duration::from_millis(500));
     }
-    Ok(())
 }
 
 pub fn remove(NodeTarget { id, at }: &NodeTarget) -> Result<()> {

@@ -65,7 +65,7 @@ const histories = { commits: [], renewals: [], traffic: [] };
 
 // `values` maps each series to its newest value, or to null for a gap.
 function plot(id, values) {
-  const [width, height, left, top, bottom] = [400, 150, 48, 8, 130];
+  const [width, height, left, top, bottom] = [400, 150, 58, 8, 130];
   const now = performance.now() / 1000;
   const history = (histories[id] = [...histories[id].filter(({ at }) => now - at < WINDOW_SECONDS), { at: now, values }]);
   const highest = Math.max(0.1, ...history.flatMap((point) => Object.values(point.values)));
@@ -134,6 +134,7 @@ function showActivity({ contended, queries }) {
 function start() {
   byId("login").hidden = true;
   document.querySelector("main").hidden = false;
+  showVerdict(true, "Asking the cluster…");
   const lost = (error) => showVerdict(false, `This node does not answer: ${error.message}`);
   poll("status", 2, showStatus, lost);
   poll("readings", 1, showReadings, lost);
@@ -143,7 +144,7 @@ function start() {
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
   password = byId("password").value.trim();
-  api("readings").then(showReadings).then(start, (error) => (byId("refusal").textContent = error.message));
+  api("login").then(start, (error) => (byId("refusal").textContent = error.message));
 });
 
 // Before the password could be typed, let alone sent in the clear.

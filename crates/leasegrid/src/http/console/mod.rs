@@ -38,6 +38,7 @@ pub fn routes() -> Router<Arc<Site>> {
         .route("/", file("text/html; charset=utf-8", include_str!("index.html")))
         .route("/console.js", file("text/javascript; charset=utf-8", include_str!("console.js")))
         .route("/console.css", file("text/css", include_str!("console.css")))
+        .route("/api/login", get(|_: Admin| async { Json(true) }))
         .route("/api/readings", get(readings))
         .route("/api/activity", get(activity))
 }
