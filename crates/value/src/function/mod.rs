@@ -205,7 +205,7 @@ pub(crate) fn no_match(name: &str, args: &[&Type], is_operator: bool, ambiguous:
 }
 
 impl Function {
-    /// Every signature, for the manual.
+    /// The signature of every overload.
     pub fn signatures() -> impl Iterator<Item = &'static str> {
         DEFINITIONS.iter().map(|definition| definition.signature)
     }
