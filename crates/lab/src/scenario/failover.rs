@@ -19,7 +19,8 @@ use super::main_job::{WARMUP_SECONDS, check, describe, prepare, rate};
 use crate::cluster::Cluster;
 use crate::figures::Report;
 
-const GATEWAY: u16 = 1;
+/// The first node that does not vote, and so never leads.
+const GATEWAY: u16 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -73,6 +74,7 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
     };
     let (trial, (calm, rounds)) = beside(&job, options, strike_in_turn).await?;
     describe(&trial, report);
+    report.figure("healthy_leases_lost", trial.healthy_leases_lost);
     report.figure("slowest_write_ms_with_no_fault", calm);
     for (round, (fault, was_leader, own, others)) in (1..).zip(rounds) {
         let who = format!("{round}_{fault:?}_{}", if was_leader { "leader" } else { "node" }).to_lowercase();

@@ -42,6 +42,7 @@ struct Record {
     audits: usize,
     errors: BTreeMap<String, usize>,
     broken_promises: Vec<String>,
+    latest_write_began: Option<Instant>,
     /// When each client began what it is doing.
     began: BTreeMap<(Role, usize), Instant>,
 }
@@ -111,9 +112,9 @@ impl Bank {
         self.check().await;
     }
 
-    pub fn writes_acknowledged(&self) -> usize {
-        let record = self.record.lock().unwrap();
-        record.saved.len() + record.increments
+    /// Whether a write that began after `instant` has been acknowledged.
+    pub fn has_written_since(&self, instant: Instant) -> bool {
+        self.record.lock().unwrap().latest_write_began > Some(instant)
     }
 
     pub async fn close(mut self) {
@@ -205,12 +206,17 @@ async fn connect(urls: &[Url], next: &mut usize) -> Client {
 async fn work(urls: Arc<Vec<Url>>, home: usize, role: Role, record: Arc<Mutex<Record>>) {
     let mut client = connect(&urls, &mut { home }).await;
     while !record.lock().unwrap().stop {
-        record.lock().unwrap().began.insert((role, home), Instant::now());
+        let began = Instant::now();
+        record.lock().unwrap().began.insert((role, home), began);
         let (result, rest_ms) = match role {
             Role::Transfers => (transfer(&mut client, &record).await, 5),
             Role::Counters => (increment(&mut client, &record).await, 5),
             Role::Audits => (audit(&mut client, &record).await, 300),
         };
+        if result.is_ok() && role != Role::Audits {
+            let latest = &mut record.lock().unwrap().latest_write_began;
+            *latest = Some(began).max(*latest);
+        }
         if let Err(error) = result {
             {
                 let mut record = record.lock().unwrap();

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
@@ -91,13 +91,12 @@ async fn with_three_nodes_gone_nothing_is_acknowledged_until_they_return() {
     let (cluster, bank) = start().await;
     for gone in [[2, 6, 7], [1, 3, 5]] {
         gone.iter().for_each(|&node| cluster.kill(node));
-        // Writes that already had their six shards may still be answered.
-        sleep(2 * SECOND).await;
-        let acknowledged = bank.writes_acknowledged();
-        sleep(4 * SECOND).await;
-        assert_eq!(bank.writes_acknowledged(), acknowledged);
+        let since = Instant::now();
+        sleep(6 * SECOND).await;
+        assert!(!bank.has_written_since(since));
         assert_eq!(cluster.status()["healthy"], false);
         heal(&cluster, &bank).await;
+        assert!(bank.has_written_since(since));
     }
     bank.close().await;
 }
@@ -106,7 +105,8 @@ async fn with_three_nodes_gone_nothing_is_acknowledged_until_they_return() {
 async fn two_nodes_come_back_with_old_disks() {
     let (cluster, bank) = start().await;
     for everyone_restarts in [false, true] {
-        let copies = [busiest(&bank).await, busiest(&bank).await % 8 + 1].map(|node| {
+        let owner = busiest(&bank).await;
+        let copies = [owner, owner % 8 + 1].map(|node| {
             cluster.pause(node);
             let copy = cluster.copy_disk(node);
             cluster.resume(node);
