@@ -25,8 +25,9 @@ more than 0.2% of the samples, and the kernel took 44%.
 | In-process test | A split aborted slow transactions whose gateway was alive. We had guessed that an inherited prepare should be resolved at once. | It gets the full 2 s, unless its gateway is down. |
 | Simulator, seed 7925 | An acknowledged write was lost. A tablet voted after it had said that its table could be dropped, and a missing participant counts as a refusal. | Retiring is logged, and refuses later prepares. |
 | Wiping pairs of nodes | A log begun while one node was away had seven stores. Two more losses left five, and the owner waited for ever to save the handover that would have given it six. | Leave such a log by force. |
+| The 10,000-lease pause | Some waiters were granted 4.2 s after expiry. We infer that their arrival split and moved the tablet, and each change renewed the dead holder's leases. | Planned changes pass on what is left of each term. |
 
-The last one showed once in about 75 wipes. The simulator missed it because it repaired everything before it
+The stranded log showed once in about 75 wipes. The simulator missed it because it repaired everything before it
 demanded progress.
 
 ## Large commits

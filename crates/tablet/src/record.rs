@@ -1,12 +1,13 @@
 //! What a tablet's log holds, and how a successor replays it. `docs/formats/tablet-log.md` has the format.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lg_lease::Grant;
 use lg_log::Lsn;
 use lg_rows::Manifest;
-use lg_types::{Key, RequestId, Result, Timestamp, Token, TxnId, error};
+use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,9 @@ use crate::snapshots::Carried;
 const VERSION: u8 = 1;
 
 pub type Version = (Key, Timestamp, Option<Row>);
+
+/// What is left of each explicit lease's term.
+pub type Terms = HashMap<Token, Duration>;
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry<'a> {
@@ -38,10 +42,11 @@ pub enum Entry<'a> {
     Grant(Token, Lease),
     Use(Token, RequestId),
     End(Token),
-    /// The owner has stopped for good, so its exact clock, transaction leases and snapshots can pass on.
+    /// The owner has stopped for good, so its exact clock, leases and snapshots can pass on.
     Handover {
         ceiling: Timestamp,
         txns: Vec<TxnLeases>,
+        terms: Terms,
         snapshots: Vec<Carried>,
     },
     Retire,
@@ -82,6 +87,7 @@ pub struct Replayed {
     /// Older snapshots may need a version that an earlier owner did not pass on.
     pub oldest_snapshot: Timestamp,
     pub txns: Vec<TxnLeases>,
+    pub terms: Terms,
     pub snapshots: Vec<Carried>,
 }
 
@@ -112,7 +118,8 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
                     state.manifest = manifest.clone();
                     rows.retain(|(logged, _)| logged > flushed);
                 }
-                Entry::Handover { txns, snapshots, .. } => {
+                Entry::Handover { txns, terms, snapshots, .. } => {
+                    state.terms = std::mem::take(terms);
                     (state.txns, state.snapshots) = (std::mem::take(txns), std::mem::take(snapshots))
                 }
                 _ => {}

@@ -18,7 +18,7 @@ use crate::ledger::{Batch, Ledger};
 use crate::load::Load;
 use crate::ops::{GATEWAY_PATIENCE, Ride};
 use crate::protocol::TRANSACTION_TERM;
-use crate::record::{Entry, TxnLeases};
+use crate::record::{Entry, Terms, TxnLeases};
 use crate::saving::{Effect, Saving};
 use crate::snapshots::Snapshots;
 use crate::time::{BUSY_TICK, IDLE_TICK, Uptime};
@@ -35,6 +35,9 @@ const FLOOR_LAG: Duration = Duration::from_secs(1);
 
 /// With more transaction leases than this, a checkpoint leaves the floor where it is.
 const MAX_FLOOR_EXCEPTIONS: usize = 20_000;
+
+/// Added to a term that is passed on, for a renewal that was sent away to find the new owner.
+const REROUTE: Duration = Duration::from_millis(100);
 
 pub struct Tablet {
     pub host: Arc<Host>,
@@ -74,6 +77,7 @@ pub struct Inheritance {
     pub ledger: Ledger,
     pub rows: Rows,
     pub txns: Vec<TxnLeases>,
+    pub terms: Terms,
     pub snapshots: Snapshots,
     pub requests_per_second: f32,
 }
@@ -105,7 +109,7 @@ impl Tablet {
             last_tick: Instant::now(),
             last_written: Instant::now(),
         };
-        tablet.restore_leases(from.txns);
+        tablet.restore_leases(from.txns, &from.terms);
         let (manifest, rows) = (tablet.rows.manifest(), tablet.rows.unflushed());
         tablet.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
         tablet.saving.push(&Entry::Checkpoint { ledger: Cow::Borrowed(&tablet.ledger), manifest, rows });
@@ -252,7 +256,16 @@ impl Tablet {
         let ceiling = self.host.clock.now();
         let undecided = self.ledger.prepared.values().map(|prepared| prepared.batch.at);
         let snapshots = self.snapshots.carry(&self.rows, undecided.fold(ceiling, Timestamp::min));
-        self.log(Entry::Handover { ceiling, txns: self.txn_leases(), snapshots });
+        self.log(Entry::Handover { ceiling, txns: self.txn_leases(), terms: self.terms(), snapshots });
+    }
+
+    /// A rush of waiters is just what makes a tablet split and move, so that must not renew what they wait for.
+    pub fn terms(&self) -> Terms {
+        let left = |(holder, _, term)| match (holder, term) {
+            (Holder::Lease(token), Term::Until(end)) => Some((token, end.saturating_sub(self.uptime.now()))),
+            _ => None,
+        };
+        self.locks.holders().filter_map(left).collect()
     }
 
     /// The leases of transactions that are neither saving nor prepared.
@@ -392,8 +405,8 @@ impl Tablet {
         self.saving.append(floor);
     }
 
-    /// Everyone gets a full term.
-    fn restore_leases(&mut self, txns: Vec<TxnLeases>) {
+    /// Everyone gets a full term, unless the last owner said how much was left.
+    fn restore_leases(&mut self, txns: Vec<TxnLeases>, terms: &Terms) {
         let term = self.txn_term();
         let mut restore = |holder, since, term, grants: &mut dyn Iterator<Item = Grant>| {
             self.locks.begin(holder, since, term);
@@ -404,7 +417,8 @@ impl Tablet {
         }
         for (&token, lease) in &self.ledger.leases {
             let grant = lease.span.clip(&self.range).map(|span| Grant { span, mode: lease.mode, token });
-            restore(Holder::Lease(token), token, Term::Until(lease.ttl), &mut grant.into_iter());
+            let left = terms.get(&token).map_or(lease.ttl, |&left| left.saturating_add(REROUTE));
+            restore(Holder::Lease(token), token, Term::Until(left), &mut grant.into_iter());
         }
         for prepared in self.ledger.prepared.values_mut() {
             prepared.resolve_at = GATEWAY_PATIENCE;

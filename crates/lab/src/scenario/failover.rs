@@ -74,7 +74,6 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
     };
     let (trial, (calm, rounds)) = beside(&job, options, strike_in_turn).await?;
     describe(&trial, report);
-    report.figure("healthy_leases_lost", trial.healthy_leases_lost);
     report.figure("slowest_write_ms_with_no_fault", calm);
     for (round, (fault, was_leader, own, others)) in (1..).zip(rounds) {
         let who = format!("{round}_{fault:?}_{}", if was_leader { "leader" } else { "node" }).to_lowercase();

@@ -25,6 +25,9 @@ const NOTHING_SAVED: [&str; 6] = ["55L01", "55P03", "40001", "40P01", "53", "54"
 /// Those that promise nothing, or that a read may meet.
 const NO_PROMISE: [&str; 5] = ["40003", "58000", "72000", "08", "57P"];
 
+/// The columns after the key, as COPY takes them.
+type Values = fn(u64) -> String;
+
 pub struct Bank {
     urls: Arc<Vec<Url>>,
     record: Arc<Mutex<Record>>,
@@ -76,7 +79,7 @@ impl Bank {
     pub async fn open(cluster: &Cluster) -> Bank {
         let urls: Arc<Vec<Url>> = Arc::new(cluster.urls().iter().map(|url| url.parse().unwrap()).collect());
         let mut client = Client::connect(&urls[0]).await.unwrap();
-        let tables: [(_, _, _, fn(u64) -> String); 5] = [
+        let tables: [(_, _, _, Values); 5] = [
             ("east", ", balance bigint", ACCOUNTS, |_| "0".into()),
             ("west", ", balance bigint", ACCOUNTS, |_| "0".into()),
             ("transfers", "", 0, |_| String::new()),

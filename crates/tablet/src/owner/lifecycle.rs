@@ -138,6 +138,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         ledger: replayed.ledger,
         rows,
         txns: replayed.txns,
+        terms: replayed.terms,
         snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.snapshots, open_rows),
         requests_per_second: 0.0,
     };
@@ -230,7 +231,7 @@ fn divide(tablet: &mut Tablet, info: &TabletInfo, at: &Key) -> [Inheritance; 2] 
         let part = |txn: &TxnLeases| TxnLeases { grants: clip(&txn.grants, &range), ..*txn };
         let txns = txns.iter().map(part).filter(|txn| !txn.grants.is_empty()).collect();
         let requests_per_second = tablet.load.per_second / 2.0;
-        Inheritance { range, ledger, rows, txns, snapshots, requests_per_second }
+        Inheritance { range, ledger, rows, txns, terms: tablet.terms(), snapshots, requests_per_second }
     })
 }
 

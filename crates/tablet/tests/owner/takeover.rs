@@ -173,3 +173,16 @@ async fn a_log_that_can_no_longer_save_is_left_without_a_handover() {
     c.write_under(&c.acquire(2).await.unwrap(), 2, 2).await.unwrap();
     assert_eq!(c.get(TABLE, 1).await, Some(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn moves_neither_renew_an_explicit_lease_nor_cut_it_short() {
+    let c = Cluster::start().await;
+    let hold = c.acquire(1).await.unwrap();
+    for _ in 0..2 {
+        c.control.request_move(c.tablet(TABLE, 1).id, NodeId(c.owner().0 % 8 + 1));
+        sleep(SECOND * 29 / 20).await;
+    }
+    c.write_under(&hold, 1, 1).await.unwrap();
+    sleep(SECOND / 2).await;
+    assert!(!c.renew(1, hold.token).await);
+}
