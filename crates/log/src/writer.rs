@@ -374,6 +374,9 @@ impl OwnedLog {
         }
         let progress = Progress { saved, confirmed, health: self.monitor.health() };
         (progress != self.reported).then(|| {
+            if progress.health != self.reported.health {
+                tracing::debug!("the log of tablet {} is now {:?}", self.tail.id().tablet, progress.health);
+            }
             self.reported = progress.clone();
             (self.observer.clone(), progress)
         })

@@ -53,6 +53,9 @@ pub fn run(seed: u64) -> Report {
         ops = workload.history.ops();
         outcome
     });
+    if progress.is_err() {
+        run.world.describe();
+    }
     let conditions = Conditions {
         is_calm: run.faults.struck.is_empty(),
         clocks_keep_pace: !run.faults.struck.contains(&Fault::JumpMonotonicClock),

@@ -81,6 +81,13 @@ impl World {
         maps.max_by_key(|map| map.version).unwrap_or_default()
     }
 
+    /// Logs the newest map.
+    pub fn describe(&self) {
+        let map = self.map();
+        map.nodes.values().for_each(|node| tracing::info!("{:?} is {:?}", node.member(), node.state));
+        map.tablets().for_each(|tablet| tracing::info!("{tablet:?}"));
+    }
+
     /// Starts the node's process, unless it has one.
     pub fn start(&mut self, node: NodeId) {
         if self.process(node).is_some() {
