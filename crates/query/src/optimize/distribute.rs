@@ -12,6 +12,8 @@ use crate::plan::{Aggregate, Call, Column, Hot, JoinKind, Names, Op, Plan, Route
 const MAX_BROADCAST_BYTES: f64 = 48e6;
 /// A hash table's own bytes for each row.
 const TABLE_BYTES: f64 = 24.0;
+/// Only a probing side's hot keys can be spread out, so a side that has some is the worse one to build.
+const HOT_BUILD_PENALTY: f64 = 8.0;
 /// A shorter series stays at the gateway, and so in order.
 const MIN_SPREAD_SERIES: u64 = 100_000;
 
@@ -179,9 +181,15 @@ impl Distributor<'_> {
             unreachable!("the caller saw a join")
         };
         let mut ids = [inputs[0].ids(), inputs[1].ids()];
-        let is_keyed = join.on.iter().any(|condition| expr::equated(condition, &ids[0], &ids[1]).is_some());
+        let pairs: Vec<_> =
+            join.on.iter().filter_map(|condition| expr::equated(condition, &ids[0], &ids[1])).collect();
+        let is_keyed = !pairs.is_empty();
         let mut bytes = [0, 1].map(|side| self.estimator.bytes(&inputs[side]));
-        let table = |side: usize| bytes[side] + inputs[side].rows * TABLE_BYTES;
+        let table = |side: usize| {
+            let size = bytes[side] + inputs[side].rows * TABLE_BYTES;
+            let is_hot = matches!(&pairs[..], [only] if !self.estimator.hot_keys(only[side]).is_empty());
+            if is_hot && size > MAX_BROADCAST_BYTES { size * HOT_BUILD_PENALTY } else { size }
+        };
         // The smaller side is built. Tracking its matches rules out a broadcast, which a keyless join needs.
         if let Some(swapped) = join.kind.swapped()
             && if is_keyed || swapped.tracks_right() == join.kind.tracks_right() {

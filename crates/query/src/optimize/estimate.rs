@@ -60,6 +60,10 @@ impl Estimator {
             }
             Op::Values { rows, .. } => rows.len() as f64,
             Op::Series { count, .. } => *count as f64,
+            // A test of groups' totals usually looks for the few that stand out.
+            Op::Filter(conditions) if matches!(plan.inputs[0].op, Op::Aggregate(_)) => {
+                input * guess(conditions).min(0.1)
+            }
             Op::Filter(conditions) => input * guess(conditions),
             Op::Expand { .. } | Op::Recursive(_) => input * 10.0,
             Op::Union { .. } => plan.inputs.iter().map(|input| input.rows).sum(),
