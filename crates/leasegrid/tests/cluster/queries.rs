@@ -1,13 +1,17 @@
 //! Distributed queries with little memory, skewed keys, slow clients and failing nodes.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Error, NoTls, SimpleQueryMessage};
 
 use crate::common::Cluster;
+
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Each row with its cells joined by `|`.
 pub async fn lines(client: &Client, query: &str) -> Result<Vec<String>, Error> {
@@ -30,10 +34,22 @@ async fn plan(client: &Client, query: &str) -> String {
     lines(client, &format!("EXPLAIN ANALYZE {query}")).await.unwrap().join("\n")
 }
 
+/// A busy machine may plan a few times without its sample.
+async fn plan_with(client: &Client, query: &str, wanted: &str) -> String {
+    let started = Instant::now();
+    loop {
+        let plan = plan(client, query).await;
+        if let Some(line) = plan.lines().find(|line| line.contains(wanted)) {
+            return line.into();
+        }
+        assert!(started.elapsed() < PATIENCE, "{plan}");
+    }
+}
+
 async fn wait_until(client: &Client, condition: &str) {
     let started = Instant::now();
     while lines(client, &format!("SELECT {condition}")).await.unwrap() != ["t"] {
-        assert!(started.elapsed() < Duration::from_secs(120), "still waiting until {condition}");
+        assert!(started.elapsed() < PATIENCE, "still waiting until {condition}");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
@@ -87,16 +103,14 @@ async fn hot_keys_stay_in_place_and_join_filters_reach_the_scan() {
 
     let skewed =
         "SELECT count(*), count(s.id), sum(tier) FROM parcels p LEFT JOIN senders s ON s.id = p.sender";
+    plan_with(&client, skewed, "leaving 1 hot keys in place").await;
     assert_eq!(lines(&client, skewed).await.unwrap(), ["40000|26000|798000"]);
-    let shown = plan(&client, skewed).await;
-    assert!(shown.contains("leaving 1 hot keys in place"), "{shown}");
 
     let selective = "SELECT count(*) FROM parcels p JOIN senders s ON s.id = p.sender WHERE tier = 5";
     assert_eq!(lines(&client, selective).await.unwrap(), ["200"]);
-    let shown = plan(&client, selective).await;
-    let scan = shown.lines().find(|line| line.contains("with join filter on sender")).expect(&shown);
+    let scan = plan_with(&client, selective, "with join filter on sender").await;
     let rows: u32 = scan.rsplit("rows=").next().unwrap().trim_end_matches(')').parse().unwrap();
-    assert!((200..1000).contains(&rows), "{shown}");
+    assert!((200..1000).contains(&rows), "{scan}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -109,7 +123,14 @@ async fn a_lost_worker_is_retried_before_the_first_row_and_an_error_after_it() {
             wait_until(&watcher, RUNNING).await;
             if pause { cluster.pause(victim) } else { cluster.kill(victim) }
         };
-        assert_eq!(tokio::join!(lines(&client, &join), fault).0.unwrap(), joined);
+        let struck = Cell::new(false);
+        // The join repeats, so the watcher cannot miss it.
+        let joins = async {
+            while !struck.get() {
+                assert_eq!(lines(&client, &join).await.unwrap(), joined);
+            }
+        };
+        tokio::join!(joins, fault.map(|()| struck.set(true)));
     }
     cluster.resume(7);
 
@@ -169,7 +190,10 @@ async fn a_join_sees_one_snapshot_while_transfers_commit() {
             let both = format!(
                 "UPDATE here SET n = n - 1 WHERE id = {id}; UPDATE there SET n = n + 1 WHERE id = {id}"
             );
-            writer.batch_execute(&both).await.unwrap();
+            // A transfer that a busy cluster rolls back leaves the totals as they were.
+            if let Err(error) = writer.batch_execute(&both).await {
+                assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error}");
+            }
         }
     });
     let audit =
