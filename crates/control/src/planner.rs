@@ -1,6 +1,6 @@
 //! The rules of the map, free of I/O: events go in, and a [`Delta`] comes out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lg_types::cluster::{ClusterMap, Command, Half, Member, NodeInfo, NodeState, TabletInfo};
@@ -8,6 +8,8 @@ use lg_types::{Epoch, HashMap, KeyRange, NodeId, TableId, TabletId};
 
 use crate::delta::{Delta, Edit};
 use crate::placement::{MIN_NODES, Ring};
+
+const REMEMBERED_DROPS: usize = 4096;
 
 pub struct Planner {
     /// The committed map with `edits` applied.
@@ -17,6 +19,8 @@ pub struct Planner {
     owned: HashMap<NodeId, BTreeSet<TabletId>>,
     /// Built on demand, since a thousand nodes may join in one delta.
     ring: Option<Ring>,
+    /// The last few, so that a late copy of the command that created one does not bring it back.
+    dropped: VecDeque<TableId>,
     rng: fastrand::Rng,
 }
 
@@ -28,6 +32,7 @@ impl Planner {
             tablets: HashMap::default(),
             owned: HashMap::default(),
             ring: None,
+            dropped: VecDeque::new(),
             rng: fastrand::Rng::with_seed(seed),
         };
         map.tablets().for_each(|tablet| planner.index(tablet));
@@ -63,6 +68,8 @@ impl Planner {
                 let Some(tablets) = self.map.tables.get(&table).cloned() else { return };
                 tablets.values().for_each(|tablet| self.unindex(tablet.id));
                 self.edit(Edit::DropTable(table));
+                self.dropped.truncate(REMEMBERED_DROPS);
+                self.dropped.push_front(table);
             }
             Command::Open { tablet, log, .. } => {
                 if let Some(tablet) = self.current(tablet, log.epoch).filter(|tablet| !tablet.is_open()) {
@@ -164,7 +171,10 @@ impl Planner {
     }
 
     fn create_table(&mut self, table: TableId) {
-        if self.map.tables.contains_key(&table) || self.ring().len() < MIN_NODES {
+        if self.map.tables.contains_key(&table)
+            || self.dropped.contains(&table)
+            || self.ring().len() < MIN_NODES
+        {
             return;
         }
         let Some(owner) = self.least_busy(self.map.nodes.keys().copied()) else { return };
