@@ -168,7 +168,26 @@ impl Expr {
 
     /// See [`Function::may_be_slow`].
     pub fn may_be_slow(&self) -> bool {
-        self.any(&mut |expr| matches!(expr.kind, Kind::Call(function) if function.may_be_slow()))
+        self.any(&mut |expr| {
+            matches!(expr.kind, Kind::Call(function) if function.may_be_slow())
+                && expr.longest_text().is_none_or(|length| length > 4096)
+        })
+    }
+
+    /// A bound on the characters of a text that is padded or repeated to a constant size.
+    fn longest_text(&self) -> Option<u64> {
+        let count = || match self.args.get(1)?.kind {
+            Kind::Const(Value::Int(count)) => Some(count.max(0) as u64),
+            _ => None,
+        };
+        match &self.kind {
+            Kind::Const(Value::Text(text)) => Some(text.len() as u64),
+            Kind::Call(function) if matches!(function.name(), "lpad" | "rpad") => count(),
+            Kind::Call(function) if function.name() == "repeat" => {
+                self.args[0].longest_text()?.max(1).checked_mul(count()?)
+            }
+            _ => None,
+        }
     }
 
     /// The conditions that this one joins with `AND`, or else itself.
