@@ -227,6 +227,7 @@ impl Gateway {
         let reply = self.net.call(tablet.owner.node, route.lane, &request);
         drop(request);
         retry.sent = true;
+        let _in_flight = self.host.meters.requests_in_flight.enter();
         let response = tokio::select! {
             biased;
             response = reply => response,

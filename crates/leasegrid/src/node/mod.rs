@@ -5,6 +5,8 @@
 
 mod config;
 pub mod directory;
+mod memory;
+mod runtime;
 
 use std::io::IsTerminal;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -30,13 +32,10 @@ use crate::secrets::Secrets;
 pub const REMOVED: u8 = 3;
 /// The exit code of a node that found one of its ports in use.
 pub const PORT_TAKEN: u8 = 4;
-/// Deeply nested SQL is planned on these threads.
-const STACK_BYTES: usize = 32 << 20;
-/// Each waits on the disk. More would only lengthen its queue.
-const BLOCKING_THREADS: usize = 64;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn run(args: NodeArgs) -> Result<ExitCode> {
+    let huge_pages = memory::use_huge_pages_once_large()?;
     let config = args.resolve()?;
     let filter = std::env::var("LEASEGRID_LOG").unwrap_or("info".into());
     let filter = EnvFilter::try_new(format!("openraft=off,{filter}")).context("bad LEASEGRID_LOG")?;
@@ -44,18 +43,17 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
     abort_on_panic();
 
-    let mut builder = match config.threads {
-        1 => tokio::runtime::Builder::new_current_thread(),
-        _ => tokio::runtime::Builder::new_multi_thread(),
-    };
-    builder.worker_threads(config.threads).max_blocking_threads(BLOCKING_THREADS);
-    let runtime = builder.thread_name("worker").thread_stack_size(STACK_BYTES).enable_all().build()?;
-    let core = std::thread::Builder::new().name("core".into()).stack_size(STACK_BYTES).spawn(move || {
-        let result = runtime.block_on(serve(config));
-        // Dropping it would wait for a disk that may have hung.
-        std::mem::forget(runtime);
-        result
-    })?;
+    let host = Host::real(config.id);
+    let runtime = runtime::build(config.threads, host.clone())?;
+    runtime.spawn(huge_pages);
+    let core = std::thread::Builder::new().name("core".into()).stack_size(runtime::STACK_BYTES).spawn(
+        move || {
+            let result = runtime.block_on(serve(config, host));
+            // Dropping it would wait for a disk that may have hung.
+            std::mem::forget(runtime);
+            result
+        },
+    )?;
     core.join().expect("a panic aborts")
 }
 
@@ -72,7 +70,7 @@ fn abort_on_panic() {
     }));
 }
 
-async fn serve(config: Config) -> Result<ExitCode> {
+async fn serve(config: Config, host: Arc<Host>) -> Result<ExitCode> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let secrets = Arc::new(Secrets::load(&config.secrets)?);
     let credentials =
@@ -83,7 +81,6 @@ async fn serve(config: Config) -> Result<ExitCode> {
     let sql_listener = listen("SQL", &addresses.sql_addr, config.listen)?;
     let http_listener = listen("HTTP", &addresses.http_addr, config.listen)?;
 
-    let host = Host::real(config.id);
     tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, env!("CARGO_PKG_VERSION"), host.boot);
     let net = Net::listen(config.id, peer_listener, &credentials);
     let disk = RealDisk::open(&config.dir)?;
