@@ -52,3 +52,28 @@ case of one lossy path among healthy ones, and not measured alone.
 The delay that we measure includes the time a receiver waits for a core. With the host's 32 cores oversubscribed and
 no real-time priority, all to all fell to 38% of 1 Gbit/s. Kernel receive time stamps would separate the two, but then
 nothing would slow bulk on a link fast enough to saturate the node's thread. We have not tried it.
+
+## The full grid on an overloaded host
+
+`docs/transport.md` has the grid from an idle 8-core machine. This one is from the 32-core host, under `chrt -r 1`, up to
+three cases at a time, while other work kept its load between 100 and 400. Cells are p99 in ms, idle → saturated, and link
+use; bold ones miss the goal. Stalls of 300 to 500 ms came only with added delay, and not on the idle machine. We suspect
+the host's kernel threads, which carry the delay line's packets at normal priority, but did not confirm it.
+
+| | Link, queue | 0 ms | 2 ms | 20 ms |
+|---|---|---|---|---|
+| 64 to 1 | 100 Mbit/s, 5 ms | 5 → 9, 100% | 5 → 8, 100% | 23 → 27, 97% |
+|  | 100 Mbit/s, 500 ms | 4 → 7, 100% | 5 → 8, 100% | 23 → 27, 97% |
+|  | 1 Gbit/s, 5 ms | **2 → 9, 78%** | 6 → 10, 99% | **24 → 45, 96%** |
+|  | 1 Gbit/s, 500 ms | **2 → 9, 79%** | 5 → 10, 99% | 23 → 29, 98% |
+|  | Uncapped | 2 → 6, 5 Gbit/s | 5 → 14, 7 Gbit/s | **23 → 42, 7 Gbit/s** |
+| 1 to 64 | 100 Mbit/s, 5 ms | 2 → 6, 100% | 5 → 8, 100% | 23 → 27, 97% |
+|  | 100 Mbit/s, 500 ms | 2 → 6, 100% | 5 → 8, 99% | **23 → 401, 91%** |
+|  | 1 Gbit/s, 5 ms | 2 → 7, 99% | 5 → 9, 100% | 23 → 28, 98% |
+|  | 1 Gbit/s, 500 ms | 2 → 8, 98% | 6 → 9, 99% | 24 → 31, 97% |
+|  | Uncapped | **2 → 17, 9 Gbit/s** | **5 → 65, 5 Gbit/s** | **23 → 46, 5 Gbit/s** |
+| All to all | 100 Mbit/s, 5 ms | **2 → 14, 92%** | **5 → 20, 94%** | **23 → 55, 92%** |
+|  | 100 Mbit/s, 500 ms | **3 → 24, 91%** | **5 → 19, 95%** | **23 → 45, 92%** |
+|  | 1 Gbit/s, 5 ms | 2 → 8, 94% | 5 → 11, 94% | **23 → 40, 90%** |
+|  | 1 Gbit/s, 500 ms | 2 → 8, 93% | 5 → 13, 94% | **23 → 35, 91%** |
+|  | Uncapped | **2 → 22, 41 Gbit/s** | **5 → 17, 34 Gbit/s** | **23 → 53, 35 Gbit/s** |

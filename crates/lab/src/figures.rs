@@ -151,7 +151,7 @@ mod tests {
     fn unanswered_requests_count_against_the_tail() {
         let mut latencies = Latencies::default();
         assert_eq!(latencies.quantile_ms(0.99), f64::INFINITY);
-        (0..100).for_each(|_| drop(latencies.begin()));
+        (0..100).for_each(|request| assert_eq!(latencies.begin(), request));
         (0..98).for_each(|request| latencies.answer(request, Duration::from_millis(1)));
         assert_eq!((latencies.quantile_ms(0.98), latencies.quantile_ms(0.99)), (1.0, f64::INFINITY));
     }

@@ -57,17 +57,20 @@ async fn leases_shards_raft_and_queries_share_one_connection_a_pair() {
     // By the end of a first join, every pair has dialled and any tie has been broken.
     job.joins_alone().await.unwrap();
 
-    let (mut trial, mut samples) = (std::pin::pin!(job.trial(Some(100))), 0);
+    let (mut trial, mut most) = (std::pin::pin!(job.trial(Some(100))), BTreeMap::new());
     let one_each: BTreeMap<_, _> =
         (0..8).flat_map(|low| (low + 1..8).map(move |high| ((low, high), 1))).collect();
     let trial = loop {
         tokio::select! {
             trial = &mut trial => break trial.unwrap(),
             () = tokio::time::sleep(Duration::from_millis(100)) => {
-                assert_eq!(connections(&pids), one_each);
-                samples += 1;
+                // The kernel's table is not read in one step, so a sample may miss a connection.
+                for (pair, count) in connections(&pids) {
+                    most.insert(pair, count.max(most.get(&pair).copied().unwrap_or(0)));
+                }
             }
         }
     };
-    assert!(samples > 0 && trial.updates.answered > 0 && trial.renewals.answered > 0 && trial.joins > 0);
+    assert_eq!(most, one_each);
+    assert!(trial.updates.answered > 0 && trial.renewals.answered > 0 && trial.joins > 0);
 }
