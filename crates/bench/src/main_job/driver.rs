@@ -25,7 +25,8 @@ use super::orders::{Attempt, saved_nothing};
 use super::report::Timings;
 use super::traffic::{Order, REQUESTS_PER_UPDATE};
 
-/// An order that is unanswered this long after its arrival has failed.
+/// An order fails if it queues for this long, or is unanswered this long after it was sent. With one
+/// limit for both, an overload would start every order just in time to abandon it and its connection.
 const DEADLINE: Duration = Duration::from_secs(10);
 /// An insert keeps trying for longer, since later traffic relies on its row.
 const INSERT_DEADLINE: Duration = Duration::from_secs(120);
@@ -209,13 +210,14 @@ impl Pool {
     async fn serve(self: Rc<Self>, node: usize, client: Client, pace: Pace) {
         let mut connection = Connection { node, client: Some(client) };
         while let Some((arrival, mut order)) = self.next(pace).await {
-            let mut deadline = arrival + DEADLINE;
-            if Instant::now() >= deadline {
+            let sent = Instant::now();
+            let mut deadline = sent + DEADLINE;
+            if sent >= arrival + DEADLINE {
                 self.record(arrival, order, false);
                 continue;
             }
             if let Order::Insert { id } = &mut order {
-                (*id, deadline) = (self.job.ledger.start_insert(), arrival + INSERT_DEADLINE);
+                (*id, deadline) = (self.job.ledger.start_insert(), sent + INSERT_DEADLINE);
             }
             let mut acknowledged = false;
             let on_acknowledged = || {
