@@ -35,6 +35,10 @@ Most of these came only once the workload went beyond transfers and single lease
 | A client got a token that never existed | A named batch was retried after one of its leases had ended. Owners returned the surviving tokens, and the gateway returned its own. |
 | A scan failed with missing shards, with no fault at all | After a move, the new owner let stores delete a segment that a running scan still used. |
 | A log could not be read after only two losses | A store that restarted on a full disk could not record its new run, and so later passed for a third wiped disk. We had seen this case and judged it too unlikely to matter. |
+| An update was lost within one lease (1 in 100,000) | A cancelled write of unknown outcome landed between the same connection's next read and its commit. |
+| A dropped table came back, empty (1 in 100,000) | A late copy of the command that had created it. |
+| A removed node never exited (5 in 100,000) | It did not learn of its removal, so its clients waited for ever. |
+| Six live nodes, and no progress | Two of them were draining, and control offers fresh groups only while five are not. |
 | A node never rejoined | It was marked down, and all three nodes that it watched had restarted, so it ignored their news of the map. |
 | No leader was ever elected | The leader's disk was rolled back in the middle of a change of voters. |
 | A cold start waited for ever | It waited for a voter that had already been removed. |

@@ -31,19 +31,23 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[derive(Parser)]
 enum Command {
     /// Runs one seed.
-    Seed {
-        seed: u64,
-        /// Prints what happens, by a filter such as `info` or `info,lg_sim=debug`.
-        #[arg(long, value_name = "FILTER")]
-        log: Option<tracing_subscriber::filter::Targets>,
-    },
+    Seed(Box<Seed>),
     /// Runs many seeds, and lists those that fail.
     Run(campaign::Campaign),
 }
 
+#[derive(clap::Args)]
+struct Seed {
+    seed: u64,
+    /// Prints what happens, by a filter such as `info` or `info,lg_sim=debug`.
+    #[arg(long, value_name = "FILTER")]
+    log: Option<tracing_subscriber::filter::Targets>,
+}
+
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command::Seed { seed, log } => {
+        Command::Seed(options) => {
+            let Seed { seed, log } = *options;
             entropy::seed(seed);
             trace::install(log);
             // The standard library has already keyed this thread's hash maps.
