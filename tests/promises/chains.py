@@ -1,0 +1,160 @@
+"""Lease workload. Each row is a text to which writers append unique marks, so it spells out the order of its writes.
+
+Appends are blind: nothing but the lease stands between a stale holder and the row. A read is recorded as the length
+and checksum of the text, which names one place in the final text.
+"""
+
+import time
+import zlib
+from collections.abc import Iterator
+from typing import Any
+
+from client import Client
+from record import Op
+
+CONTENDED = 24
+KEPT = 4  # further keys, each leased by one client for as long as it can
+APPEND = "UPDATE chains SET marks = marks || %s WHERE id = %s RETURNING id"
+READ = "SELECT marks FROM chains WHERE id = %s"
+SCHEMA = [
+    "CREATE TABLE chains (id bigint PRIMARY KEY, marks text NOT NULL)",
+    f"INSERT INTO chains SELECT id, '' FROM generate_series(0, {CONTENDED + KEPT - 1}) AS id",
+]
+FINAL = {"chains": "SELECT id, marks FROM chains"}
+
+
+def place(marks: str) -> list[int]:
+    return [len(marks), zlib.crc32(marks.encode())]
+
+
+def acquire(client: Client, low: int, high: int, mode: str, ttl: float, attach: bool) -> Op:
+    terms = f"mode => '{mode}', ttl => '{int(ttl * 1000)}ms', wait => '2s', attach => {attach}"
+    with client.op("acquire", keys=list(range(low, high)), mode=mode, ttl=ttl) as op:
+        if high == low + 1:
+            op.data["token"] = client.value(f"SELECT lease_acquire('chains', %s, {terms})", low)
+        else:
+            op.data["token"] = client.value(f"SELECT lease_acquire_range('chains', %s, %s, {terms})", low, high)
+    return op
+
+
+def renew(client: Client, key: int, token: int) -> Op:
+    with client.op("renew", key=key, token=token) as op:
+        assert client.value("SELECT lease_renew('chains', %s, %s)", key, token) is True
+    return op
+
+
+def use(client: Client, key: int, token: int) -> None:
+    client.sql("BEGIN")
+    assert client.value("SELECT lease_use('chains', %s, %s)", key, token) is True
+
+
+def read(client: Client, key: int, token: int | None, pooled: bool = False) -> Op:
+    with client.op("read", key=key, token=token) as op:
+        if pooled and token:
+            use(client, key, token)
+        op.data["place"] = place(client.value(READ, key))
+        if pooled:
+            client.sql("COMMIT")
+    return op
+
+
+def append(client: Client, key: int, token: int | None, pooled: bool = False, stall: float = 0, **data: Any) -> Op:
+    """With `stall`, the client freezes between its write and its COMMIT."""
+    with client.op("append", key=key, token=token, mark=client.new_id(), **data) as op:
+        if pooled and token:
+            use(client, key, token)
+        elif stall:
+            client.sql("BEGIN")
+        else:
+            op.committing()
+        assert client.sql(APPEND, op["mark"] + ",", key) == [(key,)]
+        if pooled or stall:
+            time.sleep(stall)
+            client.commit(op)
+    return op
+
+
+def hold(client: Client, user: Client, lease: Op) -> None:
+    """Acts under the lease until the first error, and sometimes sleeps past its term."""
+    token, pooled, shared = lease["token"], user is not client, lease["mode"] == "shared"
+    for step in ["read", *client.random.choices(["append", "append", "read", "renew"], k=3)]:
+        key = client.random.choice(lease["keys"])
+        nap = lease["ttl"] * 1.5 if lease["ttl"] < 1 and client.random.random() < 0.15 else 0
+        if step == "append" and client.random.random() < 0.5:
+            op = append(user, key, token, pooled, stall=nap, shared=shared)
+        else:
+            time.sleep(nap)
+            if step == "append":
+                op = append(user, key, token, pooled, shared=shared)
+            else:
+                op = read(user, key, token, pooled) if step == "read" else renew(user, key, token)
+        if not op.ok:
+            return
+
+
+def holder(client: Client) -> Iterator[None]:
+    """Takes row and range leases in both modes, and uses them attached or through another node."""
+    pool, random = client.sibling("p"), client.random
+    while True:
+        pool.roam()
+        width = random.choice([1, 1, 1, 3])
+        low, attach = random.randrange(CONTENDED - width + 1), random.random() < 0.5
+        mode = "shared" if random.random() < 0.2 else "exclusive"
+        lease = acquire(client, low, low + width, mode, random.choice([0.15, 0.4, 3]), attach)
+        if lease.ok:
+            hold(client, client if attach else pool, lease)
+            with client.op("release", key=low, token=lease["token"]) as release:
+                if attach:
+                    client.sql("SELECT lease_release()")
+                else:
+                    client.sql("SELECT lease_release('chains', %s, %s)", low, lease["token"])
+            if not release.ok:
+                client.close()
+        yield
+
+
+def usurper(client: Client) -> Iterator[None]:
+    """Uses a lease on a second connection while the first has a write open, then commits the first."""
+    second = client.sibling("p")
+    while True:
+        second.roam()
+        key = client.random.randrange(CONTENDED)
+        lease = acquire(client, key, key + 1, "exclusive", 1, attach=False)
+        if lease.ok:
+            token = lease["token"]
+            with client.op("append", key=key, token=token, mark=client.new_id(), contested=True) as op:
+                use(client, key, token)
+                client.sql(APPEND, op["mark"] + ",", key)
+                op.data["superseded"] = append(second, key, token, pooled=True).ok
+                client.commit(op)
+            with client.op("release", key=key, token=token):
+                client.sql("SELECT lease_release('chains', %s, %s)", key, token)
+        time.sleep(0.1)
+        yield
+
+
+def bystander(client: Client) -> Iterator[None]:
+    """Reads and writes the same rows with no explicit lease."""
+    while True:
+        key = client.random.randrange(CONTENDED)
+        read(client, key, None)
+        append(client, key, None)
+        key = client.random.randrange(CONTENDED)
+        with client.op("append", key=key, token=None, mark=client.new_id()) as op:
+            client.sql("BEGIN")
+            op.data["after"] = place(client.value(READ + " FOR UPDATE", key))
+            time.sleep(client.random.choice([0, 0.02]))
+            client.sql(APPEND, op["mark"] + ",", key)
+            client.commit(op)
+        yield
+
+
+def keeper(client: Client) -> Iterator[None]:
+    """Renews one lease through whichever node answers, for as long as it lasts."""
+    while True:
+        key = CONTENDED + client.random.randrange(KEPT)
+        lease = acquire(client, key, key + 1, "exclusive", 5, attach=False)
+        while lease.ok and renew(client, key, lease["token"]).outcome != "55L01":
+            time.sleep(0.05)
+            yield
+        yield

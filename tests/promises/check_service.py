@@ -1,0 +1,32 @@
+"""Checks how the cluster behaved: its errors, its processes, and its return to work after each fault."""
+
+from record import Op, Record, Violations
+
+DOCUMENTED = {"55L01", "55P03", "40001", "40P01", "40003", "58000", "72000"}
+WORK = ["acquire", "renew", "append", "transfer", "audit", "restamp", "join", "claim", "roll"]
+
+
+def documented(op: Op, faults: list[Op]) -> bool:
+    if op.outcome in ("broken", "57P01"):  # only a node that a fault has ended may drop its clients
+        return any(op.node in fault["ended"] and fault.start < op.end for fault in faults)
+    return (
+        op.outcome in DOCUMENTED
+        or op.outcome[:2] in ("53", "54")
+        or (op.outcome == "23505" and op.kind in ("claim", "rename"))
+        or (op.outcome == "55000" and op.data.get("shared", False))
+    )
+
+
+def check(record: Record) -> Violations:
+    faults = record.of("fault")
+    for op in record.ops:
+        if op.kind == "exit":
+            yield "node-exited", str(op)
+        elif op.kind == "crash":
+            yield "malformed-answer", op.message
+        elif op.kind in ("recovery", "fault") and not op.ok:
+            yield "no-progress", str(op)
+        elif op.outcome == "pending":
+            yield "no-progress", f"{op} was never answered"
+        elif not op.ok and not documented(op, faults):
+            yield "undocumented-error", str(op)

@@ -1,0 +1,119 @@
+"""One run: loads the tables, runs the clients through one fault after another, and reads what is left."""
+
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator
+
+import cargo
+import chains
+import ledger
+import names
+from check_service import WORK
+from client import Client
+from cluster import Cluster, Lab
+from faults import Faults
+from record import Record
+
+Workload = Callable[[Client], Iterator[None]]
+CLIENTS: dict[Workload, int] = {
+    chains.holder: 8,
+    chains.usurper: 1,
+    chains.bystander: 2,
+    chains.keeper: 2,
+    ledger.teller: 5,
+    ledger.asker: 1,
+    ledger.auditor: 2,
+    cargo.restamper: 1,
+    cargo.analyst: 2,
+    names.claimant: 3,
+    names.registrar: 1,
+}
+PATIENCE = 90  # seconds to recover from a fault; the documented waits are 20 s each
+THINK = 0.01
+
+
+def work(workload: Workload, client: Client, stop: threading.Event) -> None:
+    try:
+        for _ in workload(client):
+            client.roam()
+            if stop.wait(THINK):
+                break
+    except Exception:  # such as a missing row, where the workload needs exactly one
+        client.record.begin("crash", client.node).finish("ok", traceback.format_exc())
+    client.close()
+
+
+def recover(cluster: Cluster) -> bool:
+    """Waits until the cluster is healthy, and every kind of work has succeeded afresh."""
+    record = cluster.record
+    mark, op = len(record.ops), record.begin("recovery")
+    while True:
+        status = cluster.status()
+        idle = set(WORK) - {done.kind for done in record.ops[mark:] if done.ok}
+        if not idle:
+            op.data.setdefault("working_after", time.monotonic() - op.start)
+        if status.returncode:
+            op.data["last_trouble"] = status.stdout[:300]
+        elif not idle:
+            op.finish("ok")
+            return True
+        if time.monotonic() > op.start + PATIENCE:
+            op.finish("stuck", f"no success of {idle}; {status.stdout}{status.stderr}")
+            return False
+        time.sleep(0.3)
+
+
+def read_final_state(client: Client) -> Iterator[None]:
+    """On a quiet, healthy cluster. An error that asks for a retry gets one."""
+    unsure = [op["xid"] for op in client.record.of("transfer") if "xid" in op.data and not op.ok]
+    asked = [op["xid"] for op in client.record.of("status")]
+    for xid in {*unsure, *asked[::10]}:
+        while not ledger.ask_status(client, xid, final=True):
+            yield
+    for table, query in (chains.FINAL | ledger.FINAL | names.FINAL).items():
+        yield from read_until_ok(client, "final", query, table=table)
+    yield from read_until_ok(client, "audit", " UNION ALL ".join(ledger.PARTS))
+    yield from read_until_ok(client, "join", cargo.SUMMARY)
+    yield from read_until_ok(client, "tablets", "SELECT table_name, epoch FROM leasegrid.tablets")
+
+
+def read_until_ok(client: Client, kind: str, query: str, **data: str) -> Iterator[None]:
+    while True:
+        with client.op(kind, **data) as op:
+            op.data["rows"] = client.sql(query)
+        if op.ok:
+            return
+        yield
+
+
+def spawn(workload: Workload, client: Client, stop: threading.Event) -> threading.Thread:
+    thread = threading.Thread(target=work, args=(workload, client, stop), daemon=True)
+    thread.start()
+    return thread
+
+
+def drive(cluster: Cluster, faults: Faults, record: Record, seconds: float, seed: int) -> None:
+    cluster.start()
+    admin = Client("admin", cluster.urls(), record, seed)
+    admin.connect()
+    for statement in chains.SCHEMA + ledger.SCHEMA + cargo.SCHEMA + names.SCHEMA:
+        admin.sql(statement)
+    admin.close()
+
+    stop = threading.Event()
+    workloads = [workload for workload, count in CLIENTS.items() for _ in range(count)]
+    threads = [spawn(workload, Client(str(i), admin.urls, record, seed), stop) for i, workload in enumerate(workloads)]
+    plan, deadline = faults.plan(isinstance(cluster, Lab)), time.monotonic() + seconds
+    while recover(cluster) and time.monotonic() < deadline:
+        faults.linger(0, 3)
+        op = faults.strike(*plan.pop())
+        print(f"{op.start:.1f} ({time.strftime('%T')} at its end): {op['name']} {op['nodes']}", flush=True)
+        plan = plan or faults.plan(isinstance(cluster, Lab))
+
+    stop.set()
+    deadline = time.monotonic() + PATIENCE
+    for thread in threads:
+        thread.join(max(0, deadline - time.monotonic()))
+    spawn(read_final_state, admin, threading.Event()).join(PATIENCE)
+    cluster.note_exits()

@@ -1,0 +1,116 @@
+"""The faults. Each does its harm, lets it last, and undoes it; none costs more than two disks."""
+
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from cluster import NODES, Cluster
+from record import Op
+
+LINK = ["--rate", "50mbit", "--rtt", "2ms"]
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, scratch: Path, seed: int) -> None:
+        self.cluster, self.scratch, self.random = cluster, scratch, random.Random(seed)
+
+    def plan(self, lab: bool) -> list[tuple[Callable[[Op], None], int]]:
+        """Every fault once, with the number of nodes that it strikes, in the seed's order."""
+        plan = [(self.kill, 2), (self.pause, 1), (self.wipe, 2), (self.roll_back, 2), (self.kill, 8), (self.storm, 8)]
+        if lab:
+            plan += [(self.isolate, 1), (self.isolate, 2), (self.isolate, 4), (self.mute, 2), (self.mute, 1)]
+            plan += [(self.cut_some, 3), (self.degrade, 2)]
+        else:
+            plan += [(self.kill, 1), (self.pause, 2), (self.pause, 3), (self.blackout, 2), (self.restart, 1)]
+        return self.random.sample(list(plan), len(plan))
+
+    def strike(self, fault: Callable[[Op], None], count: int) -> Op:
+        nodes = self.random.sample(NODES, count)
+        op = self.cluster.record.begin("fault", name=fault.__name__, nodes=nodes, ended=[])
+        fault(op)
+        op.finish("ok")
+        return op
+
+    def linger(self, low: float, high: float) -> None:
+        time.sleep(self.random.uniform(low, high))
+
+    def end(self, op: Op, nodes: list[int], number: signal.Signals = signal.SIGKILL) -> None:
+        op["ended"].extend(nodes)
+        self.cluster.end(nodes, number)
+
+    def kill(self, op: Op) -> None:
+        self.end(op, op["nodes"])
+        self.linger(0, 4)
+        self.cluster.start()
+
+    def restart(self, op: Op) -> None:
+        self.end(op, op["nodes"], signal.SIGTERM)
+        self.cluster.start()
+
+    def pause(self, op: Op) -> None:
+        self.cluster.send(op["nodes"], signal.SIGSTOP)
+        self.linger(4, 8)
+        self.cluster.send(op["nodes"], signal.SIGCONT)
+
+    def wipe(self, op: Op, only: list[int] | None = None) -> None:
+        self.end(op, only or op["nodes"])
+        for node in only or op["nodes"]:
+            shutil.rmtree(self.cluster.node_directory(node))
+        self.linger(0, 2)
+        self.cluster.start()
+
+    def roll_back(self, op: Op, killed: list[int] | None = None) -> None:
+        for node in op["nodes"]:
+            self.cluster.send([node], signal.SIGSTOP)
+            time.sleep(0.05)
+            subprocess.run(["cp", "-a", self.cluster.node_directory(node), self.scratch / f"old-{node}"], check=True)
+            self.cluster.send([node], signal.SIGCONT)
+        self.linger(2, 5)
+        self.end(op, killed or op["nodes"])
+        for node in op["nodes"]:
+            shutil.rmtree(self.cluster.node_directory(node))
+            shutil.move(self.scratch / f"old-{node}", self.cluster.node_directory(node))
+        self.cluster.start()
+
+    def blackout(self, op: Op) -> None:
+        """Every node dies, and two come back with old disks."""
+        self.roll_back(op, killed=NODES)
+
+    def storm(self, op: Op) -> None:
+        """Two disks are wiped; before they are rebuilt, any nodes are killed and paused in quick succession."""
+        self.wipe(op, op["nodes"][:2])
+        for _ in range(6):
+            paused, *killed = self.random.sample(NODES, self.random.choice([2, 2, 3]))
+            self.cluster.send([paused], signal.SIGSTOP)
+            self.linger(0, 1.2)
+            self.end(op, killed)
+            self.linger(0, 0.8)
+            self.cluster.send([paused], signal.SIGCONT)
+            self.cluster.start()
+
+    def partition(self, machines: list[int], *flags: str) -> None:
+        self.cluster.command("partition", listed(machines), *flags)
+        self.linger(4, 8)
+        self.cluster.command("heal")
+
+    def isolate(self, op: Op) -> None:
+        self.partition(op["nodes"])
+
+    def mute(self, op: Op) -> None:
+        self.partition(op["nodes"], "--one-way")
+
+    def cut_some(self, op: Op) -> None:
+        self.partition(op["nodes"][:1], "--from", listed(op["nodes"][1:]))
+
+    def degrade(self, op: Op) -> None:
+        self.cluster.command("shape", "--machines", listed(op["nodes"]), *"--rate 10mbit --rtt 40ms --loss 3".split())
+        self.linger(4, 8)
+        self.cluster.command("shape", *LINK)
+
+
+def listed(machines: list[int]) -> str:
+    return ",".join(map(str, machines))

@@ -1,0 +1,75 @@
+"""Runs clients against a real cluster while its nodes fail, and checks what they were told. See README.md."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from cluster import NODE_FLAGS, Cluster, Lab
+from drive import drive
+from faults import LINK, Faults
+from record import Record
+from report import report
+
+LABS = Path("/var/lib/leasegrid-lab")
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=lambda path: Path(path).resolve(), help="the leasegrid program")
+    parser.add_argument("--seconds", type=float, default=120, help="how long to keep starting faults")
+    parser.add_argument("--seed", type=int, default=1, help="fixes the faults and the clients' choices, not timing")
+    parser.add_argument("--port", type=int, default=14600, help="the first of eight SQL ports")
+    parser.add_argument("--lab", action="store_true", help="use capped links and partitions too; needs root")
+    parser.add_argument("--out", type=Path, help="a new directory for the record, logs and data")
+    parser.add_argument("--inside-lab", action="store_true", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def run_and_check(cluster: Cluster, out: Path, args: argparse.Namespace) -> bool:
+    try:
+        drive(cluster, Faults(cluster, out, args.seed), cluster.record, args.seconds, args.seed)
+    finally:
+        cluster.record.save(out / "record.jsonl")
+    return report(Record.load(out / "record.jsonl"))
+
+
+def main() -> bool:
+    args = arguments()
+    lab = Lab(args.program, LABS / os.environ.setdefault("LEASEGRID_LAB", "promises"), 0, Record())
+    if args.inside_lab:
+        return run_and_check(lab, args.out, args)
+
+    out = args.out.resolve() if args.out else Path(tempfile.mkdtemp(prefix="promises-")) / "run"
+    out.mkdir(parents=True)
+    print(f"The record and logs go to {out}", flush=True)
+    if args.lab:
+        if lab.directory.exists():
+            sys.exit(f"{lab.directory} is in use; set LEASEGRID_LAB to another name")
+        try:
+            lab.command("up", *LINK, *NODE_FLAGS)
+            inner = [sys.executable, *sys.argv, "--inside-lab", "--out", str(out)]
+            passed = subprocess.run([args.program, "lab", "exec", "--", *inner]).returncode == 0
+            kept = ["*.log"] if passed else ["*.log", "node-?", "secrets"]
+            (out / "cluster").mkdir()
+            paths = [path for pattern in kept for path in lab.directory.glob(pattern)]
+            subprocess.run(["cp", "-a", *paths, out / "cluster"], check=False)  # running nodes delete files meanwhile
+        finally:
+            lab.command("down")
+    else:
+        cluster = Cluster(args.program, out / "cluster", args.port, Record())
+        try:
+            passed = run_and_check(cluster, out, args)
+        finally:
+            cluster.command("down")
+    if passed:
+        for directory in (out / "cluster").glob("node-?"):
+            shutil.rmtree(directory)
+    return passed
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

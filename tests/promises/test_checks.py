@@ -1,0 +1,156 @@
+"""An honest record passes, and each doctored copy of it fails the check that it should."""
+
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+from chains import place
+from check_cargo import EXPECTED
+from ledger import ACCOUNTS
+from record import Op, Record
+from report import violations
+
+Ops = dict[str, Op]
+
+
+def op(kind: str, start: float, outcome: str = "ok", **data: Any) -> Op:
+    return Op(kind, start, start + 0.5, outcome, node=1, data=data, commit_sent=start)
+
+
+def audit(start: float, *series: str) -> Op:
+    """The snapshot after one transfer of 5 in each of `series`."""
+    rows = [["series", name, 1, 1] for name in series]
+    for table, amount in (("payers", -5), ("payees", 5)):
+        rows += [[table, str(i), amount * len(series) if i == 0 else 0, 0] for i in range(ACCOUNTS)]
+    return op("audit", start, rows=rows)
+
+
+def join(start: float, stamp: int) -> Op:
+    return op("join", start, rows=[[*row, *[stamp if row[0] == 0 else 0] * 2] for row in EXPECTED])
+
+
+def honest() -> Ops:
+    transfer: dict[str, Any] = {"number": 1, "payer": 0, "payee": 0, "amount": 5}
+    return {
+        "grant 1": op("acquire", 0, keys=[0, 1], mode="exclusive", ttl=3, token=1),
+        "write a": op("append", 1, key=0, token=1, mark="a"),
+        "grant 2": op("acquire", 5, keys=[0], mode="exclusive", ttl=3, token=2),
+        "read 2": op("read", 6, key=0, token=2, place=place("a,")),
+        "late write": op("append", 6, "55L01", key=0, token=1, mark="x"),
+        "late renewal": op("renew", 6, "55L01", key=0, token=1),
+        "write b": op("append", 7, key=0, token=2, mark="b"),
+        "release 2": op("release", 7.6, key=0, token=2),
+        "write c": op("append", 9, key=0, token=None, mark="c", after=place("a,b,")),
+        "read": op("read", 10, key=0, token=None, place=place("a,b,c,")),
+        "share 3": op("acquire", 11, keys=[0], mode="shared", ttl=3, token=3),
+        "share 4": op("acquire", 12, keys=[0], mode="shared", ttl=3, token=4),
+        "renew 3": op("renew", 13, key=0, token=3),
+        "chains": op("final", 99, table="chains", rows=[[0, "a,b,c,"]]),
+        "transfer s": op("transfer", 1, series="s", xid=1, **transfer),
+        "transfer t": op("transfer", 1, "40003", series="t", xid=2, **transfer),
+        "transfer u": op("transfer", 1, "40001", series="u", xid=3, **transfer),
+        "early audit": audit(1, "s"),
+        "audit": audit(3, "s", "t"),
+        "status": op("status", 3, xid=2, status="committed", final=False),
+        "status again": op("status", 4, xid=2, status="committed", final=False),
+        "last status": op("status", 99, xid=3, status="aborted", final=True),
+        "entries": op("final", 99, table="entries", rows=[["s", 1], ["t", 1]]),
+        "restamp": op("restamp", 1, batch=0),
+        "unsure restamp": op("restamp", 2, "40003", batch=0),
+        "join": join(3, 1),
+        "last join": join(99, 1),
+        "claim p": op("claim", 1, id="p", name=1),
+        "claim q": op("claim", 1, "23505", id="q", name=1),
+        "claim r": op("claim", 1, id="r", name=2),
+        "roll": op("roll", 2, rows=[["p", 1], ["r", 2]], indexed=[["p", 1], ["r", 2]]),
+        "free r": op("free", 3, id="r", found=1),
+        "names": op("final", 99, table="names", rows=[["p", 1]]),
+        "recovery": op("recovery", 50),
+    }
+
+
+def change(target: str, /, **values: Any) -> Callable[[Ops], object]:
+    def doctor(ops: Ops) -> None:
+        for name, value in values.items():
+            (vars(ops[target]) if name in vars(ops[target]) else ops[target].data)[name] = value
+
+    return doctor
+
+
+def add(extra: Op) -> Callable[[Ops], object]:
+    return lambda ops: ops.update(extra=extra)
+
+
+DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
+    ("lost-write", change("chains", rows=[[0, "a,b,"]])),
+    ("lost-write", change("chains", rows=[])),
+    ("lost-write", change("entries", rows=[["t", 1]])),
+    ("lost-write", change("names", rows=[])),
+    ("lost-write", change("names", rows=[["p", 1], ["r", 2]])),
+    ("refused-write-saved", change("write b", outcome="55L01")),
+    ("refused-write-saved", change("transfer t", outcome="40001")),
+    ("refused-write-saved", change("transfer t", commit_sent=None)),
+    ("refused-write-saved", change("roll", rows=[["q", 1]], indexed=[["q", 1]])),
+    ("write-applied-twice", change("chains", rows=[[0, "a,b,c,c,"]])),
+    ("write-applied-twice", add(join(4, 3))),
+    ("invented-data", change("chains", rows=[[0, "a,b,c,z,"]])),
+    ("invented-data", change("entries", rows=[["s", 1], ["t", 1], ["z", 1]])),
+    ("read-of-unsaved", change("read", place=place("a,b,x,"))),
+    ("read-of-unsaved", add(audit(4, "s", "t", "u"))),
+    ("read-of-unsaved", add(join(4, 2))),
+    ("xact-status", change("status", status="aborted")),
+    ("xact-status", change("status", status=None)),
+    ("xact-status", change("status again", status="in progress")),
+    ("xact-status", change("last status", status="in progress")),
+    ("xact-status", change("last status", status="committed")),
+    ("xact-status", add(op("transfer", 9, "40001", series="v", number=1, xid=3))),
+    ("token-order", change("share 4", token=3)),
+    ("token-order", change("grant 1", start=20, end=21)),
+    ("stale-write", change("chains", rows=[[0, "b,a,c,"]])),
+    ("stale-write", change("write a", superseded=True)),
+    ("write-under-shared", change("write a", shared=True)),
+    ("doubled-grant", change("late renewal", outcome="ok")),
+    ("doubled-grant", change("grant 2", start=1.6, end=2)),
+    ("doubled-grant", change("share 3", mode="exclusive")),
+    ("doubled-grant", change("share 4", mode="exclusive")),
+    ("doubled-grant", add(op("acquire", 1.6, keys=[1], mode="shared", ttl=3, token=9))),
+    ("doubled-grant", change("write c", after=place("a,"))),
+    ("doubled-grant", add(op("read", 7, key=0, token=2, place=place("a,b,c,")))),
+    ("lease-ended-early", change("renew 3", outcome="55L01")),
+    ("leased-read-behind", change("read 2", place=place(""))),
+    ("stale-read", change("read", place=place("a,b,"))),
+    ("stale-read", add(audit(4))),
+    ("stale-read", add(join(4, 0))),
+    ("not-a-snapshot", lambda ops: ops["audit"]["rows"].pop()),
+    ("not-a-snapshot", lambda ops: ops["audit"]["rows"].append(ops["audit"]["rows"][-1])),
+    ("not-a-snapshot", change("transfer t", amount=6)),
+    ("not-a-snapshot", change("join", rows=[[*row, 0, 1] for row in EXPECTED])),
+    ("snapshots-fork", add(audit(1, "t"))),
+    ("partial-or-duplicate-rows", lambda ops: ops["join"]["rows"].pop()),
+    ("partial-or-duplicate-rows", lambda ops: ops["join"]["rows"].append(ops["join"]["rows"][0])),
+    ("unique-index", change("roll", rows=[["p", 1], ["r", 1]], indexed=[["p", 1], ["r", 1]])),
+    ("unique-index", change("roll", indexed=[["p", 1]])),
+    ("undocumented-error", change("transfer u", outcome="XX000")),
+    ("undocumented-error", change("transfer u", outcome="23505")),
+    ("undocumented-error", change("transfer u", outcome="broken")),
+    ("node-exited", add(op("exit", 1))),
+    ("malformed-answer", add(op("crash", 1))),
+    ("no-progress", change("recovery", outcome="stuck")),
+    ("no-progress", change("transfer t", outcome="pending")),
+    ("no-progress", change("names", outcome="58000")),
+]
+
+
+def failed_checks(ops: Ops) -> set[str]:
+    return {name for name, _ in violations(Record(list(ops.values())))}
+
+
+def test_an_honest_record_passes() -> None:
+    assert failed_checks(honest()) == set()
+
+
+@pytest.mark.parametrize(("check", "doctor"), DOCTORED, ids=[check for check, _ in DOCTORED])
+def test_a_doctored_record_fails(check: str, doctor: Callable[[Ops], object]) -> None:
+    ops = honest()
+    doctor(ops)
+    assert check in failed_checks(ops)
