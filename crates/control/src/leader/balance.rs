@@ -110,7 +110,7 @@ impl Balancer {
             }
         }
         // With too few left, a new owner could not open its log.
-        if shares.len() + 1 < MIN_NODES {
+        if shares.is_empty() || map.nodes.values().filter(|node| node.state.is_live()).count() < MIN_NODES {
             return moves;
         }
 

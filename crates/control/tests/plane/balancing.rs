@@ -89,3 +89,20 @@ async fn a_stopping_leader_hands_over_its_tablets_and_its_role() {
     assert!(cluster.map().tablets().all(|tablet| tablet.owner.node.0 != leader));
     assert_ne!(cluster.leader().await, leader);
 }
+
+#[tokio::test(start_paused = true)]
+async fn draining_nodes_fill_groups_when_others_die() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.create_tables(2..=20).await;
+    for node in [7, 8] {
+        cluster.plane(1).drain(NodeId(node), true).await.unwrap();
+    }
+    sleep(ms(5000)).await;
+    cluster.kill(5);
+    cluster.kill(6);
+    let on_live_stores = |map: &ClusterMap| {
+        let mut members = map.tablets().flat_map(|tablet| &tablet.log).flat_map(|log| &log.members);
+        members.all(|member| ![5, 6].contains(&member.node.0))
+    };
+    cluster.until("fresh groups", on_live_stores).await;
+}
