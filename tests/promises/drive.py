@@ -109,6 +109,8 @@ def drive(cluster: Cluster, faults: Faults, record: Record, seconds: float, seed
         faults.linger(0, 3)
         op = faults.strike(*plan.pop())
         print(f"{op.start:.1f} ({time.strftime('%T')} at its end): {op['name']} {op['nodes']}", flush=True)
+        if not op.ok:
+            break
         plan = plan or faults.plan(isinstance(cluster, Lab))
 
     stop.set()

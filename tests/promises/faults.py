@@ -31,8 +31,12 @@ class Faults:
     def strike(self, fault: Callable[[Op], None], count: int) -> Op:
         nodes = self.random.sample(NODES, count)
         op = self.cluster.record.begin("fault", name=fault.__name__, nodes=nodes, ended=[])
-        fault(op)
-        op.finish("ok")
+        try:
+            fault(op)
+        except RuntimeError as error:  # a violation, but the rest of the record still deserves its checks
+            op.finish("stuck", str(error))
+        else:
+            op.finish("ok")
         return op
 
     def linger(self, low: float, high: float) -> None:
