@@ -1,0 +1,39 @@
+# Checking the promises from outside
+
+The project's own fault tests share their authors' idea of what can go wrong. So
+[tests/promises](../tests/promises/README.md) was written from the documents alone, with its own workloads, by someone
+who read none of the Rust. Its README lists each promise with its check, or says that there is none.
+
+Every run has 8 nodes, 28 clients and `--split-kib 512`. The clients are Python threads, and reach only 200 to 400
+operations a second: this looks for wrong answers, and says nothing about speed. The 32-core host was shared, at load
+averages of 30 to 100, so the latencies are upper bounds. A killed process keeps its unsynced writes, so no run here is a
+power cut.
+
+## Round 1
+
+A build from shortly before 791c815; its exact commit was not recorded.
+
+| Seed | Where | Faults | Operations | Renewal p99 between faults | Result |
+|---|---|---|---|---|---|
+| 1 | Loopback | 5 | 12,245 | 132 ms | Passed |
+| 2 | Lab | 2 | 11,957 | 46 ms | Passed |
+| 3 | Loopback | 15 | 32,666 | 144 ms | Passed |
+| 4 | Loopback | 15 | 29,831 | 99 ms | Passed |
+| 5 | Loopback | 14 | 27,859 | 111 ms | Passed |
+| 6 | Lab | 2 | not counted | | **Failed**: repair did not finish |
+| 6, again to diagnose | Lab | 2 | 28,685 | | **Failed** the same way; the other checks passed |
+| 7 | Loopback | 29 | 67,901 | 50 ms | Passed |
+
+Seeds 8 and 9 were stopped unchecked, to free the host. Seeds 1 and 2 ran before the `storm` fault was added.
+
+**Repair did not finish.** Two nodes were wiped on 50 Mbit/s links. A minute later 33 tablets still had no redundancy,
+and under 1 MB of about 9 MB was back. Joins and a 500-row `UPDATE` took up to 50 s, and flushes timed out on healthy nodes.
+The first guess, a bulk budget that had collapsed on the busy host, was wrong: `leasegrid.links` showed full links. Each of
+four nodes had sent 120 to 140 MB on the background lane, for a 10 MB table that had been loaded at once and then split
+into 44 tablets. That fits each tablet repairing the whole shared segment for itself.
+
+**A document was incomplete.** A single `UPDATE` that scans fails with `58000` when a node dies, which the guarantees
+listed neither as "nothing was saved" nor as unknown. The checker holds it to "nothing was saved".
+
+**One change to the checker followed the failure.** A restart that failed used to end the program before any check ran.
+It is now a `no-progress` violation, and the rest of the record is checked too. No limit, workload or seed changed.
