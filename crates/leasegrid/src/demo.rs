@@ -90,15 +90,13 @@ async fn freeze_a_holder(node: Pid, urls: &[Url]) -> Result<String> {
     let old: u64 = holder.run(ACQUIRE).await?.only_row()?.get(0)?;
     kill_process(node, Signal::STOP)?;
     let frozen_at = Instant::now();
-    let take_over = async {
-        let new: u64 = successor.run(ACQUIRE).await?.only_row()?.get(0)?;
-        let waited = frozen_at.elapsed();
-        successor.run("UPDATE docks SET ship = 'successor' WHERE id = 7").await?;
-        kill_process(node, Signal::CONT)?;
-        anyhow::Ok((new, waited))
-    };
-    let stale_write = async { Ok(holder.run("UPDATE docks SET ship = 'frozen holder' WHERE id = 7").await) };
-    let ((new, waited), stale_write) = tokio::try_join!(take_over, stale_write)?;
+    let new: u64 = successor.run(ACQUIRE).await?.only_row()?.get(0)?;
+    let waited = frozen_at.elapsed();
+    successor.run("UPDATE docks SET ship = 'successor' WHERE id = 7").await?;
+    // Sent only now: a signal takes effect late, so an earlier write could still be in time.
+    let write = holder.run("UPDATE docks SET ship = 'frozen holder' WHERE id = 7");
+    let (stale_write, resumed) = tokio::join!(biased; write, async { kill_process(node, Signal::CONT) });
+    resumed?;
     let ship: String =
         successor.run("SELECT lease_release(); SELECT ship FROM docks WHERE id = 7").await?.rows[1].get(0)?;
     let Err(refusal) = stale_write else { bail!("the frozen holder's write was acknowledged") };
