@@ -22,7 +22,7 @@ are the best of nine runs, on a 32-core machine with a load average of 50, so on
 
 The rows are the same size: 288 bytes against 291.
 
-I expected the hand-written decoder to beat serde easily. The first version was slower: it read every integer
+We expected the hand-written decoder to beat serde easily. The first version was slower: it read every integer
 through 128 bits, and passed each value through a general borrowed form. Short cuts for integers and text fixed
 that. The lasting gain is not in decoding but in not decoding, as the three-column figure shows.
 

@@ -33,7 +33,18 @@ impl Cluster {
 
     /// `flags` go to `leasegrid up`; those after a `--` go on to each node.
     pub fn start_with(nodes: u16, flags: &[&str]) -> Cluster {
-        let mut cluster = Cluster { _turn: Turn::take(), dir: TempDir::new().unwrap(), urls: Vec::new() };
+        Cluster::start_in(TempDir::new().unwrap(), nodes, flags)
+    }
+
+    /// From an archive of the nodes' directories.
+    pub fn start_from(archive: &str, nodes: u16) -> Cluster {
+        let dir = TempDir::new().unwrap();
+        assert!(Command::new("tar").args(["-xmzf", archive]).current_dir(&dir).status().unwrap().success());
+        Cluster::start_in(dir, nodes, &[])
+    }
+
+    fn start_in(dir: TempDir, nodes: u16, flags: &[&str]) -> Cluster {
+        let mut cluster = Cluster { _turn: Turn::take(), dir, urls: Vec::new() };
         let (port, nodes) = (free_ports().to_string(), nodes.to_string());
         cluster.up_with(&[&["--nodes", &nodes, "--port", &port], flags].concat());
         cluster

@@ -4,6 +4,7 @@ mod bank;
 mod common;
 mod console;
 mod faults;
+mod formats;
 mod indexes;
 mod lifecycle;
 mod load;

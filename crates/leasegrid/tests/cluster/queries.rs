@@ -107,8 +107,8 @@ async fn hot_keys_stay_in_place_and_join_filters_reach_the_scan() {
     assert_eq!(lines(&client, skewed).await.unwrap(), ["40000|26000|798000"]);
 
     let selective = "SELECT count(*) FROM parcels p JOIN senders s ON s.id = p.sender WHERE tier = 5";
-    assert_eq!(lines(&client, selective).await.unwrap(), ["200"]);
     let scan = plan_with(&client, selective, "with join filter on sender").await;
+    assert_eq!(lines(&client, selective).await.unwrap(), ["200"]);
     let rows: u32 = scan.rsplit("rows=").next().unwrap().trim_end_matches(')').parse().unwrap();
     assert!((200..1000).contains(&rows), "{scan}");
 }
@@ -185,24 +185,39 @@ async fn a_join_sees_one_snapshot_while_transfers_commit() {
         );
         writer.batch_execute(&setup).await.unwrap();
     }
-    let transfers = tokio::spawn(async move {
-        for id in (1..=5000).step_by(7).cycle() {
+    let done = Cell::new(false);
+    let transfers = async {
+        let (mut committed, mut rolled_back) = (0, 0);
+        for id in (1..=5000).step_by(7).cycle().take_while(|_| !done.get()) {
             let both = format!(
                 "UPDATE here SET n = n - 1 WHERE id = {id}; UPDATE there SET n = n + 1 WHERE id = {id}"
             );
-            // A transfer that a busy cluster rolls back leaves the totals as they were.
-            if let Err(error) = writer.batch_execute(&both).await {
-                assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error}");
+            match writer.batch_execute(&both).await {
+                Ok(()) => committed += 1,
+                // On a starved machine a transfer can lose its leases.
+                Err(error) => {
+                    assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error:?}");
+                    rolled_back += 1;
+                    println!("rolled back: {error:?}");
+                }
             }
         }
-    });
+        assert!(rolled_back * 10 <= committed, "{rolled_back} rolled back, and {committed} committed");
+        committed
+    };
     let audit =
         "SELECT count(*) FILTER (WHERE h.n + t.n = 200), sum(t.n) FROM here h JOIN there t USING (id)";
-    let mut states = std::collections::BTreeSet::new();
-    while states.len() < 30 {
-        let state = lines(&analyst, audit).await.unwrap().remove(0);
-        assert!(state.starts_with("5000|") && !transfers.is_finished(), "{state}");
-        states.insert(state);
-    }
-    transfers.abort();
+    let audits = async {
+        let (mut states, mut changed) = (std::collections::BTreeSet::new(), Instant::now());
+        while states.len() < 30 {
+            let state = lines(&analyst, audit).await.unwrap().remove(0);
+            assert!(state.starts_with("5000|") && changed.elapsed() < PATIENCE, "{state}");
+            if states.insert(state) {
+                changed = Instant::now();
+            }
+        }
+        done.set(true);
+    };
+    let (committed, ()) = tokio::join!(transfers, audits);
+    assert_eq!(lines(&analyst, audit).await.unwrap(), [format!("5000|{}", 500_000 + committed)]);
 }

@@ -42,8 +42,9 @@ fn files_in(dir: &Path) -> Vec<(PathBuf, u64)> {
     entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len()))).collect()
 }
 
-fn bytes_in(cluster: &Cluster, dir: &str) -> u64 {
-    (1..=8).flat_map(|node| files_in(&cluster.node_dir(node).join(dir))).map(|(_, len)| len).sum()
+/// For each node.
+fn bytes_in(cluster: &Cluster, dir: &str) -> impl Iterator<Item = u64> {
+    (1..=8).map(move |node| files_in(&cluster.node_dir(node).join(dir)).iter().map(|(_, len)| len).sum())
 }
 
 /// Waits until the segments take about 1.5 times what these rows do, and the logs are trimmed.
@@ -51,9 +52,10 @@ fn settle(cluster: &Cluster, rows: i64) {
     // A key takes 9 bytes, and the numbers next to nothing.
     let encoded = rows as f64 * (TEXT_BYTES + 9) as f64;
     cluster.wait_for("disk use to settle", |status| {
-        let (ratio, logs) = (bytes_in(cluster, "segments") as f64 / encoded, bytes_in(cluster, "journal"));
-        println!("segments take {ratio:.3} times the data, and logs {} MiB", logs >> 20);
-        status["healthy"] == true && (1.5..1.65).contains(&ratio) && logs <= 8 * LOG_BYTES
+        let ratio = bytes_in(cluster, "segments").sum::<u64>() as f64 / encoded;
+        let log = bytes_in(cluster, "journal").max().unwrap();
+        println!("segments take {ratio:.3} times the data, and the largest log {} MiB", log >> 20);
+        status["healthy"] == true && (1.5..1.65).contains(&ratio) && log <= LOG_BYTES
     });
 }
 
@@ -68,21 +70,23 @@ async fn disk_use_settles_at_one_and_a_half_times_the_data() {
     check(&client, (0..ROWS).step_by(2), 3).await;
 
     client.batch_execute("DROP TABLE t").await.unwrap();
-    cluster.wait_for("the table's files to go", |_| bytes_in(&cluster, "segments") < 100_000);
+    cluster.wait_for("the table's files to go", |_| bytes_in(&cluster, "segments").sum::<u64>() < 100_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_disk_and_an_empty_one_heal_and_two_more_nodes_may_go() {
     let (cluster, client) = loaded().await;
     settle(&cluster, ROWS);
-    let damaged = files_in(&cluster.node_dir(2).join("segments"));
-    assert!(!damaged.is_empty());
-    for (path, len) in &damaged {
-        // A compaction may just have deleted it.
-        if let Ok(file) = std::fs::File::options().write(true).open(path) {
-            file.write_all_at(b"damage", len / 2).unwrap();
+    let mut damaged = files_in(&cluster.node_dir(2).join("segments"));
+    damaged.retain(|(path, len)| match std::fs::File::options().write(true).open(path) {
+        // A compaction has just deleted it.
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => false,
+        file => {
+            file.unwrap().write_all_at(b"damage", len / 2).unwrap();
+            true
         }
-    }
+    });
+    assert!(!damaged.is_empty());
     cluster.kill(3);
     cluster.wipe(3);
     cluster.up();
