@@ -72,7 +72,7 @@ pub struct Storage {
     pub(crate) control: Arc<dyn Control>,
     pub(crate) config: Config,
     pub(crate) core: Handle,
-    pub(crate) segments: Segments,
+    pub(crate) segments: Arc<Segments>,
     /// Each key's latest version, by its tablet's lineage. Every write goes through it.
     pub(crate) rows: Cache<(u64, Key), Version>,
     pub(crate) filters: Cache<ShardRef, Filter>,

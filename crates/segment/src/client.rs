@@ -13,18 +13,20 @@ use lg_shard::Disk;
 use lg_types::cluster::Control;
 use lg_types::{Host, KeyRange, NodeId, Result, Span};
 use lg_value::Layout;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::format::{Bounds, DELETED, FIRST_VALUE, Index, KEY, Pages, Search, from_section};
-use crate::protocol::{Damaged, Lookup, Probe, Released};
+use crate::protocol::{Damaged, Lookup, Probe, Released, Restore};
 use crate::store::Store;
 use crate::upkeep::Upkeep;
 use crate::{Batch, Cache, ColumnBounds, Config, Filter, Found, Limit, Segment, ShardRef};
 
 /// When stores are slow because they are busy, more rebuilds than this would only make it worse.
 const MAX_HEDGES: usize = 32;
+/// Each holds four shards in memory. Those that wait are bounded by the owners' turns at repair.
+const MAX_RESTORES: usize = 4;
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Segments {
@@ -34,6 +36,8 @@ pub struct Segments {
     pub(crate) config: Config,
     pub(crate) store: Arc<Store>,
     pub(crate) hedges: Semaphore,
+    /// A segment always takes the same one of these turns.
+    pub(crate) restores: [Mutex<()>; MAX_RESTORES],
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
     scan_indexes: Cache<ShardRef, Arc<Index>>,
     damage_reports: Arc<AtomicU64>,
@@ -59,7 +63,7 @@ impl Segments {
         disk: Arc<dyn Disk>,
         control: Arc<dyn Control>,
         config: Config,
-    ) -> Result<Segments> {
+    ) -> Result<Arc<Segments>> {
         let (store, notices) = Store::start(host.clone(), &net, disk, &config).await?;
         let damage_reports = Arc::new(AtomicU64::new(0));
         let reports = damage_reports.clone();
@@ -78,17 +82,25 @@ impl Segments {
             futures::future::join3(upkeep.scrub_forever(), suspects, sweep).await;
         });
         let (scan_indexes, hedges) = (crate::cache(config.index_cache_bytes, 4), Semaphore::new(MAX_HEDGES));
-        Ok(Segments {
+        let segments = Arc::new(Segments {
             host,
             net,
             control,
             config,
             store,
             hedges,
+            restores: Default::default(),
             scan_indexes,
             damage_reports,
             _upkeep: tasks,
-        })
+        });
+        let weak = Arc::downgrade(&segments);
+        segments.net.serve(move |_, Restore { segment, position }, responder| {
+            let Some(segments) = weak.upgrade() else { return };
+            let runtime = segments.host.upkeep_runtime();
+            runtime.spawn(async move { responder.reply(&segments.restore(&segment, position).await) });
+        });
+        Ok(segments)
     }
 
     pub(crate) fn is_live(&self, store: NodeId) -> bool {

@@ -8,7 +8,7 @@ use lg_types::{Result, Span, TableId, TabletId};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptor::Extent;
-use crate::{Found, Limit, ShardRef};
+use crate::{Found, Limit, Segment, ShardRef};
 
 macro_rules! calls {
     ($($method:literal $call:ty => $reply:ty,)*) => {
@@ -27,6 +27,7 @@ calls! {
     0x305 Released => (),
     0x306 InUse => Option<Vec<bool>>,
     0x307 Damaged => (),
+    0x308 Restore => Result<()>,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -38,6 +39,13 @@ pub struct Put {
 
 impl Open for Put {
     const METHOD: u16 = 0x300;
+}
+
+/// Asks a store to make a durable copy of this shard for itself, from wherever it can.
+#[derive(Serialize, Deserialize)]
+pub struct Restore {
+    pub segment: Segment,
+    pub position: usize,
 }
 
 /// Raw bytes of a shard, end to end. The caller checks them.

@@ -13,7 +13,8 @@ use tokio::time::{Instant, timeout};
 
 use crate::descriptor::Extent;
 use crate::format::Label;
-use crate::protocol::Put;
+use crate::protocol::{Put, Restore};
+use crate::rebuild::BULK_PATIENCE;
 use crate::{Encoded, Segment, SegmentId, Segments, placement};
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -37,27 +38,49 @@ impl Segments {
         let files = encoded.files.as_slice().into();
         let segment = Segment { id, table, stores: [NodeId(0); SHARDS], bodies, files };
         self.host.meters.segment_bytes_written.add(segment.stored_bytes());
-        self.place(segment, encoded.bodies.iter().cloned().enumerate().collect(), group).await
+        self.place(segment, encoded.bodies.iter().cloned().map(Some).enumerate().collect(), group).await
     }
 
     /// Copies or rebuilds the shards at `positions` onto sound stores. The segment must count as in use
     /// on every store meanwhile. It blocks and computes, so poll it off the core thread.
     pub async fn repair(&self, segment: &Segment, positions: &[usize], group: &[NodeId]) -> Result<Segment> {
+        // After splits, every tablet that shares the segment comes here. Its new stores can do the work
+        // once for all of them. Otherwise the owner does it, which spares those stores' links.
+        if self.control.map().tablets_in(segment.table, &segment.range()).nth(1).is_some() {
+            let bodies = positions.iter().map(|&position| (position, None)).collect();
+            return self.place(segment.clone(), bodies, group).await;
+        }
         let read = |&position: &usize| async move {
             let body = self.read(segment, position, &[segment.bodies[position]], Lane::Background).await;
             body.map(|body| (position, body))
         };
         let bodies = futures::future::try_join_all(positions.iter().map(read)).await?;
         let bytes = bodies.iter().map(|(_, body)| body.len() as u64).sum();
-        let repaired = self.place(segment.clone(), bodies.into_iter().collect(), group).await?;
+        let bodies = bodies.into_iter().map(|(position, body)| (position, Some(body))).collect();
+        let repaired = self.place(segment.clone(), bodies, group).await?;
         self.host.meters.segment_bytes_repaired.add(bytes);
         Ok(repaired)
     }
 
+    /// Gives this node's store a new copy of a shard, which only the first request has to rebuild.
+    /// A copy that is already here is written again, since a sweep may have decided to delete it.
+    pub(crate) async fn restore(&self, segment: &Segment, position: usize) -> Result<()> {
+        let extent = *segment.bodies.get(position).ok_or_else(|| error!(IO_ERROR, "no such shard"))?;
+        let _turn = self.restores[segment.id.0 as usize % self.restores.len()].lock().await;
+        let (body, fetched) = match self.store.read_checked(segment.shard(position), &[extent]) {
+            Ok(body) => (body, 0),
+            Err(_) => (self.read(segment, position, &[extent], Lane::Background).await?, extent.len),
+        };
+        self.put(segment, position, self.host.node, body).await?;
+        self.host.meters.segment_bytes_repaired.add(fetched.into());
+        Ok(())
+    }
+
+    /// A shard that comes without its body is restored by the store that takes it.
     async fn place(
         &self,
         mut segment: Segment,
-        mut bodies: BTreeMap<usize, Bytes>,
+        mut bodies: BTreeMap<usize, Option<Bytes>>,
         group: &[NodeId],
     ) -> Result<Segment> {
         let mut stores = segment.stores.map(Some);
@@ -65,24 +88,31 @@ impl Segments {
         let (started, all) = (Instant::now(), bodies.len());
         let (mut failed, mut cause, mut fourth_took) = (Vec::new(), String::new(), None);
         let (labelled, mut puts) = (&segment.clone(), FuturesUnordered::new());
+        let longest = if bodies.values().all(Option::is_some) { PATIENCE } else { BULK_PATIENCE };
         while !bodies.is_empty() {
             for (&position, body) in &bodies {
                 if stores[position].is_some() {
                     continue;
                 }
                 let holders: Vec<NodeId> = stores.iter().flatten().copied().collect();
+                // Tablets that share a segment have different groups, and must agree on the store.
+                let group = if body.is_some() { group } else { &labelled.stores[position..=position] };
                 let store = placement::choose(&self.control.map(), segment.id, group, &holders, &failed);
                 let store = store.filter(|_| failed.len() < MAX_FAILURES).ok_or_else(|| {
                     error!(INSUFFICIENT_RESOURCES, "fewer than six nodes can store a segment{cause}")
                 })?;
                 (stores[position], segment.stores[position]) = (Some(store), store);
-                puts.push(self.put(labelled, position, store, body.clone()).map(move |put| (position, put)));
+                let put = match body.clone() {
+                    Some(body) => self.put(labelled, position, store, body).left_future(),
+                    None => self.have_restored(labelled, position, store).right_future(),
+                };
+                puts.push(put.map(move |put| (position, put)));
             }
             if all - bodies.len() >= DATA {
                 fourth_took.get_or_insert(started.elapsed());
             }
             let patience =
-                fourth_took.map_or(PATIENCE, |took| took + STRAGGLER_PATIENCE * (1 + failed.len() as u32));
+                fourth_took.map_or(longest, |took| took + STRAGGLER_PATIENCE * (1 + failed.len() as u32));
             let (positions, why) = match timeout(patience, puts.next()).await.ok().flatten() {
                 Some((position, Ok(()))) => {
                     bodies.remove(&position);
@@ -98,6 +128,10 @@ impl Segments {
             failed.extend(positions.into_iter().filter_map(|position| stores[position].take()));
         }
         Ok(segment)
+    }
+
+    async fn have_restored(&self, segment: &Segment, position: usize, store: NodeId) -> Result<()> {
+        self.ask(store, Lane::Commit, &Restore { segment: segment.clone(), position }).await?
     }
 
     async fn put(&self, segment: &Segment, position: usize, store: NodeId, body: Bytes) -> Result<()> {

@@ -11,8 +11,8 @@ use lg_rows::{
     Config, InUse, Job, Limit, Manifest, Page, Read, Rows, ScanOptions, ScanPart, Storage, Version,
 };
 use lg_shard::{Disk, MemoryDisk};
-use lg_types::cluster::{Command, NodeState};
-use lg_types::{Host, Key, KeyRange, NodeId, Result, Span, TableId, Timestamp};
+use lg_types::cluster::{Command, Half, LogRef, NodeState};
+use lg_types::{Host, Key, KeyRange, NodeId, Result, Span, TableId, TabletId, Timestamp};
 use lg_value::{Column, Layout, Row, Type, Value};
 use parking_lot::Mutex;
 
@@ -87,6 +87,23 @@ impl Cluster {
         let mut rows = Rows::open(self.nodes[&NodeId(1)].1.clone(), TABLE, range, manifest);
         rows.set_layout(self.layout.clone());
         rows
+    }
+
+    /// Splits the last tablet before row `id`, in the map too.
+    pub fn split_last(&self, id: i64) {
+        let (at, mut tablets) = (key(id), self.tablets.lock());
+        let (KeyRange { start, end }, mut whole) = tablets.pop().unwrap();
+        let (left, right) = whole.split(&at);
+        tablets.push((KeyRange { start, end: Some(at.clone()) }, left));
+        tablets.push((KeyRange { start: at.clone(), end }, right));
+
+        let info = self.control.map().tablet_at(TABLE, &at).unwrap().clone();
+        let (table, tablet, epoch) = (TABLE, info.id, info.epoch);
+        let log = LogRef { epoch, members: Vec::new() };
+        let half = |side| Half { id: TabletId(2 * id as u64 + side), log: log.clone() };
+        let (left, right) = (half(0), half(1));
+        self.control.command(Command::Open { table, tablet, log });
+        self.control.command(Command::Split { table, tablet, epoch, at, left, right });
     }
 
     pub fn now(&self) -> Timestamp {

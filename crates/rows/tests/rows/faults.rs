@@ -3,7 +3,7 @@
 use lg_rows::{Config, Read, Rows};
 use lg_shard::disk::Image;
 use lg_types::cluster::NodeState;
-use lg_types::{Key, NodeId, SqlState};
+use lg_types::{Key, KeyRange, NodeId, SqlState};
 use tokio::time::Instant;
 
 use crate::cluster::{Cluster, SECOND, Table, key};
@@ -41,6 +41,46 @@ async fn any_two_disks_may_be_wiped_again_and_again() {
         cluster.check(&table).await.unwrap();
         cluster.settle(3).await;
         assert_eq!(cluster.trouble(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_many_tablets_share_is_rebuilt_once() {
+    for stores_return in [true, false] {
+        // One segment, which no tablet rewrites.
+        let config = Config { segment_bytes: 1 << 20, tidy_after: 1000 * SECOND, ..Config::tiny() };
+        let (mut cluster, mut table) = (Cluster::start(9, config).await, Table::new());
+        cluster.network.set_delay(SECOND / 1000, SECOND / 500);
+        cluster.load(0..1600, &mut table).await;
+        (1..16).for_each(|nth| cluster.split_last(100 * nth));
+        cluster.settle(2).await;
+        let mut holders = Vec::new();
+        for node in (2..=8).map(NodeId) {
+            holders.extend((cluster.disk_bytes(node).await > 0).then_some(node));
+        }
+        for &node in &holders[..2] {
+            if stores_return { wipe(&mut cluster, node).await } else { cluster.kill(node) }
+        }
+
+        for _ in 0..4 {
+            let upkeep = |range: KeyRange| {
+                let cluster = &cluster;
+                async move {
+                    let job = cluster.with(&range.start, |rows| rows.maintain(&cluster.control.map()))?;
+                    cluster.finish(&range.start, job).await.ok()
+                }
+            };
+            futures::future::join_all(cluster.ranges().into_iter().map(upkeep)).await;
+            tokio::time::sleep(SECOND).await;
+        }
+        assert_eq!(cluster.trouble(), None);
+        let rebuilds: u64 = cluster.nodes.values().map(|(host, _)| host.meters.reads_rebuilt.get()).sum();
+        assert_eq!(rebuilds, 2);
+
+        // The new shards outlive a sweep, and can stand in for two others.
+        cluster.settle(8).await;
+        holders[2..4].iter().for_each(|&node| cluster.kill(node));
+        cluster.check(&table).await.unwrap();
     }
 }
 
