@@ -22,6 +22,7 @@ mod read;
 mod route;
 mod session;
 mod snapshot;
+mod turnstile;
 
 pub use acquire::Terms;
 pub use explicit::LeaseName;
