@@ -14,7 +14,6 @@ use crate::Table;
 use crate::holder::Holders;
 use crate::once::Unsettled;
 use crate::snapshot::Snapshots;
-use crate::turnstile::Turnstile;
 
 /// Most transactions end well inside one tick, and so never cost a renewal or a deadlock search.
 pub(crate) const TICK: Duration = Duration::from_millis(250);
@@ -27,7 +26,6 @@ pub struct Gateway {
     pub(crate) holders: Holders,
     pub(crate) snapshots: Snapshots,
     pub(crate) unsettled: Unsettled,
-    pub(crate) turnstile: Turnstile,
     /// Wakes the timer, which stops while there is nothing to renew.
     pub(crate) busy: Notify,
 }
@@ -42,13 +40,10 @@ impl Gateway {
             holders: Holders::default(),
             snapshots: Snapshots::default(),
             unsettled: Unsettled::default(),
-            turnstile: Turnstile::new(),
             busy: Notify::new(),
         });
         gateway.serve_waits();
         tokio::spawn(gateway.clone().tick());
-        let turning = gateway.clone();
-        tokio::spawn(async move { turning.turnstile.turn().await });
         gateway
     }
 

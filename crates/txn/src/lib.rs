@@ -22,7 +22,6 @@ mod read;
 mod route;
 mod session;
 mod snapshot;
-mod turnstile;
 
 pub use acquire::Terms;
 pub use explicit::LeaseName;

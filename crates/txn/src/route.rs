@@ -249,9 +249,6 @@ impl Gateway {
             Err(_) => return Ok(None),
         };
         self.host.clock.observe(response.clock);
-        if route.lane != Lane::Lease {
-            self.turnstile.pass().await;
-        }
         match response.result {
             Ok(answer) => Ok(Some(answer)),
             Err(Refusal::Moved) => Ok(None),
