@@ -1,1 +1,0 @@
-//! Holds every third-party crate while the others are being written.
