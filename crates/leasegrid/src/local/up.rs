@@ -233,6 +233,7 @@ impl LocalCluster {
         command
             .args(["--sql-addr", &self.sql_addr(node), "--http-addr", &loopback(node.http_port)])
             .args(flags);
+        command.env("LEASEGRID_LOCAL_NODES", self.nodes().count().to_string());
         let log = File::options().create(true).append(true).open(self.run_file(node.id, "log"))?;
         command.stdin(pid_file.try_clone()?).stdout(Stdio::null()).stderr(log).process_group(0);
         let child = command.spawn().with_context(|| format!("cannot start node {}", node.id))?;

@@ -48,6 +48,9 @@ pub struct NodeArgs {
     /// Threads for leases, writes and SQL sessions. Queries have their own [default: 1]
     #[arg(long, env = "LEASEGRID_THREADS")]
     threads: Option<usize>,
+    /// How many nodes share this machine's cores. With under two each, they trade delay for larger batches [default: 1]
+    #[arg(long, env = "LEASEGRID_LOCAL_NODES")]
+    local_nodes: Option<usize>,
     /// Memory for queries, in MiB. Past it they spill to disk or queue [default: 2048]
     #[arg(long, env = "LEASEGRID_QUERY_MEMORY_MIB", value_name = "MIB")]
     query_memory_mib: Option<usize>,
@@ -68,6 +71,7 @@ pub struct Config {
     pub secrets: PathBuf,
     pub listen: Option<std::net::IpAddr>,
     pub threads: usize,
+    pub local_nodes: usize,
     pub query_memory_bytes: usize,
     pub services: lg_node::Config,
 }
@@ -130,6 +134,7 @@ impl NodeArgs {
             )?,
             listen: self.listen.or(file.listen),
             threads,
+            local_nodes: self.local_nodes.or(file.local_nodes).unwrap_or(1),
             query_memory_bytes: query_memory_mib << 20,
             services: lg_node::Config { control, store: lg_shard::Config::default(), rows, tablet },
         })

@@ -44,7 +44,7 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     abort_on_panic();
 
     let host = Host::real(config.id);
-    let runtime = runtime::build(config.threads, host.clone())?;
+    let runtime = runtime::build(&config, host.clone())?;
     runtime.spawn(huge_pages);
     let core = std::thread::Builder::new().name("core".into()).stack_size(runtime::STACK_BYTES).spawn(
         move || {
