@@ -6,7 +6,7 @@ who read none of the Rust. Its README lists each promise with its check, or says
 
 Every run has 8 nodes, 28 clients and `--split-kib 512`. The clients are Python threads, and reach only 200 to 400
 operations a second: this looks for wrong answers, and says nothing about speed. The 32-core host was shared, at load
-averages of 30 to 100, so the latencies are upper bounds. A killed process keeps its unsynced writes, so no run here is a
+averages of 20 to 100, so the latencies are upper bounds. A killed process keeps its unsynced writes, so no run here is a
 power cut.
 
 ## Round 1
@@ -23,8 +23,12 @@ A build from shortly before 791c815; its exact commit was not recorded.
 | 6 | Lab | 2 | not counted | | **Failed**: repair did not finish |
 | 6, again to diagnose | Lab | 2 | 28,685 | | **Failed** the same way; the other checks passed |
 | 7 | Loopback | 29 | 67,901 | 50 ms | Passed |
+| 10 | Loopback | 31 | 82,766 | 48 ms | Passed |
+| 12 | Lab | 9 | 73,505 | 32 ms | **Failed** the same way; the other checks passed |
+| 18 | Lab | 10 | 54,123 | 45 ms | Passed |
 
-Seeds 8 and 9 were stopped unchecked, to free the host. Seeds 1 and 2 ran before the `storm` fault was added.
+Seeds 8 and 9 were stopped unchecked, to free the host. Seeds 1 and 2 ran before the `storm` fault was added. Seeds 12
+and 18 were picked because their partitions come before their wipes.
 
 **Repair did not finish.** Two nodes were wiped on 50 Mbit/s links. A minute later 33 tablets still had no redundancy,
 and under 1 MB of about 9 MB was back. Joins and a 500-row `UPDATE` took up to 50 s, and flushes timed out on healthy nodes.
@@ -37,3 +41,28 @@ listed neither as "nothing was saved" nor as unknown. The checker holds it to "n
 
 **One change to the checker followed the failure.** A restart that failed used to end the program before any check ran.
 It is now a `no-progress` violation, and the rest of the record is checked too. No limit, workload or seed changed.
+
+## Round 2
+
+Commit 73911df, which repairs a shared segment once.
+
+| Seed | Where | Faults | Operations | Renewal p99 between faults | Result |
+|---|---|---|---|---|---|
+| 11 | Loopback | 26 | 63,973 | 66 ms | Passed |
+| 6 | Lab | 12 | 48,907 | 29 ms | **Failed**: one `doubled-grant` |
+
+Repair now finishes: in seed 6, two wiped nodes were healthy again 5 s after they were killed. Seed 12 was not repeated.
+
+**A range was granted with part of it already gone.** Just after two nodes had restarted:
+
+| Seconds | Client | Event |
+|---|---|---|
+| 0.00 | A | Asks for keys 12 to 14, exclusive, for 400 ms |
+| 0.76 | B | Is granted key 14, exclusive, with a higher token than A will get |
+| 1.09 | A | Is told that it holds the range |
+| 1.09 | A | Reads key 12 under the lease |
+| 1.10 | A | Reads key 14, and gets `55L01` |
+
+A term should run from the reply, and a lease that has ended should refuse all its keys. The times fit a range over two
+tablets, whose first part expired while the second waited; that is inferred from the record alone. Fencing held, and no
+stale write was saved.
