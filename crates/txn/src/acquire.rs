@@ -19,6 +19,9 @@ use crate::{Session, Table};
 
 /// Bounds a connection's memory, and the size of its `lease_renew()`.
 const MAX_ATTACHED: usize = 1_000_000;
+/// A round trip this short delays a term no more than any reply does.
+const PROMPT: Duration = Duration::from_millis(50);
+const MAX_RESTARTS: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Terms {
@@ -178,6 +181,7 @@ impl Acquiring<'_> {
             let spans = leg.items.iter().map(|(span, token)| (span.clone(), Some(*token)));
             self.request(txn, spans.collect(), Duration::ZERO)
         };
+        let started = Instant::now();
         let answers = self.session.gateway.each(self.route(), leases, acquire).await?;
         let mut tokens = BTreeMap::new();
         for (leg, answer) in answers {
@@ -187,6 +191,25 @@ impl Acquiring<'_> {
                 }
             }
         }
+        let granted = leases.iter().map(|(span, _)| (span.clone(), tokens[span.start()]));
+        self.restart_terms(&granted.collect::<Vec<_>>(), started).await?;
         Ok(tokens)
+    }
+
+    /// Each tablet starts its term when it answers, so one may run out while another is slow. Renews until
+    /// all have answered within a small part of the term.
+    async fn restart_terms(&self, leases: &[(Span, Token)], mut asked: Instant) -> Result<()> {
+        let prompt = (self.terms.ttl / 8).max(PROMPT);
+        for restarts in 0..=MAX_RESTARTS {
+            // A large batch is never prompt, and it is enough that most of its term is left.
+            if asked.elapsed() <= if restarts == 0 { prompt } else { prompt.max(self.terms.ttl / 2) } {
+                return Ok(());
+            }
+            asked = Instant::now();
+            if self.session.renew_in(self.table.id, leases).await?.len() < leases.len() {
+                break;
+            }
+        }
+        Err(error!(SERIALIZATION_FAILURE, "some of the leases ran out before all were granted"))
     }
 }

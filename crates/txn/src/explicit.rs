@@ -197,7 +197,11 @@ impl Session {
         all
     }
 
-    async fn renew_in(&self, table: TableId, leases: &[(Span, Token)]) -> Result<BTreeMap<Token, Span>> {
+    pub(crate) async fn renew_in(
+        &self,
+        table: TableId,
+        leases: &[(Span, Token)],
+    ) -> Result<BTreeMap<Token, Span>> {
         let route = Route { lane: Lane::Lease, ..Route::reading(Table::system(table)) };
         let renew = |leg: &Leg<_>| Renew { leases: references(leg), role: self.role.clone() };
         let started = Instant::now();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_tablet::Config;
 use lg_tablet::protocol::Wait;
-use lg_txn::{Locking, Reading, Table};
+use lg_txn::{Locking, Reading, Table, Terms};
 use lg_types::{KeyRange, Mode, NodeId, Result, Span, SqlState};
 use lg_value::Change;
 use tokio::time::{Instant, sleep};
@@ -101,4 +101,31 @@ async fn transfers_keep_their_total_through_splits_moves_and_failovers() {
     // So every transfer that was reported saved was, and no other.
     let received = join_all((100..200).map(|id| c.get(TABLE, id))).await;
     assert_eq!(received.into_iter().flatten().sum::<i64>(), moved.get());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_is_not_granted_once_part_of_it_has_run_out() {
+    let c = Cluster::with(Config { split_rate: 50.0, ..Config::default() }).await;
+    c.load(0..1000, 0).await;
+    hammer(&c, 2 * SECOND, |rng| rng.i64(0..1000)).await;
+    sleep(5 * SECOND).await;
+    let (slow, prompt) = (NodeId(1), NodeId(2));
+    c.control.request_move(c.tablet(TABLE, 0).id, slow);
+    c.control.request_move(c.tablet(TABLE, 999).id, prompt);
+    sleep(SECOND).await;
+    assert_eq!((c.tablet(TABLE, 0).owner.node, c.tablet(TABLE, 999).owner.node), (slow, prompt));
+
+    // The acquire has locked its first tablet and waits at its last when the first one's owner falls silent.
+    let (mut blocker, mut session) = (c.gateway.session("test"), c.gateway.session("test"));
+    blocker.lock(SYSTEM, vec![at(999)], Locking::without_rows(Mode::Exclusive)).await.unwrap();
+    let terms = Terms { mode: Mode::Exclusive, ttl: SECOND / 2, wait: 5 * SECOND, attach: true, name: None };
+    let (acquired, ()) = tokio::join!(session.acquire(SYSTEM, vec![between(0, 1000)], &terms), async {
+        sleep(SECOND / 4).await;
+        c.network.block(c.gateway.host.node, slow);
+        blocker.rollback().await;
+        sleep(SECOND).await;
+        c.network.heal();
+    });
+    assert!(acquired.as_ref().is_err_and(|error| error.message.contains("ran out")), "{acquired:?}");
+    session.acquire(SYSTEM, vec![between(0, 1000)], &Terms { wait: Duration::ZERO, ..terms }).await.unwrap();
 }
