@@ -66,3 +66,15 @@ Repair now finishes: in seed 6, two wiped nodes were healthy again 5 s after the
 A term should run from the reply, and a lease that has ended should refuse all its keys. The times fit a range over two
 tablets, whose first part expired while the second waited; that is inferred from the record alone. Fencing held, and no
 stale write was saved.
+
+The code did allow that, and a test that silences one owner in the middle of an acquire now covers it. After a slow
+grant the gateway renews every part, and fails with `40001`, holding nothing, if one has ended.
+
+## Round 3
+
+Commit 3c01dc8, with that fix. The checker is unchanged, and each seed ran once, for 180 s.
+
+| Seed | Where | Faults | Operations | Renewal p99 between faults | Result |
+|---|---|---|---|---|---|
+| 11 | Loopback | 25 | 55,599 | 61 ms | Passed |
+| 6 | Lab | 11 | 52,029 | 30 ms | Passed |
