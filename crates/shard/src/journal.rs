@@ -152,6 +152,29 @@ mod tests {
     }
 
     #[test]
+    fn arbitrary_bytes_give_entries_or_an_error() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut replayed, mut refused) = (0, 0);
+        for _ in 0..50_000 {
+            // Mostly small numbers, which get past the tags and lengths.
+            let mut byte = |_| if rng.u8(..8) == 0 { rng.u8(..) } else { rng.u8(..3) };
+            let noise: Vec<u8> = (0..=byte(0).wrapping_mul(20) % 90).map(byte).collect();
+            let mut header = [&MAGIC[..], &noise].concat();
+            header.resize(BLOCK, 0);
+            assert!(Frame::parse(&header.into()).unwrap().is_none());
+
+            let mut queue = Queue::new(7, 0, 1, BLOCK);
+            queue.open().bytes.extend(noise);
+            let frame = Frame::parse(&queue.pop().unwrap().blocks).unwrap().unwrap();
+            match crate::shelf::Shelf::replay(lg_types::BootId(1), &[frame], false, queue) {
+                Ok(_) => replayed += 1,
+                Err(_) => refused += 1,
+            }
+        }
+        assert!(replayed > 0 && refused > 0, "{replayed} replayed, {refused} refused");
+    }
+
+    #[test]
     fn a_later_format_is_refused_by_name() {
         let frame = frame();
         let mut blocks = frame.blocks.to_vec();
