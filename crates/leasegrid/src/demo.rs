@@ -53,7 +53,8 @@ pub async fn demo(args: DemoArgs) -> Result<()> {
 async fn show(cluster: &LocalCluster) -> Result<()> {
     let urls: Vec<Url> = cluster.urls().iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
     let cores = std::thread::available_parallelism()?.get().min(32) as u32;
-    let (shipments, rate) = (u64::from(cores) * 30_000, cores * 400);
+    // Each node has one core thread, so past a core each, more cores add little to the rate.
+    let (shipments, rate) = (u64::from(cores) * 30_000, cores.min(NODES.into()) * 400);
     let options = Options {
         shipments,
         seconds: 10,
