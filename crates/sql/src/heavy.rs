@@ -23,8 +23,9 @@ pub const LIGHT_BYTES: usize = 32 << 10;
 
 /// The stacks are for deeply nested statements; untouched pages cost nothing.
 static WORKERS: LazyLock<Runtime> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, 4);
+    let threads = lg_types::threads::cores().clamp(2, 4);
     let mut builder = Builder::new_multi_thread();
+    builder.on_thread_start(lg_types::threads::use_all_cores);
     builder.worker_threads(threads).thread_name("sql").thread_stack_size(64 << 20);
     builder.build().expect("the SQL worker threads start")
 });

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
-use crate::{BootId, Clock, Meters, NodeId};
+use crate::{BootId, Clock, Meters, NodeId, threads};
 
 pub struct Host {
     pub node: NodeId,
@@ -74,6 +74,7 @@ impl Host {
         }
         let start = || {
             let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(threads::cores());
             builder.thread_name("background").thread_stack_size(16 << 20).on_thread_start(lower_priority);
             builder.enable_all().build().expect("the background threads start")
         };
@@ -108,6 +109,7 @@ async fn join<T>(task: JoinHandle<T>) -> T {
 
 /// Any waking thread of normal priority preempts this one at once.
 fn lower_priority() {
+    threads::use_all_cores();
     #[cfg(target_os = "linux")]
     // SAFETY: the call reads one valid struct and changes only the calling thread's scheduling.
     unsafe {
@@ -117,6 +119,7 @@ fn lower_priority() {
 
 /// About a tenth of the share of a normal thread.
 fn lower_share() {
+    threads::use_all_cores();
     #[cfg(target_os = "linux")]
     // SAFETY: the call takes no pointer, and on Linux changes only the calling thread's priority.
     unsafe {

@@ -1,35 +1,84 @@
 //! Keys, and the sets of keys that leases cover.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::{Bound, Deref, RangeBounds};
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smallvec::SmallVec;
 
-/// An encoded primary key. Keys of one table sort as their bytes do. Short ones need no allocation.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(SmallVec<[u8; 24]>);
+const SHORT: usize = 23;
+
+/// An encoded primary key. Keys of one table sort as their bytes do. Short ones need no allocation, and
+/// are copied and compared as three words.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Key {
+    /// The first bytes, padded with zeros, and then the length or `u8::MAX`. Heads sort as their keys do.
+    head: [u8; SHORT + 1],
+    /// The whole key, unless it is short.
+    long: Option<Arc<Box<[u8]>>>,
+}
 
 impl Key {
     /// The least key above this one.
     pub fn next(&self) -> Key {
+        if self.len() >= SHORT {
+            return Key::from(&[self, &[0][..]].concat()[..]);
+        }
         let mut next = self.clone();
-        next.0.push(0);
+        next.head[SHORT] += 1;
         next
+    }
+
+    #[inline]
+    fn words(&self) -> [u64; 3] {
+        let (words, _) = self.head.as_chunks();
+        [0, 1, 2].map(|word| u64::from_be_bytes(words[word]))
+    }
+}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Key) -> Ordering {
+        let ([a, b, c], [x, y, z]) = (self.words(), other.words());
+        (a, b, c).cmp(&(x, y, z)).then_with(|| self.long.cmp(&other.long))
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Key {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (**self).hash(state);
     }
 }
 
 impl Deref for Key {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        match &self.long {
+            None => &self.head[..self.head[SHORT].into()],
+            Some(whole) => whole,
+        }
     }
 }
 
 impl From<&[u8]> for Key {
+    #[inline]
     fn from(bytes: &[u8]) -> Key {
-        Key(SmallVec::from_slice(bytes))
+        let (mut head, len, is_long) = ([0; SHORT + 1], bytes.len().min(SHORT), bytes.len() > SHORT);
+        head[..len].copy_from_slice(&bytes[..len]);
+        head[SHORT] = if is_long { u8::MAX } else { len as u8 };
+        Key { head, long: is_long.then(|| Arc::new(bytes.into())) }
     }
 }
 
@@ -75,9 +124,9 @@ impl KeyRange {
     /// Every key that begins with `prefix`.
     pub fn with_prefix(prefix: Key) -> KeyRange {
         let end = prefix.iter().rposition(|&byte| byte < u8::MAX).map(|last| {
-            let mut end = Key::from(&prefix[..=last]);
-            end.0[last] += 1;
-            end
+            let mut end = prefix[..=last].to_vec();
+            end[last] += 1;
+            Key::from(&end[..])
         });
         KeyRange { start: prefix, end }
     }
@@ -196,6 +245,20 @@ mod tests {
 
     fn range(start: &[u8], end: Option<&[u8]>) -> KeyRange {
         KeyRange { start: key(start), end: end.map(key) }
+    }
+
+    #[test]
+    fn short_and_long_keys_sort_as_their_bytes_do() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut random = || -> Vec<u8> {
+            let byte = |rng: &mut fastrand::Rng| if rng.u8(..30) == 0 { [1, 255][rng.usize(..2)] } else { 0 };
+            (0..rng.usize(..SHORT + 4)).map(|_| byte(&mut rng)).collect()
+        };
+        for _ in 0..100_000 {
+            let (a, b) = (random(), random());
+            assert_eq!((key(&a).cmp(&key(&b)), key(&a) == key(&b)), (a.cmp(&b), a == b), "{a:?} {b:?}");
+            assert_eq!((&key(&a)[..], key(&a).next()), (&a[..], key(&[&a[..], &[0]].concat())));
+        }
     }
 
     #[test]

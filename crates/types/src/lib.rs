@@ -7,6 +7,7 @@ mod host;
 mod id;
 mod key;
 mod meters;
+pub mod threads;
 
 pub use clock::{Clock, Timestamp, Token};
 pub use error::{Error, Result, SqlState};

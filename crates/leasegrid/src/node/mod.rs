@@ -7,6 +7,7 @@ mod config;
 pub mod directory;
 mod memory;
 mod runtime;
+mod seat;
 
 use std::io::IsTerminal;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -46,8 +47,12 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     let host = Host::real(config.id);
     let runtime = runtime::build(&config, host.clone())?;
     runtime.spawn(huge_pages);
+    let (started, core_thread) = std::sync::mpsc::channel();
+    // It ends with an error when the core thread does, or where the kernel keeps no such figures.
+    std::thread::Builder::new().name("seat".into()).spawn(move || core_thread.recv().map(seat::keep))?;
     let core = std::thread::Builder::new().name("core".into()).stack_size(runtime::STACK_BYTES).spawn(
         move || {
+            let _ = started.send(rustix::thread::gettid());
             let result = runtime.block_on(serve(config, host));
             // Dropping it would wait for a disk that may have hung.
             std::mem::forget(runtime);

@@ -25,7 +25,7 @@ const NAP_PER_REQUEST: Duration = Duration::from_micros(15);
 const LONGEST_NAP: Duration = Duration::from_micros(300);
 
 pub fn build(config: &Config, host: Arc<Host>) -> std::io::Result<Runtime> {
-    let (threads, cores) = (config.threads, std::thread::available_parallelism()?.get());
+    let (threads, cores) = (config.threads, lg_types::threads::cores());
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     if threads == 1 && cores / 2 < config.local_nodes {
         builder.event_interval(TASKS_PER_TURN).on_thread_park(move || {
@@ -35,6 +35,7 @@ pub fn build(config: &Config, host: Arc<Host>) -> std::io::Result<Runtime> {
             }
         });
     }
+    builder.on_thread_start(lg_types::threads::use_all_cores);
     builder.worker_threads(threads).max_blocking_threads(BLOCKING_THREADS);
     builder.thread_name("worker").thread_stack_size(STACK_BYTES).enable_all().build()
 }

@@ -1,0 +1,22 @@
+//! The cores that a process may use.
+//!
+//! A busy node keeps its core thread on one of them, and a thread inherits that from whichever started it.
+
+use std::num::NonZero;
+use std::sync::LazyLock;
+
+use rustix::process::getpid;
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
+
+/// Call it once before any thread is confined.
+pub fn cores() -> usize {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
+    *CORES
+}
+
+/// Every thread that a node starts begins with this. The main thread is never confined, so it has them all.
+pub fn use_all_cores() {
+    // A thread that stays confined is slower, but correct.
+    let _ = sched_getaffinity(Some(getpid())).and_then(|all| sched_setaffinity(None, &all));
+}
