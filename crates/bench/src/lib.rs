@@ -14,6 +14,9 @@ impl Workload {
     /// Prints the report, and fails if any answer was wrong or a healthy lease was lost.
     pub async fn run(self) -> anyhow::Result<()> {
         let Workload::MainJob(options) = self;
+        if let Some(lead) = &options.assist {
+            return main_job::assist(&options, lead).await;
+        }
         let report = main_job::run(&options).await?;
         match options.json {
             true => println!("{}", serde_json::to_string(&report)?),

@@ -108,6 +108,7 @@ pub async fn join(job: &Shared, client: &mut Client) -> lg_types::Result<Duratio
         (Instant::now(), ledger.count.low(), ledger.versions.low());
     let rows = client.run(JOIN).await?.rows;
     let time = started.elapsed();
+    job.assistants.catch_up().await;
     let (mut unseen, mut shipments, mut versions, mut balance) = (job.scans_by_region, 0, 0, 0);
     for row in &rows {
         let (region, scans, on_manifest): (usize, u64, u64) = (row.get(0)?, row.get(1)?, row.get(2)?);

@@ -49,7 +49,7 @@ const STREETS: [&str; 8] = ["Harbour", "Mill", "Station", "Canal", "Foundry", "M
 const TOWNS: [&str; 8] =
     ["Northport", "Eastmere", "Southwick", "Westhaven", "Ashford", "Brookvale", "Clayton", "Dunmore"];
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Tidewater {
     pub seed: u64,
     /// Loaded at the start, with ids from 1. Later ones have no scan events.

@@ -16,6 +16,7 @@ use fastrand::Rng;
 use futures::future::try_join_all;
 use lg_client::Client;
 use lg_types::SqlState;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -31,7 +32,7 @@ const DEADLINE: Duration = Duration::from_secs(10);
 /// An insert keeps trying for longer, since later traffic relies on its row.
 const INSERT_DEADLINE: Duration = Duration::from_secs(120);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Pace {
     /// Leased updates a second, in a Poisson stream.
     Open(f64),
@@ -39,8 +40,17 @@ pub enum Pace {
     Closed,
 }
 
+impl Pace {
+    pub fn shared_by(self, generators: usize) -> Pace {
+        match self {
+            Pace::Open(updates) => Pace::Open(updates / generators as f64),
+            Pace::Closed => Pace::Closed,
+        }
+    }
+}
+
 /// What came of the orders that arrived while measuring.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Outcomes {
     pub elapsed: Duration,
     pub updates: Timings,
@@ -55,7 +65,8 @@ pub struct Outcomes {
 }
 
 impl Outcomes {
-    fn add(&mut self, other: Outcomes) {
+    pub fn add(&mut self, other: Outcomes) {
+        self.elapsed = self.elapsed.max(other.elapsed);
         self.updates.add(&other.updates);
         self.reads.add(&other.reads);
         self.other_writes.add(&other.other_writes);
@@ -80,16 +91,13 @@ pub struct Traffic {
 /// Returns once every connection is open.
 pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
     let cores = std::thread::available_parallelism()?.get() as u32;
-    let connections = job.options.connections;
+    let (first, connections) = (job.connections.start, job.connections.len() as u32);
     let threads = job.options.threads.unwrap_or(cores.div_ceil(4)).min(connections);
-    let pace = match pace {
-        Pace::Open(updates) => Pace::Open(updates / f64::from(threads)),
-        Pace::Closed => Pace::Closed,
-    };
+    let pace = pace.shared_by(threads as usize);
     let mut traffic = Traffic { signals: Arc::default(), threads: Vec::new() };
     let mut connected = Vec::new();
     for thread in 0..threads {
-        let share = connections * thread / threads..connections * (thread + 1) / threads;
+        let share = first + connections * thread / threads..first + connections * (thread + 1) / threads;
         let (job, signals, (ready, is_ready)) = (job.clone(), traffic.signals.clone(), oneshot::channel());
         connected.push(is_ready);
         traffic.threads.push(tokio::task::spawn_blocking(move || {
@@ -104,7 +112,7 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
                 let (go, wait) = oneshot::channel();
                 let _ = ready.send(go);
                 wait.await?;
-                Pool::new(job, signals, thread).run(clients, pace).await
+                Pool::new(job, signals, first + thread).run(clients, pace).await
             })
         }));
     }
@@ -162,8 +170,7 @@ struct Pool {
 impl Pool {
     fn new(job: Arc<Shared>, signals: Arc<Signals>, thread: u32) -> Rc<Pool> {
         // Each trial draws new keys.
-        let rng =
-            Rng::with_seed(job.data.seed ^ job.ledger.versions.low() << 20 ^ u64::from(thread) << 52).into();
+        let rng = Rng::with_seed(job.data.seed ^ job.ledger.newest() << 8 ^ u64::from(thread) << 44).into();
         let (queue, outcomes) = Default::default();
         Rc::new(Pool { job, signals, rng, queue, queued: Semaphore::new(0), outcomes })
     }
@@ -217,7 +224,8 @@ impl Pool {
                 continue;
             }
             if let Order::Insert { id } = &mut order {
-                (*id, deadline) = (self.job.ledger.start_insert(), sent + INSERT_DEADLINE);
+                let Some(next) = self.job.ledger.start_insert().await else { return };
+                (*id, deadline) = (next, sent + INSERT_DEADLINE);
             }
             let mut acknowledged = false;
             let on_acknowledged = || {

@@ -10,6 +10,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use lg_client::Client;
 use lg_types::Result;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use super::data::HUBS;
 
@@ -27,6 +29,19 @@ pub struct Ledger {
     /// Every shipment up to this id exists.
     newest: AtomicU64,
     wrong: Mutex<(u64, Vec<String>)>,
+    /// On an assistant: what the lead has yet to hear, and the inserts that wait for it to name their ids.
+    untold: Option<Mutex<(News, Vec<oneshot::Sender<u64>>)>>,
+}
+
+/// What an assistant has seen since its last turn.
+#[derive(Default, Serialize, Deserialize)]
+pub struct News {
+    acknowledged: Vec<(u64, u64)>,
+    inserted: Vec<u64>,
+    ids_wanted: usize,
+    /// How far each of [`Ledger::raised`] has risen: acknowledged, and possible.
+    rises: Vec<(u64, u64)>,
+    wrong: (u64, Vec<String>),
 }
 
 /// One shipment's acknowledged versions. Acknowledgements may be recorded out of order.
@@ -80,15 +95,52 @@ impl Ledger {
         let totals = client.run("SELECT count(*), max(id), sum(version) FROM bench_shipments").await?;
         let totals = totals.only_row()?;
         let (count, newest): (u64, u64) = (totals.get(0)?, totals.get(1)?);
-        Ok(Ledger {
+        Ok(Ledger::new(count, newest, totals.get(2)?, hub_counts(client).await?))
+    }
+
+    /// Its counts are only what it has yet to tell the lead.
+    pub fn for_assistant(newest: u64) -> Ledger {
+        Ledger { untold: Some(Mutex::default()), ..Ledger::new(0, newest, 0, vec![0; HUBS as usize]) }
+    }
+
+    fn new(count: u64, newest: u64, versions: u64, hubs: Vec<u64>) -> Ledger {
+        Ledger {
             shipments: (0..STRIPES).map(|_| Mutex::default()).collect(),
-            versions: Bounds::new(totals.get(2)?),
+            versions: Bounds::new(versions),
             count: Bounds::new(count),
-            hubs: hub_counts(client).await?.into_iter().map(Bounds::new).collect(),
+            hubs: hubs.into_iter().map(Bounds::new).collect(),
             inserts: Mutex::new(Inserts { next: newest + 1, unfinished: BTreeSet::new() }),
             newest: newest.into(),
             wrong: Mutex::default(),
-        })
+            untold: None,
+        }
+    }
+
+    fn raised(&self) -> impl Iterator<Item = &Bounds> {
+        [&self.versions].into_iter().chain(&self.hubs)
+    }
+
+    pub fn take_news(&self) -> (News, Vec<oneshot::Sender<u64>>) {
+        let untold = self.untold.as_ref().map(|untold| std::mem::take(&mut *untold.lock()));
+        let (news, waiting) = untold.unwrap_or_default();
+        // A refused write lowers `possible`, so these sums may wrap.
+        let rise = |bounds: &Bounds| (bounds.acknowledged.swap(0, SeqCst), bounds.possible.swap(0, SeqCst));
+        let (rises, wrong) = (self.raised().map(rise).collect(), std::mem::take(&mut *self.wrong.lock()));
+        (News { ids_wanted: waiting.len(), rises, wrong, ..news }, waiting)
+    }
+
+    /// Returns the ids for the assistant's next inserts.
+    pub fn hear(&self, news: News) -> Vec<u64> {
+        for (bounds, (acknowledged, possible)) in self.raised().zip(news.rises) {
+            bounds.possible.fetch_add(possible, SeqCst);
+            bounds.acknowledged.fetch_add(acknowledged, SeqCst);
+        }
+        news.acknowledged.into_iter().for_each(|(id, version)| self.acknowledged(id, version));
+        news.inserted.into_iter().for_each(|id| self.finish_insert(id));
+        let (count, shown) = &mut *self.wrong.lock();
+        *count += news.wrong.0;
+        shown.extend(news.wrong.1.into_iter().take(MAX_SHOWN - shown.len()));
+        (0..news.ids_wanted).map(|_| self.next_id()).collect()
     }
 
     pub fn check(&self, holds: bool, otherwise: impl FnOnce() -> String) {
@@ -133,6 +185,7 @@ impl Ledger {
         let bit = 1u64.unbounded_shl((*highest - version).min(64) as u32);
         self.check(*recent & bit == 0, || format!("lost update: shipment {id} got version {version} twice"));
         *recent |= bit;
+        self.untold.iter().for_each(|untold| untold.lock().0.acknowledged.push((id, version)));
     }
 
     pub fn hub(&self, id: u64) -> &Bounds {
@@ -143,7 +196,19 @@ impl Ledger {
         self.newest.load(SeqCst)
     }
 
-    pub fn start_insert(&self) -> u64 {
+    pub fn set_newest(&self, newest: u64) {
+        self.newest.store(newest, SeqCst);
+    }
+
+    /// `None` if the lead has gone.
+    pub async fn start_insert(&self) -> Option<u64> {
+        let Some(untold) = &self.untold else { return Some(self.next_id()) };
+        let (waiting, id) = oneshot::channel();
+        untold.lock().1.push(waiting);
+        id.await.ok()
+    }
+
+    fn next_id(&self) -> u64 {
         let mut inserts = self.inserts.lock();
         let id = inserts.next;
         inserts.next += 1;
@@ -153,10 +218,13 @@ impl Ledger {
     }
 
     pub fn finish_insert(&self, id: u64) {
+        if let Some(untold) = &self.untold {
+            return untold.lock().0.inserted.push(id);
+        }
         let mut inserts = self.inserts.lock();
         inserts.unfinished.remove(&id);
         self.count.acknowledged.fetch_add(1, SeqCst);
-        self.newest.store(inserts.unfinished.first().unwrap_or(&inserts.next) - 1, SeqCst);
+        self.set_newest(inserts.unfinished.first().unwrap_or(&inserts.next) - 1);
     }
 
     /// With the traffic stopped: every acknowledged version and count must be there.

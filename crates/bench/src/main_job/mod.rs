@@ -4,6 +4,7 @@
 //! (`orders`, `analyst`) and the long leases (`holders`) must not change.
 
 mod analyst;
+mod assistants;
 mod data;
 mod driver;
 mod holders;
@@ -13,16 +14,21 @@ mod orders;
 mod report;
 mod traffic;
 
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use futures::future::OptionFuture;
 use indicatif::{ProgressBar, ProgressStyle};
 use lg_client::{Client, Url};
 use lg_types::SqlState;
 use tokio::time::{Instant, sleep};
 
 use analyst::Analysts;
+use assistants::Assistants;
+pub use assistants::assist;
 use data::Tidewater;
 use driver::Pace;
 use holders::LongLeases;
@@ -69,6 +75,18 @@ pub struct Options {
     /// Leases that are held throughout, and renewed every second.
     #[arg(long, default_value_t = 10_000)]
     pub long_leases: u32,
+    /// Leave the orders to this many other generators, each started with `--assist`.
+    #[arg(long, default_value_t = 0, requires = "listen")]
+    pub assistants: u32,
+    /// Where to wait for the assistants. It asks for no password, so use a private network.
+    #[arg(long, requires = "assistants")]
+    pub listen: Option<SocketAddr>,
+    /// Offer a share of the orders of the generator that listens there, which sets the job and reports on it.
+    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = [
+        "rate", "seconds", "warmup", "shipments", "seed", "reuse", "connections", "analysts", "workers",
+        "long_leases", "assistants", "json",
+    ])]
+    pub assist: Option<String>,
     /// Print the report as JSON.
     #[arg(long)]
     pub json: bool,
@@ -98,15 +116,20 @@ pub struct MainJob(Arc<Shared>);
 struct Shared {
     options: Options,
     data: Tidewater,
-    ledger: Ledger,
+    ledger: Arc<Ledger>,
     scans_by_region: [u64; data::REGIONS as usize],
     /// False on PostgreSQL, where every update uses `FOR UPDATE`.
     has_leases: bool,
     load_time: Option<Duration>,
+    /// This generator's share of the order service's connections.
+    connections: Range<u32>,
+    assistants: Assistants,
 }
 
 impl MainJob {
     pub async fn prepare(options: &Options) -> Result<MainJob> {
+        ensure!(options.assistants <= options.connections, "each assistant needs one of the --connections");
+        let listener = OptionFuture::from(options.listen.map(assistants::listen)).await.transpose()?;
         let mut client = Client::connect(&options.url[0]).await?;
         let has_leases = match client.run("SELECT lease_renew()").await {
             Err(error) if error.state == SqlState::UNDEFINED_FUNCTION => false,
@@ -124,7 +147,11 @@ impl MainJob {
             data
         };
         let load_time = (!options.reuse).then(|| started.elapsed());
-        let ledger = Ledger::open(&mut client).await?;
+        let ledger = Arc::new(Ledger::open(&mut client).await?);
+        let assistants = match listener {
+            Some(listener) => Assistants::gather(options, listener, data, has_leases, &ledger).await?,
+            None => Assistants::default(),
+        };
         Ok(MainJob(Arc::new(Shared {
             options: options.clone(),
             data,
@@ -132,6 +159,8 @@ impl MainJob {
             scans_by_region: analyst::scans_by_region(data),
             has_leases,
             load_time,
+            connections: if assistants.is_empty() { 0..options.connections } else { 0..0 },
+            assistants,
         })))
     }
 
@@ -153,10 +182,13 @@ impl MainJob {
         let progress = progress_bar(what, (warmup + seconds).into());
         let holders = LongLeases::acquire(&self.0).await?;
         let traffic = driver::start(&self.0, pace).await?;
+        let assistants = &self.0.assistants;
+        assistants.start(pace).await?;
         let analysts = Analysts::start(&self.0);
         let mut cpu = report::CpuMeter::start();
         for second in 0..warmup + seconds {
             if second == warmup {
+                assistants.start_measuring().await?;
                 traffic.start_measuring();
                 holders.start_measuring();
                 cpu = report::CpuMeter::start();
@@ -167,9 +199,12 @@ impl MainJob {
         // A join that takes longer than the trial must still run under load from start to end.
         analysts.first_result().await;
         let cpu = cpu.stop();
-        let (orders, joins, renewals) = tokio::join!(traffic.stop(), analysts.stop(), holders.stop());
+        let (own, assisted, joins, renewals) =
+            tokio::join!(traffic.stop(), assistants.stop(), analysts.stop(), holders.stop());
+        let mut orders = own?;
+        orders.add(assisted?);
         progress.finish_and_clear();
-        Ok(Trial::new(rate, &orders?, &joins, &renewals, cpu))
+        Ok(Trial::new(rate, &orders, &joins, &renewals, cpu))
     }
 
     /// Finds the peak, then steps down from it until the tail is short enough.

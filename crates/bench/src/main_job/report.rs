@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::P99_LIMIT_MS;
 use super::analyst::JoinTimes;
@@ -15,6 +15,8 @@ use super::driver::Outcomes;
 use super::holders::Renewals;
 
 /// Latencies, where a failure counts as infinitely slow.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
 pub struct Timings {
     micros: Histogram<u32>,
     failed: u64,
@@ -23,6 +25,25 @@ pub struct Timings {
 impl Default for Timings {
     fn default() -> Timings {
         Timings { micros: Histogram::new(2).expect("two digits are allowed"), failed: 0 }
+    }
+}
+
+/// How often each latency was seen, and the failures.
+type Counts = (Vec<(u64, u32)>, u64);
+
+impl From<Timings> for Counts {
+    fn from(timings: Timings) -> Counts {
+        let seen = timings.micros.iter_recorded().map(|at| (at.value_iterated_to(), at.count_at_value()));
+        (seen.collect(), timings.failed)
+    }
+}
+
+impl From<Counts> for Timings {
+    fn from((seen, failed): Counts) -> Timings {
+        let mut timings = Timings { failed, ..Timings::default() };
+        seen.into_iter()
+            .for_each(|(micros, count)| timings.micros.record_n(micros, count).expect("the histogram grows"));
+        timings
     }
 }
 

@@ -1,11 +1,11 @@
 //! The main job on a real cluster, and proof that its checker can fail.
 
-use lg_bench::main_job::{MainJob, Options};
+use lg_bench::main_job::{MainJob, Options, assist};
 use lg_client::Client;
 
 use crate::common::{Cluster, PROGRAM, free_ports};
 
-async fn after_a_short_run(cluster: &Cluster) -> (MainJob, Client) {
+async fn after_a_short_run(cluster: &Cluster, assistants: u32) -> (MainJob, Client) {
     let urls: Vec<_> = cluster.urls().iter().map(|url| url.parse().unwrap()).collect();
     let client = Client::connect(&urls[0]).await.unwrap();
     let options = Options {
@@ -15,8 +15,14 @@ async fn after_a_short_run(cluster: &Cluster) -> (MainJob, Client) {
         connections: 32,
         threads: Some(1),
         long_leases: 500,
+        assistants,
+        listen: Some(([127, 0, 0, 1], free_ports()).into()),
         ..Options::new(urls)
     };
+    for _ in 0..assistants {
+        let options = options.clone();
+        tokio::spawn(async move { assist(&options, &options.listen.unwrap().to_string()).await.unwrap() });
+    }
     let job = MainJob::prepare(&options).await.unwrap();
     let trial = job.trial(None).await.unwrap();
     assert!(trial.updates.answered > 0 && trial.joins > 0 && trial.renewals.answered > 0, "{trial:#?}");
@@ -30,8 +36,17 @@ async fn complaints(job: &MainJob) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_checker_catches_a_lost_update() {
+    lose_an_update(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_checker_catches_a_lost_update_of_an_assistant() {
+    lose_an_update(3).await;
+}
+
+async fn lose_an_update(assistants: u32) {
     let cluster = Cluster::start();
-    let (job, mut client) = after_a_short_run(&cluster).await;
+    let (job, mut client) = after_a_short_run(&cluster, assistants).await;
     let updated = client.run("SELECT min(id) FROM bench_shipments WHERE version > 0").await.unwrap();
     let id: u64 = updated.only_row().unwrap().get(0).unwrap();
     client.run(&format!("UPDATE bench_shipments SET version = version - 1 WHERE id = {id}")).await.unwrap();
@@ -42,7 +57,7 @@ async fn the_checker_catches_a_lost_update() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_checker_catches_a_duplicate_row() {
     let cluster = Cluster::start();
-    let (job, mut client) = after_a_short_run(&cluster).await;
+    let (job, mut client) = after_a_short_run(&cluster, 0).await;
     let duplicate = "INSERT INTO bench_events
         SELECT shipment_id, 3, hub_id, parcel, scanned_at FROM bench_events WHERE shipment_id = 9 AND seq = 2";
     assert_eq!(client.run(duplicate).await.unwrap().affected(), 1);
