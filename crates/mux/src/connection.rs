@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -25,6 +26,11 @@ impl Connection {
 
     pub fn is_nearby(&self) -> bool {
         self.socket.nearby
+    }
+
+    /// How many microseconds the bytes read last had been on this machine.
+    pub fn waited(&self) -> u64 {
+        self.socket.waited.load(Relaxed)
     }
 
     /// Fills `scratch` with earlier leftovers and what has arrived, and returns the filled part.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Lane;
 
 /// Covers the frames, and every message that nodes send inside them.
-pub(crate) const VERSION: u16 = 1;
+pub(crate) const VERSION: u16 = 2;
 const MAGIC: [u8; 4] = *b"LGMX";
 /// A higher lane waits for at most one frame: 1.3 ms at 100 Mbit/s.
 pub(crate) const MAX_PAYLOAD: usize = 16 << 10;
@@ -129,13 +129,15 @@ pub(crate) struct Report {
     pub stamp: u64,
     /// Its clock when the last report arrived, minus that report's stamp.
     pub lag: Option<i64>,
+    /// How much of that lag it spent waiting for its thread to run.
+    pub idle: u32,
     /// It asks for a report in return.
     pub ping: bool,
 }
 
 pub(crate) fn write(out: &mut Vec<u8>, header: &Header, payload: &[u8]) {
-    let mut buffer = [0; 64];
-    let header = postcard::to_slice(header, &mut buffer).expect("a header takes under 64 bytes");
+    let mut buffer = [0; 80];
+    let header = postcard::to_slice(header, &mut buffer).expect("a header takes under 80 bytes");
     let length = u16::try_from(header.len() + payload.len()).expect("payloads are cut to fit");
     out.extend_from_slice(&length.to_le_bytes());
     out.extend_from_slice(header);

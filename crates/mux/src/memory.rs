@@ -18,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
+use crate::node::Thread;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, UNACKNOWLEDGED_TIMEOUT, Wire};
 use crate::{Net, node};
 
@@ -81,7 +82,9 @@ impl MemoryNetwork {
         self.crash(node);
         let (incoming, accepted) = mpsc::unbounded_channel();
         let mut world = self.0.lock();
-        let net = node::start(node, world.rng.u64(..), Port { network: self.clone(), node, accepted });
+        let port = Port { network: self.clone(), node, accepted };
+        let (net, transport) = node::start(node, world.rng.u64(..), port, Thread::Shared);
+        tokio::spawn(transport);
         if node != Net::GUEST {
             world.nodes.insert(node, Running { net: net.clone(), incoming });
         }
@@ -171,8 +174,11 @@ impl MemoryNetwork {
             world.pipes.extend([(id, Pipe::new(to, from)), (id ^ 1, Pipe::new(from, to))]);
             (id, incoming)
         };
-        let socket =
-            |id| Socket { stream: Box::new(End { network: self.clone(), id, timer: None }), nearby: false };
+        let socket = |id| Socket {
+            stream: Box::new(End { network: self.clone(), id, timer: None }),
+            nearby: false,
+            waited: Arc::default(),
+        };
         let _ = incoming.send(socket(id ^ 1));
         Ok(socket(id))
     }

@@ -5,9 +5,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use lg_types::NodeId;
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
+use crate::dispatch::Chore;
 use crate::stream::Ends;
 use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
 
@@ -23,6 +24,7 @@ pub struct Net(Arc<Inner>);
 struct Inner {
     id: NodeId,
     commands: Commands,
+    chores: mpsc::UnboundedSender<Chore>,
     events: broadcast::Sender<PeerEvent>,
     streams_opened: AtomicU64,
 }
@@ -55,10 +57,11 @@ impl Net {
         id: NodeId,
         boot: u64,
         commands: Commands,
+        chores: mpsc::UnboundedSender<Chore>,
         events: broadcast::Sender<PeerEvent>,
     ) -> Net {
         // Keys start at random, so a peer's leftover handle cannot name a stream of this run.
-        Net(Arc::new(Inner { id, commands, events, streams_opened: AtomicU64::new(boot >> 16) }))
+        Net(Arc::new(Inner { id, commands, chores, events, streams_opened: AtomicU64::new(boot >> 16) }))
     }
 
     pub fn id(&self) -> NodeId {
@@ -72,7 +75,7 @@ impl Net {
         Reply::new(receiver)
     }
 
-    /// Like [`Net::call`], but needs no task: `then` runs on the transport's, and must not block.
+    /// Like [`Net::call`], but needs no task: `then` runs where handlers do, and must not block.
     pub fn call_then<C: Call>(
         &self,
         to: NodeId,
@@ -94,7 +97,7 @@ impl Net {
     }
 
     /// Handles calls and notifications of type `C`, in place of any earlier handler. It runs on the
-    /// transport's task, and must not block.
+    /// runtime that started the transport, and must not block.
     pub fn serve<C: Call>(&self, mut handler: impl FnMut(NodeId, C, Responder<C::Reply>) + Send + 'static) {
         let handler = Handler::Call(Box::new(move |from, body, caller| {
             let mut responder = Responder::new(caller);
@@ -116,13 +119,19 @@ impl Net {
         (sender, receiver)
     }
 
-    /// Handles streams of type `O`. It runs on the transport's task, and must not block.
+    /// Handles streams of type `O`. It runs where other handlers do, and must not block.
     pub fn accept<O: Open>(&self, mut handler: impl FnMut(NodeId, O, Sender, Receiver) + Send + 'static) {
         let handler = Handler::Stream(Box::new(move |from, body, sender, receiver| match decode(body) {
             Ok(header) => handler(from, header, sender, receiver),
             Err(error) => sender.abort(error.into()),
         }));
         self.send(Command::Serve { method: O::METHOD, handler });
+    }
+
+    /// Runs `chore` where handlers run, once this turn's messages have been handled. What it sends
+    /// joins this turn's writes, so it suits work that gathers many requests into a batch.
+    pub fn before_write(&self, chore: impl FnOnce() + Send + 'static) {
+        let _ = self.0.chores.send(Box::new(chore));
     }
 
     /// Says where `node` listens, as `host:port`. Nothing is dialled until there is something to send.

@@ -1,7 +1,7 @@
 //! The task that owns a node's links and sockets.
 //!
-//! Each turn reads the sockets that are ready, runs their handlers, lets the runtime's other tasks
-//! run, and then writes once to each peer that has anything queued.
+//! Each turn reads the sockets that are ready, hands what they brought to the handlers, writes once to
+//! each peer that has anything queued, and then lets the runtime's other tasks run.
 
 mod handshake;
 
@@ -19,6 +19,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use self::handshake::{Event, Phase};
 use crate::budget::Budget;
 use crate::command::{Command, check_size};
+use crate::dispatch::{Arrival, Dispatcher, Handlers};
 use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
 use crate::wire::Wire;
 use crate::{LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
@@ -28,6 +29,22 @@ const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 const TICK: Duration = Duration::from_secs(1);
 const WRITE_OFF_CHECK: Duration = Duration::from_millis(10);
 const NEXT_TIMER_TICK: Duration = Duration::from_micros(1);
+/// The bulk that one turn may write from each budget, which bounds how long a small message waits.
+const TURN_BULK_BYTES: u64 = 256 << 10;
+/// A write costs 5 to 20 µs whether it carries one message or fifty. So once a turn has this many, the
+/// next waits for more to gather, and a busy transport spends about a third of its time writing.
+const GATHER_FROM_WRITES: u32 = 4;
+const GATHER_PER_WRITE: Duration = Duration::from_micros(25);
+const LONGEST_GATHER: Duration = Duration::from_micros(400);
+/// Enough for a request to oneself, the batch that it joins, and the answers to both.
+const ROUNDS_BEFORE_WRITE: usize = 4;
+
+/// Where the task runs.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Thread {
+    Shared,
+    Own,
+}
 
 struct Node {
     id: NodeId,
@@ -46,7 +63,13 @@ struct Node {
     /// Peers whose sockets have woken.
     ready: Vec<NodeId>,
     events: mpsc::UnboundedSender<Event>,
-    changes: broadcast::Sender<PeerEvent>,
+    handlers: Handlers,
+    /// How many sockets the last turn wrote to.
+    writes: u32,
+    /// A turn's bounds have left bulk unread or unwritten.
+    is_behind: bool,
+    /// Since when the task has been working without a break.
+    busy_since: u64,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
 }
@@ -67,12 +90,19 @@ struct Inputs {
     stopped: bool,
 }
 
-/// Starts the task on the current runtime.
-pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
+/// Returns the transport's task for the caller to run. Handlers run on the current runtime.
+pub(crate) fn start(
+    id: NodeId,
+    boot: u64,
+    wire: impl Wire,
+    thread: Thread,
+) -> (Net, impl Future<Output = ()>) {
     let (commands, command_queue) = mpsc::unbounded_channel();
     let (events, event_queue) = mpsc::unbounded_channel();
     let changes = broadcast::Sender::new(1024);
-    let net = Net::new(id, boot, commands.clone(), changes.clone());
+    let (chores, chore_queue) = mpsc::unbounded_channel();
+    let net = Net::new(id, boot, commands.clone(), chores, changes.clone());
+    let dispatcher = Dispatcher::new(changes, chore_queue);
     let node = Node {
         id,
         boot,
@@ -86,7 +116,10 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         dirty: Vec::new(),
         ready: Vec::new(),
         events,
-        changes,
+        handlers: if thread == Thread::Own { dispatcher.spawn() } else { Handlers::Here(dispatcher) },
+        writes: 0,
+        is_behind: false,
+        busy_since: 0,
         // Larger than any frame, so that a read always makes progress.
         read_buffer: vec![0; TURN_BYTES + (32 << 10)],
         write_buffer: Vec::new(),
@@ -100,8 +133,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         stopped: false,
     };
     // A turn bounds its own work, and tokio's budget would cut it short between read and write.
-    tokio::spawn(unconstrained(node.run(inputs)));
-    net
+    (net, unconstrained(node.run(inputs)))
 }
 
 impl Node {
@@ -109,36 +141,72 @@ impl Node {
         while !inputs.stopped {
             poll_fn(|cx| {
                 self.take_inputs(&mut inputs, cx);
-                if self.dirty.is_empty() && self.ready.is_empty() && !inputs.stopped {
-                    return Poll::Pending;
-                }
-                Poll::Ready(())
+                let is_idle = self.dirty.is_empty() && self.ready.is_empty() && !self.is_behind;
+                let is_idle = is_idle && !self.take_local_work(cx) && !inputs.stopped;
+                if is_idle { Poll::Pending } else { Poll::Ready(()) }
             })
             .await;
+            let was_behind = std::mem::take(&mut self.is_behind);
+            if !was_behind {
+                self.busy_since = self.shared.now;
+            }
             for peer in std::mem::take(&mut self.ready) {
                 self.read(peer);
             }
-            // What the tasks that were just woken send joins the same writes.
-            tokio::task::yield_now().await;
-            poll_fn(|cx| {
-                self.take_inputs(&mut inputs, cx);
-                Poll::Ready(())
-            })
-            .await;
+            self.handlers.hand_over(&mut self.shared.batch).await;
+            if let Handlers::Apart(_) = self.handlers
+                && self.writes >= GATHER_FROM_WRITES
+                && !(was_behind || self.is_behind)
+            {
+                std::thread::sleep(LONGEST_GATHER.min(GATHER_PER_WRITE * self.writes));
+            }
+            self.finish_local_work(&mut inputs).await;
             if !inputs.stopped {
                 self.write_all();
+                self.handlers.hand_over(&mut self.shared.batch).await;
+                tokio::task::yield_now().await;
             }
         }
         for (_, peer) in self.peers.drain() {
             peer.link.fail(NetError::Broken, &mut self.shared);
         }
+        self.handlers.hand_over(&mut self.shared.batch).await;
+    }
+
+    /// Delivers this node's messages to itself and runs chores, so that what follows from them leaves
+    /// in this turn.
+    async fn finish_local_work(&mut self, inputs: &mut Inputs) {
+        for round in 0..=ROUNDS_BEFORE_WRITE {
+            let any = poll_fn(|cx| {
+                self.take_commands(inputs, cx);
+                if self.peers.get(&self.id).is_some_and(|own| own.dirty) {
+                    self.write(self.id);
+                }
+                Poll::Ready(self.take_local_work(cx))
+            });
+            if !any.await || inputs.stopped || round == ROUNDS_BEFORE_WRITE {
+                return;
+            }
+            self.handlers.hand_over(&mut self.shared.batch).await;
+            if let Handlers::Here(dispatcher) = &mut self.handlers {
+                dispatcher.run_chores();
+            }
+        }
+    }
+
+    fn take_local_work(&mut self, cx: &mut Context<'_>) -> bool {
+        let chores = match &mut self.handlers {
+            Handlers::Here(dispatcher) => dispatcher.take_chores(cx),
+            Handlers::Apart(_) => false,
+        };
+        chores || !self.shared.batch.arrivals.is_empty()
     }
 
     fn read_clock(&mut self) {
         self.shared.now = self.started.elapsed().as_micros() as u64;
     }
 
-    fn take_inputs(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
+    fn take_commands(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
         self.read_clock();
         while !inputs.stopped
             && let Poll::Ready(Some(command)) = inputs.commands.poll_recv(cx)
@@ -146,6 +214,10 @@ impl Node {
             inputs.stopped = matches!(command, Command::Shutdown);
             self.command(command);
         }
+    }
+
+    fn take_inputs(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
+        self.take_commands(inputs, cx);
         while let Poll::Ready(Some(event)) = inputs.events.poll_recv(cx) {
             self.event(event);
         }
@@ -189,7 +261,7 @@ impl Node {
         match command {
             Command::Call { to, lane, method, body, waiter } => match (check_size(&body), waiter) {
                 (Ok(()), waiter) => self.link_to(to).call(lane, method, body, waiter, now),
-                (Err(error), Some(waiter)) => waiter.complete(Err(error)),
+                (Err(error), Some(waiter)) => self.shared.batch.fail(waiter, error),
                 (Err(error), None) => tracing::error!(method, "dropped a notification: {error}"),
             },
             Command::Open { to, lane, method, body, ends } => match check_size(&body) {
@@ -208,7 +280,9 @@ impl Node {
                     peer.mark(&mut self.dirty);
                 }
             }
-            Command::Serve { method, handler } => drop(self.shared.handlers.insert(method, handler)),
+            Command::Serve { method, handler } => {
+                self.shared.batch.arrivals.push(Arrival::Serve { method, handler })
+            }
             Command::SetAddress { node, address } => drop(self.addresses.insert(node, address)),
             Command::Stats(reply) => {
                 let open = self.peers.values().filter(|peer| matches!(peer.phase, Phase::Open { .. }));
@@ -263,7 +337,11 @@ impl Node {
             Phase::Dialling { .. } | Phase::Loopback => return,
         };
         let Poll::Ready(input) = connection.read(&mut self.read_buffer) else { return };
+        // Waiting behind other bytes is a queue like any other. Waiting for a processor is not.
+        let idle = connection.waited().saturating_sub(self.shared.now - self.busy_since);
+        self.shared.idle = idle.try_into().unwrap_or(u32::MAX);
         let result = input.and_then(|mut input| {
+            self.is_behind |= input.len() >= TURN_BYTES;
             peer.link.receive(&mut input, &mut self.shared).map_err(io::Error::other)?;
             connection.keep(input);
             Ok(())
@@ -282,12 +360,9 @@ impl Node {
             }
         }
         self.allot();
+        self.writes = 0;
         let mut dirty = std::mem::take(&mut self.dirty);
-        for id in dirty.drain(..) {
-            if let Err(error) = self.write(id) {
-                self.disconnect(id, error);
-            }
-        }
+        dirty.drain(..).for_each(|id| self.write(id));
         dirty.append(&mut self.dirty);
         self.dirty = dirty;
     }
@@ -296,17 +371,31 @@ impl Node {
     fn allot(&mut self) {
         for budgets in &mut self.shared.budgets {
             for (budget, inbound) in [(&mut budgets.inbound, true), (&mut budgets.outbound, false)] {
-                while let Some((id, allowed)) = budget.allot(self.shared.now) {
+                let mut bulk = 0;
+                while bulk < TURN_BULK_BYTES
+                    && let Some((id, allowed)) = budget.allot(self.shared.now)
+                {
                     let peer = self.peers.get_mut(&id).expect("a flow ends with its link");
                     let pacing = &mut peer.link.state.pacing;
-                    *if inbound { &mut pacing.granted } else { &mut pacing.permitted } = allowed;
+                    if inbound {
+                        pacing.granted = allowed;
+                    } else {
+                        bulk += allowed - std::mem::replace(&mut pacing.permitted, allowed);
+                    }
                     peer.mark(&mut self.dirty);
                 }
+                self.is_behind |= bulk >= TURN_BULK_BYTES;
             }
         }
     }
 
-    fn write(&mut self, id: NodeId) -> io::Result<()> {
+    fn write(&mut self, id: NodeId) {
+        if let Err(error) = self.try_write(id) {
+            self.disconnect(id, error);
+        }
+    }
+
+    fn try_write(&mut self, id: NodeId) -> io::Result<()> {
         self.read_clock();
         let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
         peer.dirty = false;
@@ -325,10 +414,12 @@ impl Node {
                 if connection.flush()?.is_ready() {
                     peer.link.transmit(out, self.shared.now);
                 }
+                self.writes += u32::from(!out.is_empty());
                 !out.is_empty() && connection.write(out)?.is_ready() && out.len() >= TURN_BYTES
             }
             Phase::Loopback => {
                 peer.link.transmit(out, self.shared.now);
+                self.shared.idle = 0;
                 peer.link.receive(&mut &out[..], &mut self.shared).map_err(io::Error::other)?;
                 !out.is_empty()
             }
@@ -356,9 +447,9 @@ impl Node {
         dead.into_iter().for_each(|id| self.disconnect(id, io::ErrorKind::TimedOut.into()));
     }
 
-    fn announce(&self, peer: NodeId, change: PeerChange) {
+    fn announce(&mut self, peer: NodeId, change: PeerChange) {
         if peer <= NodeId::MAX {
-            let _ = self.changes.send(PeerEvent { peer, change });
+            self.shared.batch.arrivals.push(Arrival::Change(PeerEvent { peer, change }));
         }
     }
 }

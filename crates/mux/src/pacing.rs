@@ -25,8 +25,8 @@ pub(crate) struct Pacing {
     /// The last report each way.
     told: Report,
     heard: Report,
-    /// The lag of `heard`, and when it came.
-    lag: Option<(i64, u64)>,
+    /// The lag of `heard`, the part of it that was no queue, and when it came.
+    lag: Option<(i64, u32, u64)>,
     pub delays: Delays,
     pub sent: u64,
     pub received: u64,
@@ -42,10 +42,13 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    pub fn hear(&mut self, report: Report, now: u64) {
+    /// `idle` is how long the report waited on this machine for reasons other than traffic.
+    pub fn hear(&mut self, report: Report, idle: u32, now: u64) {
         let lag = now.wrapping_sub(report.stamp) as i64;
         self.delays.observe(lag, report.lag, now);
-        self.lag = Some((lag, now));
+        self.delays.inbound = self.delays.inbound.saturating_sub(idle.into());
+        self.delays.outbound = self.delays.outbound.saturating_sub(report.idle.into());
+        self.lag = Some((lag, idle, now));
         self.heard = Report {
             ping: report.ping || self.heard.ping,
             received: report.received.min(self.sent),
@@ -90,10 +93,11 @@ impl Pacing {
         if !(asks || answers || self.ping || self.allowance().min(backlog.bytes) > 0) {
             return None;
         }
-        let lag = self.lag.filter(|(_, at)| now - at < FRESH_MICROS).map(|(lag, _)| lag);
+        let fresh = self.lag.filter(|(.., at)| now - at < FRESH_MICROS);
+        let (lag, idle) = fresh.map_or((None, 0), |(lag, idle, _)| (Some(lag), idle));
         let ping = std::mem::take(&mut self.ping);
         self.heard.ping = false;
-        self.told = Report { wanted, urgent: backlog.urgent, granted, received, stamp: now, lag, ping };
+        self.told = Report { wanted, urgent: backlog.urgent, granted, received, stamp: now, lag, idle, ping };
         Some(self.told)
     }
 }

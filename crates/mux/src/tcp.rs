@@ -2,6 +2,8 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -10,11 +12,12 @@ use futures::stream::FuturesUnordered;
 use lg_types::NodeId;
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Sleep, interval, sleep, timeout};
 
+use crate::node::Thread;
+use crate::reader::BurstReader;
 use crate::tls::NODE_NAME;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, Wire};
 use crate::{Credentials, Net, node};
@@ -22,23 +25,53 @@ use crate::{Credentials, Net, node};
 impl Net {
     /// Starts a node's transport on the current runtime.
     pub fn listen(id: NodeId, listener: TcpListener, credentials: &Credentials) -> Net {
-        // Room for every peer of a large cluster to dial at once.
-        let _ = SockRef::from(&listener).listen(4096);
-        use_cubic(SockRef::from(&listener));
-        start(id, Some(listener), credentials)
+        start_here(id, Some(listener), credentials)
+    }
+
+    /// Like [`Net::listen`], but sockets, encryption and streams get a thread of their own. Only
+    /// handlers and callbacks run on the current runtime.
+    pub fn listen_apart(id: NodeId, listener: TcpListener, credentials: &Credentials) -> io::Result<Net> {
+        let listener = listener.into_std()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = {
+            let _entered = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        let (net, transport) = start(id, Some(listener), credentials, Thread::Own);
+        std::thread::Builder::new().name("transport".into()).spawn(move || {
+            lg_types::threads::use_all_cores();
+            runtime.block_on(transport)
+        })?;
+        Ok(net)
     }
 
     /// A transport for a process that has no id yet. It can only dial, and takes whichever node
     /// answers at an address: `set_address(NodeId(1), seed)`, then `call(NodeId(1), ..)`.
     pub fn guest(credentials: &Credentials) -> Net {
-        start(Net::GUEST, None, credentials)
+        start_here(Net::GUEST, None, credentials)
     }
 }
 
-fn start(id: NodeId, listener: Option<TcpListener>, credentials: &Credentials) -> Net {
+fn start_here(id: NodeId, listener: Option<TcpListener>, credentials: &Credentials) -> Net {
+    let (net, transport) = start(id, listener, credentials, Thread::Shared);
+    tokio::spawn(transport);
+    net
+}
+
+fn start(
+    id: NodeId,
+    listener: Option<TcpListener>,
+    credentials: &Credentials,
+    thread: Thread,
+) -> (Net, impl Future<Output = ()> + use<>) {
+    if let Some(listener) = &listener {
+        // Room for every peer of a large cluster to dial at once.
+        let _ = SockRef::from(listener).listen(4096);
+        use_cubic(SockRef::from(listener));
+    }
     // The standard library keys this hasher from the operating system's entropy.
     let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
-    node::start(id, boot, Tcp { listener, credentials: credentials.clone(), pause: None })
+    node::start(id, boot, Tcp { listener, credentials: credentials.clone(), pause: None }, thread)
 }
 
 struct Tcp {
@@ -53,10 +86,10 @@ impl Wire for Tcp {
         let (address, connector) = (address.map(str::to_owned), self.credentials.connector.clone());
         Box::pin(async move {
             let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
-            let (stream, nearby) = prepare(timeout(CONNECT_TIMEOUT, connect(&address)).await??)?;
+            let (stream, nearby, waited) = prepare(timeout(CONNECT_TIMEOUT, connect(&address)).await??)?;
             let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
             let stream = connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await?;
-            Ok(Socket { stream: Box::new(stream), nearby })
+            Ok(Socket { stream: Box::new(stream), nearby, waited })
         })
     }
 
@@ -75,9 +108,9 @@ impl Wire for Tcp {
         };
         let acceptor = self.credentials.acceptor.clone();
         Poll::Ready(Box::pin(async move {
-            let (stream, nearby) = prepare(stream)?;
+            let (stream, nearby, waited) = prepare(stream)?;
             let stream = acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await?;
-            Ok(Socket { stream: Box::new(stream), nearby })
+            Ok(Socket { stream: Box::new(stream), nearby, waited })
         }))
     }
 }
@@ -120,15 +153,17 @@ fn use_cubic(_socket: SockRef<'_>) {
     }
 }
 
-/// Also says whether the peer is on this machine.
-fn prepare(stream: TcpStream) -> io::Result<(tokio::io::Join<BurstReader, OwnedWriteHalf>, bool)> {
+type Halves = tokio::io::Join<BurstReader, OwnedWriteHalf>;
+
+/// Returns the parts of a [`Socket`], before TLS.
+fn prepare(stream: TcpStream) -> io::Result<(Halves, bool, Arc<AtomicU64>)> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     tune(&stream)?;
     let peer = stream.peer_addr()?.ip();
     let nearby = peer.is_loopback() || peer == stream.local_addr()?.ip();
-    let (reader, writer) = stream.into_split();
-    Ok((tokio::io::join(BurstReader { reader, buffer: Vec::new(), taken: 0 }, writer), nearby))
+    let ((reader, writer), waited) = (stream.into_split(), Arc::<AtomicU64>::default());
+    Ok((tokio::io::join(BurstReader::new(reader, waited.clone()), writer), nearby, waited))
 }
 
 #[cfg(target_os = "linux")]
@@ -137,54 +172,21 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
 
     const TCP_RTO_MIN_US: libc::c_int = 45;
     const TCP_DELACK_MAX_US: libc::c_int = 46;
-    let set = |option, value: libc::c_int| {
+    let set = |level, option, value: libc::c_int| {
         // SAFETY: the descriptor is open, and the pointer and length describe `value`.
-        unsafe {
-            libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), 4) == 0
-        }
+        unsafe { libc::setsockopt(stream.as_raw_fd(), level, option, (&raw const value).cast(), 4) == 0 }
     };
     let socket = SockRef::from(stream);
     socket.set_tcp_user_timeout(Some(crate::wire::UNACKNOWLEDGED_TIMEOUT))?;
     // Bytes in the kernel are past the reach of lanes.
     socket.set_tcp_notsent_lowat(crate::link::TURN_BYTES as u32)?;
+    set(libc::SOL_SOCKET, libc::SO_TIMESTAMP, 1);
     // A lost packet must not cost 200 ms.
-    if !(set(TCP_RTO_MIN_US, 8000) && set(TCP_DELACK_MAX_US, 8000)) {
+    if !(set(libc::IPPROTO_TCP, TCP_RTO_MIN_US, 8000) && set(libc::IPPROTO_TCP, TCP_DELACK_MAX_US, 8000)) {
         static WARN: std::sync::Once = std::sync::Once::new();
         WARN.call_once(|| {
             tracing::warn!("the kernel refused an 8 ms retransmission timeout (Linux 6.15): packet loss will delay renewals")
         });
     }
     Ok(())
-}
-
-/// rustls reads 4 KiB at a time. This turns that into few system calls during a burst, and holds no
-/// buffer otherwise.
-struct BurstReader {
-    reader: OwnedReadHalf,
-    buffer: Vec<u8>,
-    taken: usize,
-}
-
-impl AsyncRead for BurstReader {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        if this.buffer.is_empty() {
-            ready!(Pin::new(&mut this.reader).poll_read(cx, out))?;
-            if out.remaining() == 0 {
-                let mut buffer = Vec::with_capacity(crate::link::TURN_BYTES);
-                // After an error, the next read finds the connection closed.
-                if let Ok(1..) = this.reader.try_read_buf(&mut buffer) {
-                    (this.buffer, this.taken) = (buffer, 0);
-                }
-            }
-        } else {
-            let size = out.remaining().min(this.buffer.len() - this.taken);
-            out.put_slice(&this.buffer[this.taken..][..size]);
-            this.taken += size;
-            if this.taken == this.buffer.len() {
-                this.buffer = Vec::new();
-            }
-        }
-        Poll::Ready(Ok(()))
-    }
 }

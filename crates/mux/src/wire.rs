@@ -1,6 +1,8 @@
 //! What the transport needs from a network, real or in memory.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -25,6 +27,8 @@ pub(crate) struct Socket {
     pub stream: Box<dyn Stream>,
     /// The peer is on this machine.
     pub nearby: bool,
+    /// How many microseconds the bytes read last had been on this machine.
+    pub waited: Arc<AtomicU64>,
 }
 
 pub(crate) type Connecting = BoxFuture<'static, io::Result<Socket>>;

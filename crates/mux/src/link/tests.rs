@@ -3,6 +3,8 @@
 use proptest::prelude::*;
 
 use super::*;
+use crate::command::Handler;
+use crate::dispatch::Dispatcher;
 use crate::frame::{Hello, Report};
 
 /// Feeds `input` in pieces of `step` bytes to a link that has a call and a stream open, turning the
@@ -11,10 +13,12 @@ fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, Violation> {
     let (commands, _queue) = mpsc::unbounded_channel();
     let mut shared = Shared::new(commands.clone());
     let (delivered, bodies) = std::sync::mpsc::channel();
-    shared
-        .handlers
-        .insert(0, Handler::Call(Box::new(move |_, body, _| delivered.send(body.to_vec()).unwrap())));
-    shared.handlers.insert(1, Handler::Stream(Box::new(|_, _, _, _| {})));
+    let mut dispatcher = Dispatcher::new(tokio::sync::broadcast::Sender::new(1), mpsc::unbounded_channel().1);
+    let handlers = [
+        (0, Handler::Call(Box::new(move |_, body, _| delivered.send(body.to_vec()).unwrap()))),
+        (1, Handler::Stream(Box::new(|_, _, _, _| {}))),
+    ];
+    shared.batch.arrivals.extend(handlers.map(|(method, handler)| Arrival::Serve { method, handler }));
     let mut link = Link::new(NodeId(2), 1, commands.clone());
     link.connected(false);
     link.call(Lane::Commit, 0, vec![0; 100_000], Some(Waiter::Callback(Box::new(|_| {}))), 0);
@@ -29,6 +33,7 @@ fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, Violation> {
         let mut rest = &unread[..];
         link.receive(&mut rest, &mut shared)?;
         unread = rest.to_vec();
+        dispatcher.dispatch(&mut shared.batch);
         link.account(&mut shared);
         while let Some((_, allowed)) = shared.budgets[0].outbound.allot(shared.now) {
             link.state.pacing.permitted = allowed;
@@ -70,6 +75,7 @@ fn header() -> impl Strategy<Value = Header> {
                     received,
                     stamp,
                     lag: lags.then_some(lag as i64),
+                    idle: (stamp ^ lag) as u32,
                     ping,
                 })
             }
