@@ -90,14 +90,14 @@ mod tests {
     /// Eight stores, of which the first six hold record 1. Each word is one store: `?` silent, `x` removed,
     /// or its standing (`i`, `r`, `l`), followed by the position of record 2 that it holds, if any.
     fn recover(stores: &str) -> Result<usize, Delay> {
-        let coded = coding::encode(b"12345678");
+        let coded = coding::Coded::new(b"12345678");
         let witness = |(index, word): (usize, &str)| {
             let mut page = Vec::new();
             let held = [(1, (index < SHARDS).then_some(index)), (2, word[1..].parse().ok())];
             for (record, position) in
                 held.into_iter().filter_map(|(record, position)| Some((record, position?)))
             {
-                let bytes = &coded[2 * position..][..2];
+                let bytes = coded.shard(position);
                 pack(&Shard { record, position: position as u8, continues: false, len: 8, bytes }, &mut page);
             }
             let sealed = |standing| {

@@ -1,8 +1,9 @@
 //! Payloads, cut into records small enough that none holds up another log for long.
 
 use bytes::Bytes;
+use lg_shard::Fence;
+use lg_shard::coding::Coded;
 use lg_shard::protocol::{Shard, pack};
-use lg_shard::{Fence, coding};
 
 const MAX_BYTES: usize = 128 << 10;
 const MAX_FENCES: usize = 1024;
@@ -18,7 +19,7 @@ pub(crate) struct Record {
 /// A record is coded when first sent, which spreads the work of a large payload over many turns.
 enum Body {
     Plain(Bytes),
-    Coded(Vec<u8>),
+    Coded(Coded),
 }
 
 impl Record {
@@ -40,11 +41,10 @@ impl Record {
 
     pub fn shard(&mut self, record: u64, position: u8) -> Shard<'_> {
         if let Body::Plain(payload) = &self.body {
-            self.body = Body::Coded(coding::encode(payload));
+            self.body = Body::Coded(Coded::new(payload));
         }
         let Body::Coded(shards) = &self.body else { unreachable!("it was just coded") };
-        let size = coding::shard_len(self.len);
-        let bytes = &shards[usize::from(position) * size..][..size];
+        let bytes = shards.shard(position.into());
         Shard { record, position, continues: self.continues, len: self.len as u32, bytes }
     }
 }

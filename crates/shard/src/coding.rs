@@ -9,6 +9,7 @@ use rusty_erasure::{Coder, DecodePlan};
 pub const DATA: usize = 4;
 pub const PARITY: usize = 2;
 pub const SHARDS: usize = DATA + PARITY;
+const VECTOR_BYTES: usize = 32;
 
 static CODER: LazyLock<Coder> = LazyLock::new(|| {
     let matrix = rusty_erasure::compat::reed_solomon_erasure_matrix(DATA, PARITY);
@@ -50,20 +51,34 @@ pub fn shard_len(len: usize) -> usize {
     len.div_ceil(DATA)
 }
 
-/// Cuts a payload in four and adds parity: six shards of [`shard_len`] bytes, end to end.
-pub fn encode(payload: &[u8]) -> Vec<u8> {
-    let len = shard_len(payload.len());
-    let mut shards = Vec::with_capacity(len * SHARDS);
-    shards.extend_from_slice(payload);
-    shards.resize(len * SHARDS, 0);
-    let (data, parity) = shards.split_at_mut(len * DATA);
-    let data: [&[u8]; DATA] = std::array::from_fn(|position| &data[position * len..][..len]);
-    let (first, second) = parity.split_at_mut(len);
-    CODER.encode(&data, &mut [first, second]).expect("the lengths are equal");
-    shards
+/// A payload cut in four, and its parity.
+pub struct Coded {
+    /// Each shard is padded to whole vectors, since the coder is slow on what is left over.
+    padded: Vec<u8>,
+    shard_len: usize,
 }
 
-/// Appends to `out` the `len` bytes that [`encode`] was given.
+impl Coded {
+    pub fn new(payload: &[u8]) -> Coded {
+        let shard_len = shard_len(payload.len());
+        let stride = shard_len.next_multiple_of(VECTOR_BYTES);
+        let mut padded = vec![0; stride * SHARDS];
+        let (data, parity) = padded.split_at_mut(stride * DATA);
+        for (position, piece) in payload.chunks(shard_len.max(1)).enumerate() {
+            data[position * stride..][..piece.len()].copy_from_slice(piece);
+        }
+        let data: [&[u8]; DATA] = std::array::from_fn(|position| &data[position * stride..][..stride]);
+        let (first, second) = parity.split_at_mut(stride);
+        CODER.encode(&data, &mut [first, second]).expect("the lengths are equal");
+        Coded { padded, shard_len }
+    }
+
+    pub fn shard(&self, position: usize) -> &[u8] {
+        &self.padded[position * (self.padded.len() / SHARDS)..][..self.shard_len]
+    }
+}
+
+/// Appends to `out` the `len` bytes that were [`Coded`].
 pub fn decode(shards: [Option<&[u8]>; SHARDS], len: usize, out: &mut Vec<u8>) -> Result<(), Undecodable> {
     if shards.iter().flatten().any(|shard| shard.len() != shard_len(len)) {
         return Err(Undecodable);
@@ -100,9 +115,9 @@ mod tests {
     fn parity_matches_an_independent_library_and_any_four_shards_decode() {
         let oracle = reed_solomon_erasure::galois_8::ReedSolomon::new(DATA, PARITY).unwrap();
         for len in (0..600).chain([4096, 65_537]) {
-            let (payload, size) = (random(len), shard_len(len));
-            let coded = encode(&payload);
-            let all: [&[u8]; SHARDS] = std::array::from_fn(|position| &coded[position * size..][..size]);
+            let payload = random(len);
+            let coded = Coded::new(&payload);
+            let all: [&[u8]; SHARDS] = std::array::from_fn(|position| coded.shard(position));
             assert!(len == 0 || oracle.verify(&all).unwrap());
             for lost in pairs() {
                 let mut decoded = Vec::new();

@@ -2,12 +2,17 @@
 //!
 //! For each tablet, a store remembers the highest token on every key and range written since the last
 //! [`Floor`]. The floor stands in for all that came before, which bounds the memory.
+//!
+//! Only a higher token can refuse a write, and tokens rise with time. So a check looks back over the few keys
+//! written since its lease began, and keys go into a search tree only when an old lease needs that.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use lg_types::{Key, KeyRange, Span, Token};
 use serde::{Deserialize, Serialize};
+
+/// Looking back this far costs about as much as one search of a tree that is not cached.
+const LOOK_BACK: usize = if cfg!(test) { 4 } else { 256 };
 
 /// A write's claim on a key or range. A store refuses it if it has seen a higher token there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,10 +34,22 @@ pub struct Floor {
 pub(crate) struct Fences {
     /// Its exceptions are sorted by token, then by first key.
     floor: Floor,
+    /// In order of arrival.
+    recent: Vec<Recent>,
     keys: BTreeMap<Key, Token>,
     /// Ranges, flattened: each token holds from its key up to the next entry's.
     steps: BTreeMap<Key, Token>,
+    /// The highest token in `keys` and `steps`.
+    indexed: Token,
     bytes: usize,
+}
+
+#[derive(Debug)]
+struct Recent {
+    key: Key,
+    token: Token,
+    /// Of this one and all before it.
+    highest: Token,
 }
 
 impl Fences {
@@ -47,7 +64,8 @@ impl Fences {
 
     /// Every fence that the floor does not imply.
     pub fn raised(&self) -> impl Iterator<Item = Fence> {
-        let keys = self.keys.iter().map(|(key, &token)| Fence { span: Span::Key(key.clone()), token });
+        let keys = self.keys.iter().chain(self.recent.iter().map(|seen| (&seen.key, &seen.token)));
+        let keys = keys.map(|(key, &token)| Fence { span: Span::Key(key.clone()), token });
         let ends = self.steps.keys().skip(1).cloned().map(Some).chain([None]);
         let ranges = self.steps.iter().zip(ends).map(|((start, &token), end)| Fence {
             span: Span::Range(KeyRange { start: start.clone(), end }),
@@ -56,30 +74,53 @@ impl Fences {
         keys.chain(ranges.filter(|fence| fence.token != Token::default()))
     }
 
-    pub fn allows(&self, fence: &Fence) -> bool {
-        let highest = match &fence.span {
+    pub fn allows(&mut self, fence: &Fence) -> bool {
+        if matches!(&fence.span, Span::Range(range) if range.is_empty()) {
+            return true;
+        }
+        !self.is_outranked(fence) && (fence.token >= self.floor.below || self.excepts(fence))
+    }
+
+    fn is_outranked(&mut self, Fence { span, token }: &Fence) -> bool {
+        let mut later = self.recent.iter().rev().take_while(|seen| seen.highest > *token);
+        if later.by_ref().take(LOOK_BACK).any(|seen| seen.token > *token && span.contains(&seen.key)) {
+            return true;
+        }
+        if later.next().is_some() {
+            self.index_recent();
+        }
+        self.indexed > *token && self.highest_indexed(span) > *token
+    }
+
+    fn highest_indexed(&self, span: &Span) -> Token {
+        match span {
             Span::Key(key) => self.keys.get(key).copied().unwrap_or_default().max(self.step_at(key)),
-            Span::Range(range) if range.is_empty() => return true,
             Span::Range(range) => {
                 let inside = self.keys.range(range).chain(self.steps.range(range));
                 inside.map(|(_, &token)| token).fold(self.step_at(&range.start), Token::max)
             }
-        };
-        fence.token >= highest && (fence.token >= self.floor.below || self.excepts(fence))
+        }
+    }
+
+    fn index_recent(&mut self) {
+        for Recent { key, token, .. } in std::mem::take(&mut self.recent) {
+            self.indexed = self.indexed.max(token);
+            let seen = self.keys.entry(key).or_default();
+            *seen = token.max(*seen);
+        }
     }
 
     pub fn raise(&mut self, fence: Fence) {
         let (token, size) = (fence.token, packed_size(&fence.span));
         match fence.span {
-            Span::Key(key) => match self.keys.entry(key) {
-                Entry::Occupied(mut seen) => *seen.get_mut() = token.max(*seen.get()),
-                Entry::Vacant(unseen) => {
-                    self.bytes += size;
-                    unseen.insert(token);
-                }
-            },
+            Span::Key(key) => {
+                let highest = self.recent.last().map_or(token, |last| last.highest.max(token));
+                self.recent.push(Recent { key, token, highest });
+                self.bytes += size;
+            }
             Span::Range(range) if range.is_empty() => {}
             Span::Range(range) => {
+                self.indexed = self.indexed.max(token);
                 for edge in range.end.iter().chain([&range.start]) {
                     let added = self.steps.insert(edge.clone(), self.step_at(edge)).is_none();
                     self.bytes += usize::from(added) * size;
@@ -101,6 +142,7 @@ impl Fences {
             return;
         }
         floor.except.sort_by(|a, b| (a.token, a.span.start()).cmp(&(b.token, b.span.start())));
+        self.recent.retain(|seen| seen.token >= floor.below);
         let kept: Vec<Fence> = self.raised().filter(|fence| fence.token >= floor.below).collect();
         let bytes = floor.except.iter().map(|fence| packed_size(&fence.span)).sum();
         *self = Fences { floor, bytes, ..Fences::default() };

@@ -40,7 +40,12 @@ impl Tail {
                 chunk.last_record = chunk.last_record.max(last_record);
                 chunk.frame = chunk.frame.min(frame);
             }
-            _ => self.chunks.push_back(Chunk { frame, shards: shards.to_vec(), last_record }),
+            last => {
+                // A log that has filled one chunk will fill the next.
+                let mut chunk = Vec::with_capacity(if last.is_some() { CHUNK_BYTES } else { 0 });
+                chunk.extend_from_slice(shards);
+                self.chunks.push_back(Chunk { frame, shards: chunk, last_record });
+            }
         }
     }
 
