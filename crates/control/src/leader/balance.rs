@@ -28,6 +28,9 @@ const REST: Duration = Duration::from_secs(5);
 const WARM_UP: Duration = Duration::from_secs(3);
 /// Groups follow a change of nodes after this long, unless they have no spare left.
 const SETTLE: Duration = Duration::from_secs(2);
+/// They wait longer for a member that is down. It may be back, and until then its clients' leases are running
+/// out, which is no time to pause every tablet that it served.
+const AWAIT_RETURN: Duration = Duration::from_secs(10);
 const EVICT_AFTER: Duration = Duration::from_secs(1);
 /// Moves under way from one owner, for balance and for fresh groups. Each pauses its tablet briefly.
 const MOVES_AT_ONCE: usize = 4;
@@ -83,7 +86,7 @@ impl Balancer {
         let up = map.nodes.values().filter(|node| node.state == NodeState::Up);
         let mut shares: BTreeMap<NodeId, Share> = up.map(|node| (node.id, Share::default())).collect();
         let (ring, mut groups) = (Ring::new(map), HashMap::default());
-        let settled = self.nodes.as_ref().is_some_and(|(_, since)| now - *since >= SETTLE);
+        let unchanged = self.nodes.as_ref().map_or(Duration::ZERO, |(_, since)| now - *since);
         let (mut moves, mut homeless, mut regroups) = (Vec::new(), Vec::new(), Vec::new());
 
         for tablet in map.tablets() {
@@ -103,7 +106,7 @@ impl Balancer {
             let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
             if target.is_some() || !tablet.is_open() {
                 shares.entry(owner).and_modify(|share| share.moving += 1);
-            } else if needs_regroup(map, tablet, fresh, settled) {
+            } else if needs_regroup(map, tablet, fresh, unchanged) {
                 regroups.push(tablet);
             } else if memory.moved.is_none_or(|moved| now - moved >= REST) {
                 share.movable.push((tablet, memory.weight));
@@ -183,12 +186,15 @@ fn hand_over(tablet: &TabletInfo, to: NodeId, reason: &'static str) -> Move {
     Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::HandOver(to, reason) }
 }
 
-fn needs_regroup(map: &ClusterMap, tablet: &TabletInfo, fresh: &[NodeId], settled: bool) -> bool {
+/// `unchanged` is how long the nodes have been as they are.
+fn needs_regroup(map: &ClusterMap, tablet: &TabletInfo, fresh: &[NodeId], unchanged: Duration) -> bool {
     let members = || tablet.log.iter().flat_map(|log| &log.members);
     let usable = members().filter(|member| map.is_live(**member)).count();
     let available = fresh.iter().filter(|node| map.nodes[*node].state.is_live()).count();
     let restarted = members().any(|member| !map.is_live(*member) && map.nodes[&member.node].state.is_live());
     let urgent = restarted || (usable < available && usable < GROUP_SIZE - 1);
+    let awaits = members().any(|member| map.nodes[&member.node].state == NodeState::Down);
+    let settled = unchanged >= if awaits { AWAIT_RETURN } else { SETTLE };
     // A wish for a node that is no longer up is replaced, so that the owner does not wait on it.
     let stale_wish = tablet.move_to.is_some();
     available >= MIN_NODES
