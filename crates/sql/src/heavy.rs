@@ -10,11 +10,13 @@ use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use lg_types::Key;
 use lg_value::Row;
 use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::turns::Turns;
 
 /// Text or rows up to this size take well under 100 µs.
 pub const LIGHT_TEXT_BYTES: usize = 1000;
@@ -48,9 +50,20 @@ impl Drop for Marked {
 
 /// Where one connection runs.
 #[derive(Clone, Default)]
-pub struct Lane(Arc<AtomicBool>);
+pub struct Lane(Arc<Flags>);
+
+#[derive(Default)]
+struct Flags {
+    heavy: AtomicBool,
+    renews: AtomicBool,
+}
 
 impl Lane {
+    /// A connection whose latest statement is a renewal waits for no turn. Its next is likely one too.
+    pub fn set_renews(&self, renews: bool) {
+        self.0.renews.store(renews, Relaxed);
+    }
+
     pub async fn heavy(&self) {
         self.switch(true).await;
     }
@@ -74,7 +87,7 @@ impl Lane {
 
     /// Lets other connections, and a cancel, have their turn during a long computation.
     pub async fn pause(&self) {
-        if self.0.load(Relaxed) {
+        if self.0.heavy.load(Relaxed) {
             tokio::task::yield_now().await;
         }
     }
@@ -84,35 +97,48 @@ impl Lane {
     }
 
     async fn switch(&self, heavy: bool) {
-        if self.0.load(Relaxed) != heavy {
-            self.0.store(heavy, Relaxed);
+        if self.0.heavy.load(Relaxed) != heavy {
+            self.0.heavy.store(heavy, Relaxed);
             tokio::task::yield_now().await;
         }
     }
 
-    /// Runs `work` to its end, on whichever thread it asks for.
-    pub async fn drive(self, mut work: Work) {
+    /// Runs `work` to its end, on whichever thread it asks for. On this one it waits for its `turns`.
+    pub async fn drive(self, turns: Option<Arc<Turns>>, mut work: Work) {
         loop {
-            let Some(unfinished) = self.clone().while_on(false, work, None).await else { return };
-            let away = WORKERS.spawn(self.clone().while_on(true, unfinished, Some(Handle::current())));
-            let Ok(Some(unfinished)) = away.await else { return };
-            work = unfinished;
+            if let Some(turns) = turns.as_ref().filter(|_| !self.0.renews.load(Relaxed)) {
+                turns.take().await;
+            }
+            if poll_fn(|context| Poll::Ready(poll_marked(&mut work, context))).await.is_ready() {
+                return;
+            } else if self.0.heavy.load(Relaxed) {
+                let away = WORKERS.spawn(self.clone().while_heavy(work, Handle::current()));
+                let Ok(Some(unfinished)) = away.await else { return };
+                work = unfinished;
+            } else {
+                futures::pending!();
+            }
         }
     }
 
     /// Tasks and timers that `work` starts while away still belong to its `home` runtime.
-    async fn while_on(self, heavy: bool, mut work: Work, home: Option<Handle>) -> Option<Work> {
+    async fn while_heavy(self, mut work: Work, home: Handle) -> Option<Work> {
         let finished = poll_fn(|context| {
-            let _guards = (home.as_ref().map(Handle::enter), Marked);
-            IN_CONNECTION.set(true);
-            match work.as_mut().poll(context) {
+            let _home = home.enter();
+            match poll_marked(&mut work, context) {
                 Poll::Ready(()) => Poll::Ready(true),
-                Poll::Pending if self.0.load(Relaxed) != heavy => Poll::Ready(false),
+                Poll::Pending if !self.0.heavy.load(Relaxed) => Poll::Ready(false),
                 Poll::Pending => Poll::Pending,
             }
         });
         (!finished.await).then_some(work)
     }
+}
+
+fn poll_marked(work: &mut Work, context: &mut Context<'_>) -> Poll<()> {
+    let _marked = Marked;
+    IN_CONNECTION.set(true);
+    work.as_mut().poll(context)
 }
 
 type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
@@ -133,7 +159,7 @@ mod tests {
             lane.light().await;
             report.send([away, spawned, current().id()].map(|thread| thread == home)).unwrap();
         };
-        lane.clone().drive(Box::pin(work(lane))).await;
+        lane.clone().drive(None, Box::pin(work(lane))).await;
         assert_eq!(threads.await.unwrap(), [false, true, true]);
     }
 }

@@ -18,6 +18,7 @@ mod statement;
 mod store;
 mod syntax;
 mod system;
+mod turns;
 
 pub use heavy::in_connection;
 pub use lg_wire::Tls;

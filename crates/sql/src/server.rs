@@ -25,6 +25,7 @@ use crate::heavy::Lane;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::store::Store;
+use crate::turns::Turns;
 
 /// Sessions on one node. A superuser may use the spare ones beyond that.
 const MAX_CONNECTIONS: usize = 20_000;
@@ -133,17 +134,13 @@ impl Server {
 }
 
 async fn accept(node: Arc<Node>, listener: TcpListener) {
+    let turns = Turns::start();
     for arrival in 0.. {
         match listener.accept().await {
             Ok((socket, address)) => {
                 let lane = Lane::default();
-                tokio::spawn(lane.clone().drive(Box::pin(serve(
-                    node.clone(),
-                    lane,
-                    socket,
-                    address,
-                    arrival,
-                ))));
+                let work = Box::pin(serve(node.clone(), lane.clone(), socket, address, arrival));
+                tokio::spawn(lane.drive(Some(turns.clone()), work));
                 // So that it is counted, and another dropped for it, before the next takes a descriptor.
                 if arrival % 16 == 0 {
                     tokio::task::yield_now().await;

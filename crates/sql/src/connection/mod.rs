@@ -208,6 +208,7 @@ impl Connection {
 
     fn start_statement(&mut self, text: Arc<str>) {
         self.activity.start(text);
+        self.session.lane.set_renews(false);
         self.deadline = self.session.settings.statement_timeout.map(|limit| Instant::now() + limit);
     }
 

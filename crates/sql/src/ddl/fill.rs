@@ -106,10 +106,13 @@ impl Fill {
 
         let (gateway, id, checks) = (self.gateway.clone(), self.id, !appends && self.unique.is_some());
         let (lane, (report, outcome)) = (Lane::default(), oneshot::channel());
-        let work = lane.clone().drive(Box::pin(async move {
-            lane.heavy_if_page(&rows).await;
-            let _ = report.send(save(&gateway, id, &rows, appends, checks).await);
-        }));
+        let work = lane.clone().drive(
+            None,
+            Box::pin(async move {
+                lane.heavy_if_page(&rows).await;
+                let _ = report.send(save(&gateway, id, &rows, appends, checks).await);
+            }),
+        );
         self.saving.spawn(async {
             work.await;
             outcome.await.map_err(Error::internal)?
