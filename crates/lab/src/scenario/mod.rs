@@ -4,9 +4,11 @@ mod failover;
 mod freight;
 mod holders;
 mod main_job;
+mod many_tablets;
 mod paused_holder;
 mod shuffle_flood;
 mod slow_coordinator;
+mod upheaval;
 
 use std::time::Duration;
 
@@ -32,6 +34,12 @@ enum Scenario {
     Rebuild,
     /// The main job on capped links
     MainJob,
+    /// The main job while a machine and all its nodes are lost for good
+    MachineLoss,
+    /// The main job until every node is killed; counts the dials and takeovers of the restart
+    Restart,
+    /// Times control, takeover and restart among tiny tablets. Add `-- --split-kib 1`
+    ManyTablets,
 }
 
 #[derive(Debug, clap::Args)]
@@ -66,7 +74,12 @@ impl Options {
 pub fn run(options: &Options, network: &Network) -> Result<Report> {
     let is_main_job = matches!(
         options.scenario,
-        Scenario::Partitions | Scenario::Failover | Scenario::Rebuild | Scenario::MainJob
+        Scenario::Partitions
+            | Scenario::Failover
+            | Scenario::Rebuild
+            | Scenario::MainJob
+            | Scenario::MachineLoss
+            | Scenario::Restart
     );
     ensure!(is_main_job || options.updates.is_none(), "--updates is for the scenarios that run the main job");
     ensure!(!is_main_job || options.rows() >= 10_000, "the main job needs a --size of at least 10000");
@@ -85,6 +98,9 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::Failover => failover::failover(options, &cluster, &mut report).await,
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
+                Scenario::MachineLoss => upheaval::machine_loss(options, &cluster, &mut report).await,
+                Scenario::Restart => upheaval::restart(options, &cluster, &mut report).await,
+                Scenario::ManyTablets => many_tablets::run(options, &cluster, &mut report).await,
             }
         })
     })?;

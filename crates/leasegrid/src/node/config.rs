@@ -60,6 +60,9 @@ pub struct NodeArgs {
     /// Tablets split at this size, times their table's tablets per node, in KiB [default: 32768]
     #[arg(long, env = "LEASEGRID_SPLIT_KIB", value_name = "KIB")]
     split_kib: Option<std::num::NonZeroU32>,
+    /// The values in a full segment, before they are encoded, in KiB [default: 32768]
+    #[arg(long, env = "LEASEGRID_SEGMENT_KIB", value_name = "KIB")]
+    segment_kib: Option<usize>,
     /// Remove a node that has been down for this long, if eight others are up [default: 3600]
     #[arg(long, env = "LEASEGRID_REMOVE_AFTER_SECS", value_name = "SECONDS")]
     remove_after_secs: Option<u64>,
@@ -122,6 +125,10 @@ impl NodeArgs {
         let (mut rows, mut tablet) = (lg_rows::Config::default(), lg_tablet::Config::default());
         if let Some(mib) = self.row_cache_mib.or(file.row_cache_mib) {
             rows.row_cache_bytes = u64::from(mib) << 20;
+        }
+        if let Some(kib) = self.segment_kib.or(file.segment_kib) {
+            ensure!((1..=1 << 18).contains(&kib), "--segment-kib must be from 1 to 262144");
+            rows.segment_bytes = kib << 10;
         }
         if let Some(kib) = self.split_kib.or(file.split_kib) {
             tablet.split_bytes = u64::from(kib.get()) << 10;
