@@ -1,7 +1,8 @@
-//! The interface for tablet owners, and the one task that carries out what the writer decides.
+//! The interface for tablet owners, and what carries out the writer's decisions once in each turn.
 
-use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{AcqRel, Release};
 
 use bytes::Bytes;
 use lg_mux::{Call, Lane, Net};
@@ -10,7 +11,7 @@ use lg_shard::{Fence, Floor};
 use lg_types::cluster::{ClusterMap, LogRef, Member, TabletInfo};
 use lg_types::{Host, NodeId, TabletId};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::tail::Tail;
@@ -26,14 +27,18 @@ struct Shared {
     net: Net,
     map: watch::Receiver<Arc<ClusterMap>>,
     writer: Mutex<Writer>,
-    work: Notify,
+    /// The writer will be polled before the transport next writes.
+    is_due: AtomicBool,
+    actions: Mutex<Actions>,
+    alarm: watch::Sender<Option<Instant>>,
 }
 
 impl Logs {
     pub fn start(host: Arc<Host>, net: Net, map: watch::Receiver<Arc<ClusterMap>>) -> Logs {
         let writer = Mutex::new(Writer::new(host.node));
-        let shared = Arc::new(Shared { host, net, map, writer, work: Notify::new() });
-        tokio::spawn(shared.clone().drive());
+        let (is_due, actions, alarm) = Default::default();
+        let shared = Arc::new(Shared { host, net, map, writer, is_due, actions, alarm });
+        tokio::spawn(shared.clone().keep_time());
         tokio::spawn(shared.clone().follow_map());
         Logs(shared)
     }
@@ -41,7 +46,7 @@ impl Logs {
     /// Starts the log of `info.epoch` on `info.group`, for `info.id` or for a new half of that tablet.
     /// Call it at most once for each id and epoch. Save a payload before putting the log in the map.
     ///
-    /// `observer` is told of each change, in order, from one task that holds no lock of the log's. It is
+    /// `observer` is told of each change, in order, from the transport's task, which holds no lock of the log's. It is
     /// never called from inside a method of [`Log`], and may call them all.
     pub fn create(
         &self,
@@ -58,7 +63,7 @@ impl Logs {
         let (log, origin) =
             (LogId { tablet: id, epoch: info.epoch }, Origin { parent, ..origin(info, &map) });
         let key = writer.create(log, origin, &reference.members, &map, Arc::new(observer));
-        self.0.work.notify_one();
+        self.0.poll_soon();
         Log { shared: self.0.clone(), key, reference }
     }
 
@@ -81,23 +86,37 @@ fn origin(info: &TabletInfo, map: &ClusterMap) -> Origin {
 }
 
 impl Shared {
-    async fn drive(self: Arc<Self>) {
-        let (mut actions, mut timer, mut armed) =
-            (Actions::default(), pin!(sleep_until(Instant::now())), false);
+    fn poll_soon(self: &Arc<Self>) {
+        if !self.is_due.swap(true, AcqRel) {
+            let shared = self.clone();
+            self.net.before_write(move || shared.poll());
+        }
+    }
+
+    fn poll(self: &Arc<Self>) {
+        self.is_due.store(false, Release);
+        let actions = &mut *self.actions.lock();
+        let deadline = self.writer.lock().poll(Instant::now(), actions);
+        actions.confirms.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Lease, id, &request));
+        actions.appends.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Commit, id, &request));
+        actions.reports.drain(..).for_each(|(observer, progress)| observer(&progress));
+        // Deadlines move later with every reply. Waking early now and then is cheaper than following them.
+        if deadline.is_some_and(|deadline| self.alarm.borrow().is_none_or(|alarm| deadline < alarm)) {
+            self.alarm.send_replace(deadline);
+        }
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        let mut alarms = self.alarm.subscribe();
         loop {
-            let deadline = self.writer.lock().poll(Instant::now(), &mut actions);
-            actions.confirms.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Lease, id, &request));
-            actions.appends.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Commit, id, &request));
-            actions.reports.drain(..).for_each(|(observer, progress)| observer(&progress));
-            // Deadlines move later with every reply. Waking early now and then is cheaper than following them.
-            if let Some(deadline) = deadline.filter(|&deadline| !armed || deadline < timer.deadline()) {
-                timer.as_mut().reset(deadline);
-                armed = true;
-            }
+            let alarm = *alarms.borrow_and_update();
             tokio::select! {
                 biased;
-                () = &mut timer, if armed => armed = false,
-                () = self.work.notified() => {}
+                _ = alarms.changed() => {}
+                () = sleep_until(alarm.unwrap_or_else(Instant::now)), if alarm.is_some() => {
+                    self.alarm.send_replace(None);
+                    self.poll_soon();
+                }
             }
         }
     }
@@ -108,7 +127,7 @@ impl Shared {
             let answer = reply.map_err(|error| error.to_string());
             let answer = answer.and_then(|verdict| verdict.map_err(|unable| unable.to_string()));
             shared.writer.lock().on_answer(id, answer, Instant::now());
-            shared.work.notify_one();
+            shared.poll_soon();
         });
     }
 
@@ -117,7 +136,7 @@ impl Shared {
         while changes.changed().await.is_ok() {
             let mut writer = self.writer.lock();
             writer.on_map(&changes.borrow_and_update());
-            self.work.notify_one();
+            self.poll_soon();
         }
     }
 }
@@ -176,7 +195,7 @@ impl Log {
 
     fn change<T>(&self, change: impl FnOnce(&mut Tail) -> T) -> T {
         let result = change(self.shared.writer.lock().touch(self.key));
-        self.shared.work.notify_one();
+        self.shared.poll_soon();
         result
     }
 }

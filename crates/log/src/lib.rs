@@ -10,7 +10,7 @@
 //!
 //! - `tail` is one log's unsaved records and who holds them; `health` is whether it can go on.
 //! - `channel` judges one store, and `writer` batches all of a node's logs per store. None does I/O.
-//! - `handle` is the interface, and the one task that drives the writer.
+//! - `handle` is the interface, and drives the writer.
 //! - `quorum` decides where a sealed log ends, from what `recover` has gathered.
 
 mod channel;
