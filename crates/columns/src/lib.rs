@@ -16,9 +16,10 @@ mod reader;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, StringArray};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, TimeUnit};
-use lg_types::Result;
+use lg_types::{Error, Result};
 use lg_value::{Layout, Row, RowWriter, Type, Value, key};
 
 pub use builder::Builder;
@@ -58,6 +59,27 @@ pub fn from_values<'a>(ty: &Type, values: impl IntoIterator<Item = &'a Value>) -
     let mut builder = Builder::new(ty, values.size_hint().0);
     values.try_for_each(|value| builder.push(value))?;
     Ok(builder.finish())
+}
+
+/// A text or binary column, of the bytes between each offset and the next.
+pub fn from_offsets(
+    ty: &DataType,
+    offsets: Vec<i32>,
+    bytes: Vec<u8>,
+    nulls: Option<NullBuffer>,
+) -> Result<ArrayRef> {
+    let is_ascii = *ty == DataType::Utf8 && bytes.is_ascii();
+    let binary = BinaryArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls);
+    let binary = binary.map_err(Error::internal)?;
+    Ok(if is_ascii {
+        let (offsets, bytes, nulls) = binary.into_parts();
+        // SAFETY: the parts made a valid binary column, and ASCII is UTF-8 wherever it is cut.
+        Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) })
+    } else if *ty == DataType::Utf8 {
+        Arc::new(StringArray::try_from_binary(binary).map_err(Error::internal)?)
+    } else {
+        Arc::new(binary)
+    })
 }
 
 pub fn to_values(ty: &Type, array: &dyn Array) -> Result<Vec<Value>> {

@@ -116,12 +116,18 @@ impl From<RecordBatch> for Batch {
     }
 }
 
+/// The offsets and bytes of a text or binary column.
+pub fn strings(array: &dyn Array) -> Option<(&[i32], &[u8])> {
+    let text = array.as_string_opt::<i32>().map(|text| (text.value_offsets(), text.value_data()));
+    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| (bytes.value_offsets(), bytes.value_data())))
+}
+
 /// The size of the array's own rows, though it may be a slice of larger buffers.
 pub fn bytes(array: &dyn Array) -> usize {
-    let variable = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize + 4 * array.len();
     match array.data_type() {
-        DataType::Utf8 => variable(array.as_string::<i32>().value_offsets()),
-        DataType::Binary => variable(array.as_binary::<i32>().value_offsets()),
+        _ if let Some((offsets, _)) = strings(array) => {
+            (offsets[array.len()] - offsets[0]) as usize + 4 * array.len()
+        }
         DataType::FixedSizeBinary(width) => *width as usize * array.len(),
         other => other.primitive_width().unwrap_or(1) * array.len(),
     }

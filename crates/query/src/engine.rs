@@ -19,7 +19,6 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::exchange::Channel;
-use crate::exchange::compress::Gauge;
 use crate::exchange::sieve::Publish;
 use crate::memory::Pool;
 use crate::plan::{Op, Rooted};
@@ -47,7 +46,6 @@ pub struct Engine {
     pub(crate) queue: Semaphore,
     pub(crate) spill_dir: PathBuf,
     pub(crate) samples: Samples,
-    pub(crate) gauge: Gauge,
     pub(crate) sites: Mutex<HashMap<SiteId, Arc<Site>>>,
     /// Where DataFusion's sort spills.
     pub(crate) sorting: Result<RuntimeEnv, String>,
@@ -94,7 +92,6 @@ impl Engine {
                 .map_err(|cause| cause.to_string()),
             spill_dir: config.spill_dir,
             samples: Samples::new(),
-            gauge: Gauge::default(),
             sites: Mutex::default(),
             running: Mutex::default(),
         });

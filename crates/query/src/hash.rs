@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use foldhash::quality::FixedState;
@@ -32,6 +32,12 @@ impl Keys {
     /// The rows in which some key is NULL, and so equal to nothing.
     pub fn nulls(&self) -> Option<NullBuffer> {
         self.0.columns.iter().fold(None, |nulls, column| NullBuffer::union(nulls.as_ref(), column.nulls()))
+    }
+
+    /// The only key, if it is an integer.
+    pub fn integers(&self) -> Option<&Int64Array> {
+        let [only] = &self.0.columns[..] else { return None };
+        only.as_primitive_opt()
     }
 
     /// Equal hashes mean equal keys.

@@ -97,7 +97,7 @@ impl Samples {
                 Lane::Exchange,
                 &Draw { options: options.clone(), part: part.clone(), one_in },
             );
-            async { codec::decode(reply.await??, &schema) }
+            async { codec::decode(&reply.await??, &schema, &Default::default()) }
         };
         let drawn =
             tokio::time::timeout(PATIENCE, try_join_all(chosen.into_iter().map(draw))).await.ok()?.ok()?;
@@ -122,6 +122,8 @@ impl Draw {
             (seen, bytes) = (seen + batch.rows as u64, bytes + taken.bytes());
             drawn.push(taken);
         }
-        Ok(codec::encode(&Batch::concat(drawn, &schema)?, &schema)?.into())
+        let mut reply = Vec::new();
+        codec::encode(&Batch::concat(drawn, &schema)?, None, &mut reply);
+        Ok(reply.into())
     }
 }

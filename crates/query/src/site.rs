@@ -34,7 +34,7 @@ use crate::plan::{Op, Plan, Route};
 use crate::statement::Statement;
 
 /// Covers plans, batches and the hash of keys. Nodes that differ in it cannot share a query.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SiteId {

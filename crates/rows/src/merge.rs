@@ -10,32 +10,34 @@ use lg_types::{Error, Result};
 /// A key's newest version so far, by layer and row.
 type Winner<'a> = (&'a [u8], (usize, usize));
 
-/// The rows that are neither hidden nor deleted, layer by layer and without keys. Oldest layer first.
-pub(crate) fn unordered(layers: &[Batch]) -> Result<Vec<Batch>> {
-    let (mut winners, mut merged) = (Vec::new(), Vec::new());
-    for (number, layer) in layers.iter().enumerate().rev() {
-        let mut live = BooleanBufferBuilder::new(layer.len());
-        live.append_buffer(&!layer.deleted.values());
-        let mut next = 0;
-        for &(key, _) in &winners {
-            let found;
-            (next, found) = seek(layer, next, key);
-            if found {
-                live.set_bit(next, false);
-                next += 1;
+/// The keys of the layers seen so far, newest first, which hide the same keys in older ones.
+#[derive(Default)]
+pub(crate) struct Newer<'a>(Vec<Winner<'a>>);
+
+impl<'a> Newer<'a> {
+    pub fn add(&mut self, layer: &'a Batch) {
+        self.0 = add_older(&self.0, 0, layer);
+    }
+
+    /// The rows of an older layer, or of a stretch of one, that are neither hidden nor deleted. No keys.
+    pub fn visible(&self, older: &Batch) -> Result<Batch> {
+        let mut live = BooleanBufferBuilder::new(older.len());
+        live.append_buffer(&!older.deleted.values());
+        if !older.is_empty() {
+            let (mut next, first) = (0, self.0.partition_point(|(key, _)| *key < older.keys.value(0)));
+            for &(key, _) in &self.0[first..] {
+                let found;
+                (next, found) = seek(older, next, key);
+                if found {
+                    live.set_bit(next, false);
+                    next += 1;
+                } else if next == older.len() {
+                    break;
+                }
             }
         }
-        merged.push(keep(layer, BooleanArray::new(live.finish(), None))?);
-        if number > 0 {
-            winners = add_older(&winners, number, layer);
-        }
+        keep(older, BooleanArray::new(live.finish(), None))
     }
-    Ok(merged)
-}
-
-/// The rows that are not deleted, without keys.
-pub(crate) fn live(batch: &Batch) -> Result<Batch> {
-    keep(batch, BooleanArray::new(!batch.deleted.values(), None))
 }
 
 fn keep(batch: &Batch, rows: BooleanArray) -> Result<Batch> {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema};
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use async_stream::try_stream;
+use futures::stream::BoxStream;
 use lg_mux::Lane;
-use lg_segment::{Batch, ColumnBounds, Entry, File, Projection};
+use lg_segment::{Batch, ColumnBounds, Entry, File, Projection, Scan};
 use lg_types::{Error, HashMap, KeyRange, NodeId, Result, Timestamp, error};
 use lg_value::Layout;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ use crate::memtable::Recent;
 use crate::{Rows, Storage, merge};
 
 const BATCH_ROWS: usize = 8192;
+/// Decoded, this much still fits a core's own cache.
+const BATCH_STORED_BYTES: usize = 192 << 10;
 
 /// Planning counts up to this many of a memtable's keys in each part, and estimates beyond.
 const COUNTED_KEYS: usize = 32;
@@ -106,6 +108,16 @@ impl Rows {
     }
 }
 
+/// What a part is made of.
+struct Layers<'a> {
+    /// Usually far the largest, so it is decoded only as it is used.
+    oldest: Option<Scan<'a>>,
+    /// Oldest first.
+    newer: Vec<Batch>,
+    /// They must be merged, and so they have their keys.
+    overlap: bool,
+}
+
 impl Storage {
     /// Runs one part of a scan, on any node. It blocks and computes, so poll it on the background runtime.
     /// Batches have the columns of `options.columns`, in that order (maybe none, but a row count).
@@ -115,50 +127,61 @@ impl Storage {
         options: Arc<ScanOptions>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
         let storage = self.clone();
-        let batches = async move {
-            let mut slices = Vec::new();
-            for batch in storage.read_part(&part, &options).await? {
-                let (rows, batch) = (batch.len(), to_arrow(batch, &options.columns)?);
-                let slice = |start| Ok(batch.slice(start, BATCH_ROWS.min(rows - start)));
-                slices.extend((0..rows).step_by(BATCH_ROWS).map(slice));
+        Box::pin(try_stream! {
+            let Layers { oldest, newer, overlap } = storage.read_part(&part, &options).await?;
+            if options.ordered && overlap {
+                let layers: Vec<_> = oldest.map(Scan::rest).transpose()?.into_iter().chain(newer).collect();
+                if !layers.is_empty() {
+                    for batch in to_arrow(merge::ordered(&layers, false)?, &options.columns)? {
+                        yield batch;
+                    }
+                }
+                return;
             }
-            Ok::<_, Error>(stream::iter(slices))
-        };
-        stream::once(batches).try_flatten().boxed()
+            let mut hiding = merge::Newer::default();
+            for layer in newer.iter().rev() {
+                for batch in to_arrow(hiding.visible(layer)?, &options.columns)? {
+                    yield batch;
+                }
+                if overlap {
+                    hiding.add(layer);
+                }
+            }
+            let Some(mut oldest) = oldest else { return };
+            while let Some(stretch) = oldest.next(BATCH_ROWS, BATCH_STORED_BYTES)? {
+                for batch in to_arrow(hiding.visible(&stretch)?, &options.columns)? {
+                    yield batch;
+                }
+            }
+        })
     }
 
-    async fn read_part(&self, part: &ScanPart, options: &ScanOptions) -> Result<Vec<Batch>> {
+    async fn read_part<'a>(&self, part: &'a ScanPart, options: &'a ScanOptions) -> Result<Layers<'a>> {
         let ScanOptions { layout, columns, overlay, ordered, .. } = options;
         let overlay = &overlay[overlay.partition_point(|(key, _)| *key < part.range.start)..];
         let overlay = &overlay[..overlay.partition_point(|(key, _)| part.range.ends_after(key))];
         let files: Vec<&File> = part.sources.iter().map(Source::file).collect();
         let meets = |a: &File, b: &File| a.first <= b.last && b.first <= a.last;
         let hides_older = |nth: usize| files[..nth].iter().any(|older| meets(older, files[nth]));
-        let needs_merge = part.recent.is_some()
+        let overlap = part.recent.is_some()
             || !overlay.is_empty()
             || (1..files.len()).any(|nth| *ordered || hides_older(nth));
 
         let stored = part.sources.iter().enumerate().map(|(nth, source)| {
             // A row that is passed over could not hide the older version of itself.
             let bounds = if hides_older(nth) { &[][..] } else { &options.bounds };
-            let wanted = Projection { layout, columns, keys: needs_merge, bounds };
-            self.segments.scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
+            let wanted = Projection { layout, columns, keys: overlap, bounds };
+            self.segments.open_scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
         });
-        // The large, local file comes last, so that the other requests are under way while it is decoded.
+        // The large, local file comes last, so that the other requests are under way while it is read.
         let stored = futures::future::try_join_all(stored.rev());
-        let (recent, mut layers) = futures::future::try_join(self.recent(part), stored).await?;
-        layers.reverse();
+        let (recent, mut stored) = futures::future::try_join(self.recent(part), stored).await?;
+        let oldest = stored.pop();
+        let mut newer = stored.into_iter().rev().map(Scan::rest).collect::<Result<Vec<_>>>()?;
         for entries in [&recent[..], overlay].into_iter().filter(|entries| !entries.is_empty()) {
-            layers.push(Batch::from_entries(layout, columns, entries)?);
+            newer.push(Batch::from_entries(layout, columns, entries)?);
         }
-        layers.retain(|layer| !layer.is_empty());
-        if layers.len() < 2 || !needs_merge {
-            layers.iter().map(merge::live).collect()
-        } else if *ordered {
-            Ok(vec![merge::ordered(&layers, false)?])
-        } else {
-            merge::unordered(&layers)
-        }
+        Ok(Layers { oldest, newer, overlap })
     }
 
     async fn recent(&self, part: &ScanPart) -> Result<Vec<Entry>> {
@@ -170,11 +193,15 @@ impl Storage {
     }
 }
 
-fn to_arrow(batch: Batch, positions: &[usize]) -> Result<RecordBatch> {
+fn to_arrow(batch: Batch, positions: &[usize]) -> Result<impl Iterator<Item = RecordBatch> + use<>> {
     let field = |(position, array): (_, &arrow::array::ArrayRef)| {
         Field::new(format!("c{position}"), array.data_type().clone(), true)
     };
     let schema = Schema::new(positions.iter().zip(&batch.columns).map(field).collect::<Vec<_>>());
     let options = RecordBatchOptions::new().with_row_count(Some(batch.len()));
-    RecordBatch::try_new_with_options(Arc::new(schema), batch.columns, &options).map_err(Error::internal)
+    let all = RecordBatch::try_new_with_options(Arc::new(schema), batch.columns, &options)
+        .map_err(Error::internal)?;
+    Ok((0..all.num_rows())
+        .step_by(BATCH_ROWS)
+        .map(move |start| all.slice(start, BATCH_ROWS.min(all.num_rows() - start))))
 }

@@ -6,22 +6,19 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use arrow::array::{AsArray, BinaryArray, BooleanArray};
-use arrow::buffer::BooleanBuffer;
 use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::Control;
-use lg_types::{Host, KeyRange, NodeId, Result, Span};
-use lg_value::Layout;
+use lg_types::{Host, NodeId, Result, Span};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::format::{Bounds, DELETED, FIRST_VALUE, Index, KEY, Pages, Search, from_section};
+use crate::format::{Index, Search, from_section};
 use crate::protocol::{Damaged, Lookup, Probe, Released, Restore};
 use crate::store::Store;
 use crate::upkeep::Upkeep;
-use crate::{Batch, Cache, ColumnBounds, Config, Filter, Found, Limit, Segment, ShardRef};
+use crate::{Cache, Config, Filter, Found, Limit, Segment, ShardRef};
 
 /// When stores are slow because they are busy, more rebuilds than this would only make it worse.
 const MAX_HEDGES: usize = 32;
@@ -39,20 +36,9 @@ pub struct Segments {
     /// A segment always takes the same one of these turns.
     pub(crate) restores: [Mutex<()>; MAX_RESTORES],
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
-    scan_indexes: Cache<ShardRef, Arc<Index>>,
+    pub(crate) scan_indexes: Cache<ShardRef, Arc<Index>>,
     damage_reports: Arc<AtomicU64>,
     _upkeep: JoinSet<()>,
-}
-
-/// What a scan wants of a file.
-#[derive(Clone, Copy)]
-pub struct Projection<'a> {
-    pub layout: &'a Layout,
-    /// Positions in the layout.
-    pub columns: &'a [usize],
-    pub keys: bool,
-    /// Blocks with no row inside these are passed over.
-    pub bounds: &'a [ColumnBounds],
 }
 
 impl Segments {
@@ -145,63 +131,6 @@ impl Segments {
             }
         };
         self.hedge(segment, file, Lane::Commit, direct, rebuild).await
-    }
-
-    /// A file's rows in `range`. It blocks and computes, so poll it off the core thread.
-    pub async fn scan(
-        &self,
-        segment: &Segment,
-        position: usize,
-        range: &KeyRange,
-        wanted: Projection<'_>,
-        lane: Lane,
-    ) -> Result<Batch> {
-        let (file, shard) = (&segment.files[position], segment.shard(position));
-        let index = match self.scan_indexes.get(&shard) {
-            Some(index) => index,
-            None => {
-                let index: Arc<Index> =
-                    from_section(&self.read(segment, position, &[file.index], lane).await?)?;
-                self.scan_indexes.insert(shard, index.clone());
-                index
-            }
-        };
-        let mut blocks: Vec<usize> = index.blocks_in(range).collect();
-        if !wanted.bounds.is_empty() {
-            let bounds: Bounds = from_section(&self.read(segment, position, &[file.bounds], lane).await?)?;
-            blocks.retain(|&block| bounds.admit(block, wanted.bounds));
-        }
-        if blocks.is_empty() {
-            return Batch::from_entries(wanted.layout, wanted.columns, &[]);
-        }
-
-        let clipped = !file.is_within(range);
-        let mut columns: Vec<usize> = wanted.columns.iter().map(|column| FIRST_VALUE + column).collect();
-        columns.retain(|&column| column < index.columns());
-        columns.extend((wanted.keys || clipped).then_some(KEY));
-        columns.extend((file.deletions > 0).then_some(DELETED));
-        columns.sort_unstable();
-        columns.dedup();
-        let bytes = self.read(segment, position, &index.extents(&blocks, &columns), lane).await?;
-
-        let mut pages = Pages::new(&index, &blocks, &columns, &bytes);
-        if clipped {
-            pages.clip(range)?;
-        }
-        let rows = pages.rows();
-        let keys = match wanted.keys {
-            true => pages.decode(KEY)?.as_binary().clone(),
-            false => BinaryArray::new_null(0),
-        };
-        let deleted = match file.deletions {
-            0 => BooleanArray::new(BooleanBuffer::new_unset(rows), None),
-            _ => pages.decode(DELETED)?.as_boolean().clone(),
-        };
-        let decode = |&column: &usize| match &wanted.layout.columns[column] {
-            _ if FIRST_VALUE + column < index.columns() => pages.decode(FIRST_VALUE + column),
-            added => lg_columns::from_values(&added.ty, std::iter::repeat_n(&added.missing, rows)),
-        };
-        Ok(Batch { keys, deleted, columns: wanted.columns.iter().map(decode).collect::<Result<_>>()? })
     }
 
     pub async fn filter(&self, segment: &Segment, file: usize) -> Result<Filter> {

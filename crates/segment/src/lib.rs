@@ -13,6 +13,7 @@ mod format;
 mod placement;
 mod protocol;
 mod rebuild;
+mod scan;
 mod store;
 mod upkeep;
 mod writer;
@@ -21,11 +22,12 @@ use std::time::Duration;
 
 pub use batch::{Batch, Entry};
 pub use cache::{Cache, Weighed, cache};
-pub use client::{Projection, Segments};
+pub use client::Segments;
 pub use descriptor::{File, Segment, SegmentId, ShardRef};
 pub use format::{Builder, ColumnBounds, Encoded, Filter, Found, Limit};
 pub use protocol::InUse;
 pub use rebuild::BULK_PATIENCE;
+pub use scan::{Projection, Scan};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -195,5 +195,7 @@ fn position(within: &str, wanted: &str) -> i32 {
         None => Some(0),
         Some(&first) => memchr::memchr_iter(first, bytes).find(|&start| bytes[start..].starts_with(needle)),
     };
-    found.map_or(0, |start| within[..start].chars().count() as i32 + 1)
+    let characters =
+        |start: usize| if bytes[..start].is_ascii() { start } else { within[..start].chars().count() };
+    found.map_or(0, |start| characters(start) as i32 + 1)
 }

@@ -10,30 +10,32 @@
 //! A consumer's input ends only when every source has sent an end frame whose row count matches what
 //! arrived. Anything else fails the query.
 
+mod bits;
 pub mod codec;
-pub mod compress;
 mod frame;
+mod pile;
 pub mod sieve;
 pub mod split;
+pub mod symbols;
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::SchemaRef;
 use async_stream::try_stream;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use lg_mux::{Lane, NetError, Open, Receiver, Sender};
+use lg_mux::{Lane, Open, Receiver, Sender};
 use lg_types::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, mpsc};
 
 use self::frame::{Frame, Kind};
 use self::split::Splitter;
-use crate::batch::{self, Batch, Batches};
+use self::symbols::{Decoders, Encoders};
+use crate::batch::{Batch, Batches};
 use crate::hash::Keys;
 use crate::operator::{Worker, positions};
 use crate::plan::{Op, Plan, Route, expr};
@@ -41,10 +43,11 @@ use crate::site::{Roster, Site, SiteId, lost};
 
 /// Enough that a burst for one worker seldom holds up the others on its node.
 const QUEUED_MESSAGES: usize = 16;
-/// Rows that are not split by key travel in messages of this size.
-const MESSAGE_BYTES: usize = 128 << 10;
-/// Smaller frames for one node share a message, since each message wakes the transport's thread twice.
-const MIN_MESSAGE_BYTES: usize = 32 << 10;
+/// Frames for one node share a message of about this size before encoding, since each message wakes the
+/// transport's thread at both ends.
+const MESSAGE_BYTES: usize = 256 << 10;
+/// Learning symbols takes longer than sending this much without them.
+const COMPRESS_AFTER_BYTES: u64 = 512 << 10;
 
 /// Opens one exchange's stream to one node.
 #[derive(Serialize, Deserialize)]
@@ -59,8 +62,8 @@ impl Open for Channel {
 
 enum Piece {
     Local(Batch),
-    Encoded(Bytes),
-    Compressed(Bytes),
+    /// Its consumer decodes it, and so finds the rows in its own cache.
+    Encoded(Bytes, Arc<Decoders>),
     /// One source has sent all its rows.
     End,
 }
@@ -94,8 +97,7 @@ impl Inbox {
             while sources > 0 {
                 match queue.recv().await.ok_or_else(|| Error::internal("an exchange was closed early"))? {
                     Piece::Local(batch) => yield batch,
-                    Piece::Encoded(bytes) => yield codec::decode(bytes, &schema)?,
-                    Piece::Compressed(bytes) => yield codec::decode(compress::decompress(&bytes)?.into(), &schema)?,
+                    Piece::Encoded(bytes, symbols) => yield codec::decode(&bytes, &schema, &symbols)?,
                     Piece::End => sources -= 1,
                 }
             }
@@ -116,20 +118,22 @@ impl Inbox {
     /// Passes one node's stream on to the consumers.
     pub async fn fill(&self, from: NodeId, mut stream: Receiver) -> Result<()> {
         let (mut received, broken) = (0, || lost(from, "its rows do not match their end frame"));
+        let mut symbols = Arc::default();
         loop {
             let message = stream.recv().await.map_err(|cause| lost(from, cause))?;
             for Frame { kind, consumer, rows, body } in message.and_then(frame::split).ok_or_else(broken)? {
-                let piece = match kind {
+                match kind {
+                    Kind::Rows if consumer < self.queues.len() => {
+                        received += rows;
+                        self.deliver(consumer, Piece::Encoded(body, Arc::clone(&symbols))).await;
+                    }
+                    Kind::Symbols => symbols = Arc::new(Decoders::parse(&body).ok_or_else(broken)?),
                     Kind::End if rows == received => {
                         self.end_source().await;
                         return Ok(());
                     }
-                    Kind::Plain if consumer < self.queues.len() => Piece::Encoded(body),
-                    Kind::Compressed if consumer < self.queues.len() => Piece::Compressed(body),
                     _ => return Err(broken()),
-                };
-                received += rows;
-                self.deliver(consumer, piece).await;
+                }
             }
         }
     }
@@ -138,34 +142,37 @@ impl Inbox {
 /// One exchange's producers on one node.
 pub struct Outbox {
     /// By site. It has none for its own.
-    links: Vec<Option<Link>>,
+    links: Vec<Option<Mutex<Link>>>,
     destinations: std::ops::Range<usize>,
     unfinished: AtomicUsize,
+    symbols: OnceLock<Encoders>,
+    /// Some producer is learning them. The others do not wait for it.
+    is_training: AtomicBool,
 }
 
 struct Link {
-    /// The stream, and how many rows it has carried.
-    stream: Mutex<(Sender, u64)>,
-    /// Between nodes on one machine there is no wire to spare.
-    leaves_machine: bool,
+    stream: Sender,
+    rows: u64,
+    has_symbols: bool,
 }
 
 impl Outbox {
     pub fn open(site: &Site, exchange: &Plan, producers: usize) -> Outbox {
         let destinations = if exchange.spread { site.roster.worker_sites() } else { 0..1 };
-        let map = site.engine.control.map();
-        let machine = |node| map.nodes.get(&node).map(|node| &node.machine);
         let link = |index| {
             let header = Channel { site: SiteId { index, ..site.id }, exchange: exchange.number };
             let (stream, _) = site.engine.net.open(site.roster.nodes[index], Lane::Exchange, &header);
-            Link {
-                stream: Mutex::new((stream, 0)),
-                leaves_machine: machine(site.roster.nodes[index]) != machine(site.engine.host.node),
-            }
+            Mutex::new(Link { stream, rows: 0, has_symbols: false })
         };
         let is_remote = |index| destinations.contains(&index) && index != site.id.index;
         let links = (0..site.roster.nodes.len()).map(|index| is_remote(index).then(|| link(index))).collect();
-        Outbox { links, destinations, unfinished: producers.into() }
+        Outbox {
+            links,
+            destinations,
+            unfinished: producers.into(),
+            symbols: OnceLock::new(),
+            is_training: false.into(),
+        }
     }
 }
 
@@ -187,21 +194,16 @@ pub fn produce(
         )),
         _ => None,
     };
-    let producer = Producer {
-        schema: batch::schema(batch::types(&exchange.output)),
-        number: exchange.number,
-        worker,
-        outbox,
-    };
+    let producer = Producer { number: exchange.number, worker, outbox };
     Ok(async move {
         while let Some(batch) = batches.try_next().await? {
             let Some((keys, splitter)) = &mut hashed else {
                 for chunk in batch.select(&kept).chunks(usize::MAX, MESSAGE_BYTES) {
-                    producer.to_each_node(|_| vec![(0, &chunk)]).await?;
+                    producer.to_all(&chunk).await?;
                 }
                 continue;
             };
-            splitter.push(&Keys::compute(keys, &batch, &producer.worker.site.eval)?, batch.select(&kept));
+            splitter.push(&Keys::compute(keys, &batch, &producer.worker.site.eval)?, &batch.select(&kept));
             if splitter.is_full() {
                 producer.deal(splitter).await?;
             }
@@ -218,55 +220,90 @@ struct Producer {
     worker: Worker,
     outbox: Arc<Outbox>,
     number: usize,
-    schema: SchemaRef,
+}
+
+/// Rows for one node, as they will be sent.
+#[derive(Clone)]
+struct Message {
+    bytes: Bytes,
+    rows: u64,
 }
 
 impl Producer {
+    /// Sends to all nodes at once, so that one full stream leaves no other link idle.
     async fn deal(&self, splitter: &mut Splitter) -> Result<()> {
         let (shares, roster) = (splitter.drain()?, &self.worker.site.roster);
-        let at_site = |site| {
-            let placed = shares.iter().map(|(worker, batch)| (roster.place(*worker), batch));
-            placed
-                .filter(|((own, _), _)| *own == site)
-                .map(|((_, consumer), batch)| (consumer, batch))
-                .collect()
-        };
-        self.to_each_node(at_site).await
-    }
-
-    /// Sends to all nodes at once, so that one full stream leaves no other link idle.
-    async fn to_each_node<'b>(&self, pieces: impl Fn(usize) -> Vec<(usize, &'b Batch)>) -> Result<()> {
-        let sends = self.outbox.destinations.clone().map(|site| self.send(site, pieces(site)));
-        try_join_all(sends).await.map(drop)
-    }
-
-    async fn send(&self, to: usize, pieces: Vec<(usize, &Batch)>) -> Result<()> {
-        let site = &self.worker.site;
-        let counters = &site.counters[self.number];
-        let (mut message, mut rows, count) = (Vec::new(), 0, pieces.len());
-        for ((consumer, batch), sent) in pieces.into_iter().zip(1..) {
-            counters.bytes.fetch_add(batch.bytes() as u64, Relaxed);
-            let Some(link) = &self.outbox.links[to] else {
-                site.inboxes[&self.number].deliver(consumer, Piece::Local(batch.clone())).await;
-                continue;
-            };
-            let plain = codec::encode(batch, &self.schema)?;
-            let gauge = link.leaves_machine.then_some(&site.engine.gauge);
-            let packed = gauge
-                .filter(|gauge| gauge.should_compress(Instant::now()))
-                .and_then(|_| compress::compress(&plain));
-            let (body, kind) = packed.map_or((plain, Kind::Plain), |packed| (packed, Kind::Compressed));
-            frame::append(&mut message, kind, consumer, batch.rows as u64, body);
-            rows += batch.rows as u64;
-            if message.len() >= MIN_MESSAGE_BYTES || sent == count {
-                counters.wire_bytes.fetch_add(message.len() as u64, Relaxed);
-                let (stream, carried) = &mut *link.stream.lock().await;
-                gauge.inspect(|gauge| gauge.record(message.len(), stream.is_link_bound(), Instant::now()));
-                *carried += std::mem::take(&mut rows);
-                self.check(to, stream.send(std::mem::take(&mut message).into()).await)?;
+        let symbols = self.count_and_learn(&shares.iter().map(|(_, batch)| batch).collect::<Vec<_>>(), 1);
+        let mut by_site = vec![Vec::new(); roster.nodes.len()];
+        for (worker, batch) in shares {
+            let (site, consumer) = roster.place(worker);
+            by_site[site].push((consumer, batch));
+        }
+        let send = async |(to, pieces): (usize, Vec<(usize, Batch)>)| {
+            let Some(link) = &self.outbox.links[to] else { return self.keep(pieces).await };
+            let per_message = pieces.len().div_ceil(
+                pieces.iter().map(|(_, batch)| batch.bytes()).sum::<usize>() / (2 * MESSAGE_BYTES) + 1,
+            );
+            let messages: Vec<_> =
+                pieces.chunks(per_message.max(1)).map(|pieces| encode(pieces, symbols)).collect();
+            drop(pieces);
+            for message in messages {
+                self.send(to, link, message, symbols).await?;
             }
+            Ok(())
+        };
+        try_join_all(by_site.into_iter().enumerate().map(send)).await.map(drop)
+    }
+
+    /// Sends the same rows to the one consumer on every destination.
+    async fn to_all(&self, batch: &Batch) -> Result<()> {
+        let symbols = self.count_and_learn(&[batch], self.outbox.destinations.len());
+        let (pieces, message) = ([(0, batch.clone())], OnceLock::new());
+        let send = async |to: usize| match &self.outbox.links[to] {
+            Some(link) => {
+                self.send(to, link, message.get_or_init(|| encode(&pieces, symbols)).clone(), symbols).await
+            }
+            None => self.keep(pieces.to_vec()).await,
+        };
+        try_join_all(self.outbox.destinations.clone().map(send)).await.map(drop)
+    }
+
+    /// Returns the node's symbols for this exchange, once it has sent enough to repay learning them.
+    fn count_and_learn(&self, batches: &[&Batch], copies: usize) -> Option<&Encoders> {
+        let Outbox { symbols, is_training, links, .. } = &*self.outbox;
+        let bytes = (batches.iter().map(|batch| batch.bytes()).sum::<usize>() * copies) as u64;
+        let total = self.worker.site.counters[self.number].bytes.fetch_add(bytes, Relaxed) + bytes;
+        let is_due = bytes > 0 && total > COMPRESS_AFTER_BYTES && links.iter().any(Option::is_some);
+        if is_due && !is_training.swap(true, Relaxed) {
+            let _ = symbols.set(Encoders::train(batches));
+        }
+        symbols.get()
+    }
+
+    /// For the consumers on this node.
+    async fn keep(&self, pieces: Vec<(usize, Batch)>) -> Result<()> {
+        for (consumer, batch) in pieces {
+            self.worker.site.inboxes[&self.number].deliver(consumer, Piece::Local(batch)).await;
         }
         Ok(())
+    }
+
+    async fn send(
+        &self,
+        to: usize,
+        link: &Mutex<Link>,
+        message: Message,
+        symbols: Option<&Encoders>,
+    ) -> Result<()> {
+        let link = &mut *link.lock().await;
+        if let Some(symbols) = symbols.filter(|_| !link.has_symbols) {
+            let mut tables = Vec::new();
+            frame::append(&mut tables, Kind::Symbols, 0, 0, |body| symbols.describe(body));
+            self.transmit(to, link, tables.into()).await?;
+            link.has_symbols = true;
+        }
+        link.rows += message.rows;
+        self.transmit(to, link, message.bytes).await
     }
 
     /// The last producer on the node ends its streams.
@@ -276,10 +313,9 @@ impl Producer {
                 self.worker.site.inboxes[&self.number].end_source().await;
                 return Ok(());
             };
-            let (stream, rows) = &mut *link.stream.lock().await;
-            let mut message = Vec::new();
-            frame::append(&mut message, Kind::End, 0, *rows, Vec::new());
-            self.check(to, stream.send(message.into()).await)
+            let (link, mut message) = (&mut *link.lock().await, Vec::new());
+            frame::append(&mut message, Kind::End, 0, link.rows, |_| ());
+            self.transmit(to, link, message.into()).await
         };
         if self.outbox.unfinished.fetch_sub(1, AcqRel) == 1 {
             try_join_all(self.outbox.destinations.clone().map(end)).await?;
@@ -287,7 +323,23 @@ impl Producer {
         Ok(())
     }
 
-    fn check(&self, to: usize, sent: Result<(), NetError>) -> Result<()> {
-        sent.map_err(|cause| lost(self.worker.site.roster.nodes[to], cause))
+    async fn transmit(&self, to: usize, link: &mut Link, message: Bytes) -> Result<()> {
+        let site = &self.worker.site;
+        site.counters[self.number].wire_bytes.fetch_add(message.len() as u64, Relaxed);
+        link.stream.send(message).await.map_err(|cause| lost(site.roster.nodes[to], cause))
+    }
+}
+
+fn encode(pieces: &[(usize, Batch)], symbols: Option<&Encoders>) -> Message {
+    // The compressor wants room for its worst case, which is twice the text.
+    let mut bytes = Vec::with_capacity(pieces.iter().map(|(_, batch)| 2 * batch.bytes() + 64).sum());
+    for (consumer, batch) in pieces {
+        frame::append(&mut bytes, Kind::Rows, *consumer, batch.rows as u64, |body| {
+            codec::encode(batch, symbols, body)
+        });
+    }
+    Message {
+        bytes: Bytes::copy_from_slice(&bytes),
+        rows: pieces.iter().map(|(_, batch)| batch.rows as u64).sum(),
     }
 }

@@ -36,12 +36,12 @@ fn slot(hash: u64, words: usize) -> (usize, u64) {
 }
 
 impl Summary {
-    pub fn new(hashes: impl ExactSizeIterator<Item = u64>, bounds: Option<[i64; 2]>) -> Summary {
+    pub fn new(hashes: &[u64], bounds: Option<[i64; 2]>) -> Summary {
         if hashes.len() > MAX_KEYS {
             return Summary { words: Bytes::new(), bounds };
         }
         let mut words = vec![0u64; hashes.len() / KEYS_PER_WORD + 1];
-        for hash in hashes {
+        for &hash in hashes {
             let (word, bits) = slot(hash, words.len());
             words[word] |= bits;
         }

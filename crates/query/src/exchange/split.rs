@@ -1,18 +1,16 @@
 //! Deals rows into shares by the hash of their keys.
 //!
-//! One batch would make 64 tiny ones, so rows are only noted as they come, and copied once there are
-//! enough for each share to get a message of a useful size.
+//! One batch would make 64 tiny ones, so each share's rows are piled up until they make a useful frame.
 
-use arrow::array::Array;
-use arrow::compute::interleave;
-use lg_types::{Error, Result};
+use lg_types::Result;
 
+use super::pile::Pile;
 use crate::batch::Batch;
 use crate::hash::{self, Keys};
 use crate::plan::Hot;
 
 const MESSAGE_BYTES: usize = 64 << 10;
-/// All shares together. More would leave the processor's cache before it is copied.
+/// All shares together. More would leave the processor's cache before it is sent.
 pub const MAX_BUFFERED: usize = 4 << 20;
 
 pub struct Splitter {
@@ -20,22 +18,24 @@ pub struct Splitter {
     hot: Hot,
     /// The share of the worker that does the splitting.
     own: usize,
-    batches: Vec<Batch>,
-    /// Each share's rows, as a batch and a row in it.
-    shares: Vec<Vec<(usize, usize)>>,
+    shares: Vec<Share>,
     bytes: usize,
+}
+
+#[derive(Default)]
+struct Share {
+    /// Its rows in the batch at hand.
+    chosen: Vec<u32>,
+    piles: Vec<Pile>,
+    rows: usize,
+    /// How many rows it had when it was last drained.
+    usual: usize,
 }
 
 impl Splitter {
     pub fn new(shares: usize, round: u64) -> Splitter {
-        Splitter {
-            round,
-            hot: Hot::None,
-            own: 0,
-            batches: Vec::new(),
-            shares: vec![Vec::new(); shares],
-            bytes: 0,
-        }
+        let shares = (0..shares).map(|_| Share::default()).collect();
+        Splitter { round, hot: Hot::None, own: 0, shares, bytes: 0 }
     }
 
     /// For a shuffle, in which each share is a worker.
@@ -43,21 +43,30 @@ impl Splitter {
         Splitter { hot, own, ..Splitter::new(workers, hash::SHUFFLE_ROUND) }
     }
 
-    pub fn push(&mut self, keys: &Keys, batch: Batch) {
-        let (index, count) = (self.batches.len(), self.shares.len());
-        let mut copies = 0;
-        for (row, hash) in keys.hashes().into_iter().enumerate() {
+    pub fn push(&mut self, keys: &Keys, batch: &Batch) {
+        let count = self.shares.len();
+        for (hash, row) in keys.hashes().into_iter().zip(0..) {
             match &self.hot {
-                Hot::Stay(hot) if hot.contains(&hash) => self.shares[self.own].push((index, row)),
+                Hot::Stay(hot) if hot.contains(&hash) => self.shares[self.own].chosen.push(row),
                 Hot::Copy(hot) if hot.contains(&hash) => {
-                    self.shares.iter_mut().for_each(|share| share.push((index, row)));
-                    copies += count;
+                    self.shares.iter_mut().for_each(|share| share.chosen.push(row))
                 }
-                _ => self.shares[hash::share(hash, self.round, count)].push((index, row)),
+                _ => self.shares[hash::share(hash, self.round, count)].chosen.push(row),
             }
         }
-        self.bytes += (batch.rows + copies) * batch.row_bytes().max(size_of::<(usize, usize)>());
-        self.batches.push(batch);
+        let (columns, row_bytes): (Vec<_>, _) =
+            (batch.columns.iter().map(|column| column.to_data()).collect(), batch.row_bytes());
+        for Share { chosen, piles, rows, usual } in
+            self.shares.iter_mut().filter(|share| !share.chosen.is_empty())
+        {
+            if *rows == 0 {
+                let room = chosen.len().max((*usual + *usual / 8).min(MAX_BUFFERED / row_bytes / count * 2));
+                *piles = columns.iter().map(|column| Pile::new(column, room)).collect();
+            }
+            piles.iter_mut().zip(&columns).for_each(|(pile, column)| pile.add(column, chosen));
+            (*rows, self.bytes) = (*rows + chosen.len(), self.bytes + chosen.len() * row_bytes);
+            chosen.clear();
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -66,18 +75,34 @@ impl Splitter {
 
     /// The shares that have rows.
     pub fn drain(&mut self) -> Result<Vec<(usize, Batch)>> {
-        let batches = std::mem::take(&mut self.batches);
-        let shares = self.shares.iter().enumerate().filter(|(_, rows)| !rows.is_empty());
-        let mut dealt: Vec<_> =
-            shares.map(|(share, rows)| (share, Batch { columns: Vec::new(), rows: rows.len() })).collect();
-        for column in 0..batches.first().map_or(0, |batch| batch.columns.len()) {
-            let pieces: Vec<&dyn Array> = batches.iter().map(|batch| &*batch.columns[column]).collect();
-            for (share, batch) in &mut dealt {
-                batch.columns.push(interleave(&pieces, &self.shares[*share]).map_err(Error::internal)?);
-            }
-        }
-        self.shares.iter_mut().for_each(Vec::clear);
         self.bytes = 0;
-        Ok(dealt)
+        let finish = |(number, share): (usize, &mut Share)| {
+            share.usual = std::mem::take(&mut share.rows);
+            let columns = share.piles.drain(..).map(Pile::finish).collect::<Result<_>>()?;
+            Ok((number, Batch { columns, rows: share.usual }))
+        };
+        self.shares.iter_mut().enumerate().filter(|(_, share)| share.rows > 0).map(finish).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::exchange::codec::tests::sample;
+
+    #[test]
+    fn each_share_gets_its_rows_in_order() {
+        let ((batch, _), mut splitter) = (sample(300), Splitter::new(5, 1));
+        let keys = Keys(batch.select(&[3]));
+        for start in [0, 100, 200] {
+            splitter.push(&Keys(keys.0.slice(start, 100)), &batch.slice(start, 100));
+        }
+        let shares = splitter.drain().unwrap();
+        assert_eq!(shares.len(), 5);
+        for (share, dealt) in shares {
+            let own: Vec<_> =
+                keys.hashes().into_iter().map(|hash| hash::share(hash, 1, 5) == share).collect();
+            assert_eq!(dealt.columns, batch.filter(&own.into()).unwrap().columns);
+        }
     }
 }

@@ -33,6 +33,8 @@ struct Joiner {
     tested: [Vec<usize>; 2],
     shown: [Vec<usize>; 2],
     shows_mark: bool,
+    /// Among how many tables the right rows are dealt.
+    shares: usize,
 }
 
 pub fn join(worker: &Worker, join: &Join, plan: &Plan) -> Result<Batches> {
@@ -61,7 +63,7 @@ pub fn build(
     Ok(async move {
         let built = joiner.build(right, 1).await?;
         if let (Some(promise), Built::Table(table)) = (promise, &*built) {
-            promise.keep(Summary::new(table.hashes(), table.keys.bounds()));
+            promise.keep(Summary::new(&table.keys.hashes(), table.keys.bounds()));
         }
         Ok(built)
     })
@@ -90,6 +92,7 @@ impl Joiner {
             condition: condition.transpose()?,
             tested: [positions(&tested[0], inputs[0])?, positions(&tested[1], inputs[1])?],
             shown: [positions(&shown[0], inputs[0])?, positions(&shown[1], inputs[1])?],
+            shares: if plan.spread && !join.broadcast { worker.site.roster.workers } else { 1 },
             shows_mark: matches!(&join.kind, JoinKind::Mark(mark) if plan.output.contains(mark)),
         })
     }
@@ -104,7 +107,7 @@ impl Joiner {
                 // The second copy was needed only while the batches were being joined up.
                 memory.shrink(rows.bytes().min(memory.size()));
                 let keys = shape.keys_of(&rows, &site.eval)?;
-                Built::Table(Table::new(rows, keys, memory))
+                Built::Table(Table::new(rows, keys, self.shares, memory))
             }
         }))
     }

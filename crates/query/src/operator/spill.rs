@@ -99,7 +99,7 @@ impl Spill {
             Spill { file, schema: shape.schema.clone(), shares: vec![Vec::new(); SHARES], length: 0 };
         let (mut splitter, mut turn) = (Splitter::new(SHARES, round), Turn::new());
         while let Some(batch) = input.try_next().await? {
-            splitter.push(&shape.keys_of(&batch, &site.eval)?, batch);
+            splitter.push(&shape.keys_of(&batch, &site.eval)?, &batch);
             if splitter.is_full() {
                 spill.append(&mut splitter)?;
                 turn.share().await;
@@ -116,7 +116,8 @@ impl Spill {
             return Err(error!(DISK_FULL, "the query needs to spill to disk, which is nearly full"));
         }
         for (share, batch) in splitter.drain()? {
-            let bytes = codec::encode(&batch, &self.schema)?;
+            let mut bytes = Vec::with_capacity(batch.bytes());
+            codec::encode(&batch, None, &mut bytes);
             self.file.write_all(&bytes).map_err(failed)?;
             self.shares[share].push(self.length..self.length + bytes.len() as u64);
             self.length += bytes.len() as u64;
@@ -129,7 +130,7 @@ impl Spill {
         let read = move |place: Range<u64>| {
             let mut bytes = vec![0; (place.end - place.start) as usize];
             spill.file.read_exact_at(&mut bytes, place.start).map_err(failed)?;
-            codec::decode(bytes.into(), &spill.schema)
+            codec::decode(&bytes, &spill.schema, &Default::default())
         };
         stream::iter(self.shares[share].clone()).map(read).boxed()
     }

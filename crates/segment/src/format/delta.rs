@@ -2,7 +2,7 @@
 
 use super::thrift::{put_varint, put_zigzag, take_varint, take_zigzag};
 
-const GROUP: usize = 32;
+pub const GROUP: usize = 32;
 const GROUPS: usize = 4;
 
 pub fn encode(numbers: &[i64], out: &mut Vec<u8>) {
@@ -40,13 +40,12 @@ fn pack(deltas: &[i64; GROUP], width: u32, out: &mut Vec<u8>) {
     out.extend_from_slice(&pending.to_le_bytes()[..bits as usize / 8]);
 }
 
-/// Replaces `out` by at least the first `wanted` numbers, and returns the bytes after the last number.
+/// Appends at least the first `wanted` numbers, and returns the bytes after the last number.
 pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a [u8] {
     // The sizes of blocks and groups, always the same, take three bytes.
     input = &input[3..];
     let count = take_varint(&mut input) as usize;
-    let mut previous = take_zigzag(&mut input);
-    out.clear();
+    let (mut previous, end) = (take_zigzag(&mut input), out.len() + wanted);
     out.reserve(wanted + GROUP);
     out.push(previous);
     for _ in (1..count).step_by(GROUP * GROUPS) {
@@ -55,19 +54,8 @@ pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a
         (widths, input) = input.split_at(GROUPS);
         // Groups past the last number have no width.
         for width in widths.iter().map(|&width| usize::from(width)) {
-            if out.len() < wanted && width == 0 {
-                out.extend((1..=GROUP as i64).map(|nth| previous.wrapping_add(least.wrapping_mul(nth))));
-                previous = out[out.len() - 1];
-            } else if out.len() < wanted {
-                unpack(
-                    input,
-                    width,
-                    |delta| {
-                        previous = previous.wrapping_add(delta.wrapping_add(least));
-                        previous
-                    },
-                    out,
-                );
+            if out.len() < end {
+                previous = UNPACKERS[width](input, previous, least, out);
             }
             input = &input[width * GROUP / 8..];
         }
@@ -75,28 +63,43 @@ pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a
     input
 }
 
-#[inline]
-fn unpack(input: &[u8], width: usize, mut finish: impl FnMut(i64) -> i64, out: &mut Vec<i64>) {
-    // Every number is loaded as a whole word, which may reach past the group.
-    let mut padded;
-    let bytes: &[u8; GROUP * 8 + 16] = match input.first_chunk() {
-        Some(bytes) => bytes,
-        None => {
-            padded = [0; GROUP * 8 + 16];
-            padded[..input.len()].copy_from_slice(input);
-            &padded
-        }
+type Unpacker = fn(&[u8], i64, i64, &mut Vec<i64>) -> i64;
+
+macro_rules! each_width {
+    ($($eights:literal)*) => {
+        [$(
+            unpack::<{ 8 * $eights }>, unpack::<{ 8 * $eights + 1 }>, unpack::<{ 8 * $eights + 2 }>,
+            unpack::<{ 8 * $eights + 3 }>, unpack::<{ 8 * $eights + 4 }>, unpack::<{ 8 * $eights + 5 }>,
+            unpack::<{ 8 * $eights + 6 }>, unpack::<{ 8 * $eights + 7 }>,
+        )* unpack::<64>]
     };
-    let mask = u64::MAX >> (64 - width);
-    let start = |position: usize| &bytes[usize::from((position * width / 8) as u8)..];
-    let shift = |position: usize| position * width % 8;
-    if width <= 56 {
-        let word = |position| start(position).first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
-        out.extend((0..GROUP).map(|position| finish((word(position) >> shift(position) & mask) as i64)));
-    } else {
-        let word = |position| start(position).first_chunk().map_or(0, |word| u128::from_le_bytes(*word));
-        out.extend(
-            (0..GROUP).map(|position| finish(((word(position) >> shift(position)) as u64 & mask) as i64)),
-        );
+}
+
+/// With the width known, every shift and mask is a constant.
+static UNPACKERS: [Unpacker; 65] = each_width!(0 1 2 3 4 5 6 7);
+
+/// Appends one group, and returns its last number.
+fn unpack<const WIDTH: usize>(input: &[u8], mut previous: i64, least: i64, out: &mut Vec<i64>) -> i64 {
+    let (packed, mask) = (&input[..WIDTH * GROUP / 8], ((1u128 << WIDTH) - 1) as u64);
+    let word =
+        |nth: usize| packed.as_chunks().0.get(nth).map_or(0, |word| u64::from(u32::from_le_bytes(*word)));
+    let mut numbers = [0; GROUP];
+    // Written out, since the compiler does not unroll a loop this long.
+    macro_rules! each_position {
+        ($($position:literal)*) => {$(
+            let (nth, shift) = ($position * WIDTH / 32, $position * WIDTH % 32);
+            let mut delta = word(nth) >> shift;
+            if shift + WIDTH > 32 {
+                delta |= word(nth + 1) << (32 - shift);
+            }
+            if shift + WIDTH > 64 {
+                delta |= word(nth + 2).unbounded_shl(64 - shift as u32);
+            }
+            previous = previous.wrapping_add(((delta & mask) as i64).wrapping_add(least));
+            numbers[$position] = previous;
+        )*};
     }
+    each_position!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31);
+    out.extend_from_slice(&numbers);
+    previous
 }

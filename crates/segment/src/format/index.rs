@@ -55,6 +55,16 @@ impl Index {
         start..self.first_keys.partition_point(|first| range.ends_after(first))
     }
 
+    /// As many of `blocks` as hold at most `rows` rows, but at least one.
+    pub fn leading<'b>(&self, blocks: &'b [usize], rows: usize) -> &'b [usize] {
+        let mut total = 0;
+        let exceeds = |&block: &usize| {
+            total += usize::from(self.rows[block]);
+            total > rows
+        };
+        &blocks[..blocks.iter().position(exceeds).map_or(blocks.len(), |count| count.max(1))]
+    }
+
     /// As stored.
     pub(super) fn block_bytes(&self, block: usize) -> usize {
         let pages = (block..self.crcs.len()).step_by(self.rows.len());
@@ -106,8 +116,23 @@ impl<'a> Pages<'a> {
     /// `bytes` are [`Index::extents`] of the same blocks and columns.
     pub fn new(index: &'a Index, blocks: &'a [usize], columns: &'a [usize], bytes: &'a Bytes) -> Pages<'a> {
         let mut rest = &bytes[..];
-        let extents = index.extents(blocks, columns);
-        let pages = extents.iter().filter_map(|extent| rest.split_off(..extent.len as usize)).collect();
+        Pages::with(index, blocks, columns, |_, len| rest.split_off(..len).unwrap_or_default())
+    }
+
+    /// `next_page` is given a position in `columns`, and the length of that column's next page.
+    pub fn with(
+        index: &'a Index,
+        blocks: &'a [usize],
+        columns: &'a [usize],
+        mut next_page: impl FnMut(usize, usize) -> &'a [u8],
+    ) -> Pages<'a> {
+        let mut pages = Vec::with_capacity(blocks.len() * columns.len());
+        for (nth, column) in columns.iter().enumerate() {
+            let offsets = &index.offsets[column * index.rows.len()..];
+            pages.extend(
+                blocks.iter().map(|&block| next_page(nth, (offsets[block + 1] - offsets[block]) as usize)),
+            );
+        }
         let every_row = |&block: &usize| std::iter::once(0..index.rows[block].into()).collect();
         let wanted = blocks.iter().map(every_row).collect();
         Pages { index, blocks, columns, pages, wanted, scratch: Scratch::default() }

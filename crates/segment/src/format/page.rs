@@ -3,10 +3,9 @@
 //! A page's checksum is verified before it is decoded, so the decoder trusts its input.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::buffer::{BooleanBuffer, Buffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::datatypes::*;
 use lg_types::{Error, Result, error};
 
@@ -174,7 +173,7 @@ impl Decoder {
         let kind = Kind::of(&ty);
         let (mut integers, mut offsets, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
         match kind {
-            Kind::Integer => integers.reserve_exact(rows),
+            Kind::Integer => integers.reserve_exact(rows + delta::GROUP),
             Kind::Fixed(width) => bytes.reserve_exact(rows * width),
             Kind::Bytes => {
                 offsets.reserve_exact(rows + 1);
@@ -191,7 +190,7 @@ impl Decoder {
         }
     }
 
-    /// Appends these rows of `page`. The ranges ascend.
+    /// Appends these rows of `page`. The ranges ascend, and there is at least one.
     pub fn append(&mut self, page: &[u8], ranges: &[Range<usize>], scratch: &mut Scratch) -> Result<()> {
         let (header, mut levels, mut values) = Header::split(page);
         if header.compressed {
@@ -201,7 +200,15 @@ impl Decoder {
             values = &decompressed[..len];
         }
         let wanted = ranges.last().map_or(0, |last| last.end).min(header.present);
+        if self.kind == Kind::Integer && header.present == header.rows && ranges[0] == (0..header.rows) {
+            let end = self.integers.len() + wanted;
+            delta::decode(values, wanted, &mut self.integers);
+            self.integers.truncate(end);
+            self.nulls.append_n_non_nulls(wanted);
+            return Ok(());
+        }
         if !matches!(self.kind, Kind::Fixed(_)) {
+            scratch.numbers.clear();
             values = delta::decode(values, wanted, &mut scratch.numbers);
         }
         let mut cursor = Cursor { numbers: &scratch.numbers, bytes: values, next: 0 };
@@ -268,16 +275,7 @@ impl Decoder {
         let (rows, nulls) = (nulls.len(), nulls.finish());
         let narrowed = integers.iter().copied();
         let values = match (kind, ty.primitive_width()) {
-            (Kind::Bytes, _) => {
-                let offsets = OffsetBuffer::new(offsets.into());
-                let binary = BinaryArray::try_new(offsets, bytes.into(), nulls).map_err(Error::internal)?;
-                return Ok(match ty {
-                    DataType::Utf8 => {
-                        Arc::new(StringArray::try_from_binary(binary).map_err(Error::internal)?)
-                    }
-                    _ => Arc::new(binary),
-                });
-            }
+            (Kind::Bytes, _) => return lg_columns::from_offsets(&ty, offsets, bytes, nulls),
             (Kind::Fixed(_), _) => Buffer::from(bytes),
             (_, None) => BooleanBuffer::collect_bool(rows, |row| integers[row] != 0).into_inner(),
             (_, Some(2)) => narrowed.map(|n| n as i16).collect::<Vec<_>>().into(),

@@ -1,0 +1,83 @@
+//! Integers as their distances from the least, in as few bits as the greatest needs.
+
+use bytes::BufMut;
+
+/// A number of up to this many bits can be loaded in one word, wherever in a byte it starts.
+const WIDEST: u32 = 56;
+
+/// Appends the width, the least number, and the bits.
+pub fn pack(numbers: impl ExactSizeIterator<Item = i64> + Clone, out: &mut Vec<u8>) {
+    let (least, most) =
+        numbers.clone().fold((i64::MAX, i64::MIN), |(least, most), n| (least.min(n), most.max(n)));
+    let width =
+        Some(64 - most.wrapping_sub(least).leading_zeros()).filter(|&width| width <= WIDEST).unwrap_or(64);
+    out.put_u8(width as u8);
+    out.put_i64_le(least);
+    let distances = numbers.map(|number| number.wrapping_sub(least) as u64);
+    let (start, length) = (out.len(), (distances.len() * width as usize).div_ceil(8));
+    match width {
+        0 => {}
+        64 => distances.for_each(|distance| out.put_u64_le(distance)),
+        _ => {
+            out.resize(start + length + 8, 0);
+            let (room, mut at, mut pending, mut bits) = (&mut out[start..], 0, 0, 0);
+            for distance in distances {
+                (pending, bits) = (pending | distance << bits, bits + width);
+                room[at..at + 8].copy_from_slice(&u64::to_le_bytes(pending));
+                (at, pending, bits) = (at + bits as usize / 8, pending >> (bits & !7), bits % 8);
+            }
+            out.truncate(start + length);
+        }
+    }
+}
+
+/// Takes `count` numbers from `input`, and appends what `convert` makes of each.
+pub fn unpack<T>(
+    input: &mut &[u8],
+    count: usize,
+    out: &mut Vec<T>,
+    mut convert: impl FnMut(i64) -> T,
+) -> Option<()> {
+    let width = usize::from(*input.split_off_first().filter(|&&width| width <= 64)?);
+    let least = i64::from_le_bytes(input.split_off(..8)?.try_into().ok()?);
+    let bytes = input.split_off(..(count * width).div_ceil(8))?;
+    let mask = ((1u128 << width) - 1) as u64;
+    if width == 0 {
+        out.extend((0..count).map(|_| convert(least)));
+        return Some(());
+    }
+    let number = |bit: usize| {
+        let word = bytes.get(bit / 8..bit / 8 + 8).map_or_else(
+            || last_word(&bytes[bit / 8..]),
+            |word| u64::from_le_bytes(word.try_into().expect("it has eight bytes")),
+        );
+        convert(least.wrapping_add((word >> (bit % 8) & mask) as i64))
+    };
+    out.extend((0..count).map(|nth| nth * width).map(number));
+    Some(())
+}
+
+#[cold]
+fn last_word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_width_come_back() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (width, count) in (0..=64).flat_map(|width| [0, 1, 7, 100].map(|count| (width, count))) {
+            let (least, mask) = (rng.i64(..), ((1u128 << width) - 1) as u64);
+            let numbers: Vec<_> =
+                (0..count).map(|_| least.wrapping_add((rng.u64(..) & mask) as i64)).collect();
+            let (mut packed, mut unpacked) = (Vec::new(), Vec::new());
+            pack(numbers.iter().copied(), &mut packed);
+            let mut input = &packed[..];
+            unpack(&mut input, count, &mut unpacked, |number| number).unwrap();
+            assert_eq!((unpacked, input.len()), (numbers, 0));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Compresses text with FSST: a table gives one-byte codes to a column's 255 most useful short strings.
+//!
+//! On names, addresses and the like it saves about as much as zstd does, for a quarter of the time.
+//! That is less than the transport would spend on the saved bytes, so it pays on any link.
+
+use fsst::{Compressor, Decompressor, Symbol};
+
+use crate::batch::{self, Batch};
+
+/// The compressor works on this many stretches at once, since each step must wait for the one before.
+const LANES: usize = 4;
+const SYMBOLS: usize = 255;
+
+/// A sender's table for each column of text or bytes.
+pub struct Encoders(Vec<Option<Compressor>>);
+
+impl Encoders {
+    /// Takes about a millisecond a column. Text that the tables do not suit is sent as it is.
+    pub fn train(samples: &[&Batch]) -> Encoders {
+        let train = |column: usize| {
+            let stretches = samples.iter().map(|batch| {
+                let (offsets, bytes) = batch::strings(&batch.columns[column])?;
+                Some(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize])
+            });
+            Some(Compressor::train(&stretches.collect::<Option<_>>()?))
+        };
+        Encoders((0..samples.first().map_or(0, |batch| batch.columns.len())).map(train).collect())
+    }
+
+    /// Appends the codes for `bytes`, unless they would be no shorter.
+    pub fn compress(&self, column: usize, bytes: &[u8], out: &mut Vec<u8>) -> bool {
+        let (Some(compressor), start) = (&self.0[column], out.len()) else { return false };
+        let stretches: Vec<_> = bytes.chunks(bytes.len().div_ceil(LANES).max(1)).collect();
+        compressor.compress_bulk_into::<LANES>(&stretches, out, &mut Vec::new());
+        let is_shorter = out.len() - start < bytes.len();
+        if !is_shorter {
+            out.truncate(start);
+        }
+        is_shorter
+    }
+
+    /// For each column the number of symbols, and then each one's length and bytes.
+    pub fn describe(&self, out: &mut Vec<u8>) {
+        for compressor in &self.0 {
+            let (symbols, lengths) = compressor
+                .as_ref()
+                .map_or_else(Default::default, |own| (own.symbol_table(), own.symbol_lengths()));
+            out.push(symbols.len() as u8);
+            for (symbol, &length) in symbols.iter().zip(lengths) {
+                out.push(length);
+                out.extend_from_slice(&symbol.to_u64().to_le_bytes()[..length.into()]);
+            }
+        }
+    }
+}
+
+/// A receiver's copy of one sender's tables.
+#[derive(Default)]
+pub struct Decoders(Vec<([Symbol; SYMBOLS], [u8; SYMBOLS])>);
+
+impl Decoders {
+    /// Reads [`Encoders::describe`].
+    pub fn parse(mut input: &[u8]) -> Option<Decoders> {
+        let mut tables = Vec::new();
+        while let Some(&count) = input.split_off_first() {
+            let (mut symbols, mut lengths) = ([Symbol::ZERO; SYMBOLS], [0; SYMBOLS]);
+            for (symbol, length) in symbols.iter_mut().zip(&mut lengths).take(count.into()) {
+                let mut bytes = [0; 8];
+                *length = *input.split_off_first()?;
+                bytes
+                    .get_mut(..usize::from(*length))?
+                    .copy_from_slice(input.split_off(..usize::from(*length))?);
+                *symbol = Symbol::from_slice(&bytes);
+            }
+            tables.push((symbols, lengths));
+        }
+        Some(Decoders(tables))
+    }
+
+    pub fn decompress(&self, column: usize, codes: &[u8], length: usize) -> Option<Vec<u8>> {
+        let (symbols, lengths) = self.0.get(column)?;
+        let mut bytes = Vec::with_capacity(length + size_of::<Symbol>());
+        let written = Decompressor::new(symbols, lengths).decompress_into(codes, bytes.spare_capacity_mut());
+        // SAFETY: the decompressor has written that many bytes.
+        unsafe { bytes.set_len(written) };
+        (written == length).then_some(bytes)
+    }
+}

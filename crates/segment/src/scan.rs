@@ -1,0 +1,139 @@
+//! Scanning one file: its pages are read at once, and decoded a few blocks at a time, so that the rows
+//! are still in the processor's cache when they are used.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, BinaryArray, BooleanArray};
+use arrow::buffer::BooleanBuffer;
+use bytes::Bytes;
+use lg_mux::Lane;
+use lg_types::{KeyRange, Result};
+use lg_value::Layout;
+
+use crate::descriptor::Extent;
+use crate::format::{Bounds, DELETED, FIRST_VALUE, Index, KEY, Pages, from_section};
+use crate::{Batch, ColumnBounds, Segment, Segments};
+
+/// What a scan wants of a file.
+#[derive(Clone, Copy)]
+pub struct Projection<'a> {
+    pub layout: &'a Layout,
+    /// Positions in the layout.
+    pub columns: &'a [usize],
+    pub keys: bool,
+    /// Blocks with no row inside these are passed over.
+    pub bounds: &'a [ColumnBounds],
+}
+
+/// A file's pages that have been read and checked.
+pub struct Scan<'a> {
+    wanted: Projection<'a>,
+    /// Unless the whole file is inside it.
+    range: Option<&'a KeyRange>,
+    index: Arc<Index>,
+    blocks: Vec<usize>,
+    decoded_blocks: usize,
+    /// Among the file's, and where in `bytes` the next page of each begins.
+    columns: Vec<usize>,
+    cursors: Vec<usize>,
+    bytes: Bytes,
+}
+
+impl Segments {
+    /// A file's rows in `range`. It blocks and computes, so poll it off the core thread.
+    pub async fn scan(
+        &self,
+        segment: &Segment,
+        position: usize,
+        range: &KeyRange,
+        wanted: Projection<'_>,
+        lane: Lane,
+    ) -> Result<Batch> {
+        self.open_scan(segment, position, range, wanted, lane).await?.rest()
+    }
+
+    /// As [`Segments::scan`], but leaves the decoding for later.
+    pub async fn open_scan<'a>(
+        &self,
+        segment: &Segment,
+        position: usize,
+        range: &'a KeyRange,
+        wanted: Projection<'a>,
+        lane: Lane,
+    ) -> Result<Scan<'a>> {
+        let (file, shard) = (&segment.files[position], segment.shard(position));
+        let index = match self.scan_indexes.get(&shard) {
+            Some(index) => index,
+            None => {
+                let index: Arc<Index> =
+                    from_section(&self.read(segment, position, &[file.index], lane).await?)?;
+                self.scan_indexes.insert(shard, index.clone());
+                index
+            }
+        };
+        let mut blocks: Vec<usize> = index.blocks_in(range).collect();
+        if !wanted.bounds.is_empty() {
+            let bounds: Bounds = from_section(&self.read(segment, position, &[file.bounds], lane).await?)?;
+            blocks.retain(|&block| bounds.admit(block, wanted.bounds));
+        }
+
+        let range = (!file.is_within(range)).then_some(range);
+        let mut columns: Vec<usize> = wanted.columns.iter().map(|column| FIRST_VALUE + column).collect();
+        columns.retain(|&column| column < index.columns());
+        columns.extend((wanted.keys || range.is_some()).then_some(KEY));
+        columns.extend((file.deletions > 0).then_some(DELETED));
+        columns.sort_unstable();
+        columns.dedup();
+        let extents = index.extents(&blocks, &columns);
+        let bytes = match extents.is_empty() {
+            true => Bytes::new(),
+            false => self.read(segment, position, &extents, lane).await?,
+        };
+        let start = |end: &mut usize, pages: &[Extent]| {
+            Some(std::mem::replace(end, *end + pages.iter().map(|page| page.len as usize).sum::<usize>()))
+        };
+        let cursors = extents.chunks(blocks.len().max(1)).scan(0, start).collect();
+        Ok(Scan { wanted, range, index, blocks, decoded_blocks: 0, columns, cursors, bytes })
+    }
+}
+
+impl Scan<'_> {
+    /// The next whole blocks, up to about `rows` rows or `stored_bytes` of pages.
+    pub fn next(&mut self, rows: usize, stored_bytes: usize) -> Result<Option<Batch>> {
+        let Scan { wanted, index, columns, cursors, bytes, .. } = self;
+        let most = stored_bytes.saturating_mul(self.blocks.len()).div_ceil(bytes.len().max(1));
+        let blocks = index.leading(&self.blocks[self.decoded_blocks..], rows);
+        let blocks = &blocks[..blocks.len().min(most)];
+        if blocks.is_empty() {
+            return Ok(None);
+        }
+        let is_outer = self.decoded_blocks == 0 || blocks.last() == self.blocks.last();
+        self.decoded_blocks += blocks.len();
+        let mut pages = Pages::with(index, blocks, columns, |nth, len| {
+            cursors[nth] += len;
+            &bytes[cursors[nth] - len..cursors[nth]]
+        });
+        if let Some(range) = self.range.filter(|_| is_outer) {
+            pages.clip(range)?;
+        }
+        let rows = pages.rows();
+        let keys = match wanted.keys {
+            true => pages.decode(KEY)?.as_binary().clone(),
+            false => BinaryArray::new_null(0),
+        };
+        let deleted = match columns.contains(&DELETED) {
+            true => pages.decode(DELETED)?.as_boolean().clone(),
+            false => BooleanArray::new(BooleanBuffer::new_unset(rows), None),
+        };
+        let decode = |&column: &usize| match &wanted.layout.columns[column] {
+            _ if FIRST_VALUE + column < index.columns() => pages.decode(FIRST_VALUE + column),
+            added => lg_columns::from_values(&added.ty, std::iter::repeat_n(&added.missing, rows)),
+        };
+        Ok(Some(Batch { keys, deleted, columns: wanted.columns.iter().map(decode).collect::<Result<_>>()? }))
+    }
+
+    pub fn rest(mut self) -> Result<Batch> {
+        let Projection { layout, columns, .. } = self.wanted;
+        self.next(usize::MAX, usize::MAX)?.map_or_else(|| Batch::from_entries(layout, columns, &[]), Ok)
+    }
+}
