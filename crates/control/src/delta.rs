@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use lg_types::cluster::{ClusterMap, NodeInfo, TabletInfo};
-use lg_types::{NodeId, TableId};
+use lg_types::{Key, NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub struct Delta {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edit {
     Node(Arc<NodeInfo>),
-    /// Replaces the tablet that has the same first key.
+    /// Replaces the tablets that start in its range.
     Tablet(Arc<TabletInfo>),
     DropTable(TableId),
     Voters(Vec<NodeId>),
@@ -51,10 +51,10 @@ impl Edit {
         match self {
             Edit::Node(node) => drop(map.nodes.insert(node.id, node.clone())),
             Edit::Tablet(tablet) => {
-                map.tables
-                    .entry(tablet.table)
-                    .or_default()
-                    .insert(tablet.range.start.clone(), tablet.clone());
+                let tablets = map.tables.entry(tablet.table).or_default();
+                let covered = tablets.range::<_, Key>(&tablet.range).skip(1).map(|(start, _)| start.clone());
+                covered.collect::<Vec<_>>().iter().for_each(|start| drop(tablets.remove(start)));
+                tablets.insert(tablet.range.start.clone(), tablet.clone());
             }
             Edit::DropTable(table) => drop(map.tables.remove(table)),
             Edit::Voters(voters) => map.voters.clone_from(voters),

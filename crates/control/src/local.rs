@@ -3,10 +3,10 @@
 //! It follows the same rules as the real one, but has no Raft, and detects and balances nothing by itself.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lg_types::cluster::{
-    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodeState, TabletReport,
+    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodeState, TabletReport, Wish,
 };
 use lg_types::{Host, NodeId, TabletId};
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ struct LocalControl {
     map: watch::Sender<Arc<ClusterMap>>,
     cut_off: Mutex<bool>,
     report: Mutex<BTreeMap<TabletId, TabletReport>>,
+    hear: OnceLock<Box<dyn Fn(Wish) + Send + Sync>>,
 }
 
 impl Default for LocalCluster {
@@ -47,6 +48,7 @@ impl LocalCluster {
             map: watch::Sender::new(self.map()),
             cut_off: Mutex::new(false),
             report: Mutex::default(),
+            hear: OnceLock::new(),
         });
         if let Some(old) = self.0.nodes.lock().insert(host.node, control.clone()) {
             *old.cut_off.lock() = true;
@@ -81,6 +83,12 @@ impl LocalCluster {
     /// Sets `move_to`, as the balancer would. [`Command::Reassign`] moves a tablet by force.
     pub fn request_move(&self, tablet: TabletId, to: NodeId) {
         self.change(|planner| planner.request_move(tablet, Some(to)));
+    }
+
+    /// Tells an owner once, as the leader would every round.
+    pub fn wish(&self, owner: NodeId, wish: Wish) {
+        let control = self.0.nodes.lock()[&owner].clone();
+        control.hear.get().expect("the node owns tablets")(wish);
     }
 
     pub fn command(&self, command: Command) {
@@ -144,6 +152,10 @@ impl Control for LocalControl {
 
     fn report(&self, tablets: BTreeMap<TabletId, TabletReport>) {
         *self.report.lock() = tablets;
+    }
+
+    fn on_wish(&self, hear: Box<dyn Fn(Wish) + Send + Sync>) {
+        self.hear.get_or_init(|| hear);
     }
 
     async fn reports(&self) -> Result<BTreeMap<TabletId, TabletReport>, ControlUnavailable> {

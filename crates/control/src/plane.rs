@@ -9,7 +9,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lg_mux::{Lane, Net};
 use lg_shard::Disk;
-use lg_types::cluster::{ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodeState};
+use lg_types::cluster::{
+    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodeState, Wish,
+};
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -17,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::feed::Feed;
-use crate::protocol::{Answer, Ask, Reign, Reports, Request};
+use crate::protocol::{Answer, Ask, Reign, Reports, Request, Wished};
 use crate::raft::Voter;
 use crate::report::Reporter;
 use crate::{leader, witness};
@@ -326,6 +328,10 @@ impl Control for Plane {
 
     fn report(&self, tablets: Reports) {
         self.reporter.set(tablets);
+    }
+
+    fn on_wish(&self, hear: Box<dyn Fn(Wish) + Send + Sync>) {
+        self.net.serve(move |_, Wished(wish), _| hear(wish));
     }
 
     async fn reports(&self) -> Result<Reports, ControlUnavailable> {

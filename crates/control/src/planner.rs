@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use lg_types::cluster::{ClusterMap, Command, Half, Member, NodeInfo, NodeState, TabletInfo};
-use lg_types::{Epoch, HashMap, KeyRange, NodeId, TableId, TabletId};
+use lg_types::cluster::{ClusterMap, Command, Heir, Member, NodeInfo, NodeState, TabletInfo};
+use lg_types::{Epoch, HashMap, Key, KeyRange, NodeId, TableId, TabletId};
 
 use crate::delta::{Delta, Edit};
 use crate::placement::{MIN_NODES, Ring};
@@ -82,28 +82,36 @@ impl Planner {
                 let owner = wanted.map(|node| node.member()).or_else(|| self.successor(&tablet));
                 self.assign(owner.unwrap_or(tablet.owner), tablet);
             }
-            Command::Split { tablet, epoch, at, left, right, .. } => {
-                let Some(parent) = self.current(tablet, epoch).filter(TabletInfo::is_open) else { return };
-                let new_ids =
-                    left.id != right.id && [left.id, right.id].iter().all(|id| self.tablet(*id).is_none());
-                if !new_ids || at == parent.range.start || !parent.range.contains(&at) {
-                    return;
-                }
-                self.unindex(parent.id);
-                let below = KeyRange { start: parent.range.start.clone(), end: Some(at.clone()) };
-                let above = KeyRange { start: at, end: parent.range.end.clone() };
-                for (Half { id, log }, range) in [(left, below), (right, above)] {
-                    self.put(TabletInfo {
-                        id,
-                        range,
-                        epoch: log.epoch,
-                        log: Some(log),
-                        move_to: None,
-                        ..parent.clone()
-                    });
-                }
-            }
+            Command::Recut { old, cuts, new, .. } => drop(self.recut(&old, &cuts, new)),
         }
+    }
+
+    fn recut(&mut self, old: &[(TabletId, Epoch)], cuts: &[Key], new: Vec<Heir>) -> Option<()> {
+        let open = |&(id, epoch): &(_, _)| self.current(id, epoch).filter(TabletInfo::is_open);
+        let old: Vec<TabletInfo> = old.iter().map(open).collect::<Option<_>>()?;
+        let (first, last) = (old.first()?, old.last()?);
+        let ranges = KeyRange { start: first.range.start.clone(), end: last.range.end.clone() }.cut(cuts);
+        let adjoins = |a: &TabletInfo, b: &TabletInfo| {
+            (a.table, a.owner, a.range.end.as_ref()) == (b.table, b.owner, Some(&b.range.start))
+        };
+        let unused: BTreeSet<_> =
+            new.iter().map(|heir| heir.id).filter(|id| self.tablet(*id).is_none()).collect();
+        if !old.is_sorted_by(adjoins) || ranges.iter().any(KeyRange::is_empty) || unused.len() != ranges.len()
+        {
+            return None;
+        }
+        old.iter().for_each(|tablet| self.unindex(tablet.id));
+        for (Heir { id, log }, range) in new.into_iter().zip(ranges) {
+            self.put(TabletInfo {
+                id,
+                range,
+                epoch: log.epoch,
+                log: Some(log),
+                move_to: None,
+                ..first.clone()
+            });
+        }
+        Some(())
     }
 
     /// A node has started, or has come back from being thought down. A removed one stays removed.

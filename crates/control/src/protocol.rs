@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lg_types::cluster::{Command, Health, Member, NodeInfo, TabletReport};
+use lg_types::cluster::{Command, Health, Member, NodeInfo, TabletReport, Wish};
 use lg_types::{BootId, NodeId, TabletId};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ calls! {
     0x203 Ping => Pong,
     0x204 Accuse => (),
     0x205 Inspect => Inspected,
+    0x20f Wished => (),
 }
 
 /// Who leads. A later leader compares higher.
@@ -118,6 +119,9 @@ pub struct Accuse {
     /// Otherwise only a connection broke, which is reason to probe the node but no evidence against it.
     pub silent: bool,
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct Wished(pub Wish);
 
 /// Asks an owner for an account of its tablets made after it saw this version of the map.
 #[derive(Serialize, Deserialize)]

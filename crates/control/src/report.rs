@@ -61,6 +61,8 @@ impl Reporter {
 fn alike((a, b): (&TabletReport, &TabletReport)) -> bool {
     let near = |a: f64, b: f64, noise: f64| (a - b).abs() <= noise + a.max(b) / 10.0;
     a.stalled == b.stalled
+        && a.fullness.is_some() == b.fullness.is_some()
+        && (a.last_key == b.last_key || b.requests_per_second < 100.0)
         && near(a.requests_per_second.into(), b.requests_per_second.into(), 5.0)
         && near(a.bytes as f64, b.bytes as f64, 65536.0)
 }

@@ -73,6 +73,17 @@ impl Compaction {
         })
     }
 
+    /// Rewrites whatever overlaps, reaches past `range` or is small, however little that gains.
+    pub fn of_everything(
+        runs: &[Run],
+        range: &KeyRange,
+        layout: &Arc<Layout>,
+        segment_bytes: u64,
+    ) -> Compaction {
+        let steps = steps(runs, 0, range, segment_bytes, true);
+        Compaction { layout: layout.clone(), replaced: 0..runs.len(), steps, is_quiet: true }
+    }
+
     pub async fn run(self, tablet: &KeyRange, out: &mut Output<'_>) -> Result<Change> {
         let (storage, layout) = (out.storage, &*self.layout);
         out.is_busy = !self.is_quiet;

@@ -106,7 +106,7 @@ impl Fetched {
 
     /// Whether it and the tablet's memtables together give the snapshot `at`.
     pub(crate) fn suits(&self, rows: &Rows, at: Timestamp) -> bool {
-        self.lineage == rows.lineage && self.unflushed >= rows.memtables[0].number && self.newest <= at
+        self.lineage == rows.lineage && self.unflushed >= rows.kept_from && self.newest <= at
     }
 
     fn span_at(&self, key: &Key) -> Option<&Span> {

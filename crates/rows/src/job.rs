@@ -95,9 +95,17 @@ impl Rows {
         }
         let manifest = self.manifest();
         let work = self.redundancy.next(&self.storage, &manifest, map, now).or_else(|| {
+            let (runs, layout) = (&manifest.runs, self.layout.as_ref()?);
             let segment_bytes = self.storage.config.segment_bytes as u64;
-            Compaction::pick(&manifest.runs, &self.range, self.layout.as_ref()?, segment_bytes, is_quiet)
-                .map(Work::Compact)
+            if self.sheds && !manifest.is_within(&self.range) {
+                return Some(Work::Compact(Compaction::of_everything(
+                    runs,
+                    &self.range,
+                    layout,
+                    segment_bytes,
+                )));
+            }
+            Compaction::pick(runs, &self.range, layout, segment_bytes, is_quiet).map(Work::Compact)
         })?;
         let job = self.job(work);
         (self.maintaining, self.maintain_at) = (Arc::downgrade(&job.claim), now + RETRY_AFTER);

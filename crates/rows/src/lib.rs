@@ -13,6 +13,7 @@ mod manifest;
 mod memtable;
 mod merge;
 mod read;
+mod recut;
 mod redundancy;
 mod rows;
 mod scan;

@@ -44,6 +44,14 @@ impl Manifest {
         self.segments().map(|segment| segment.stored_bytes()).sum()
     }
 
+    pub(crate) fn is_within(&self, range: &KeyRange) -> bool {
+        let is_inside = |run: &Run| match &run.0[..] {
+            [] => true,
+            all @ [first, ..] => range.contains(first.first()) && range.contains(all[all.len() - 1].last()),
+        };
+        self.runs.iter().all(is_inside)
+    }
+
     pub(crate) fn clip(&self, range: &KeyRange) -> Manifest {
         let clip = |run: &Run| Run(run.segments_in(range).to_vec());
         let runs = self.runs.iter().map(clip).filter(|run| !run.0.is_empty()).collect();

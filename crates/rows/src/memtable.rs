@@ -54,6 +54,19 @@ impl Memtable {
         versions.push((at, row));
     }
 
+    /// This one, or a copy without the keys that a split gave to others.
+    pub fn only(self: &Arc<Self>, range: &KeyRange, host: &Host) -> Arc<Memtable> {
+        let keys = self.keys.read();
+        if keys.keys().take(1).chain(keys.keys().next_back()).all(|key| range.contains(key)) {
+            return self.clone();
+        }
+        let copy = self.all.create(host);
+        for (key, Versions(versions)) in keys.range(range) {
+            versions.iter().for_each(|(at, row)| copy.put(key.clone(), *at, row.clone()));
+        }
+        copy
+    }
+
     fn copy(&self, range: &KeyRange, at: Timestamp, out: &mut Vec<Written>) {
         let mut range = range.clone();
         loop {

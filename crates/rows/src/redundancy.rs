@@ -58,6 +58,16 @@ impl Redundancy {
         Redundancy { vouched, ..Redundancy::default() }
     }
 
+    /// Adds what a neighbour knows of its own segments.
+    pub fn absorb(&mut self, other: &Redundancy) {
+        for (&store, &boot) in &other.vouched {
+            let vouched = self.vouched.entry(store).or_insert(boot);
+            *vouched = vouched.filter(|&vouched| Some(vouched) == boot);
+        }
+        self.lost.extend(&other.lost);
+        self.down_since.extend(&other.down_since);
+    }
+
     /// These stores took shards, at some time after `map`.
     pub fn wrote(&mut self, stores: impl Iterator<Item = NodeId>, map: &ClusterMap) {
         for store in stores {

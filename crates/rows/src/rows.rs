@@ -27,24 +27,28 @@ pub struct Rows {
     pub(crate) table: TableId,
     pub(crate) range: KeyRange,
     pub(crate) layout: Option<Arc<Layout>>,
-    /// Names this tablet's entries in the row cache. Its halves inherit it; a later opening does not.
+    /// Names this tablet's entries in the row cache. Its parts inherit it; a merge or a later opening does not.
     pub(crate) lineage: u64,
     /// Oldest first. The last takes the writes; the first few may be flushed already.
     pub(crate) memtables: VecDeque<Generation>,
     /// Oldest first. The last is current.
     pub(crate) states: VecDeque<State>,
-    saved_revision: u64,
+    /// Memtables with lower numbers have been dropped.
+    pub(crate) kept_from: u64,
+    pub(crate) saved_revision: u64,
     /// When it was opened, until the horizon passes that. Scans that an earlier owner planned may need
     /// segments that this one has never heard of.
-    inherited_at: Option<Timestamp>,
+    pub(crate) inherited_at: Option<Timestamp>,
     /// The last timestamp that was put, and how many rows in a row had it.
-    streak: (Timestamp, u64),
+    pub(crate) streak: (Timestamp, u64),
     pub(crate) flushing: Weak<Claim>,
     pub(crate) maintaining: Weak<Claim>,
     /// Holds back the retry of a job that failed.
     pub(crate) maintain_at: Instant,
     /// Since when nothing has been put; noticed by [`Rows::maintain`], to keep clocks off the write path.
     pub(crate) quiet_since: Option<Instant>,
+    /// It is to be merged, and must first rewrite the segments that it shares.
+    pub(crate) sheds: bool,
     pub(crate) last_scan: Option<Instant>,
     pub(crate) redundancy: Redundancy,
 }
@@ -52,6 +56,7 @@ pub struct Rows {
 /// A memtable, and this tablet's share of it.
 #[derive(Clone)]
 pub(crate) struct Generation {
+    /// After a merge, several may have the same.
     pub number: u64,
     pub memtable: Arc<Memtable>,
     pub writes: u64,
@@ -85,6 +90,8 @@ impl Rows {
             maintaining: Weak::new(),
             maintain_at: Instant::now(),
             quiet_since: None,
+            sheds: false,
+            kept_from: 0,
             last_scan: None,
             redundancy: Redundancy::unaudited(&manifest),
             states: [State { manifest, unflushed: 0, replaced_at: Timestamp::MAX }].into(),
@@ -117,8 +124,16 @@ impl Rows {
 
     pub(crate) fn start_memtable(&mut self) {
         let number = self.memtables.back().map_or(0, |last| last.number + 1);
+        self.memtables.push_back(self.new_generation(number));
+    }
+
+    pub(crate) fn new_generation(&self, number: u64) -> Generation {
         let memtable = self.storage.memtables.create(&self.storage.host);
-        self.memtables.push_back(Generation { number, memtable, writes: 0, bytes: 0, has_deletions: false });
+        Generation { number, memtable, writes: 0, bytes: 0, has_deletions: false }
+    }
+
+    pub(crate) fn active(&self) -> &Generation {
+        self.memtables.back().expect("one memtable takes the writes")
     }
 
     pub(crate) fn current(&self) -> &State {
@@ -131,7 +146,7 @@ impl Rows {
 
     /// Those whose memtables are all still here.
     fn readable_states(&self) -> impl DoubleEndedIterator<Item = &State> {
-        self.states.iter().filter(|state| state.unflushed >= self.memtables[0].number)
+        self.states.iter().filter(|state| state.unflushed >= self.kept_from)
     }
 
     pub(crate) fn state_at(&self, at: Timestamp) -> Result<&State> {
@@ -161,6 +176,7 @@ impl Rows {
 
         let is_short = self.storage.memtables.bytes() > self.storage.config.memtable_bytes;
         let needed_from = if is_short { self.current().unflushed } else { self.states[0].unflushed };
+        self.kept_from = self.kept_from.max(needed_from);
         let unneeded = self.memtables.partition_point(|generation| generation.number < needed_from);
         if unneeded > 0 {
             self.storage.discard(self.memtables.drain(..unneeded).collect::<Vec<_>>(), Duration::ZERO);
@@ -249,37 +265,17 @@ impl Rows {
         candidates.min().map(|(_, key)| key)
     }
 
-    /// The halves before and from `at`, which share this one's memtables and segments, old versions too.
-    /// Their logs must start from the current manifest, and running jobs' edits do not apply to them.
-    /// `self` stays usable in case the split fails.
-    pub fn split(&mut self, at: &Key) -> (Rows, Rows) {
-        let left = self.half(KeyRange { start: self.range.start.clone(), end: Some(at.clone()) });
-        let right = self.half(KeyRange { start: at.clone(), end: self.range.end.clone() });
-        self.start_memtable();
-        (left, right)
-    }
-
-    fn half(&self, range: KeyRange) -> Rows {
-        let share = |whole: &Generation| {
-            let is_used = whole.memtable.keys.read().range(&range).next().is_some();
-            let halve = |amount: u64| if is_used { amount.div_ceil(2) } else { 0 };
-            Generation { writes: halve(whole.writes), bytes: halve(whole.bytes), ..whole.clone() }
-        };
-        let clip = |state: &State| State { manifest: state.manifest.clip(&range), ..*state };
-        let mut half = Rows {
-            storage: self.storage.clone(),
-            layout: self.layout.clone(),
-            memtables: self.memtables.iter().map(share).collect(),
-            states: self.states.iter().map(clip).collect(),
-            saved_revision: self.current().manifest.revision,
-            flushing: Weak::new(),
-            maintaining: Weak::new(),
-            redundancy: self.redundancy.clone(),
-            range,
-            ..*self
-        };
-        half.start_memtable();
-        half
+    /// The highest key that it has a version of, or a little less after a split.
+    pub fn last_key(&self) -> Option<Key> {
+        let stored = self.current().manifest.runs.iter().filter_map(|run| {
+            run.sources_in(&self.range)
+                .map(|source| source.file().last.clone())
+                .rfind(|key| self.range.contains(key))
+        });
+        let recent = self.memtables_from(self.current().unflushed).filter_map(|generation| {
+            generation.memtable.keys.read().range(&self.range).next_back().map(|(key, _)| key.clone())
+        });
+        stored.chain(recent).max()
     }
 }
 

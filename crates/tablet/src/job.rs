@@ -105,6 +105,12 @@ pub trait Serve: Send + 'static {
         None
     }
 
+    /// Whether it asks for more than the earlier request of its identity did. One that was made for several
+    /// tablets does, if they have merged meanwhile.
+    fn goes_beyond(&self, _: &Outcome, _: &Tablet) -> bool {
+        false
+    }
+
     fn txn(&self) -> Option<TxnId> {
         None
     }
@@ -168,7 +174,8 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Call<O, R> {
 impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> {
     fn step(&mut self, tablet: &mut Tablet) -> Result<After, Need> {
         let once = self.op.once();
-        if let Some(outcome) = once.and_then(|once| tablet.ledger.recall(once, tablet.uptime.now())) {
+        let earlier = once.and_then(|once| tablet.ledger.recall(once, tablet.uptime.now()));
+        if let Some(outcome) = earlier.filter(|outcome| !self.op.goes_beyond(outcome, tablet)) {
             let reused = || error!(OUTCOME_UNKNOWN, "one identity was given to two different requests");
             self.result = Some(match outcome {
                 Outcome::Failed(error) => Err(*error),

@@ -167,17 +167,44 @@ impl Ledger {
         }
     }
 
-    /// The ledger of one half of a split. Both halves remember every outcome.
-    pub fn half(&self, table: TableId, range: &KeyRange) -> Ledger {
-        let mut half = self.clone();
-        half.gateways.values_mut().for_each(|gateway| gateway.heard = Duration::ZERO);
-        half.leases.retain(|_, lease| lease.span.clip(range).is_some());
-        half.prepared.retain(|_, prepared| {
+    /// The ledger of one part of a split. All parts remember every outcome.
+    pub fn part(&self, table: TableId, range: &KeyRange) -> Ledger {
+        let mut part = self.clone();
+        part.gateways.values_mut().for_each(|gateway| gateway.heard = Duration::ZERO);
+        part.leases.retain(|_, lease| lease.span.clip(range).is_some());
+        part.prepared.retain(|_, prepared| {
             prepared.batch.rows.retain(|(key, _)| range.contains(key));
             prepared.grants = clip(&prepared.grants, range);
             prepared.participants.iter().any(|(other, keys)| *other == table && keys.overlaps(range))
         });
-        half
+        part
+    }
+
+    /// Whether an explicit lease covers keys outside `range`.
+    pub fn reaches_past(&self, range: &KeyRange) -> bool {
+        self.leases.values().any(|lease| matches!(&lease.span, Span::Range(keys) if !range.covers(keys)))
+    }
+
+    /// Adds a neighbour's. Neither has a prepare, or a lease that reaches into the other.
+    pub fn absorb(&mut self, other: Ledger) {
+        self.ceiling = self.ceiling.max(other.ceiling);
+        self.leases.extend(other.leases);
+        self.committed.extend(other.committed);
+        for (node, theirs) in other.gateways {
+            let gateway = self.gateways.entry(node).or_default();
+            for (id, outcome) in theirs.outcomes {
+                match (gateway.outcomes.get_mut(&id), outcome) {
+                    // One request may have gone to both. If either refused it, so did the whole.
+                    (Some(Outcome::Failed(_)), _) => {}
+                    (Some(Outcome::Leases(own)), Outcome::Leases(mut leases)) => {
+                        leases.retain(|lease| !own.contains(lease));
+                        own.append(&mut leases);
+                    }
+                    (_, outcome) => drop(gateway.outcomes.insert(id, outcome)),
+                }
+            }
+            gateway.settle(theirs.settled_below);
+        }
     }
 
     fn remember(&mut self, id: RequestId, outcome: Outcome) {

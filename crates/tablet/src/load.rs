@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lg_types::Key;
+use lg_types::{Key, KeyRange};
 use tokio::time::Instant;
 
 const WINDOW: Duration = Duration::from_millis(250);
@@ -15,9 +15,13 @@ const STRIDE: usize = 3;
 
 pub struct Load {
     pub per_second: f32,
+    /// In each of the last few windows.
+    rates: [f32; 3],
     /// A key that divided the last two windows' requests.
-    pub cut: Option<Key>,
+    cut: Option<Key>,
     candidate: Option<Key>,
+    /// The last window's samples, sorted.
+    last_samples: Vec<Key>,
     requests: usize,
     /// The window's latest keys.
     samples: Vec<Key>,
@@ -28,6 +32,8 @@ impl Load {
     pub fn new(per_second: f32) -> Load {
         Load {
             per_second,
+            rates: [0.0; 3],
+            last_samples: Vec::new(),
             cut: None,
             candidate: None,
             requests: 0,
@@ -55,6 +61,7 @@ impl Load {
         // Smoothed over about a second, so that control does not chase noise; but starts and stops are sharp.
         let is_sharp = self.per_second == 0.0 || self.per_second + rate < 1.0;
         self.per_second = if is_sharp { rate } else { 0.75 * self.per_second + 0.25 * rate };
+        self.rates = [self.rates[1], self.rates[2], rate];
         self.since = now;
         let mut samples = std::mem::take(&mut self.samples);
         samples.sort_unstable();
@@ -65,6 +72,24 @@ impl Load {
         let enough = samples.len() >= SAMPLES / 2;
         self.cut = self.candidate.take().filter(|cut| enough && 4 * smaller_side(cut) >= samples.len());
         self.candidate = samples.iter().max_by_key(|cut| smaller_side(cut)).cloned();
+        self.last_samples = samples;
+    }
+
+    /// Requests a second that were no passing burst.
+    pub fn sustained(&self) -> f32 {
+        self.rates.into_iter().fold(f32::MAX, f32::min)
+    }
+
+    pub fn per_second_in(&self, range: &KeyRange) -> f32 {
+        let inside = self.last_samples.iter().filter(|key| range.contains(key)).count();
+        self.per_second * inside as f32 / self.last_samples.len().max(1) as f32
+    }
+
+    /// Keys that would share the requests among this many tablets, if any would. Some may repeat.
+    pub fn cuts(&self, pieces: usize) -> Option<Vec<Key>> {
+        let cut = self.cut.clone()?;
+        let quantile = |nth: usize| self.last_samples[self.last_samples.len() * nth / pieces].clone();
+        Some(if pieces > 2 { (1..pieces).map(quantile).collect() } else { vec![cut] })
     }
 }
 
@@ -81,7 +106,7 @@ mod tests {
                 load.tick(start + WINDOW * (n / 1000));
             }
         }
-        load.cut.map(|cut| u32::from_be_bytes(cut[..].try_into().unwrap()))
+        load.cuts(2).map(|cuts| u32::from_be_bytes(cuts[0][..].try_into().unwrap()))
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lg_rows::{Manifest, Rows};
-use lg_types::{Key, Result, Timestamp, error};
+use lg_types::{KeyRange, Result, Timestamp, error};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -94,19 +94,26 @@ impl Snapshots {
         carried
     }
 
-    /// For the halves before and from `key`.
-    pub fn split(&mut self, key: &Key) -> [Snapshots; 2] {
-        let half = || Snapshots { pins: BTreeMap::new(), readings: self.readings.clone(), ..*self };
-        let mut halves = [half(), half()];
-        for (&at, pin) in &mut self.pins {
-            let parts = pin
-                .inherited
-                .as_mut()
-                .map_or([None, None], |rows| <[Rows; 2]>::from(rows.split(key)).map(Some));
-            for (half, inherited) in halves.iter_mut().zip(parts) {
-                half.pins.insert(at, Pinned { inherited, ..*pin });
-            }
+    pub fn part(&mut self, range: &KeyRange) -> Snapshots {
+        let part = |(&at, pin): (_, &mut Pinned)| {
+            (at, Pinned { inherited: pin.inherited.as_mut().map(|rows| rows.part(range.clone())), ..*pin })
+        };
+        Snapshots { pins: self.pins.iter_mut().map(part).collect(), readings: self.readings.clone(), ..*self }
+    }
+
+    /// The oldest snapshot that `own` can answer and the oldest that is pinned, unless one is inherited.
+    pub fn bounds(&self, own: &Rows) -> Option<(Timestamp, Timestamp)> {
+        let pinned = self.pins.keys().next().copied().unwrap_or(Timestamp::MAX);
+        let are_own = self.pins.values().all(|pin| pin.inherited.is_none());
+        are_own.then(|| (self.oldest.max(own.oldest_snapshot()), pinned))
+    }
+
+    /// Adds a neighbour's. Neither has inherited one.
+    pub fn absorb(&mut self, other: Snapshots) {
+        self.oldest = self.oldest.max(other.oldest);
+        for (at, theirs) in other.pins {
+            let pin = self.pins.entry(at).or_insert(Pinned { inherited: None, ..theirs });
+            (pin.until, pin.planned) = (pin.until.max(theirs.until), pin.planned && theirs.planned);
         }
-        halves
     }
 }

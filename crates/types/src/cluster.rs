@@ -81,9 +81,9 @@ pub struct LogRef {
     pub members: Vec<Member>,
 }
 
-/// One half of a split tablet. Its owner has already saved its state in `log`.
+/// A tablet that a split or merge makes. Its owner has already saved its state in `log`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Half {
+pub struct Heir {
     pub id: TabletId,
     pub log: LogRef,
 }
@@ -111,15 +111,23 @@ pub enum Command {
         epoch: Epoch,
         to: Option<NodeId>,
     },
-    /// Replaces a tablet by two open ones, with the same owner, cut before `at`.
-    Split {
+    /// Replaces neighbours that have one owner by open tablets with the same, one more than there are cuts.
+    Recut {
         table: TableId,
-        tablet: TabletId,
-        epoch: Epoch,
-        at: Key,
-        left: Half,
-        right: Half,
+        old: Vec<(TabletId, Epoch)>,
+        cuts: Vec<Key>,
+        new: Vec<Heir>,
     },
+}
+
+/// What control would like an owner to do with its tablets. The owner may decline.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wish {
+    Cut(TabletId, Vec<Key>),
+    /// Neighbours, in key order.
+    Join(Vec<TabletId>),
+    /// Not to split these for load, which will have moved on before that could help.
+    Keep(Vec<TabletId>),
 }
 
 /// An owner's account of one tablet, for balancing and for `status`.
@@ -127,6 +135,10 @@ pub enum Command {
 pub struct TabletReport {
     pub requests_per_second: f32,
     pub bytes: u64,
+    /// Its size or load, as a share of that at which it would split. `None` if it cannot be merged.
+    pub fullness: Option<f32>,
+    /// The highest key that it has a version of.
+    pub last_key: Option<Key>,
     /// Why it is not writable at full redundancy, in words for an operator.
     pub trouble: Option<String>,
     /// A save or a takeover has been waiting on stores for over a second. If control believes that
@@ -168,6 +180,9 @@ pub trait Control: Send + Sync + 'static {
 
     /// Replaces this node's account of the tablets it owns. Called a few times a second.
     fn report(&self, tablets: BTreeMap<TabletId, TabletReport>);
+
+    /// Names what to call with each wish for this node. It must not block.
+    fn on_wish(&self, hear: Box<dyn Fn(Wish) + Send + Sync>);
 
     /// Every owner's latest account of its tablets.
     async fn reports(&self) -> Result<BTreeMap<TabletId, TabletReport>, ControlUnavailable>;

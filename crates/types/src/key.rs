@@ -131,6 +131,13 @@ impl KeyRange {
         KeyRange { start: prefix, end }
     }
 
+    /// The ranges before, between and after `cuts`.
+    pub fn cut(&self, cuts: &[Key]) -> Vec<KeyRange> {
+        let starts = [&self.start].into_iter().chain(cuts).cloned();
+        let ends = cuts.iter().cloned().map(Some).chain([self.end.clone()]);
+        starts.zip(ends).map(|(start, end)| KeyRange { start, end }).collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.ends_after(&self.start)
     }

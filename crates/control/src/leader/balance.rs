@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use lg_mux::Lane;
 use lg_types::cluster::{ClusterMap, NodeState, TabletInfo};
 use lg_types::{Epoch, HashMap, NodeId, TabletId};
 use tokio::time::{Instant, sleep};
 
+use super::shape::Shaper;
 use super::{Event, Leader};
 use crate::placement::Ring;
-use crate::protocol::Reports;
+use crate::protocol::{Reports, Wished};
 use crate::{GROUP_SIZE, MIN_NODES};
 
 /// A node sheds tablets only while it has this much more than the average, in percent.
@@ -55,6 +57,7 @@ pub enum Action {
 #[derive(Default)]
 pub struct Balancer {
     memory: HashMap<TabletId, Memory>,
+    shaper: Shaper,
     /// The nodes as last seen, and since when they have been so.
     nodes: Option<(ClusterMap, Instant)>,
 }
@@ -88,6 +91,7 @@ impl Balancer {
         let (ring, mut groups) = (Ring::new(map), HashMap::default());
         let unchanged = self.nodes.as_ref().map_or(Duration::ZERO, |(_, since)| now - *since);
         let (mut moves, mut homeless, mut regroups) = (Vec::new(), Vec::new(), Vec::new());
+        self.shaper.plan(map, accounts, now, &mut moves);
 
         for tablet in map.tablets() {
             let (owner, memory) =
@@ -102,13 +106,15 @@ impl Balancer {
                 homeless.extend(map.is_live(tablet.owner).then_some((&**tablet, memory.weight)));
                 continue;
             };
-            share.add(memory.weight);
+            // Those in a moving hot range are dealt out evenly, and their load is gone before a move helps.
+            let is_placed = self.shaper.placed.contains(&tablet.id);
+            share.add(if is_placed { [0; 2] } else { memory.weight });
             let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
             if target.is_some() || !tablet.is_open() {
                 shares.entry(owner).and_modify(|share| share.moving += 1);
             } else if needs_regroup(map, tablet, fresh, unchanged) {
                 regroups.push(tablet);
-            } else if memory.moved.is_none_or(|moved| now - moved >= REST) {
+            } else if !is_placed && memory.moved.is_none_or(|moved| now - moved >= REST) {
                 share.movable.push((tablet, memory.weight));
             }
         }
@@ -182,7 +188,7 @@ impl Share<'_> {
     }
 }
 
-fn hand_over(tablet: &TabletInfo, to: NodeId, reason: &'static str) -> Move {
+pub fn hand_over(tablet: &TabletInfo, to: NodeId, reason: &'static str) -> Move {
     Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::HandOver(to, reason) }
 }
 
@@ -242,6 +248,9 @@ impl Leader {
             let moves;
             (moves, balancer) =
                 self.host.blocking(move || (balancer.plan(&map, &accounts, now), balancer)).await;
+            for (owner, wish) in balancer.shaper.wishes.drain(..) {
+                self.net.notify(owner, Lane::Commit, &Wished(wish));
+            }
             if !moves.is_empty() {
                 let _ = self.events.send(Event::Moves(moves)).await;
             }

@@ -8,6 +8,7 @@ mod court;
 mod health;
 #[cfg(test)]
 mod scale;
+mod shape;
 mod term;
 mod voters;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use lg_types::cluster::{ClusterMap, Command, Half, LogRef, NodeInfo, NodeState, TabletReport};
+use lg_types::cluster::{ClusterMap, Command, Heir, LogRef, NodeInfo, NodeState, TabletReport};
 use lg_types::{BootId, Key, NodeId, TableId, TabletId};
 
 use super::balance::{Accounts, Balancer};
@@ -39,9 +39,14 @@ fn cluster(tablets: u64) -> Planner {
         let (tablet, epoch) = (info.id, info.epoch);
         let log =
             LogRef { epoch, members: info.group.iter().map(|n| planner.map().nodes[n].member()).collect() };
-        let [left, right] = [(); 2].map(|()| Half { id: TabletId(fastrand::u64(..)), log: log.clone() });
+        let new = [(); 2].map(|()| Heir { id: TabletId(fastrand::u64(..)), log: log.clone() });
         planner.command(Command::Open { table, tablet, log });
-        planner.command(Command::Split { table, tablet, epoch, at: key(index), left, right });
+        planner.command(Command::Recut {
+            table,
+            old: vec![(tablet, epoch)],
+            cuts: vec![key(index)],
+            new: new.into(),
+        });
         planner.finish();
     }
     planner

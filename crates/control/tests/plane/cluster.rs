@@ -10,7 +10,7 @@ use std::time::Duration;
 use lg_control::{Config, Plane};
 use lg_mux::MemoryNetwork;
 use lg_shard::{Disk, MemoryDisk};
-use lg_types::cluster::{ClusterMap, Command, Control, Half, LogRef, NodeState, TabletInfo, TabletReport};
+use lg_types::cluster::{ClusterMap, Command, Control, Heir, LogRef, NodeState, TabletInfo, TabletReport};
 use lg_types::{Epoch, Host, Key, NodeId, TableId, TabletId};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -146,18 +146,16 @@ impl Cluster {
     /// Cuts a tablet as its owner would, and returns the halves.
     pub async fn split(&self, parent: &TabletInfo, at: &[u8]) -> [TabletId; 2] {
         let log = LogRef { epoch: Epoch(1), ..parent.log.clone().unwrap() };
-        let [left, right] = [1, 2].map(|half| Half {
+        let [left, right] = [1, 2].map(|half| Heir {
             id: TabletId(parent.id.0.wrapping_mul(31).wrapping_add(half)),
             log: log.clone(),
         });
         let halves = [left.id, right.id];
-        let split = Command::Split {
+        let split = Command::Recut {
             table: parent.table,
-            tablet: parent.id,
-            epoch: parent.epoch,
-            at: Key::from(at),
-            left,
-            right,
+            old: vec![(parent.id, parent.epoch)],
+            cuts: vec![Key::from(at)],
+            new: vec![left, right],
         };
         self.plane(parent.owner.node.0).propose(split).await.unwrap();
         halves

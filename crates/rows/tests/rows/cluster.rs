@@ -11,7 +11,7 @@ use lg_rows::{
     Config, InUse, Job, Limit, Manifest, Page, Read, Rows, ScanOptions, ScanPart, Storage, Version,
 };
 use lg_shard::{Disk, MemoryDisk};
-use lg_types::cluster::{Command, Half, LogRef, NodeState};
+use lg_types::cluster::{Command, Heir, LogRef, NodeState};
 use lg_types::{Host, Key, KeyRange, NodeId, Result, Span, TableId, TabletId, Timestamp};
 use lg_value::{Column, Layout, Row, Type, Value};
 use parking_lot::Mutex;
@@ -92,18 +92,16 @@ impl Cluster {
     /// Splits the last tablet before row `id`, in the map too.
     pub fn split_last(&self, id: i64) {
         let (at, mut tablets) = (key(id), self.tablets.lock());
-        let (KeyRange { start, end }, mut whole) = tablets.pop().unwrap();
-        let (left, right) = whole.split(&at);
-        tablets.push((KeyRange { start, end: Some(at.clone()) }, left));
-        tablets.push((KeyRange { start: at.clone(), end }, right));
+        let (range, mut whole) = tablets.pop().unwrap();
+        tablets.extend(parts(&mut whole, &range, &at));
 
         let info = self.control.map().tablet_at(TABLE, &at).unwrap().clone();
         let (table, tablet, epoch) = (TABLE, info.id, info.epoch);
         let log = LogRef { epoch, members: Vec::new() };
-        let half = |side| Half { id: TabletId(2 * id as u64 + side), log: log.clone() };
-        let (left, right) = (half(0), half(1));
+        let half = |side| Heir { id: TabletId(2 * id as u64 + side), log: log.clone() };
+        let (old, new) = (vec![(tablet, epoch)], vec![half(0), half(1)]);
         self.control.command(Command::Open { table, tablet, log });
-        self.control.command(Command::Split { table, tablet, epoch, at, left, right });
+        self.control.command(Command::Recut { table, old, cuts: vec![at], new });
     }
 
     pub fn now(&self) -> Timestamp {
@@ -244,4 +242,9 @@ impl Cluster {
         assert!(scanned.iter().eq(table.values()));
         Ok(())
     }
+}
+
+/// The halves before and from `at`.
+pub fn parts(whole: &mut Rows, range: &KeyRange, at: &Key) -> Vec<(KeyRange, Rows)> {
+    range.cut(std::slice::from_ref(at)).into_iter().map(|range| (range.clone(), whole.part(range))).collect()
 }

@@ -8,7 +8,7 @@ use lg_rows::{ColumnBounds, Config, Edit, Limit, Read, Rows, ScanPart};
 use lg_types::{Key, KeyRange, Span, SqlState, Timestamp};
 use lg_value::{Column, Row, Type, Value};
 
-use crate::cluster::{Cluster, SECOND, Table, key};
+use crate::cluster::{Cluster, SECOND, Table, key, parts};
 
 const KEYS: i64 = 600;
 
@@ -20,22 +20,26 @@ struct Run {
     snapshots: Vec<Timestamp>,
     edits: Vec<(Key, Edit)>,
     plans: Vec<(KeyRange, Timestamp, Vec<ScanPart>)>,
+    merges: usize,
 }
 
 #[tokio::test(start_paused = true)]
 async fn rows_agree_with_a_model_under_random_operations() {
     let seeds = std::env::var("SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+    let mut merges = 0;
     for seed in 0..seeds {
         println!("seed {seed}");
         let cluster = Cluster::start(seed, Config::tiny()).await;
         let (history, snapshots, edits, plans) = Default::default();
-        let mut run = Run { cluster, rng: Rng::with_seed(seed), history, snapshots, edits, plans };
+        let mut run = Run { cluster, rng: Rng::with_seed(seed), history, snapshots, edits, plans, merges };
         for _ in 0..1500 {
             run.step().await;
         }
         run.cluster.check(&run.table_at(Timestamp::MAX)).await.unwrap();
         run.cluster.disks.keys().for_each(|&node| run.cluster.network.crash(node));
+        merges = run.merges;
     }
+    assert!(merges > 0);
 }
 
 impl Run {
@@ -62,6 +66,9 @@ impl Run {
             198 => self.take_over(&somewhere).await,
             199 => self.add_column(),
             _ => {}
+        }
+        if self.cluster.tablets.lock().len() > 2 {
+            self.merge();
         }
     }
 
@@ -214,14 +221,27 @@ impl Run {
         let mut tablets = self.cluster.tablets.lock();
         let position = tablets.iter().position(|(range, _)| range.contains(key)).unwrap();
         let Some(at) = tablets[position].1.split_key().filter(|_| tablets.len() < 4) else { return };
-        let (left, right) = tablets[position].1.split(&at);
-        let KeyRange { start, end } = tablets[position].0.clone();
-        assert!(start < at && tablets[position].0.contains(&at));
+        let (range, whole) = &mut tablets[position];
+        assert!(range.start < at && range.contains(&at));
+        let halves = parts(whole, range, &at);
         if self.rng.u8(..4) > 0 {
-            let halves =
-                [(KeyRange { start, end: Some(at.clone()) }, left), (KeyRange { start: at, end }, right)];
             tablets.splice(position..=position, halves);
         }
+    }
+
+    /// Merges the first neighbours that are ready to, unless that would lose a snapshot.
+    fn merge(&mut self) {
+        let mut tablets = self.cluster.tablets.lock();
+        let oldest = self.snapshots.first().copied().unwrap_or(Timestamp::MAX);
+        let is_ready = |(_, rows): &mut (_, Rows)| rows.prepare_to_join() && rows.oldest_snapshot() <= oldest;
+        let ready: Vec<bool> = tablets.iter_mut().map(is_ready).collect();
+        let Some(first) = ready.windows(2).position(|pair| pair == [true; 2]) else { return };
+        let old = first..first + ready[first..].iter().take_while(|&&ready| ready).count();
+        let range = KeyRange { end: tablets[old.end - 1].0.end.clone(), ..tablets[first].0.clone() };
+        let parts = tablets[old.clone()].iter_mut().map(|(range, rows)| rows.part(range.clone()));
+        let whole = Rows::join(parts.collect());
+        tablets.splice(old, [(range, whole)]);
+        self.merges += 1;
     }
 
     async fn take_over(&mut self, key: &Key) {

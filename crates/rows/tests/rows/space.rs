@@ -2,9 +2,9 @@
 
 use lg_rows::{Config, Rows};
 use lg_types::cluster::Command;
-use lg_types::{Key, KeyRange, SqlState};
+use lg_types::{KeyRange, SqlState};
 
-use crate::cluster::{Cluster, SECOND, TABLE, Table, key};
+use crate::cluster::{Cluster, SECOND, TABLE, Table, key, parts};
 
 async fn start() -> Cluster {
     Cluster::start(1, Config { segment_bytes: 1 << 20, ..Config::tiny() }).await
@@ -19,10 +19,8 @@ async fn disk_use_settles_at_one_and_a_half_times_the_live_rows() {
     let (cluster, mut table) = (start().await, Table::new());
     cluster.load(0..40_000, &mut table).await;
     let at = cluster.with(&key(0), |rows| rows.split_key().unwrap()).next();
-    let (left, right) = cluster.with(&key(0), |rows| rows.split(&at));
-    let ranges =
-        [KeyRange { start: Key::default(), end: Some(at.clone()) }, KeyRange { start: at, end: None }];
-    *cluster.tablets.lock() = ranges.into_iter().zip([left, right]).collect();
+    let halves = cluster.with(&key(0), |rows| parts(rows, &KeyRange::default(), &at));
+    *cluster.tablets.lock() = halves;
     for round in 0..10 {
         cluster.load((round..40_000).step_by(7), &mut table).await;
         cluster.settle(1).await;

@@ -204,8 +204,16 @@ impl Serve for Release {
         live.sort_unstable_by_key(|(token, _)| *token);
         live.dedup_by_key(|(token, _)| *token);
         live.iter().for_each(|(token, _)| tablet.end_lease(*token));
+        if let Some(Outcome::Leases(earlier)) = tablet.ledger.outcome(self.once.id) {
+            live.extend(earlier);
+        }
         tablet.log(Entry::Outcome(self.once.id, Outcome::Leases(live.clone())));
         Ok((live, After::Saved))
+    }
+
+    fn goes_beyond(&self, outcome: &Outcome, tablet: &Tablet) -> bool {
+        let is_live = |named: &LeaseRef| tablet.ledger.leases.contains_key(&named.token);
+        matches!(outcome, Outcome::Leases(_)) && self.leases.iter().any(is_live)
     }
 
     fn once(&self) -> Option<Once> {

@@ -1,6 +1,7 @@
 //! A node's tablets: follows the map, routes requests to them, and reports on them.
 
 mod lifecycle;
+mod recut;
 mod resolve;
 mod slot;
 mod upkeep;
@@ -14,7 +15,7 @@ use imbl::ordmap::DiffItem;
 use lg_log::Logs;
 use lg_mux::Net;
 use lg_rows::{InUse, Storage};
-use lg_types::cluster::{ClusterMap, Control, TabletInfo};
+use lg_types::cluster::{ClusterMap, Control, TabletInfo, Wish};
 use lg_types::{HashMap, Host, TabletId};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
@@ -73,6 +74,14 @@ impl Node {
         }
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
         serve!(Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire);
+        let node = Arc::downgrade(self);
+        self.control.on_wish(Box::new(move |wish| {
+            let ids = match &wish {
+                Wish::Cut(id, _) => std::slice::from_ref(id),
+                Wish::Join(ids) | Wish::Keep(ids) => ids,
+            };
+            ids.iter().filter_map(|&id| node.upgrade()?.slot(id)).for_each(|slot| slot.hear(wish.clone()));
+        }));
         let node = Arc::downgrade(self);
         self.net.serve::<InUse>(move |store, question, responder| {
             let slot = node.upgrade().and_then(|node| node.slot(question.tablet));
@@ -138,9 +147,9 @@ impl Node {
                     known = map;
                 }
                 Some(ended) = tasks.join_next() => match ended {
-                    Ok(halves) => {
-                        for half in halves {
-                            tasks.spawn(lifecycle::serve(self.clone(), half));
+                    Ok(heirs) => {
+                        for heir in heirs {
+                            tasks.spawn(lifecycle::serve(self.clone(), heir));
                         }
                     }
                     Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -162,7 +171,7 @@ impl Node {
     fn report(&self) {
         let map = self.control.map();
         let reports: BTreeMap<_, _> =
-            self.all_slots().iter().map(|slot| (slot.info.id, slot.report(&map))).collect();
+            self.all_slots().iter().map(|slot| (slot.info.id, slot.report(self, &map))).collect();
         let total: f32 = reports.values().map(|report| report.requests_per_second).sum();
         self.requests_per_second.store(total as u32, Relaxed);
         self.control.report(reports);

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use lg_log::{Health, Progress};
 use lg_rows::Fetch;
-use lg_types::cluster::{ClusterMap, TabletInfo, TabletReport};
+use lg_types::cluster::{ClusterMap, TabletInfo, TabletReport, Wish};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use super::Node;
 use crate::job::{Job, JobId};
 use crate::tablet::Tablet;
 
@@ -18,6 +19,9 @@ const MAX_HELD: usize = 65_536;
 
 /// The log calls itself stuck after half a second, and control wants to hear of a second.
 const STALL: Duration = Duration::from_millis(500);
+
+/// Control repeats a wish for as long as it means it.
+const WISH_TERM: Duration = Duration::from_secs(2);
 
 pub struct Slot {
     /// As of the start of its epoch.
@@ -38,6 +42,8 @@ struct State {
     timer: Option<Instant>,
     /// Why it cannot open or save, and since when.
     trouble: Option<(String, Instant)>,
+    /// What control last asked of it, and when.
+    wish: Option<(Wish, Instant)>,
 }
 
 impl Slot {
@@ -90,6 +96,21 @@ impl Slot {
         self.chores.notify_waiters();
     }
 
+    pub fn hear(&self, wish: Wish) {
+        self.state.lock().wish = Some((wish, Instant::now()));
+        self.chores.notify_waiters();
+    }
+
+    pub fn wish(&self) -> Option<Wish> {
+        let state = self.state.lock();
+        state.wish.as_ref().filter(|(_, heard)| heard.elapsed() < WISH_TERM).map(|(wish, _)| wish.clone())
+    }
+
+    pub fn is_serving(&self) -> bool {
+        let state = self.state.lock();
+        state.held.is_none() && state.tablet.is_some()
+    }
+
     /// Builds the tablet under the lock, so that its log's first report finds it here.
     pub fn install(self: &Arc<Self>, build: impl FnOnce(Box<dyn Fn(&Progress) + Send + Sync>) -> Tablet) {
         let slot = Arc::downgrade(self);
@@ -128,7 +149,7 @@ impl Slot {
         self.state.lock().set_trouble(Some(&why));
     }
 
-    pub fn report(&self, map: &ClusterMap) -> TabletReport {
+    pub(super) fn report(&self, node: &Node, map: &ClusterMap) -> TabletReport {
         let state = self.state.lock();
         let stalled = state.trouble.as_ref().is_some_and(|(_, since)| since.elapsed() >= STALL);
         let trouble = state.trouble.as_ref().map(|(why, _)| why.clone());
@@ -140,6 +161,8 @@ impl Slot {
         TabletReport {
             requests_per_second: tablet.load.per_second,
             bytes: tablet.rows.bytes(),
+            fullness: node.fullness(map, &self.info, tablet),
+            last_key: tablet.rows.last_key(),
             trouble: trouble.or_else(worn).or_else(|| tablet.rows.trouble(map)),
             stalled,
             stores: tablet.rows.stores(),

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use lg_log::{Health, Lsn};
 use lg_rows::Job;
-use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::cluster::{ClusterMap, NodeState, TabletInfo, Wish};
 use lg_types::{Key, NodeId, Result};
 use tokio::time::sleep;
 
-use super::Node;
 use super::slot::Slot;
+use super::{Node, recut};
 use crate::record::Entry;
 use crate::tablet::{SLICE, Tablet};
 
@@ -24,33 +24,43 @@ const IDLE_FLUSH: Duration = Duration::from_secs(10);
 /// A move or split copies the log while requests wait, so a longer one is flushed first.
 const SHORT_LOG: u64 = 256 << 10;
 
-/// A split copies leases in one step, so it waits until there are fewer.
-const MAX_SPLIT_LEASES: usize = 200_000;
-
-/// Tablets never merge, so a wandering hot range may cut a table into only this many for each node.
+/// Bounds how many tablets load may cut a table into, for each node, and one tablet into at once.
 const MAX_LOAD_SPLITS: usize = 512;
+const MAX_PIECES: usize = 8;
+
+/// How often a merge looks for a moment when no transaction holds a lease, and for how many looks.
+const LULL_POLL: Duration = Duration::from_millis(2);
+const LULL_POLLS: usize = 100;
 
 /// A log that is worn from its start is not reopened more often than this.
 const WORN_GRACE: Duration = Duration::from_secs(2);
 
 pub enum Change {
     Move(NodeId),
-    Split(Key),
+    Split(Vec<Key>),
+    /// With the tablets that follow it. It comes first.
+    Merge(Vec<Arc<Slot>>),
 }
 
-/// Flushes whenever the log has grown, until the tablet should move or split.
+/// Flushes whenever the log has grown, until the tablet should move, split or merge.
 pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
     loop {
-        let due = |tablet: &mut Tablet| {
+        let due = |tablet: &mut Tablet, wish: Option<Wish>| {
             tablet.flush_after = node.flush_after();
             let idle = tablet.unwritten_for() > IDLE_FLUSH && tablet.rows.unflushed_bytes() > 0;
-            let change = wanted_change(node, slot, tablet);
-            let enough =
-                if change.is_some() { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };
+            let change = wanted_change(node, slot, tablet, wish.as_ref());
+            let is_ending = change.is_some() || matches!(wish, Some(Wish::Join(_)));
+            let enough = if is_ending { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };
             let flush = (idle || tablet.log_growth() >= enough) && !has_large_fresh_prepare(tablet);
+            (flush, change)
+        };
+        let look = || {
+            let wish = slot.wish();
+            let (flush, change) = slot.with(|tablet| due(tablet, wish.clone()))?;
+            let change = change.or_else(|| wanted_merge(node, slot, wish?));
             (flush || change.is_some()).then_some((flush, change))
         };
-        let (flush_due, change) = slot.until(|| slot.with(due).flatten()).await;
+        let (flush_due, change) = slot.until(look).await;
         let mut failed = false;
         if flush_due && let Err(error) = flush(node, slot).await {
             tracing::warn!("tablet {} could not flush: {error}", slot.info.id);
@@ -58,7 +68,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         }
         // A tablet that has stopped cannot start again without control, so it first checks that control is up.
         if let Some(change) = change {
-            if node.control.refresh().await.is_ok() {
+            if node.control.refresh().await.is_ok() && is_possible(node, &change).await {
                 return change;
             }
             failed = true;
@@ -67,6 +77,29 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+/// Once this returns true for a merge, its tablets must stop before anything else runs.
+async fn is_possible(node: &Node, change: &Change) -> bool {
+    let Change::Merge(all) = change else { return true };
+    for _ in 0..LULL_POLLS {
+        if recut::can_merge(node, all) {
+            return true;
+        }
+        sleep(LULL_POLL).await;
+    }
+    false
+}
+
+fn wanted_merge(node: &Node, slot: &Slot, wish: Wish) -> Option<Change> {
+    let Wish::Join(ids) = wish else { return None };
+    let [first, _, ..] = ids[..] else { return None };
+    if first != slot.info.id {
+        return None;
+    }
+    let all: Vec<_> = ids.into_iter().map(|id| node.slot(id)).collect::<Option<_>>()?;
+    let is_short = |slot: &Arc<Slot>| slot.with(|tablet| tablet.log_growth() < 2 * SHORT_LOG) == Some(true);
+    (recut::can_merge(node, &all) && all.iter().all(is_short)).then_some(Change::Merge(all))
 }
 
 /// A checkpoint would copy all its rows, and it is about to be decided.
@@ -95,7 +128,7 @@ async fn flush(node: &Node, slot: &Arc<Slot>) -> Result<()> {
         tablet.saving.log().trim(before);
         tablet.flushed_bytes = bytes;
         tablet.parked.wake_on_change();
-        // Its halves, or its segments to compact, may be due now.
+        // A split, or its segments to compact, may be due now.
         tablet.urgent = true;
     };
     slot.on(trim).await;
@@ -129,7 +162,7 @@ fn stores_for(map: &ClusterMap, slot: &Slot) -> Vec<NodeId> {
     info.unwrap_or(&slot.info).group.clone()
 }
 
-fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet) -> Option<Change> {
+fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>) -> Option<Change> {
     let (map, info) = (node.control.map(), node.current(&slot.info)?);
     if let Some(to) = info.move_to {
         return Some(Change::Move(to));
@@ -140,20 +173,42 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet) -> Option<Change> {
         Health::Worn(_) if tablet.uptime.now() > WORN_GRACE => return Some(Change::Move(node.host.node)),
         _ => return None,
     }
-    if tablet.locks.claim_count() > MAX_SPLIT_LEASES || tablet.ledger.retired {
+    if tablet.locks.claim_count() > recut::MAX_LEASES || tablet.ledger.retired {
         return None;
     }
-    let tablets = map.tables[&info.table].len();
-    let (bytes, rate) = (tablet.rows.bytes(), tablet.load.per_second);
-    let nodes = || map.nodes.values().filter(|node| node.state == NodeState::Up).count().max(1);
-    let least = node.config.split_bytes / 8;
-    let large =
-        bytes > least && bytes > node.config.split_bytes.saturating_mul(tablets as u64) / nodes() as u64;
+    let rate = tablet.load.sustained();
     // Pieces of half or less let control even out the nodes.
-    let busy = rate > node.config.split_rate
+    let busy = !matches!(wish, Some(Wish::Keep(_)))
+        && rate > node.config.split_rate
         && 2.0 * rate > node.requests_per_second.load(Relaxed) as f32
-        && tablets < MAX_LOAD_SPLITS * nodes();
-    let by_load = tablet.load.cut.clone().filter(|_| busy);
-    let at = by_load.or_else(|| large.then(|| tablet.rows.split_key()).flatten())?;
-    (at != info.range.start && info.range.contains(&at)).then_some(Change::Split(at))
+        && map.tables[&info.table].len() < MAX_LOAD_SPLITS * nodes_up(&map);
+    let pieces = ((rate / node.config.split_rate / 2.0) as usize).min(MAX_PIECES);
+    let large = tablet.rows.bytes() > node.split_bytes(&map, &info);
+    let mut cuts = match wish {
+        Some(Wish::Cut(_, cuts)) => cuts.clone(),
+        _ if busy && let Some(cuts) = tablet.load.cuts(pieces) => cuts,
+        _ if large => vec![tablet.rows.split_key()?],
+        _ => return None,
+    };
+    cuts.retain(|at| *at != info.range.start && info.range.contains(at));
+    cuts.dedup();
+    (!cuts.is_empty()).then_some(Change::Split(cuts))
+}
+
+fn nodes_up(map: &ClusterMap) -> usize {
+    map.nodes.values().filter(|node| node.state == NodeState::Up).count().max(1)
+}
+
+impl Node {
+    fn split_bytes(&self, map: &ClusterMap, info: &TabletInfo) -> u64 {
+        let tablets = map.tables.get(&info.table).map_or(0, |tablets| tablets.len() as u64);
+        (self.config.split_bytes.saturating_mul(tablets) / nodes_up(map) as u64)
+            .max(self.config.split_bytes / 8)
+    }
+
+    /// See [`lg_types::cluster::TabletReport::fullness`].
+    pub(super) fn fullness(&self, map: &ClusterMap, info: &TabletInfo, tablet: &Tablet) -> Option<f32> {
+        let size = tablet.rows.bytes() as f32 / self.split_bytes(map, info) as f32;
+        tablet.may_merge().then(|| size.max(tablet.load.per_second / (2.0 * self.config.split_rate)))
+    }
 }

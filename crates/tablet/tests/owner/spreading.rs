@@ -7,6 +7,7 @@ use futures::future::join_all;
 use lg_tablet::Config;
 use lg_tablet::protocol::Wait;
 use lg_txn::{Locking, Reading, Table, Terms};
+use lg_types::cluster::Wish;
 use lg_types::{KeyRange, Mode, NodeId, Result, Span, SqlState};
 use lg_value::Change;
 use tokio::time::{Instant, sleep};
@@ -128,4 +129,127 @@ async fn a_range_is_not_granted_once_part_of_it_has_run_out() {
     });
     assert!(acquired.as_ref().is_err_and(|error| error.message.contains("ran out")), "{acquired:?}");
     session.acquire(SYSTEM, vec![between(0, 1000)], &Terms { wait: Duration::ZERO, ..terms }).await.unwrap();
+}
+
+/// Cuts the tablet that has the first of `ids` before each of them.
+async fn cut(c: &Cluster, ids: &[i64]) {
+    let tablet = c.tablet(TABLE, ids[0]);
+    c.control.wish(tablet.owner.node, Wish::Cut(tablet.id, ids.iter().copied().map(key).collect()));
+    sleep(SECOND / 10).await;
+}
+
+/// Gathers all tablets on one node and asks it to merge them, as the leader would for this long.
+async fn merge_all(c: &Cluster, time: Duration) {
+    let until = Instant::now() + time;
+    while c.tablets().len() > 1 && Instant::now() < until {
+        let (tablets, owner) = (c.tablets(), c.tablet(TABLE, 0).owner.node);
+        let away = tablets.iter().filter(|tablet| tablet.owner.node != owner);
+        away.for_each(|tablet| c.control.request_move(tablet.id, owner));
+        c.control.wish(owner, Wish::Join(tablets.iter().map(|tablet| tablet.id).collect()));
+        sleep(SECOND / 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_brings_back_no_row_from_before_the_split() {
+    let c = Cluster::with(Config { flush_bytes: 8 << 10, ..Config::default() }).await;
+    c.load(0..1000, 0).await;
+    let mut added = hammer(&c, SECOND / 10, |rng| rng.i64(0..1000)).await;
+    cut(&c, &[300, 600]).await;
+    assert_eq!(c.tablets().len(), 3);
+    c.control.request_move(c.tablet(TABLE, 300).id, NodeId(5));
+    added += hammer(&c, SECOND / 2, |rng| rng.i64(300..600)).await;
+    merge_all(&c, 30 * SECOND).await;
+    assert_eq!((c.tablets().len(), total(&c).await.unwrap()), (1, added));
+    c.kill(c.tablet(TABLE, 0).owner.node);
+    assert_eq!(total(&c).await.unwrap(), added);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_waits_for_transactions_and_ranges_and_keeps_other_leases() {
+    let c = Cluster::with(Config::default()).await;
+    c.load(0..100, 0).await;
+    cut(&c, &[50]).await;
+    let (mut holder, mut other) = (c.gateway.session("test"), c.gateway.session("test"));
+    let terms =
+        Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: Duration::ZERO, attach: true, name: None };
+    holder.acquire(SYSTEM, vec![at(10), at(90)], &terms).await.unwrap();
+
+    other.lock(SYSTEM, vec![at(20)], Locking::without_rows(Mode::Exclusive)).await.unwrap();
+    merge_all(&c, 2 * SECOND).await;
+    // Until the wish has lapsed.
+    sleep(3 * SECOND).await;
+    other.rollback().await;
+    assert_eq!(c.tablets().len(), 2);
+    other.acquire(SYSTEM, vec![between(40, 60)], &terms).await.unwrap();
+    merge_all(&c, 2 * SECOND).await;
+    assert_eq!((c.tablets().len(), other.release_all().await.unwrap()), (2, 1));
+    merge_all(&c, 2 * SECOND).await;
+    assert_eq!(c.tablets().len(), 1);
+
+    let taken = other.acquire(SYSTEM, vec![at(90)], &terms).await.unwrap_err();
+    assert_eq!((taken.state, holder.renew_all().await.unwrap()), (SqlState::LOCK_NOT_AVAILABLE, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_that_was_sent_to_two_tablets_ends_both_leases_after_they_merge() {
+    let c = Cluster::with(Config::default()).await;
+    c.load(0..100, 0).await;
+    cut(&c, &[50]).await;
+    let (mut holder, owner) = (c.gateway.session("test"), NodeId(1 + c.gateway.host.node.0 % 8));
+    c.tablets().iter().for_each(|tablet| c.control.request_move(tablet.id, owner));
+    let terms =
+        Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: Duration::ZERO, attach: true, name: None };
+    holder.acquire(SYSTEM, vec![at(10), at(90)], &terms).await.unwrap();
+    sleep(SECOND).await;
+    c.network.block(c.gateway.host.node, owner);
+    let (released, ()) = tokio::join!(holder.release_all(), async {
+        merge_all(&c, 2 * SECOND).await;
+        c.network.heal();
+    });
+    assert_eq!((c.tablets().len(), released.unwrap()), (1, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfers_keep_their_total_through_merges_and_failovers() {
+    let c = Cluster::with(Config { flush_bytes: 16 << 10, ..Config::default() }).await;
+    c.load(0..200, 0).await;
+    let (done, moved, merges) = (Cell::new(false), Cell::new(0), Cell::new(0));
+    let client = async |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        while !done.get() {
+            match transfer(&c, rng.i64(0..100), rng.i64(100..200)).await {
+                Ok(()) => moved.set(moved.get() + 1),
+                Err(error) => assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "{error}"),
+            }
+            match total(&c).await {
+                Ok(total) => assert_eq!(total, 0),
+                Err(error) => assert_eq!(error.state, SqlState::SNAPSHOT_TOO_OLD, "{error}"),
+            }
+            sleep(Duration::from_millis(rng.u64(0..100))).await;
+        }
+    };
+    let changes = async {
+        let mut rng = fastrand::Rng::with_seed(0);
+        for round in 0..30 {
+            cut(&c, &[rng.i64(1..100), rng.i64(100..200)]).await;
+            let failure = async {
+                sleep(Duration::from_millis(rng.u64(0..20))).await;
+                let victim = c.tablet(TABLE, 0).owner.node;
+                if round % 2 == 1 {
+                    c.kill(victim);
+                    sleep(SECOND / 2).await;
+                    c.boot(victim).await;
+                }
+            };
+            let before = c.tablets().len();
+            tokio::join!(merge_all(&c, 30 * SECOND), failure);
+            merges.set(merges.get() + usize::from(c.tablets().len() < before));
+        }
+        done.set(true);
+    };
+    tokio::join!(join_all((0..4).map(client)), changes);
+    assert!(merges.get() == 30 && moved.get() > 500, "{merges:?} {moved:?}");
+    let received = join_all((100..200).map(|id| c.get(TABLE, id))).await;
+    assert_eq!(received.into_iter().flatten().sum::<i64>(), moved.get());
 }

@@ -1,0 +1,100 @@
+//! The main job's keys, against owners that do at once whatever they are asked.
+
+use std::sync::Arc;
+
+use lg_types::cluster::{Command, Heir, LogRef, NodeInfo};
+use lg_types::{BootId, Epoch};
+
+use super::*;
+use crate::leader::balance::Action;
+use crate::planner::Planner;
+
+const TABLE: TableId = TableId(7);
+const NODES: u16 = 16;
+const HOT_KEYS: u64 = 100_000;
+const ROUND: Duration = Duration::from_millis(200);
+
+fn number(key: &Key) -> u64 {
+    key.last_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
+}
+
+/// Behind a prefix that is longer than any number.
+fn key(number: u64) -> Key {
+    [&b"one tenant's long name"[..], &number.to_be_bytes()].concat()[..].into()
+}
+
+fn log(epoch: Epoch) -> LogRef {
+    LogRef { epoch, members: Vec::new() }
+}
+
+fn recut(planner: &mut Planner, rng: &mut fastrand::Rng, old: &[TabletId], cuts: Vec<Key>) {
+    let old = old.iter().map(|&id| (id, planner.tablet(id).unwrap().epoch)).collect();
+    let new = (0..=cuts.len()).map(|_| Heir { id: TabletId(rng.u64(..)), log: log(Epoch(1)) }).collect();
+    planner.command(Command::Recut { table: TABLE, old, cuts, new });
+}
+
+fn report(tablet: &TabletInfo, highest: u64) -> TabletReport {
+    let start = number(&tablet.range.start).min(highest);
+    let end = tablet.range.end.as_ref().map_or(highest, number).min(highest);
+    let hot = end.saturating_sub(start.max(highest - HOT_KEYS)) as f32;
+    TabletReport {
+        requests_per_second: 0.8 * hot,
+        fullness: Some((hot / 2000.0).max((end - start) as f32 / 1e6)),
+        last_key: (start < end).then(|| key(end - 1)),
+        ..TabletReport::default()
+    }
+}
+
+#[test]
+fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() {
+    let (mut planner, mut rng) = (Planner::new(ClusterMap::default(), 0), fastrand::Rng::with_seed(1));
+    for id in 1..=NODES {
+        let (machine, [peer_addr, sql_addr, http_addr]) = (id.to_string(), Default::default());
+        let (id, boot, state) = (NodeId(id), BootId(1), NodeState::Up);
+        planner.join(NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, drain: false });
+    }
+    planner.command(Command::CreateTable { table: TABLE });
+    let (mut shaper, start) = (Shaper::default(), Instant::now());
+    for round in 0..1000 {
+        for tablet in planner.map().clone().tablets() {
+            planner.command(Command::Open { table: TABLE, tablet: tablet.id, log: log(tablet.epoch) });
+        }
+        if round == 0 {
+            // The one split that its owner makes for load.
+            let whole = planner.map().tablets().next().unwrap().id;
+            recut(&mut planner, &mut rng, &[whole], vec![key(150_000)]);
+        }
+        let (map, highest) = (planner.map().clone(), 200_000 + 2000 * u64::from(round));
+        let mut accounts = Accounts::new();
+        for tablet in map.tablets() {
+            Arc::make_mut(accounts.entry(tablet.owner.node).or_default())
+                .insert(tablet.id, report(tablet, highest));
+        }
+        if round > 200 {
+            let load = |reports: &Arc<BTreeMap<_, TabletReport>>| -> f32 {
+                reports.values().map(|report| report.requests_per_second).sum()
+            };
+            let (busiest, tablets) = (accounts.values().map(load).fold(0.0, f32::max), map.tablets().count());
+            assert!(busiest < 1.4 * 80_000.0 / f32::from(NODES), "{busiest} in round {round}");
+            assert!(tablets < 160, "{tablets} in round {round}");
+        }
+
+        let mut moves = Vec::new();
+        shaper.plan(&map, &accounts, start + ROUND * round, &mut moves);
+        for Move { tablet, epoch, action } in moves {
+            let Action::HandOver(to, _) = action else { panic!("{action:?}") };
+            assert_eq!(report(planner.tablet(tablet).unwrap(), highest).requests_per_second, 0.0);
+            planner.command(Command::Reassign { table: TABLE, tablet, epoch, to: Some(to) });
+        }
+        for (_, wish) in shaper.wishes.drain(..) {
+            match wish {
+                Wish::Cut(tablet, mut cuts) => {
+                    cuts.retain(|cut| *cut != planner.tablet(tablet).unwrap().range.start);
+                    recut(&mut planner, &mut rng, &[tablet], cuts);
+                }
+                Wish::Join(tablets) => recut(&mut planner, &mut rng, &tablets, Vec::new()),
+                Wish::Keep(_) => {}
+            }
+        }
+    }
+}

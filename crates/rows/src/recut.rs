@@ -1,0 +1,119 @@
+//! Cutting a tablet's rows apart and joining neighbours' together, with all their history and no I/O.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+use lg_types::{KeyRange, Timestamp};
+
+use crate::manifest::Run;
+use crate::rows::{Generation, State};
+use crate::{Manifest, Rows};
+
+impl Rows {
+    /// The rows of `range`, which share this tablet's memtables and segments, old versions too. Their log
+    /// must start from the current manifest, and running jobs' edits do not apply to them.
+    /// `self` stays usable in case the split fails.
+    pub fn part(&mut self, range: KeyRange) -> Rows {
+        if self.memtables.back().is_some_and(|active| active.writes > 0) {
+            self.start_memtable();
+        }
+        let share = |whole: &Generation| {
+            let keys = whole.memtable.keys.read();
+            let [own, all] = [&range, &self.range].map(|range| keys.range(range).count() as u64);
+            let scale = |amount: u64| (amount * own).div_ceil(all);
+            (own > 0).then(|| Generation {
+                writes: scale(whole.writes),
+                bytes: scale(whole.bytes),
+                ..whole.clone()
+            })
+        };
+        let clip = |state: &State| State { manifest: state.manifest.clip(&range), ..*state };
+        let mut part = Rows {
+            storage: self.storage.clone(),
+            layout: self.layout.clone(),
+            memtables: self.memtables.iter().filter_map(share).collect(),
+            states: self.states.iter().map(clip).collect(),
+            saved_revision: self.current().manifest.revision,
+            flushing: Weak::new(),
+            maintaining: Weak::new(),
+            redundancy: self.redundancy.clone(),
+            sheds: false,
+            range,
+            ..*self
+        };
+        part.memtables.push_back(part.new_generation(self.active().number));
+        part
+    }
+
+    /// Whether it may be joined to a neighbour. A segment that is shared since a split may not, as its
+    /// other keys have since changed. If there is one, compaction is told to rewrite it.
+    pub fn prepare_to_join(&mut self) -> bool {
+        let is_own = |state: &State| state.manifest.is_within(&self.range);
+        self.sheds = !is_own(self.current());
+        self.states.iter().all(is_own)
+    }
+
+    /// The oldest snapshot that it can answer.
+    pub fn oldest_snapshot(&self) -> Timestamp {
+        self.newest_forgotten()
+    }
+
+    /// Joins [`Rows::part`]s that follow one another, if there are several, each prepared to.
+    pub fn join(mut parts: Vec<Rows>) -> Rows {
+        if parts.len() == 1 {
+            return parts.remove(0);
+        }
+        // The whole changes state whenever a part did, so that every snapshot finds one that it can read.
+        let ends = parts.iter().flat_map(|part| &part.states).map(|state| state.replaced_at);
+        let ends: BTreeSet<Timestamp> = ends.collect();
+        let until = |part: &Rows, end| part.states.iter().position(|state| state.replaced_at >= end);
+        let timeline: Vec<Vec<&State>> = (ends.iter())
+            .map(|&end| parts.iter().filter_map(|part| Some(&part.states[until(part, end)?])).collect())
+            .collect();
+
+        let (first, last) = (&parts[0], &parts[parts.len() - 1]);
+        let range = KeyRange { start: first.range.start.clone(), end: last.range.end.clone() };
+        let mut whole = Rows::open(first.storage.clone(), first.table, range, Manifest::default());
+        let state = |(number, (states, &replaced_at)): (u64, (&Vec<&State>, _))| State {
+            manifest: side_by_side(states, number + 1),
+            unflushed: number,
+            replaced_at,
+        };
+        whole.states = (0..).zip(timeline.iter().zip(&ends)).map(state).collect();
+        let is_readable = |states: &Vec<&State>| {
+            states.iter().zip(&parts).all(|(state, part)| state.unflushed >= part.kept_from)
+        };
+        whole.kept_from = timeline.partition_point(|states| !is_readable(states)) as u64;
+        whole.saved_revision = whole.current().manifest.revision;
+
+        // A memtable takes the number of the last state in which it is unflushed.
+        let mut memtables = Vec::new();
+        for (nth, part) in parts.iter().enumerate() {
+            for generation in part.memtables.iter().filter(|generation| generation.writes > 0) {
+                let last = timeline.iter().rposition(|states| states[nth].unflushed <= generation.number);
+                memtables.extend(last.map(|number| Generation {
+                    number: number as u64,
+                    memtable: generation.memtable.only(&part.range, &part.storage.host),
+                    ..*generation
+                }));
+            }
+            whole.redundancy.absorb(&part.redundancy);
+            whole.inherited_at = whole.inherited_at.max(part.inherited_at);
+        }
+        memtables.sort_by_key(|generation| generation.number);
+        memtables.push(whole.new_generation(timeline.len() as u64));
+        (whole.memtables, whole.layout) = (memtables.into(), first.layout.clone());
+        whole
+    }
+}
+
+/// Neighbours share no key, so each one's nth run can continue the last one's.
+fn side_by_side(states: &[&State], revision: u64) -> Manifest {
+    let mut runs = Vec::<Run>::new();
+    for own in states.iter().map(|state| &state.manifest.runs) {
+        runs.resize_with(runs.len().max(own.len()), Run::default);
+        runs.iter_mut().zip(own.iter()).for_each(|(run, own)| run.0.extend_from_slice(&own.0));
+    }
+    let newest = states.iter().map(|state| state.manifest.newest).max().unwrap_or_default();
+    Manifest { revision, newest, runs: Arc::new(runs) }
+}
