@@ -5,20 +5,21 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use lg_mux::{Call, Lane};
 use lg_types::{Error, NodeId, Result, SqlState, error};
-use lg_wire::Reader;
+use lg_wire::Socket;
 use parking_lot::Mutex;
 use ring::rand::SystemRandom;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Sleep, timeout};
 
 use crate::server::Node;
 use crate::session::{Session, micros_since_1970};
@@ -62,8 +63,20 @@ impl Doing {
     }
 }
 
-pub fn shown(text: &str) -> &str {
+pub fn shortened(text: &str) -> &str {
     &text[..text.floor_char_boundary(SHOWN_BYTES)]
+}
+
+/// What others may see of a statement. One that sets a password is cut short before it.
+pub fn shown(text: &str) -> &str {
+    let text = shortened(text);
+    let defines = text.get(..2).is_some_and(|start| {
+        !["se", "up", "in", "de", "be", "co"].iter().any(|verb| start.eq_ignore_ascii_case(verb))
+    });
+    let secret = defines
+        .then(|| text.as_bytes().windows(8).position(|word| word.eq_ignore_ascii_case(b"password")))
+        .flatten();
+    &text[..secret.unwrap_or(text.len())]
 }
 
 impl Activity {
@@ -77,7 +90,7 @@ impl Activity {
 
     /// A cancel that came between statements was meant for the last one.
     pub fn start(&self, statement: Arc<str>) {
-        self.cancelled.store(false, SeqCst);
+        self.cancelled.store(false, Relaxed);
         let mut doing = self.doing();
         (doing.statement, doing.statement_started, doing.active) =
             (statement, Some(micros_since_1970()), true);
@@ -113,11 +126,9 @@ impl Activity {
     }
 
     /// Only a `running` statement can be cancelled.
-    pub fn interrupted(&self, running: bool) -> impl Future<Output = Error> {
-        poll_fn(move |context| {
-            self.waker.register(context.waker());
-            self.interruption(running).map_or(Poll::Pending, Poll::Ready)
-        })
+    pub fn poll_interrupted(&self, context: &mut Context, running: bool) -> Poll<Error> {
+        self.waker.register(context.waker());
+        self.interruption(running).map_or(Poll::Pending, Poll::Ready)
     }
 }
 
@@ -132,46 +143,59 @@ pub fn is_fatal(error: &Error) -> bool {
 
 /// All that can end a running statement: a cancel, its timeout, and the client's going away.
 pub struct Watch<'a> {
-    pub reader: &'a mut Reader,
+    pub socket: &'a mut Socket,
     pub activity: &'a Activity,
-    pub deadline: Option<Instant>,
+    pub deadline: &'a mut Deadline,
 }
 
 fn timed_out() -> Error {
     error!(QUERY_CANCELED, "canceling statement due to statement timeout")
 }
 
-/// A cancel or a timeout.
-pub async fn cancelled(activity: &Activity, deadline: Option<Instant>) -> Error {
-    let Some(deadline) = deadline else { return activity.interrupted(true).await };
-    tokio::select! {
-        biased;
-        cause = activity.interrupted(true) => cause,
-        () = Box::pin(sleep_until(deadline)) => timed_out(),
+/// When the running statement times out, if it does.
+#[derive(Default)]
+pub struct Deadline(Option<Pin<Box<Sleep>>>);
+
+impl Deadline {
+    pub fn after(limit: Option<Duration>) -> Deadline {
+        Deadline(limit.map(|limit| Box::pin(tokio::time::sleep(limit))))
     }
 }
 
 impl Watch<'_> {
-    pub async fn tripped(&mut self) -> Error {
-        tokio::select! {
-            biased;
-            cause = cancelled(self.activity, self.deadline) => cause,
-            cause = self.reader.closed() => cause,
+    /// A cancel or a timeout.
+    pub fn poll_cancelled(&mut self, context: &mut Context) -> Poll<Error> {
+        match (self.activity.poll_interrupted(context, true), &mut self.deadline.0) {
+            (Poll::Pending, Some(timer)) => timer.as_mut().poll(context).map(|()| timed_out()),
+            (interrupted, _) => interrupted,
         }
+    }
+
+    fn poll_tripped(&mut self, context: &mut Context) -> Poll<Error> {
+        match self.poll_cancelled(context) {
+            Poll::Pending => self.socket.poll_closed(context),
+            cancelled => cancelled,
+        }
+    }
+
+    pub fn tripped(&mut self) -> impl Future<Output = Error> {
+        poll_fn(|context| self.poll_tripped(context))
     }
 
     /// Drops `work` if the statement must end first.
     pub async fn over<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        tokio::select! {
-            biased;
-            result = work => result,
-            cause = self.tripped() => Err(cause),
-        }
+        let mut work = std::pin::pin!(work);
+        poll_fn(|context| match work.as_mut().poll(context) {
+            Poll::Pending => self.poll_tripped(context).map(Err),
+            done => done,
+        })
+        .await
     }
 
     /// For a loop whose work is always ready.
     pub fn check(&self) -> Result<()> {
-        let late = || self.deadline.filter(|deadline| *deadline <= Instant::now()).map(|_| timed_out());
+        let is_late = |timer: &&Pin<Box<Sleep>>| timer.deadline() <= tokio::time::Instant::now();
+        let late = || self.deadline.0.as_ref().filter(is_late).map(|_| timed_out());
         self.activity.interruption(true).or_else(late).map_or(Ok(()), Err)
     }
 }

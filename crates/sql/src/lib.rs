@@ -4,6 +4,9 @@
 //! cached plan), `session` (transaction blocks and retries) and `run` (rows, leases and writes). Transactions
 //! and leases themselves belong to `lg_txn`, and joins and aggregates to `lg_query`.
 
+// Proving a connection's future `Send` walks every statement's future, and then the syntax tree.
+#![recursion_limit = "256"]
+
 mod activity;
 mod call;
 mod connection;

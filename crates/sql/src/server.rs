@@ -193,15 +193,15 @@ async fn log_in(
         Greeting::Cancel { pid, secret, mut socket } => {
             // The sender is told nothing, but waits for the socket to close before its next statement.
             let _ = Signal { pid, terminate: false, from: Sender::Client { secret } }.send(node).await;
-            return socket.close().await.ok().and(None);
+            return socket.close(&mut Default::default()).await.ok().and(None);
         }
     };
     match admit(node, lane, &mut login, address).await {
-        Ok(session) => Some(Box::new(Connection::new(login.reader, login.writer, session))),
+        Ok(session) => Some(Box::new(Connection::new(login.socket, login.writer, session))),
         Err(error) => {
             tracing::debug!(%address, error = ?error.message, "a login failed");
             login.writer.report(Severity::Fatal, &error);
-            login.writer.close().await.ok().and(None)
+            login.socket.close(&mut login.writer).await.ok().and(None)
         }
     }
 }

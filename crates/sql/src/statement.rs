@@ -7,9 +7,11 @@ use lg_catalog::Catalog;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Type, Value};
+use lg_wire::Bind;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use crate::activity::shown;
 use crate::heavy::LIGHT_TEXT_BYTES;
 use crate::plan::{Columns, Plan, Planned, Planner};
 use crate::run::Arguments;
@@ -25,10 +27,18 @@ const MAX_CACHED_BYTES: usize = 32 << 10;
 
 pub struct Statement {
     pub text: Arc<str>,
+    /// What other sessions may see of it.
+    pub shown: Arc<str>,
     pub params: Vec<Type>,
     /// `None` if it sends no rows, or if that depends on a cursor or another statement.
     pub columns: Option<Arc<Columns>>,
     pub kind: Kind,
+}
+
+impl Statement {
+    fn new(text: &str, params: Vec<Type>, columns: Option<Arc<Columns>>, kind: Kind) -> Arc<Statement> {
+        Arc::new(Statement { text: text.into(), shown: shown(text).into(), params, columns, kind })
+    }
 }
 
 pub enum Kind {
@@ -159,6 +169,29 @@ impl Session {
         Ok(Bound { statement, arguments: Arguments::default(), simple: Some(text) })
     }
 
+    /// Reads the parameters that a client gives `statement`.
+    pub fn bind(&mut self, statement: Arc<Statement>, bind: &Bind) -> Result<Bound<'static>> {
+        match &statement.kind {
+            Kind::Utility(command) => self.check_not_failed(command)?,
+            Kind::Planned(_) => self.transaction.check_not_failed()?,
+        }
+        if bind.parameter_count != statement.params.len() {
+            let (given, name, needed) = (bind.parameter_count, bind.statement, statement.params.len());
+            return Err(error!(
+                PROTOCOL_VIOLATION,
+                "bind message supplies {given} parameters, but prepared statement \"{name}\" requires {needed}"
+            ));
+        }
+        let mut arguments = Arguments::new(Vec::with_capacity(bind.parameter_count), self.context());
+        for (position, (bytes, ty)) in bind.parameters().zip(&statement.params).enumerate() {
+            let read = |bytes| {
+                Value::read(bytes, bind.parameter_formats.is_binary(position), ty, &arguments.context)
+            };
+            arguments.params.push(bytes.map_or(Ok(Value::Null), read)?);
+        }
+        Ok(Bound { statement, arguments, simple: None })
+    }
+
     /// So that a script with a mistake in it runs none of its statements.
     pub async fn check_syntax(&self, text: &str) -> Result<()> {
         let known_shape =
@@ -271,12 +304,7 @@ impl Session {
                     _ => None,
                 };
                 let (params, columns) = (Typer { params: declared.into() }.finish(), columns.map(Arc::new));
-                return Ok(Arc::new(Statement {
-                    text: text.into(),
-                    params,
-                    columns,
-                    kind: Kind::Utility(utility),
-                }));
+                return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };
         let mut planner = self.planner(catalog, declared);
@@ -303,7 +331,7 @@ impl Session {
             columns: own.unwrap_or_default(),
             needs_fresh_catalog,
         };
-        Ok(Arc::new(Statement { text: text.into(), params, columns, kind: Kind::Planned(planning) }))
+        Ok(Statement::new(text, params, columns, Kind::Planned(planning)))
     }
 }
 

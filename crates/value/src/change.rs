@@ -2,16 +2,14 @@
 //!
 //! Everything that can fail, `RETURNING` included, is computed before anything is saved.
 
-use std::sync::Arc;
-
 use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Arithmetic, Context, Env, Expr, Kind, Layout, Row, RowWriter, Type, Value};
+use crate::{Arithmetic, Context, Env, Expr, Kind, Layout, Row, RowWriter, SharedPlan, Type, Value};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
-    pub plan: Arc<ChangePlan>,
+    pub plan: SharedPlan,
     pub params: Vec<Value>,
     pub context: Context,
     /// The row to insert. Its sender computes it, as it needs the key.
@@ -113,83 +111,103 @@ impl Change {
 
     /// A statement without parameters or constraints.
     pub fn new(action: Action, returning: Vec<Expr>) -> Change {
-        let plan = Arc::new(ChangePlan { table: String::new(), action, constraints: Vec::new(), returning });
+        let plan = ChangePlan { table: String::new(), action, constraints: Vec::new(), returning }.into();
         Change { plan, params: Vec::new(), context: Context::default(), proposed: None }
     }
 
     /// What the statement does, given the key's latest row.
     pub fn run(&self, layout: &Layout, current: Option<&Row>) -> Result<Outcome> {
-        let over = |row| Over { change: self, layout, row };
-        let nothing = Ok(Outcome { write: Write::Nothing, returned: Vec::new() });
-        let (update, old) = match (&self.plan.action, current) {
-            (Action::Insert(conflict), _) => {
-                let proposed =
-                    self.proposed.as_ref().ok_or_else(|| Error::internal("an insert has no row"))?;
-                over(proposed).check()?;
+        let Change { plan, params, context, proposed } = self;
+        let over = |row| Encoded { layout, row, excluded: proposed.as_ref(), params, context };
+        match (&plan.action, proposed, current) {
+            (Action::Insert(_), None, _) => Err(Error::internal("an insert has no row")),
+            (Action::Insert(conflict), Some(proposed), _) => {
+                plan.check(&over(proposed))?;
                 match (conflict, current) {
-                    (_, None) => return over(proposed).outcome(Write::Put(proposed.clone())),
+                    (_, None) => plan.outcome(&over(proposed), Write::Put(proposed.clone())),
                     (Conflict::Fail { constraint, columns }, _) => {
-                        return Err(over(proposed).duplicate(constraint, columns)?);
+                        Err(over(proposed).duplicate(constraint, columns)?)
                     }
-                    (Conflict::Nothing, _) => return nothing,
-                    (Conflict::Update(update), Some(old)) => (update, over(old)),
+                    (_, Some(old)) => plan.run_on(&over(old)),
                 }
             }
-            (Action::Update(update), Some(old)) => (update, over(old)),
-            (Action::Delete { filter }, Some(old)) if over(old).passes(filter)? => {
-                return over(old).outcome(Write::Delete);
-            }
-            _ => return nothing,
-        };
-        if !old.passes(&update.filter)? {
-            return nothing;
+            (_, _, Some(old)) => plan.run_on(&over(old)),
+            (_, _, None) => Ok(Outcome::NOTHING),
         }
-        let row = old.updated(&update.set)?;
-        row.check_size()?;
-        let new = Over { row: &row, ..old };
-        new.check()?;
-        new.outcome(Write::Put(row.clone()))
     }
 }
 
-/// A change's view of one row, which decodes only the columns that are asked for.
-struct Over<'a> {
-    change: &'a Change,
-    layout: &'a Layout,
-    row: &'a Row,
+impl Outcome {
+    const NOTHING: Outcome = Outcome { write: Write::Nothing, returned: Vec::new() };
 }
 
-impl Env for Over<'_> {
+impl ChangePlan {
+    /// What the statement does to a row that exists.
+    pub fn run_on(&self, old: &Encoded) -> Result<Outcome> {
+        match &self.action {
+            Action::Update(update) | Action::Insert(Conflict::Update(update))
+                if old.passes(&update.filter)? =>
+            {
+                let row = old.updated(&update.set)?;
+                row.check_size()?;
+                let new = Encoded { row: &row, ..*old };
+                self.check(&new)?;
+                let returned = new.values(&self.returning)?;
+                Ok(Outcome { write: Write::Put(row), returned })
+            }
+            Action::Delete { filter } if old.passes(filter)? => self.outcome(old, Write::Delete),
+            _ => Ok(Outcome::NOTHING),
+        }
+    }
+
+    fn check(&self, row: &Encoded) -> Result<()> {
+        self.constraints.iter().try_for_each(|constraint| constraint.check(&self.table, row))
+    }
+
+    fn outcome(&self, row: &Encoded, write: Write) -> Result<Outcome> {
+        Ok(Outcome { write, returned: row.values(&self.returning)? })
+    }
+}
+
+/// The [`Env`] of a stored row, which decodes only the columns that are asked for.
+#[derive(Clone, Copy)]
+pub struct Encoded<'a> {
+    pub layout: &'a Layout,
+    pub row: &'a Row,
+    /// The row that an insert proposed. Its columns follow those of `row`.
+    pub excluded: Option<&'a Row>,
+    pub params: &'a [Value],
+    pub context: &'a Context,
+}
+
+impl Env for Encoded<'_> {
     fn column(&self, position: usize) -> Result<Value> {
-        match (position.checked_sub(self.layout.columns.len()), &self.change.proposed) {
-            (Some(excluded), Some(proposed)) => self.layout.get(proposed, excluded),
+        match (position.checked_sub(self.layout.columns.len()), self.excluded) {
+            (Some(position), Some(excluded)) => self.layout.get(excluded, position),
             _ => self.layout.get(self.row, position),
         }
     }
 
     fn params(&self) -> &[Value] {
-        &self.change.params
+        self.params
     }
 
     fn context(&self) -> &Context {
-        &self.change.context
+        self.context
     }
 }
 
-impl Over<'_> {
-    fn passes(&self, filter: &Option<Expr>) -> Result<bool> {
+impl Encoded<'_> {
+    pub fn passes(&self, filter: &Option<Expr>) -> Result<bool> {
         filter.as_ref().map_or(Ok(true), |filter| filter.is_true(self))
     }
 
-    fn check(&self) -> Result<()> {
-        let plan = &self.change.plan;
-        plan.constraints.iter().try_for_each(|constraint| constraint.check(&plan.table, self))
-    }
-
-    fn outcome(&self, write: Write) -> Result<Outcome> {
-        let returned =
-            self.change.plan.returning.iter().map(|expr| expr.eval(self)).collect::<Result<_>>()?;
-        Ok(Outcome { write, returned })
+    pub fn values(&self, exprs: &[Expr]) -> Result<Vec<Value>> {
+        let mut values = Vec::with_capacity(exprs.len());
+        for expr in exprs {
+            values.push(expr.eval(self)?);
+        }
+        Ok(values)
     }
 
     fn updated(&self, set: &[(usize, Expr)]) -> Result<Row> {
@@ -206,7 +224,7 @@ impl Over<'_> {
     }
 
     fn duplicate(&self, constraint: &str, columns: &str) -> Result<Error> {
-        let show = |&key: &usize| Ok(self.column(key)?.to_text(&self.layout.columns[key].ty, self.context()));
+        let show = |&key: &usize| Ok(self.column(key)?.to_text(&self.layout.columns[key].ty, self.context));
         let values = self.layout.key.iter().map(show).collect::<Result<Vec<_>>>()?.join(", ");
         Ok(duplicate_key(constraint, columns, &values))
     }

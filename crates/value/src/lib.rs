@@ -13,6 +13,7 @@ pub mod key;
 mod layout;
 mod numeric;
 mod row;
+mod shared_plan;
 mod text;
 mod time;
 mod types;
@@ -22,11 +23,14 @@ mod value;
 pub use arithmetic::Arithmetic;
 pub use bigdecimal::BigDecimal;
 pub use cast::Coercion;
-pub use change::{Action, Change, ChangePlan, Conflict, Constraint, Outcome, Update, Write, duplicate_key};
+pub use change::{
+    Action, Change, ChangePlan, Conflict, Constraint, Encoded, Outcome, Update, Write, duplicate_key,
+};
 pub use expr::{Comparison, Env, Expr, Inputs, Kind};
 pub use function::{Function, quote_identifier, quote_literal};
 pub use layout::{Column, Layout};
 pub use row::{Field, Row, RowWriter};
+pub use shared_plan::SharedPlan;
 pub use text::utf8;
 pub use time::{Context, Zone};
 pub use types::Type;

@@ -62,18 +62,18 @@ impl Row {
     pub fn decode(&self) -> Result<Vec<Value>> {
         let mut values = Vec::with_capacity(16);
         for field in self.fields()? {
-            values.push(match field? {
-                field if field.tag & 0xf0 == INT => Value::Int(short(field.payload)),
-                field if let Some(text) = field.as_str() => text.into(),
-                field => field.value()?.into(),
-            });
+            values.push(field?.to_value()?);
         }
         Ok(values)
     }
 
     /// One stored value, or `None` past the last.
     pub fn get(&self, column: usize) -> Result<Option<Value>> {
-        self.fields()?.nth(column).map(|field| Ok(field?.value()?.into())).transpose()
+        let mut fields = Fields::of(&self.0)?;
+        for _ in 0..column {
+            fields.split();
+        }
+        fields.next().map(|field| field?.to_value()).transpose()
     }
 
     /// The stored values, still encoded.
@@ -110,6 +110,14 @@ impl<'a> Iterator for Fields<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
+        (!self.0.is_empty()).then(|| self.split().ok_or_else(damaged))
+    }
+}
+
+impl<'a> Fields<'a> {
+    /// Takes the next field. At the end, and at damage, it takes nothing.
+    #[inline]
+    fn split(&mut self) -> Option<Field<'a>> {
         let (&tag, rest) = self.0.split_first()?;
         let length = match tag {
             TEXT.. => Some(usize::from(tag - TEXT)),
@@ -119,11 +127,9 @@ impl<'a> Iterator for Fields<'a> {
             UUID | INTERVAL => Some(16),
             _ => rest.first_chunk().map(|length| 4 + u32::from_le_bytes(*length) as usize),
         };
-        let Some((payload, rest)) = length.and_then(|length| rest.split_at_checked(length)) else {
-            return Some(Err(damaged()));
-        };
+        let (payload, rest) = rest.split_at_checked(length?)?;
         self.0 = rest;
-        Some(Ok(Field { tag, payload }))
+        Some(Field { tag, payload })
     }
 }
 
@@ -153,6 +159,15 @@ impl<'a> Field<'a> {
     #[inline]
     pub fn value(self) -> Result<ValueRef<'a>> {
         self.read(0).ok_or_else(damaged)
+    }
+
+    #[inline]
+    fn to_value(self) -> Result<Value> {
+        match self.as_str() {
+            Some(text) => Ok(text.into()),
+            None if self.tag & 0xf0 == INT => Ok(Value::Int(short(self.payload))),
+            None => self.value().map(Value::from),
+        }
     }
 
     #[inline]

@@ -1,7 +1,5 @@
 //! One-row statements, as the owner runs them.
 
-use std::sync::Arc;
-
 use lg_types::SqlState;
 use lg_value::typing::Typer;
 use lg_value::*;
@@ -61,7 +59,9 @@ fn a_delete_tests_its_filter_and_returns_the_old_row() {
 fn overflow_a_constraint_or_returning_fails_before_there_is_a_write() {
     let fails = |amount, adjust: &dyn Fn(&mut ChangePlan)| {
         let mut change = Change::add(1, amount);
-        adjust(Arc::make_mut(&mut change.plan));
+        let mut plan = ChangePlan::clone(&change.plan);
+        adjust(&mut plan);
+        change.plan = plan.into();
         change.run(&layout(), Some(&row(&[1, 1]))).unwrap_err().state
     };
     let check = Constraint::Check { name: "small".into(), condition: operator("<", column(1), column(2)) };

@@ -11,7 +11,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use crate::message::Fields;
-use crate::{MAX_MESSAGE_BYTES, Reader, Writer, broken, scram, violation};
+use crate::socket::Stream;
+use crate::{MAX_MESSAGE_BYTES, Socket, Writer, broken, scram, violation};
 
 const VERSION_3_0: u32 = 3 << 16;
 const CANCEL_REQUEST: u32 = 80877102;
@@ -61,14 +62,14 @@ pub enum Greeting {
     Cancel {
         pid: u32,
         secret: u32,
-        socket: Writer,
+        socket: Socket,
     },
     Login(Login),
 }
 
 /// A client that has said who it claims to be.
 pub struct Login {
-    pub reader: Reader,
+    pub socket: Socket,
     pub writer: Writer,
     pub encrypted: bool,
     /// `user`, `database`, `options` and settings, or what is wrong with the client's first packet.
@@ -87,27 +88,26 @@ pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
         packet = read_packet(&mut socket).await;
     }
     let encrypted = asks(&packet, TLS_REQUEST);
-    let (mut reader, mut writer) = if encrypted {
+    let mut socket = Socket::new(if encrypted {
         socket.write_u8(b'S').await.map_err(broken)?;
         let mut socket = tls.acceptor.accept(socket).await.map_err(broken)?;
         packet = read_packet(&mut socket).await;
-        let (reading, writing) = tokio::io::split(socket);
-        (Reader::new(reading), Writer::new(writing))
+        Stream::Tls(Box::new(socket))
     } else {
-        let (reading, writing) = socket.into_split();
-        (Reader::new(reading), Writer::new(writing))
-    };
+        Stream::Plain(socket)
+    });
     if let Some(key) =
         packet.as_ref().ok().and_then(|packet| packet.strip_prefix(&CANCEL_REQUEST.to_be_bytes()))
     {
         let mut fields = Fields(key);
-        return Ok(Greeting::Cancel { pid: fields.u32()?, secret: fields.u32()?, socket: writer });
+        return Ok(Greeting::Cancel { pid: fields.u32()?, secret: fields.u32()?, socket });
     }
-    reader.max_bytes = MAX_LOGIN_BYTES;
+    socket.reader.max_bytes = MAX_LOGIN_BYTES;
+    let mut writer = Writer::default();
     let parameters = packet.and_then(|packet| parameters(&packet, &mut writer));
     let mut scram = tls.scram.clone();
     scram.set_channel_binding_supported(encrypted);
-    Ok(Greeting::Login(Login { reader, writer, encrypted, parameters, scram }))
+    Ok(Greeting::Login(Login { socket, writer, encrypted, parameters, scram }))
 }
 
 /// Reads no further than the packet, so plain text sent before TLS starts cannot pass as encrypted.
@@ -166,14 +166,14 @@ impl Login {
             .map_err(|_| error!(INVALID_PASSWORD, "password authentication failed for user \"{role}\""))?;
         self.writer.authentication(12, signature.as_bytes());
         self.writer.authentication(0, b"");
-        self.reader.max_bytes = MAX_MESSAGE_BYTES;
+        self.socket.reader.max_bytes = MAX_MESSAGE_BYTES;
         Ok(())
     }
 
     async fn exchange(&mut self, step: u32, data: &str) -> Result<bytes::Bytes> {
         self.writer.authentication(step, data.as_bytes());
-        self.writer.flush().await?;
-        let frame = self.reader.next().await?;
+        self.socket.send(&mut self.writer).await?;
+        let frame = self.socket.next().await?;
         if frame.tag == b'p' { Ok(frame.body) } else { Err(violation("expected a SASL response")) }
     }
 }

@@ -163,7 +163,7 @@ impl<'a> Fields<'a> {
         }
     }
 
-    fn bind(&mut self) -> Result<Bind<'a>> {
+    pub fn bind(&mut self) -> Result<Bind<'a>> {
         let (portal, statement, parameter_formats) = (self.text()?, self.text()?, self.formats()?);
         let parameter_count = usize::from(self.u16()?);
         parameter_formats.check_count(parameter_count)?;

@@ -1,46 +1,55 @@
 //! Cuts what a client sends into frames.
 
 use bytes::{Buf, Bytes, BytesMut};
-use lg_types::{Error, Result, error};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use lg_types::{Result, error};
 
-use crate::{broken, violation};
+use crate::message::Fields;
+use crate::{Bind, violation};
 
 /// The longest statement, set of parameters or piece of COPY data.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// What an idle connection keeps. The messages of a point statement fit.
-const IDLE_BYTES: usize = 1 << 10;
-
-/// How far a client's pipeline is read ahead of the running statement.
-const READ_AHEAD_BYTES: usize = 64 << 10;
+const DESCRIBE_UNNAMED_PORTAL: &[u8] = b"D\0\0\0\x06P\0";
+const EXECUTE_ALL_AND_SYNC: &[u8] = b"E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
 
 pub struct Frame {
     pub tag: u8,
     pub body: Bytes,
 }
 
+/// The messages with which drivers run a prepared statement: Bind, perhaps Describe, Execute and Sync.
+pub struct Execution<'a> {
+    /// To the unnamed portal.
+    pub bind: Bind<'a>,
+    pub describe: bool,
+    /// For [`Reader::skip`].
+    pub length: usize,
+}
+
+/// Its memory follows the bytes that have arrived, never the length that a message claims. An empty one has none.
 pub struct Reader {
-    socket: Box<dyn AsyncRead + Send + Sync + Unpin>,
     buffer: BytesMut,
-    /// The buffer has grown, and should be given back once it is empty.
-    grown: bool,
     pub(crate) max_bytes: usize,
 }
 
+impl Default for Reader {
+    fn default() -> Reader {
+        Reader { buffer: BytesMut::new(), max_bytes: MAX_MESSAGE_BYTES }
+    }
+}
+
 impl Reader {
-    pub fn new(socket: impl AsyncRead + Send + Sync + Unpin + 'static) -> Reader {
-        Reader {
-            socket: Box::new(socket),
-            buffer: BytesMut::new(),
-            grown: false,
-            max_bytes: MAX_MESSAGE_BYTES,
-        }
+    pub fn feed(&mut self, bytes: &[u8]) {
+        if self.buffer.is_empty() { self.buffer = bytes.into() } else { self.buffer.extend_from_slice(bytes) }
     }
 
-    /// The next frame, if all of it has arrived.
-    pub fn buffered(&mut self) -> Result<Option<Frame>> {
-        let Some(&[tag, ref length @ ..]) = self.buffer.first_chunk::<5>() else { return Ok(None) };
+    pub fn unread_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// The next frame's length, with its header, if all of it has arrived.
+    pub(crate) fn next_length(&self) -> Result<Option<usize>> {
+        let Some(&[_, ref length @ ..]) = self.buffer.first_chunk::<5>() else { return Ok(None) };
         let length = (u32::from_be_bytes(*length) as usize).checked_sub(4);
         let length = length.ok_or_else(|| violation("invalid message length"))?;
         if length > self.max_bytes {
@@ -49,46 +58,32 @@ impl Reader {
                 "a message of {length} bytes is over the limit of {}", self.max_bytes
             ));
         }
-        if self.buffer.len() < 5 + length {
-            return Ok(None);
-        }
+        Ok(Some(5 + length).filter(|&whole| whole <= self.buffer.len()))
+    }
+
+    /// The next frame, if all of it has arrived.
+    pub fn frame(&mut self) -> Result<Option<Frame>> {
+        let Some(length) = self.next_length()? else { return Ok(None) };
+        let tag = self.buffer[0];
         self.buffer.advance(5);
-        Ok(Some(Frame { tag, body: self.buffer.split_to(length).freeze() }))
+        let body = self.buffer.split_to(length - 5).freeze();
+        self.skip(0);
+        Ok(Some(Frame { tag, body }))
     }
 
-    /// Dropping this future loses nothing.
-    pub async fn next(&mut self) -> Result<Frame> {
-        loop {
-            match self.buffered()? {
-                Some(frame) => return Ok(frame),
-                None => self.fill().await?,
-            }
-        }
+    /// Looks at the next frames, if they have all arrived and are well formed.
+    pub fn execution(&self) -> Option<Execution<'_>> {
+        let (frame, rest) = self.buffer.split_at(self.next_length().ok()??);
+        let described = rest.strip_prefix(DESCRIBE_UNNAMED_PORTAL);
+        let rest =
+            described.unwrap_or(rest).strip_prefix(EXECUTE_ALL_AND_SYNC).filter(|_| frame[0] == b'B')?;
+        let mut fields = Fields(&frame[5..]);
+        let bind = fields.bind().ok().filter(|bind| bind.portal.is_empty() && fields.0.is_empty())?;
+        Some(Execution { bind, describe: described.is_some(), length: self.buffer.len() - rest.len() })
     }
 
-    /// Returns when the client has gone, keeping what it sent for [`Reader::next`].
-    pub async fn closed(&mut self) -> Error {
-        while self.buffer.len() < READ_AHEAD_BYTES {
-            if let Err(error) = self.fill().await {
-                return error;
-            }
-        }
-        std::future::pending().await
-    }
-
-    /// Memory follows the bytes that have arrived, never the length that a message claims.
-    async fn fill(&mut self) -> Result<()> {
-        if self.grown && self.buffer.is_empty() {
-            (self.buffer, self.grown) = (BytesMut::new(), false);
-        }
-        if self.buffer.capacity() - self.buffer.len() < IDLE_BYTES / 4 {
-            self.grown |= self.buffer.len() > IDLE_BYTES / 2;
-            self.buffer.reserve(if self.grown { READ_AHEAD_BYTES } else { IDLE_BYTES - self.buffer.len() });
-        }
-        match self.socket.read_buf(&mut self.buffer).await.map_err(broken)? {
-            0 => Err(broken("it was closed")),
-            _ => Ok(()),
-        }
+    pub fn skip(&mut self, length: usize) {
+        if length == self.buffer.len() { self.buffer = BytesMut::new() } else { self.buffer.advance(length) }
     }
 
     /// Whether a Sync has arrived as the very next message.
@@ -100,31 +95,47 @@ impl Reader {
 #[cfg(test)]
 mod tests {
     use lg_types::SqlState;
-    use tokio::io::AsyncWriteExt;
+    use postgres_protocol::IsNull;
+    use postgres_protocol::message::frontend;
 
     use super::*;
 
-    #[tokio::test]
-    async fn frames_survive_any_cutting_and_a_watch_for_the_end() {
-        let (mut client, server) = tokio::io::duplex(7);
-        let bodies = [vec![], vec![1; 3], vec![2; 5000], vec![3; 900]];
-        let mut bytes = Vec::new();
-        bodies.iter().for_each(|body| crate::framed(&mut bytes, b'd', |out| out.extend(body)));
-        tokio::spawn(async move { client.write_all(&bytes).await });
-        let mut reader = Reader::new(server);
-        assert_eq!(reader.closed().await.state, SqlState::CONNECTION_FAILURE);
-        for body in bodies {
-            assert_eq!(reader.next().await.unwrap().body, body);
-        }
-        assert!(reader.next().await.is_err());
+    fn fed(bytes: &[u8]) -> Reader {
+        let mut reader = Reader::default();
+        reader.feed(bytes);
+        reader
     }
 
-    #[tokio::test]
-    async fn impossible_lengths_are_refused_from_the_header() {
+    #[test]
+    fn impossible_lengths_are_refused_from_the_header() {
         for (header, state) in
             [(b"Q\x7f\0\0\0", SqlState::LIMIT_EXCEEDED), (b"Q\0\0\0\x03", SqlState::PROTOCOL_VIOLATION)]
         {
-            assert_eq!(Reader::new(&header[..]).next().await.err().unwrap().state, state);
+            assert_eq!(fed(header).frame().err().unwrap().state, state);
         }
+    }
+
+    #[test]
+    fn only_a_whole_run_of_the_unnamed_portal_is_an_execution() {
+        let request = |portal, describe, max_rows| {
+            let mut bytes = BytesMut::new();
+            let null = |(), _: &mut _| Ok(IsNull::Yes);
+            assert!(frontend::bind(portal, "s", [], [()], null, [], &mut bytes).is_ok());
+            if describe {
+                frontend::describe(b'P', portal, &mut bytes).unwrap();
+            }
+            frontend::execute(portal, max_rows, &mut bytes).unwrap();
+            frontend::sync(&mut bytes);
+            bytes
+        };
+        for describe in [false, true] {
+            let whole = request("", describe, 0);
+            let reader = fed(&whole.repeat(2));
+            let found = reader.execution().unwrap();
+            assert_eq!((found.bind.statement, found.describe, found.length), ("s", describe, whole.len()));
+            assert!((0..whole.len()).all(|cut| fed(&whole[..cut]).execution().is_none()));
+        }
+        assert!(fed(&request("named", false, 0)).execution().is_none());
+        assert!(fed(&request("", false, 5)).execution().is_none());
     }
 }

@@ -1,21 +1,18 @@
-//! Builds replies in one buffer, which goes out at [`Writer::flush`].
+//! Builds replies in one buffer, which goes out at [`Socket::send`](crate::Socket::send).
 
 use bytes::BufMut;
-use lg_types::{Error, Result};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
-
-use crate::broken;
+use lg_types::Error;
 
 /// Past this much, a result should be sent before more of it is made.
 const FULL_BYTES: usize = 32 << 10;
 
-/// What an idle connection keeps.
-const IDLE_BYTES: usize = 2 << 10;
+/// The reply to a point statement fits.
+const FIRST_BYTES: usize = 1 << 10;
 
+#[derive(Default)]
 pub struct Writer {
-    socket: Box<dyn AsyncWrite + Send + Sync + Unpin>,
     buffer: Vec<u8>,
-    /// How much of the buffer has gone, so that an interrupted flush never tears a message.
+    /// How much of the buffer has gone, so that an interrupted send never tears a message.
     sent: usize,
 }
 
@@ -83,12 +80,11 @@ fn put_text(out: &mut Vec<u8>, text: &str) {
 }
 
 impl Writer {
-    pub fn new(socket: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Writer {
-        Writer { socket: Box::new(socket), buffer: Vec::new(), sent: 0 }
-    }
-
     /// For appending whole messages.
     pub fn buffer(&mut self) -> &mut Vec<u8> {
+        if self.buffer.capacity() == 0 {
+            self.buffer = Vec::with_capacity(FIRST_BYTES);
+        }
         &mut self.buffer
     }
 
@@ -96,39 +92,30 @@ impl Writer {
         self.buffer.len() >= FULL_BYTES
     }
 
-    /// Waits while the client is not reading. Dropping this future loses nothing.
-    pub async fn flush(&mut self) -> Result<()> {
-        while self.sent < self.buffer.len() {
-            match self.socket.write(&self.buffer[self.sent..]).await.map_err(broken)? {
-                0 => return Err(broken("it was closed")),
-                count => self.sent += count,
-            }
-        }
-        self.buffer.clear();
-        self.buffer.shrink_to(IDLE_BYTES);
-        self.sent = 0;
-        self.socket.flush().await.map_err(broken)
+    pub(crate) fn unsent(&self) -> &[u8] {
+        &self.buffer[self.sent..]
     }
 
-    /// Sends what is left and ends the stream, which over TLS takes a message of its own.
-    pub async fn close(&mut self) -> Result<()> {
-        self.flush().await?;
-        self.socket.shutdown().await.map_err(broken)
+    pub(crate) fn advance(&mut self, count: usize) {
+        self.sent += count;
+        if self.unsent().is_empty() {
+            *self = Writer::default();
+        }
     }
 
     fn empty(&mut self, tag: u8) {
-        framed(&mut self.buffer, tag, |_| {});
+        framed(self.buffer(), tag, |_| {});
     }
 
     pub(crate) fn authentication(&mut self, step: u32, data: &[u8]) {
-        framed(&mut self.buffer, b'R', |out| {
+        framed(self.buffer(), b'R', |out| {
             out.put_u32(step);
             out.put_slice(data);
         });
     }
 
     pub(crate) fn negotiate_version(&mut self, version: u32, unknown_options: &[String]) {
-        framed(&mut self.buffer, b'v', |out| {
+        framed(self.buffer(), b'v', |out| {
             out.put_u32(version);
             out.put_u32(unknown_options.len() as u32);
             unknown_options.iter().for_each(|option| put_text(out, option));
@@ -136,21 +123,21 @@ impl Writer {
     }
 
     pub fn backend_key(&mut self, pid: u32, secret: u32) {
-        framed(&mut self.buffer, b'K', |out| {
+        framed(self.buffer(), b'K', |out| {
             out.put_u32(pid);
             out.put_u32(secret);
         });
     }
 
     pub fn parameter_status(&mut self, name: &str, value: &str) {
-        framed(&mut self.buffer, b'S', |out| {
+        framed(self.buffer(), b'S', |out| {
             put_text(out, name);
             put_text(out, value);
         });
     }
 
     pub fn ready(&mut self, status: Status) {
-        framed(&mut self.buffer, b'Z', |out| out.push(status as u8));
+        framed(self.buffer(), b'Z', |out| out.push(status as u8));
     }
 
     pub fn report(&mut self, severity: Severity, error: &Error) {
@@ -161,7 +148,7 @@ impl Writer {
             Severity::Fatal => (b'E', "FATAL"),
         };
         let fields = [(b'S', word), (b'V', word), (b'C', error.state.as_str()), (b'M', &error.message)];
-        framed(&mut self.buffer, tag, |out| {
+        framed(self.buffer(), tag, |out| {
             for (code, text) in fields.into_iter().chain(error.detail.as_deref().map(|detail| (b'D', detail)))
             {
                 out.push(code);
@@ -173,7 +160,7 @@ impl Writer {
 
     /// A command's tag, such as `UPDATE`, and how many rows it touched.
     pub fn command_complete(&mut self, command: &str, rows: Option<u64>) {
-        framed(&mut self.buffer, b'C', |out| {
+        framed(self.buffer(), b'C', |out| {
             out.put_slice(command.as_bytes());
             if let Some(rows) = rows {
                 out.push(b' ');
@@ -184,7 +171,7 @@ impl Writer {
     }
 
     pub fn row_description<'a>(&mut self, fields: impl ExactSizeIterator<Item = Field<'a>>) {
-        framed(&mut self.buffer, b'T', |out| {
+        framed(self.buffer(), b'T', |out| {
             out.put_u16(fields.len() as u16);
             for field in fields {
                 put_text(out, field.name);
@@ -199,7 +186,7 @@ impl Writer {
     }
 
     pub fn parameter_description(&mut self, type_oids: impl ExactSizeIterator<Item = u32>) {
-        framed(&mut self.buffer, b't', |out| {
+        framed(self.buffer(), b't', |out| {
             out.put_u16(type_oids.len() as u16);
             type_oids.for_each(|oid| out.put_u32(oid));
         });
@@ -214,7 +201,7 @@ impl Writer {
     }
 
     fn copy(&mut self, tag: u8, binary: bool, columns: usize) {
-        framed(&mut self.buffer, tag, |out| {
+        framed(self.buffer(), tag, |out| {
             out.push(binary.into());
             out.put_u16(columns as u16);
             (0..columns).for_each(|_| out.put_u16(binary.into()));

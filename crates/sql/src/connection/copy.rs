@@ -4,8 +4,8 @@ use lg_copy::{Direction, Format, Options};
 use lg_types::{Result, SqlState, error};
 use lg_wire::{Frame, Message, framed};
 
-use super::{Connection, patiently, watch};
-use crate::activity::{Watch, cancelled};
+use super::{Client, Connection, watch};
+use crate::activity::Watch;
 use crate::plan::{Columns, Insert};
 use crate::run::{Arguments, Count, Output, Values};
 use crate::statement::Bound;
@@ -113,13 +113,9 @@ impl Connection {
 
     async fn next_copy_data(&mut self) -> Result<Option<Frame>> {
         loop {
-            let frame = match self.reader.buffered()? {
-                Some(frame) => frame,
-                None => tokio::select! {
-                    biased;
-                    cause = cancelled(&self.activity, self.deadline) => return Err(cause),
-                    frame = patiently(&self.session, self.idle.as_mut(), self.reader.next()) => frame?,
-                },
+            let Some(frame) = self.socket.reader.frame()? else {
+                self.wait_until(Client::Sends, true).await?;
+                continue;
             };
             match frame.parse()? {
                 Message::CopyData => return Ok(Some(frame)),

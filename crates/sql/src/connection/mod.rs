@@ -1,32 +1,37 @@
 //! One client's conversation: the simple protocol, and Parse, Bind, Describe, Execute and Sync.
 
 mod copy;
+mod prefetch;
 mod results;
 
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use lg_types::{Error, Result, SqlState, error};
-use lg_value::{Type, Value};
-use lg_wire::{Bind, Formats, Frame, Message, Reader, Severity, Target, Writer};
+use lg_value::Type;
+use lg_wire::{Bind, Execution, Formats, Frame, Message, Severity, Socket, Target, Writer};
 use tokio::time::{Instant, Sleep};
 
-use crate::activity::{self, Activity, Watch, is_fatal};
+use self::prefetch::Place;
+use crate::activity::{self, Activity, Deadline, Watch, is_fatal, shown};
 use crate::heavy::LIGHT_BYTES;
-use crate::run::Arguments;
 use crate::session::{Block, Session, State};
 use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement};
 use crate::syntax::{self, Command};
 
+/// How much of a waiting connection's future is in use, short of a wait for an owner.
+const ACTIVE_BYTES: usize = 4096;
+
 pub struct Connection {
-    reader: Reader,
+    socket: Socket,
     writer: Writer,
     session: Session,
     activity: Arc<Activity>,
-    /// When the running statement times out.
-    deadline: Option<Instant>,
+    deadline: Deadline,
     /// One timer, moved for each wait, costs less than a new one each time.
     idle: Pin<Box<Sleep>>,
     /// As the client knows them.
@@ -35,13 +40,22 @@ pub struct Connection {
     skipping: bool,
 }
 
+/// What a connection may have to wait for.
+#[derive(Clone, Copy)]
+enum Client {
+    /// For it to send a whole frame.
+    Sends,
+    /// For it to take all replies.
+    Reads,
+}
+
 /// Borrows a connection's fields one by one, which a method could not.
 macro_rules! watch {
     ($connection:ident) => {
         Watch {
-            reader: &mut $connection.reader,
+            socket: &mut $connection.socket,
             activity: &$connection.activity,
-            deadline: $connection.deadline,
+            deadline: &mut $connection.deadline,
         }
     };
 }
@@ -53,44 +67,11 @@ impl Drop for Connection {
     }
 }
 
-/// Waits for the client, for as long as its session may be idle.
-async fn patiently<T>(
-    session: &Session,
-    mut timer: Pin<&mut Sleep>,
-    wait: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let out_of_patience = async {
-        let Some(limit) = session.idle_limit() else { return session.activity.interrupted(false).await };
-        timer.as_mut().reset(Instant::now() + limit);
-        tokio::select! {
-            biased;
-            cause = session.activity.interrupted(false) => cause,
-            () = timer => match session.transaction.block == Block::None && !session.transaction.has_run {
-                true => error!(IDLE_SESSION_TIMEOUT, "terminating connection due to idle-session timeout"),
-                false => error!(IDLE_IN_TRANSACTION_TIMEOUT, "terminating connection due to idle-in-transaction timeout"),
-            },
-        }
-    };
-    tokio::select! {
-        biased;
-        result = wait => result,
-        cause = out_of_patience => Err(cause),
-    }
-}
-
 impl Connection {
-    pub fn new(reader: Reader, writer: Writer, session: Session) -> Connection {
+    pub fn new(socket: Socket, writer: Writer, session: Session) -> Connection {
         let (activity, idle) = (session.activity.clone(), Box::pin(tokio::time::sleep(Duration::ZERO)));
-        Connection {
-            reader,
-            writer,
-            session,
-            activity,
-            deadline: None,
-            idle,
-            reported: None,
-            skipping: false,
-        }
+        let (deadline, reported, skipping) = Default::default();
+        Connection { socket, writer, session, activity, deadline, idle, reported, skipping }
     }
 
     pub async fn serve(mut self: Box<Self>) {
@@ -100,26 +81,50 @@ impl Connection {
         }
         drop(facts);
         self.writer.backend_key(self.activity.pid, self.activity.secret);
-        let ended = self.converse().await;
+        let ended = {
+            let (connection, activity) = (Place::of(&*self), Place::of(&*self.activity));
+            let (settings, tls) = (Place::of(&*self.session.settings), self.socket.tls().map(Place::of));
+            let mut conversation = pin!(self.converse());
+            let own = Place::of(&*conversation).first(ACTIVE_BYTES);
+            let places = [connection, own, tls.unwrap_or_default(), activity, settings];
+            poll_fn(move |context| {
+                places.into_iter().for_each(Place::prefetch);
+                conversation.as_mut().poll(context)
+            })
+            .await
+        };
         Box::pin(self.session.rollback()).await;
         if let Err(error) = ended {
             self.writer.report(Severity::Fatal, &error);
         }
-        let _ = Box::pin(tokio::time::timeout(activity::PEER_TIMEOUT, self.writer.close())).await;
+        let closing = self.socket.close(&mut self.writer);
+        let _ = Box::pin(tokio::time::timeout(activity::PEER_TIMEOUT, closing)).await;
     }
 
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
         loop {
-            let frame = self.next_frame().await?;
-            if frame.tag == b'X' {
-                return Ok(());
-            } else if self.skipping && frame.tag != b'S' {
-                continue;
-            }
-            self.session.lane.heavy_if(frame.body.len() > LIGHT_BYTES).await;
-            let ends_request = matches!(frame.tag, b'Q' | b'S' | b'F');
-            match self.handle(&frame).await {
+            // A long pipeline of statements that never wait must not keep the thread.
+            tokio::task::coop::consume_budget().await;
+            self.wait_until(Client::Sends, false).await?;
+            let (result, ends_request) = match self.take_execution() {
+                Some((mut bound, formats)) => (self.execute_unnamed(&mut bound, formats).await, true),
+                None => match self.socket.reader.frame()?.expect("it has been waited for") {
+                    Frame { tag: b'X', .. } => return Ok(()),
+                    frame if !frame.is_known() => {
+                        return Err(error!(
+                            PROTOCOL_VIOLATION,
+                            "invalid frontend message type {}", frame.tag
+                        ));
+                    }
+                    frame if self.skipping && frame.tag != b'S' => continue,
+                    frame => {
+                        self.session.lane.heavy_if(frame.body.len() > LIGHT_BYTES).await;
+                        (self.handle(&frame).await, matches!(frame.tag, b'Q' | b'S' | b'F'))
+                    }
+                },
+            };
+            match result {
                 Err(error) if is_fatal(&error) => return Err(error),
                 Err(error) => {
                     self.skipping = !ends_request;
@@ -136,24 +141,36 @@ impl Connection {
         }
     }
 
-    async fn next_frame(&mut self) -> Result<Frame> {
-        let frame = match self.reader.buffered()? {
-            Some(frame) => {
-                // A long pipeline of statements that never wait must not keep the thread.
-                tokio::task::coop::consume_budget().await;
-                frame
+    /// Waits for as long as the session may be idle. A `running` statement can be cancelled meanwhile.
+    fn wait_until(&mut self, client: Client, running: bool) -> impl Future<Output = Result<()>> {
+        let mut limited = None;
+        poll_fn(move |context| {
+            let cancelled = if running { watch!(self).poll_cancelled(context) } else { Poll::Pending };
+            let done = match (cancelled, client) {
+                (Poll::Ready(cause), _) => Poll::Ready(Err(cause)),
+                (_, Client::Sends) => self.socket.poll_frame(context),
+                (_, Client::Reads) => self.socket.poll_send(context, &mut self.writer),
+            };
+            if done.is_ready() {
+                return done;
             }
-            None => patiently(&self.session, self.idle.as_mut(), self.reader.next()).await?,
-        };
-        if frame.is_known() {
-            Ok(frame)
-        } else {
-            Err(error!(PROTOCOL_VIOLATION, "invalid frontend message type {}", frame.tag))
-        }
+            let limited = *limited.get_or_insert_with(|| {
+                self.session
+                    .idle_limit()
+                    .map(|limit| self.idle.as_mut().reset(Instant::now() + limit))
+                    .is_some()
+            });
+            match self.activity.poll_interrupted(context, false) {
+                Poll::Pending if limited => {
+                    self.idle.as_mut().poll(context).map(|()| Err(self.session.idled_out()))
+                }
+                interrupted => interrupted.map(Err),
+            }
+        })
     }
 
-    async fn flush(&mut self) -> Result<()> {
-        patiently(&self.session, self.idle.as_mut(), self.writer.flush()).await
+    fn flush(&mut self) -> impl Future<Output = Result<()>> {
+        self.wait_until(Client::Reads, false)
     }
 
     async fn fail(&mut self, mut error: Error) -> Result<()> {
@@ -193,7 +210,7 @@ impl Connection {
                 self.writer.parameter_status(name, settings.get(name).unwrap_or_default());
             }
             self.activity.doing().application =
-                activity::shown(settings.get("application_name").unwrap_or_default()).into();
+                activity::shortened(settings.get("application_name").unwrap_or_default()).into();
         }
         {
             let mut doing = self.activity.doing();
@@ -209,7 +226,7 @@ impl Connection {
     fn start_statement(&mut self, text: Arc<str>) {
         self.activity.start(text);
         self.session.lane.set_renews(false);
-        self.deadline = self.session.settings.statement_timeout.map(|limit| Instant::now() + limit);
+        self.deadline = Deadline::after(self.session.settings.statement_timeout);
     }
 
     /// Ends a transaction that no `BEGIN` started.
@@ -231,7 +248,7 @@ impl Connection {
             Message::Execute { portal, max_rows } => Box::pin(self.execute(portal, max_rows)).await?,
             Message::Close(target) => {
                 match target {
-                    Target::Statement(name) => drop(self.session.statements.remove(name)),
+                    Target::Statement(name) => drop(self.session.statements.remove(name.as_bytes())),
                     Target::Portal(name) => drop(self.session.portals.take(name)),
                 }
                 self.writer.close_complete();
@@ -246,7 +263,7 @@ impl Connection {
 
     /// Freeing a huge plan takes long too.
     async fn forget_unnamed(&mut self) {
-        let old = self.session.statements.remove("");
+        let old = self.session.statements.remove(&b""[..]);
         self.session.lane.heavy_if(old.as_ref().is_some_and(|old| old.text.len() > LIGHT_BYTES)).await;
     }
 
@@ -294,36 +311,51 @@ impl Connection {
 
     async fn bind(&mut self, bind: Bind<'_>) -> Result<()> {
         let statement = self.session.named_statement(bind.statement).await?;
-        match &statement.kind {
-            Kind::Utility(command) => self.session.check_not_failed(command)?,
-            Kind::Planned(_) => self.session.transaction.check_not_failed()?,
-        }
-        if bind.parameter_count != statement.params.len() {
-            let (given, name, needed) = (bind.parameter_count, bind.statement, statement.params.len());
-            return Err(error!(
-                PROTOCOL_VIOLATION,
-                "bind message supplies {given} parameters, but prepared statement \"{name}\" requires {needed}"
-            ));
-        }
-        let mut arguments = Arguments::new(Vec::with_capacity(bind.parameter_count), self.session.context());
-        for (position, (bytes, ty)) in bind.parameters().zip(&statement.params).enumerate() {
-            let read = |bytes| {
-                Value::read(bytes, bind.parameter_formats.is_binary(position), ty, &arguments.context)
-            };
-            arguments.params.push(bytes.map_or(Ok(Value::Null), read)?);
-        }
-        let columns = self.columns_of(&statement);
+        let (bound, columns) = (self.session.bind(statement.clone(), &bind)?, self.columns_of(&statement));
         columns.iter().try_for_each(|columns| bind.result_formats.check_count(columns.len()))?;
-        let state = State::Bound(Bound { statement, arguments, simple: None });
-        self.session.portals.open(bind.portal, state, columns, bind.result_formats, false)?;
+        self.session.portals.open(bind.portal, State::Bound(bound), columns, bind.result_formats, false)?;
         self.writer.bind_complete();
         Ok(())
+    }
+
+    /// Takes a whole request that runs a prepared statement, up to its Execute. If anything is unusual or wrong,
+    /// it is left to be handled message by message.
+    fn take_execution(&mut self) -> Option<(Bound<'static>, Formats)> {
+        let Execution { bind, describe, length } = self.socket.reader.execution()?;
+        let statement = self.session.statements.get(bind.statement.as_bytes())?;
+        let usual = match &statement.kind {
+            Kind::Planned(planning) => self.session.plans_from(&planning.catalog),
+            Kind::Utility(command) => matches!(command, Command::Transaction(_)),
+        };
+        if !usual || self.skipping || length > LIGHT_BYTES {
+            return None;
+        }
+        let (bound, formats) = (self.session.bind(statement.clone(), &bind).ok()?, bind.result_formats);
+        let columns = bound.statement.columns.as_deref();
+        columns.iter().try_for_each(|columns| formats.check_count(columns.len())).ok()?;
+        self.socket.reader.skip(length);
+        self.writer.bind_complete();
+        if describe {
+            results::describe(&mut self.writer, columns, &formats);
+        }
+        Some((bound, formats))
+    }
+
+    /// The rest of that request: Execute and Sync.
+    async fn execute_unnamed(&mut self, bound: &mut Bound<'_>, formats: Formats) -> Result<()> {
+        self.start_statement(bound.statement.shown.clone());
+        self.session.portals.close_unnamed();
+        let output = self.run(bound, &formats, None, true).await?;
+        if self.session.transaction.block == Block::None {
+            return self.end_implicit().await;
+        }
+        self.session.portals.open("", State::Running(output), bound.statement.columns.clone(), formats, false)
     }
 
     fn columns_of(&self, statement: &Statement) -> Option<Arc<crate::plan::Columns>> {
         match &statement.kind {
             Kind::Utility(Command::Execute { name, .. }) => {
-                self.session.statements.get(name)?.columns.clone()
+                self.session.statements.get(name.as_bytes())?.columns.clone()
             }
             Kind::Utility(Command::Fetch { name, skip: false, .. }) => {
                 self.session.portals.get(name).ok()?.columns.clone()
@@ -348,15 +380,10 @@ impl Connection {
 
     async fn execute(&mut self, name: &str, max_rows: u32) -> Result<()> {
         let mut portal = self.session.portals.take(name)?;
-        let (limit, last) = ((max_rows > 0).then_some(max_rows.into()), self.reader.sync_is_next());
+        let (limit, last) = ((max_rows > 0).then_some(max_rows.into()), self.socket.reader.sync_is_next());
         match &mut portal.state {
             State::Bound(bound) => {
-                let text = &bound.statement.text;
-                self.start_statement(if shown(text).len() == text.len() {
-                    text.clone()
-                } else {
-                    shown(text).into()
-                });
+                self.start_statement(bound.statement.shown.clone());
                 portal.state = State::Running(self.run(bound, &portal.formats, limit, last).await?);
             }
             State::Running(output) => {
@@ -369,16 +396,4 @@ impl Connection {
         self.session.portals.put_back(name, portal);
         Ok(())
     }
-}
-
-/// What others may see of a statement. One that sets a password is cut short before it.
-fn shown(text: &str) -> &str {
-    let text = activity::shown(text);
-    let defines = text.get(..2).is_some_and(|start| {
-        !["se", "up", "in", "de", "be", "co"].iter().any(|verb| start.eq_ignore_ascii_case(verb))
-    });
-    let secret = defines
-        .then(|| text.as_bytes().windows(8).position(|word| word.eq_ignore_ascii_case(b"password")))
-        .flatten();
-    &text[..secret.unwrap_or(text.len())]
 }

@@ -4,8 +4,8 @@ use lg_types::{Result, error};
 use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
 
-use super::{Connection, patiently, watch};
-use crate::activity::{Watch, cancelled};
+use super::{Client, Connection, watch};
+use crate::activity::Watch;
 use crate::plan::Columns;
 use crate::run::{Count, Output};
 use crate::session::State;
@@ -159,11 +159,7 @@ impl Connection {
     async fn send_some(&mut self) -> Result<()> {
         self.session.lane.heavy().await;
         watch!(self).check()?;
-        tokio::select! {
-            biased;
-            cause = cancelled(&self.activity, self.deadline) => Err(cause),
-            sent = patiently(&self.session, self.idle.as_mut(), self.writer.flush()) => sent,
-        }
+        self.wait_until(Client::Reads, true).await
     }
 
     /// `FETCH` or `MOVE`. Without `formats` it uses the cursor's own, and describes the rows first.

@@ -19,7 +19,7 @@ use lg_catalog::{Catalog, Privilege, Table};
 use lg_query::{Engine, Prepared};
 use lg_types::{Error, Mode, Result, error};
 use lg_value::typing::Typer;
-use lg_value::{ChangePlan, Constraint, Expr, Layout, Type};
+use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan, Type};
 use sqlparser::ast;
 
 pub use lift::{any_expr, rewrite};
@@ -40,6 +40,8 @@ pub struct Plan {
     pub body: Body,
     /// It calls a function whose cost does not show in its text, so it must leave the core thread.
     pub may_be_slow: bool,
+    /// Its body has an expression that needs the session.
+    pub makes_calls: bool,
 }
 
 pub struct Subplan {
@@ -130,7 +132,7 @@ pub struct Writing {
     /// Over the new row, or the deleted one.
     pub returning: Option<Vec<Expr>>,
     /// The whole statement, in a form that one row's owner can run, if it has one.
-    pub at_owner: Option<Arc<ChangePlan>>,
+    pub at_owner: Option<SharedPlan>,
 }
 
 pub struct Insert {
@@ -211,9 +213,10 @@ impl Plan {
                 set.chain(modify.source.condition()).chain(modify.writing.exprs()).collect()
             }
         };
+        let makes_calls = own.iter().any(|expr| expr.any(&mut |part| matches!(part.kind, Kind::External(_))));
         let may_be_slow =
             subplans.iter().flat_map(|own| own.select.exprs()).chain(own).any(Expr::may_be_slow);
-        Plan { subplans, body, may_be_slow }
+        Plan { subplans, body, may_be_slow, makes_calls }
     }
 
     /// What to call it when a read-only transaction refuses it.

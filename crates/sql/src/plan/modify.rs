@@ -1,7 +1,5 @@
 //! Plans `UPDATE` and `DELETE`.
 
-use std::sync::Arc;
-
 use lg_catalog::{Privilege, Table};
 use lg_types::{Error, Result};
 use lg_value::{Action, ChangePlan, Expr, Kind, Update};
@@ -49,7 +47,7 @@ impl Writing {
         if !own.into_iter().chain(self.exprs()).any(stays) {
             let returning = self.returning.clone().unwrap_or_default();
             let (table, constraints) = (self.stored.table.name.clone(), self.constraints.clone());
-            self.at_owner = Some(Arc::new(ChangePlan { table, action, constraints, returning }));
+            self.at_owner = Some(ChangePlan { table, action, constraints, returning }.into());
         }
     }
 }

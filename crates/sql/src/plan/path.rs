@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use lg_types::{Key, KeyRange, Result, Span};
 use lg_value::{Comparison, Env, Expr, Kind, Value, key};
+use smallvec::SmallVec;
 
 use super::{Lookup, Stored};
 
@@ -218,6 +219,15 @@ impl Lookup {
     /// It names one key of the table itself.
     pub fn is_one_row(&self) -> bool {
         self.index.is_none() && matches!(&self.paths[..], [Path { whole: true, listed: None, .. }])
+    }
+
+    /// The key of a lookup that [`is_one_row`](Lookup::is_one_row), unless a part of it is NULL.
+    pub fn key(&self, env: &dyn Env) -> Result<Option<Key>> {
+        let mut parts = SmallVec::<[Value; 2]>::new();
+        for part in &self.paths[0].equal {
+            parts.push(part.eval(env)?);
+        }
+        Ok((!parts.iter().any(Value::is_null)).then(|| key::encode(&parts)))
     }
 
     pub fn spans(&self, env: &dyn Env) -> Result<Vec<Span>> {

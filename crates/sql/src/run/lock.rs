@@ -51,6 +51,14 @@ impl Session {
         self.settings.lock_timeout.map_or(Wait::Forever, Wait::For)
     }
 
+    pub(super) fn patience_for(&self, lock: RowLock) -> Wait {
+        match lock.if_taken {
+            None => self.patience(),
+            Some(NonBlock::Nowait) => Wait::For(Duration::ZERO),
+            Some(NonBlock::SkipLocked) => Wait::Skip,
+        }
+    }
+
     pub(super) async fn select_locked(
         &mut self,
         select: &Select,
@@ -79,11 +87,7 @@ impl Session {
         window: Window,
         arguments: &Arguments,
     ) -> Result<Vec<Found>> {
-        let wait = match lock.if_taken {
-            None => self.patience(),
-            Some(NonBlock::Nowait) => Wait::For(Duration::ZERO),
-            Some(NonBlock::SkipLocked) => Wait::Skip,
-        };
+        let wait = self.patience_for(lock);
         let (locking, wanted) = (Locking::new(lock.mode, wait), window.end());
         match source {
             Source::Lookup(lookup) if self.leases_outright(lookup, wait, wanted) => {

@@ -5,6 +5,7 @@ pub mod index;
 mod insert;
 mod lock;
 mod modify;
+mod point;
 mod query;
 mod read;
 mod write;
@@ -103,6 +104,13 @@ impl Held {
 
 impl Session {
     pub async fn run(&mut self, plan: &Plan, arguments: &Arguments) -> Result<Output> {
+        match plan.point() {
+            Some(point) => self.run_point(point, arguments).await,
+            None => Box::pin(self.run_in_batches(plan, arguments)).await,
+        }
+    }
+
+    async fn run_in_batches(&mut self, plan: &Plan, arguments: &Arguments) -> Result<Output> {
         let extended;
         let arguments = if plan.subplans.is_empty() {
             arguments

@@ -1,12 +1,12 @@
-//! Runs `UPDATE` and `DELETE`, and the one-row writes that an owner runs by itself.
+//! Runs `UPDATE` and `DELETE`.
 
-use lg_types::{Error, Mode, Result, Span};
-use lg_value::{Change, Expr, Row, Value};
+use lg_types::{Mode, Result};
+use lg_value::{Expr, Value};
 
 use super::lock::keep_first_of_each;
 use super::read::Window;
-use super::{Arguments, BATCH_ROWS, Count, Edit, Held, Output, Values, write};
-use crate::plan::{Body, Modify, Plan, RowLock, Source, Writing};
+use super::{Arguments, BATCH_ROWS, Count, Edit, Held, Output, Values};
+use crate::plan::{Modify, RowLock, Source, Writing};
 use crate::session::Session;
 
 /// Counts a write's rows, and collects what it returns.
@@ -20,18 +20,6 @@ pub(super) struct Written {
 impl Written {
     pub fn output(self, command: &'static str) -> Output {
         Output::rows(command, Count::Affected(self.count), self.returned)
-    }
-}
-
-impl Plan {
-    /// Whether [`Session::apply`] can run it.
-    pub fn runs_at_owner(&self) -> bool {
-        self.subplans.is_empty()
-            && match &self.body {
-                Body::Select(_) => false,
-                Body::Insert(insert) => insert.writing.at_owner.is_some(),
-                Body::Modify(modify) => modify.writing.at_owner.is_some(),
-            }
     }
 }
 
@@ -91,48 +79,5 @@ impl Session {
             written.returned.push(values);
         }
         Ok(())
-    }
-
-    /// Runs a one-row write as a transaction of its own, in one request. `interrupt` ends its wait.
-    pub async fn apply(
-        &mut self,
-        plan: &Plan,
-        arguments: &Arguments,
-        interrupt: impl Future<Output = Error>,
-    ) -> Result<Output> {
-        let mut interrupt = std::pin::pin!(interrupt);
-        let (writing, command, key, proposed) = match &plan.body {
-            Body::Modify(modify) if let Source::Lookup(lookup) = &modify.source => {
-                let Some(Span::Key(key)) = lookup.spans(&arguments.over(&[]))?.pop() else {
-                    return Ok(Written::default().output(modify.command()));
-                };
-                (&modify.writing, modify.command(), key, None)
-            }
-            Body::Insert(insert) => {
-                let values = tokio::select! {
-                    biased;
-                    values = self.evaluate_all(&insert.rows[0], arguments.over(&[]), 1) => values?,
-                    cause = &mut interrupt => return Err(cause),
-                };
-                let (key, row) = (insert.writing.stored.layout.key_of(&values), Row::encode(&values));
-                write::check_size(&key, &row)?;
-                (&insert.writing, "INSERT 0", key, Some(row))
-            }
-            _ => return Err(Error::internal("this statement cannot run at an owner")),
-        };
-        let plan =
-            writing.at_owner.clone().ok_or_else(|| Error::internal("a write has no plan for its owner"))?;
-        // The row to insert is whole, so the owner needs the parameters only for what it computes.
-        let needs_params = proposed.is_none()
-            || writing.returning.is_some()
-            || matches!(plan.action, lg_value::Action::Insert(lg_value::Conflict::Update(_)));
-        let params = if needs_params { arguments.params.clone() } else { Vec::new() };
-        let change = Change { plan, params, context: arguments.context, proposed };
-        let _waiting = self.activity.leasing();
-        let applied =
-            self.txn.apply(writing.stored.storage(), key, &change, self.patience(), interrupt).await?;
-        let rows =
-            Vec::from_iter((applied.affected && writing.returning.is_some()).then_some(applied.returned));
-        Ok(Output::rows(command, Count::Affected(applied.affected.into()), rows))
     }
 }

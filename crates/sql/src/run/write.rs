@@ -154,7 +154,7 @@ impl Session {
         filled.into_iter().try_for_each(|(key, row, _)| self.buffer(storage, key, Some(row)))
     }
 
-    fn buffer(&mut self, storage: lg_txn::Table, key: Key, row: Option<Row>) -> Result<()> {
+    pub(super) fn buffer(&mut self, storage: lg_txn::Table, key: Key, row: Option<Row>) -> Result<()> {
         self.progress.wrote = true;
         self.transaction.rows_written += 1 + row.as_ref().map_or(0, |row| row.0.len() >> 10);
         self.txn.write(storage.id, key, row)

@@ -12,6 +12,7 @@ use lg_catalog::Catalog;
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::Context;
 use lg_wire::Severity;
+use smallvec::SmallVec;
 
 pub use portal::{Portals, State};
 pub use transaction::{Block, Transaction, micros_since_1970};
@@ -44,7 +45,8 @@ pub struct Session {
     initial: Arc<Settings>,
     /// In order of use.
     pub sequences: Vec<Reserved>,
-    pub statements: HashMap<String, Arc<Statement>>,
+    /// A short name lies in the table itself, which saves a lookup one miss in the caches.
+    pub statements: HashMap<SmallVec<[u8; 24]>, Arc<Statement>, foldhash::fast::RandomState>,
     pub portals: Portals,
     /// Still to be sent.
     pub notices: Vec<(Severity, Error)>,
@@ -74,7 +76,7 @@ impl Session {
             initial: settings.clone(),
             settings,
             sequences: Vec::new(),
-            statements: HashMap::new(),
+            statements: HashMap::default(),
             portals: Portals::default(),
             notices: Vec::new(),
         }
@@ -146,7 +148,7 @@ impl Session {
     }
 
     pub fn keep_statement(&mut self, name: &str, statement: Arc<Statement>) -> Result<()> {
-        if !name.is_empty() && self.statements.contains_key(name) {
+        if !name.is_empty() && self.statements.contains_key(name.as_bytes()) {
             return Err(error!(DUPLICATE_STATEMENT, "prepared statement \"{name}\" already exists"));
         } else if self.statements.len() >= MAX_NAMED {
             return Err(error!(
@@ -154,19 +156,19 @@ impl Session {
                 "a connection can have at most {MAX_NAMED} prepared statements"
             ));
         }
-        self.statements.insert(name.into(), statement);
+        self.statements.insert(name.as_bytes().into(), statement);
         Ok(())
     }
 
     /// A prepared statement, planned for the present catalog.
     pub async fn named_statement(&mut self, name: &str) -> Result<Arc<Statement>> {
         let missing = || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
-        let statement = self.statements.get(name).ok_or_else(missing)?.clone();
+        let statement = self.statements.get(name.as_bytes()).ok_or_else(missing)?.clone();
         if !matches!(&statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog)) {
             return Ok(statement);
         }
         let statement = Box::pin(self.prepare_again(&statement)).await?;
-        self.statements.insert(name.into(), statement.clone());
+        self.statements.insert(name.as_bytes().into(), statement.clone());
         Ok(statement)
     }
 
@@ -177,7 +179,7 @@ impl Session {
         last: bool,
         watch: &mut Watch<'_>,
     ) -> Result<Output> {
-        let alone = last && self.transaction.block == Block::None && !self.transaction.has_run;
+        let alone = last && self.transaction.is_idle();
         self.progress = Progress { alone, ..Progress::default() };
         let statement = bound.statement.clone();
         let Kind::Utility(command) = &statement.kind else {

@@ -74,6 +74,10 @@ impl Portals {
         }
     }
 
+    pub fn close_unnamed(&mut self) {
+        self.unnamed = None;
+    }
+
     pub fn opened(&self) -> u64 {
         self.opened
     }
@@ -85,7 +89,7 @@ impl Portals {
     pub(super) fn end_transaction(&mut self, committed: bool) {
         let before = std::mem::replace(&mut self.before_transaction, self.opened);
         self.named.retain(|_, portal| portal.hold && (committed || portal.number <= before));
-        self.unnamed = None;
+        self.close_unnamed();
     }
 
     pub(super) fn any_to_hold(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use lg_catalog::Catalog;
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 use lg_wire::Status;
 
 use super::Session;
@@ -80,6 +80,11 @@ impl Transaction {
     /// Nothing would be lost by starting it again.
     pub fn is_blank(&self) -> bool {
         !self.has_run && !self.holds_tables && !self.has_savepoints()
+    }
+
+    /// No block is open, and no statement of an implicit transaction has run.
+    pub fn is_idle(&self) -> bool {
+        self.block == Block::None && !self.has_run
     }
 
     fn has_savepoints(&self) -> bool {
@@ -167,12 +172,23 @@ impl Session {
 
     /// How long the client may stay silent now.
     pub fn idle_limit(&self) -> Option<Duration> {
-        if self.transaction.block == Block::None && !self.transaction.has_run {
+        if self.transaction.is_idle() {
             return self.settings.idle_session_timeout;
         }
         self.settings
             .idle_in_transaction_timeout
             .unwrap_or_else(|| self.txn.holds_leases().then_some(IDLE_WITH_LEASES))
+    }
+
+    /// Why it ends at its [`Session::idle_limit`].
+    pub fn idled_out(&self) -> Error {
+        match self.transaction.is_idle() {
+            true => error!(IDLE_SESSION_TIMEOUT, "terminating connection due to idle-session timeout"),
+            false => error!(
+                IDLE_IN_TRANSACTION_TIMEOUT,
+                "terminating connection due to idle-in-transaction timeout"
+            ),
+        }
     }
 
     pub(super) fn set_modes(&mut self, modes: Modes) -> Result<()> {

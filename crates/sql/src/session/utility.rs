@@ -42,7 +42,7 @@ impl Session {
             Command::Deallocate(Some(name)) => {
                 let missing =
                     || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
-                self.statements.remove(name).ok_or_else(missing).map(|_| "DEALLOCATE")?
+                self.statements.remove(name.as_bytes()).ok_or_else(missing).map(|_| "DEALLOCATE")?
             }
             Command::Deallocate(None) => {
                 self.statements.retain(|name, _| name.is_empty());
