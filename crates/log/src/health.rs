@@ -16,7 +16,7 @@ pub(crate) struct Monitor {
     /// For saving and for confirming: how far it was at the last scan, and for how many it has waited there.
     waits: [(u64, u32); 2],
     worn: Option<String>,
-    stuck: Option<String>,
+    stuck: Option<Health>,
     ended: Option<String>,
 }
 
@@ -38,7 +38,7 @@ impl Monitor {
     pub fn health(&self) -> Health {
         match (&self.ended, &self.stuck, &self.worn) {
             (Some(why), ..) => Health::Ended(why.clone()),
-            (_, Some(why), _) => Health::Stuck(why.clone()),
+            (_, Some(stuck), _) => stuck.clone(),
             (.., Some(why)) => Health::Worn(why.clone()),
             _ => Health::Sound,
         }
@@ -79,7 +79,7 @@ impl Monitor {
         *scans >= STUCK_AFTER_SCANS
     }
 
-    pub fn set_stuck(&mut self, why: Option<String>) {
-        self.stuck = why;
+    pub fn set_stuck(&mut self, stuck: Option<Health>) {
+        self.stuck = stuck;
     }
 }

@@ -54,6 +54,8 @@ pub enum Health {
     Worn(String),
     /// Too few stores have answered for half a second. It keeps trying; another group might do better.
     Stuck(String),
+    /// Stuck because too many of its stores' disks are full.
+    Full(String),
     /// Final: it was sealed, a store refused a token, or fewer than six members are left. Payloads that
     /// are not saved may or may not be recovered.
     Ended(String),

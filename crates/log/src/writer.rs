@@ -6,16 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, pack};
+use lg_shard::coding::SHARDS;
+use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, Unable, pack};
 use lg_types::cluster::{ClusterMap, Member};
 use lg_types::{HashMap, NodeId};
 use slab::Slab;
 use tokio::time::Instant;
 
-use crate::Progress;
 use crate::channel::{Channel, Kind, Part, Patience, Rank};
 use crate::health::Monitor;
-use crate::tail::{Scratch, Tail};
+use crate::tail::{Scratch, Seat, Tail};
+use crate::{Health, Progress};
 
 /// With three in flight to each of five stores, a large payload queues for 8 ms on a 1 Gbit/s link.
 const REQUEST_BYTES: usize = 64 << 10;
@@ -363,7 +364,12 @@ impl OwnedLog {
                 stuck = Some(format!("too few stores take its log{}", troubles.collect::<String>()));
             }
         }
-        self.monitor.set_stuck(stuck);
+        let has_room = |seat: &&Seat| {
+            links[seat.link].channels[Kind::Append as usize].trouble() != Some(&Unable::DiskFull.to_string())
+        };
+        let is_full = || self.tail.seats.iter().filter(has_room).count() < SHARDS;
+        self.monitor
+            .set_stuck(stuck.map(|why| if is_full() { Health::Full(why) } else { Health::Stuck(why) }));
         self.is_waiting()
     }
 

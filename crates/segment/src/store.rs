@@ -114,6 +114,9 @@ impl Store {
     }
 
     async fn put(&self, Put { table, shard }: Put, chunks: Receiver) -> Result<()> {
+        if self.disk.is_nearly_full().await.map_err(disk_error)? {
+            return Err(error!(DISK_FULL, "its disk is nearly full"));
+        }
         let kind = if usize::from(shard.position) < DATA { "parquet" } else { "parity" };
         let copy = self.host.random() as u32;
         let name = format!("{DIR}/{table}-{}-{}-{copy:08x}.{kind}", shard.segment, shard.position);

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lg_mux::Lane;
 use lg_shard::coding::{DATA, SHARDS};
-use lg_types::{NodeId, Result, TableId, error};
+use lg_types::{Error, NodeId, Result, SqlState, TableId, error};
 use tokio::time::{Instant, timeout};
 
 use crate::descriptor::Extent;
@@ -87,6 +87,7 @@ impl Segments {
         bodies.keys().for_each(|&position| stores[position] = None);
         let (started, all) = (Instant::now(), bodies.len());
         let (mut failed, mut cause, mut fourth_took) = (Vec::new(), String::new(), None);
+        let mut state = SqlState::INSUFFICIENT_RESOURCES;
         let (labelled, mut puts) = (&segment.clone(), FuturesUnordered::new());
         let longest = if bodies.values().all(Option::is_some) { PATIENCE } else { BULK_PATIENCE };
         while !bodies.is_empty() {
@@ -99,7 +100,7 @@ impl Segments {
                 let group = if body.is_some() { group } else { &labelled.stores[position..=position] };
                 let store = placement::choose(&self.control.map(), segment.id, group, &holders, &failed);
                 let store = store.filter(|_| failed.len() < MAX_FAILURES).ok_or_else(|| {
-                    error!(INSUFFICIENT_RESOURCES, "fewer than six nodes can store a segment{cause}")
+                    Error::new(state, format!("fewer than six nodes can store a segment{cause}"))
                 })?;
                 (stores[position], segment.stores[position]) = (Some(store), store);
                 let put = match body.clone() {
@@ -118,7 +119,10 @@ impl Segments {
                     bodies.remove(&position);
                     continue;
                 }
-                Some((position, Err(error))) => (vec![position], error.message),
+                Some((position, Err(error))) => {
+                    state = if error.state == SqlState::DISK_FULL { error.state } else { state };
+                    (vec![position], error.message)
+                }
                 None => {
                     puts.clear();
                     (bodies.keys().copied().collect(), format!("no answer in {patience:.0?}"))

@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lg_lease::Holder;
-use lg_log::{Fence, Ticket};
+use lg_log::{Fence, Health, Ticket};
 use lg_rows::{Fetch, Fetched};
 use lg_types::{Error, HashMap, Key, Timestamp, Token, TxnId, error};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::ledger::Outcome;
+use crate::ops::disks_full;
 use crate::protocol::{Once, Refusal};
 use crate::record::Entry;
 use crate::saving::Effect;
@@ -141,7 +142,7 @@ struct Call<O: Serve, R: FnOnce(Result<O::Answer, Refusal>)> {
     op: O,
     layout: Option<u32>,
     progress: Progress,
-    result: Option<Result<O::Answer, Error>>,
+    result: Option<Result<O::Answer, Refusal>>,
     reply: Option<R>,
 }
 
@@ -177,15 +178,23 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
         let earlier = once.and_then(|once| tablet.ledger.recall(once, tablet.uptime.now()));
         if let Some(outcome) = earlier.filter(|outcome| !self.op.goes_beyond(outcome, tablet)) {
             let reused = || error!(OUTCOME_UNKNOWN, "one identity was given to two different requests");
-            self.result = Some(match outcome {
+            let result = match outcome {
                 Outcome::Failed(error) => Err(*error),
                 outcome => self.op.recall(outcome).ok_or_else(reused),
-            });
+            };
+            self.result = Some(result.map_err(Refusal::Failed));
             self.give_up(tablet);
             return Ok(After::Settled);
         }
-        let (result, after) = match self.attempt(tablet) {
+        let is_full = matches!(tablet.saving.health(), Health::Full(_));
+        let step = if is_full && once.is_some() { Err(Need::Change.into()) } else { self.attempt(tablet) };
+        let (result, after) = match step {
             Ok((answer, after)) => (Ok(answer), after),
+            Err(Stop::Wait(Need::Change)) if is_full => {
+                self.give_up(tablet);
+                self.result = Some(Err(Refusal::Unable(disks_full())));
+                return Ok(After::Nothing);
+            }
             Err(Stop::Wait(need)) => return Err(need),
             Err(Stop::Fail(error)) => {
                 self.give_up(tablet);
@@ -193,7 +202,7 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
                 if let Some(once) = once {
                     tablet.log(Entry::Outcome(once.id, Outcome::Failed(Box::new(error.clone()))));
                 }
-                (Err(error), if once.is_some() { After::Saved } else { After::Settled })
+                (Err(Refusal::Failed(error)), if once.is_some() { After::Saved } else { After::Settled })
             }
         };
         self.result = Some(result);
@@ -210,7 +219,7 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
 
     fn answer(mut self: Box<Self>) {
         if let Some((reply, result)) = self.reply.take().zip(self.result.take()) {
-            reply(result.map_err(Refusal::Failed));
+            reply(result);
         }
     }
 }

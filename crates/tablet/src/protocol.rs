@@ -1,13 +1,14 @@
 //! What gateways ask of tablet owners.
 //!
-//! Every answer but [`Refusal::Moved`] has authority: after the request arrived, the owner either saved
+//! Every answer but [`Refusal::Moved`] and [`Refusal::Unable`] has authority: after the request arrived, the owner either saved
 //! an append or had its epoch confirmed. A gateway may send any request again.
 
 use std::time::Duration;
 
+use lg_mux::Lane;
 use lg_rows::ScanPart;
 use lg_types::{
-    Epoch, Error, Key, KeyRange, Mode, RequestId, Span, TableId, TabletId, Timestamp, Token, TxnId,
+    Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, TableId, TabletId, Timestamp, Token, TxnId,
 };
 use lg_value::{Change, Layout, Row, Value};
 use serde::de::DeserializeOwned;
@@ -41,6 +42,8 @@ pub struct Request<O> {
     /// The layout version that the sender planned with, if it matters. Any other fails with
     /// `STALE_PLAN`, also when the layout changed while the request waited.
     pub layout: Option<u32>,
+    /// The sender cannot reach the owner, and asks the receiver to pass this on to it, on that lane.
+    pub forward: Option<(NodeId, Lane)>,
     pub op: O,
 }
 
@@ -61,6 +64,8 @@ pub enum Refusal {
     Moved,
     /// Final. Unless the state is `OUTCOME_UNKNOWN`, no copy of this request was or will be saved.
     Failed(Error),
+    /// This copy did nothing, but the owner cannot save that refusal, so another copy still could.
+    Unable(Error),
 }
 
 macro_rules! ops {

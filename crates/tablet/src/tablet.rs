@@ -58,6 +58,8 @@ pub struct Tablet {
     pub flushed_bytes: u64,
     /// A flush is due once the log has grown by this much.
     pub flush_after: u64,
+    /// The last flush found too few disks with room, so rows that it took now would only fill the journals.
+    pub cannot_flush: bool,
     /// Someone waits for a chore that would otherwise keep until a later tick.
     pub urgent: bool,
     /// Stores may refuse a new lease with a token below this.
@@ -102,6 +104,7 @@ impl Tablet {
             applying: None,
             flushed_bytes: 0,
             flush_after,
+            cannot_flush: false,
             urgent: false,
             expired: BTreeMap::new(),
             floor: Token::default(),

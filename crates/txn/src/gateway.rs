@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::Table;
+use crate::detour::Detours;
 use crate::holder::Holders;
 use crate::once::Unsettled;
 use crate::snapshot::Snapshots;
@@ -23,6 +24,7 @@ pub struct Gateway {
     pub(crate) runtime: Handle,
     pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
+    pub(crate) detours: Detours,
     pub(crate) holders: Holders,
     pub(crate) snapshots: Snapshots,
     pub(crate) unsettled: Unsettled,
@@ -37,6 +39,7 @@ impl Gateway {
             runtime: Handle::current(),
             net,
             control,
+            detours: Detours::default(),
             holders: Holders::default(),
             snapshots: Snapshots::default(),
             unsettled: Unsettled::default(),

@@ -12,6 +12,7 @@ mod apply;
 mod attached;
 mod commit;
 mod deadlock;
+mod detour;
 mod explicit;
 mod footprint;
 mod gateway;

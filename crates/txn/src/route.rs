@@ -10,10 +10,11 @@ use futures::future::try_join_all;
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
 use lg_tablet::protocol::{Op, Refusal, Request};
 use lg_types::cluster::TabletInfo;
-use lg_types::{Error, KeyRange, Result, Span, TableId, Token, error};
+use lg_types::{Error, KeyRange, NodeId, Result, Span, TableId, Token, error};
 use tokio::time::{Instant, sleep};
 
 use crate::Gateway;
+use crate::detour::is_live;
 
 /// How long a tablet may have no reachable owner before its requests fail.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
@@ -223,16 +224,19 @@ impl Gateway {
         op: O,
         retry: &mut Retry,
     ) -> Result<Option<O::Output>> {
-        let request = self.request(tablet, route.table.version, op);
-        let reply = self.net.call(tablet.owner.node, route.lane, &request);
+        let (hop, request) = self.addressed(tablet, route.lane, route.table.version, op);
+        let reply = self.net.call(hop, route.lane, &request);
         drop(request);
-        retry.sent = true;
+        let is_only_copy = !std::mem::replace(&mut retry.sent, true);
         let _in_flight = self.host.meters.requests_in_flight.enter();
         let response = tokio::select! {
             biased;
             response = reply => response,
             // A paused owner never answers, and its connection stays up.
-            () = self.superseded(tablet) => {
+            () = self.superseded(tablet, hop) => {
+                if hop != tablet.owner.node {
+                    self.avoid(hop, tablet);
+                }
                 retry.progress();
                 return Ok(None);
             }
@@ -246,33 +250,64 @@ impl Gateway {
                     "a transaction may write at most {limit} MiB to one tablet"
                 ));
             }
-            Err(_) => return Ok(None),
+            Err(_) => {
+                self.avoid(hop, tablet);
+                return Ok(None);
+            }
         };
         self.host.clock.observe(response.clock);
         match response.result {
             Ok(answer) => Ok(Some(answer)),
             Err(Refusal::Moved) => Ok(None),
             Err(Refusal::Failed(error)) => Err(error),
+            Err(Refusal::Unable(error)) if is_only_copy => Err(error),
+            Err(Refusal::Unable(error)) => Err(retry.unless_saved(error)),
         }
     }
 
     /// Tells the present owners of `tablet`'s keys something that needs no answer.
     pub(crate) fn tell<O: Op + Clone>(&self, tablet: &TabletInfo, lane: Lane, op: &O) {
         for tablet in self.control.map().tablets_in(tablet.table, &tablet.range) {
-            self.net.notify(tablet.owner.node, lane, &self.request(tablet, None, op.clone()));
+            let (hop, request) = self.addressed(tablet, lane, None, op.clone());
+            self.net.notify(hop, lane, &request);
         }
     }
 
-    fn request<O>(&self, tablet: &TabletInfo, layout: Option<u32>, op: O) -> Request<O> {
-        let clock = self.host.clock.now();
-        Request { table: tablet.table, tablet: tablet.id, epoch: tablet.epoch, clock, layout, op }
+    /// A request, and the node to send it to.
+    fn addressed<O>(
+        &self,
+        tablet: &TabletInfo,
+        lane: Lane,
+        layout: Option<u32>,
+        op: O,
+    ) -> (NodeId, Request<O>) {
+        let (owner, hop) = (tablet.owner.node, self.first_hop(tablet.owner.node));
+        (
+            hop,
+            Request { forward: (hop != owner).then_some((owner, lane)), ..self.request(tablet, layout, op) },
+        )
     }
 
-    async fn superseded(&self, tablet: &TabletInfo) {
+    pub(crate) fn request<O>(&self, tablet: &TabletInfo, layout: Option<u32>, op: O) -> Request<O> {
+        let clock = self.host.clock.now();
+        Request {
+            table: tablet.table,
+            tablet: tablet.id,
+            epoch: tablet.epoch,
+            clock,
+            layout,
+            forward: None,
+            op,
+        }
+    }
+
+    /// Returns once the tablet has another epoch, or the node that was to pass the request on is down.
+    async fn superseded(&self, tablet: &TabletInfo, hop: NodeId) {
         let mut maps = self.control.watch();
         let changed = maps.wait_for(|map| {
             let now = map.tablet_at(tablet.table, &tablet.range.start);
             now.is_none_or(|now| (now.id, now.epoch) != (tablet.id, tablet.epoch))
+                || (hop != tablet.owner.node && !is_live(map, hop))
         });
         if changed.await.is_err() {
             std::future::pending().await

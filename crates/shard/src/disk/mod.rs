@@ -52,6 +52,11 @@ pub trait Disk: Send + Sync + 'static {
     /// A missing file is no error. A crash may bring the file back.
     async fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// Whether the space that is left should be kept for the journals, without which nothing can be deleted.
+    async fn is_nearly_full(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Atomically and durably makes `data` the whole file. A crash may leave `<name>.new` behind.
     async fn replace(&self, name: &str, data: Bytes) -> io::Result<()> {
         let draft = format!("{name}.new");

@@ -13,6 +13,9 @@ use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::{Disk, FileInfo};
 
+/// Several times what the journals of a busy node take.
+const RESERVE: u64 = 1 << 30;
+
 #[derive(Clone)]
 pub struct RealDisk(Arc<Root>);
 
@@ -128,6 +131,14 @@ impl Disk for RealDisk {
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let from = self.0.dir.join(from);
         self.change(to, move |root, to| fs::rename(from, to).and_then(|()| root.sync_name(to))).await
+    }
+
+    async fn is_nearly_full(&self) -> io::Result<bool> {
+        self.run("", |_, dir| {
+            let disk = rustix::fs::statvfs(dir)?;
+            Ok(disk.f_bavail * disk.f_frsize < RESERVE.min(disk.f_blocks * disk.f_frsize / 10))
+        })
+        .await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {

@@ -32,7 +32,7 @@ impl Apply {
         let outcome = self.change.run(layout, ride.row.as_ref())?;
         let affected = outcome.write != Write::Nothing;
         if affected {
-            tablet.check_writable(self.under.is_some())?;
+            tablet.check_writable(self.under.is_some(), matches!(outcome.write, Write::Put(_)))?;
             let row = if let Write::Put(row) = outcome.write { Some(row) } else { None };
             *ride = Ride { row, changed: true };
         }

@@ -76,7 +76,8 @@ impl Tablet {
             self.locks.claim_on(holder, &whole, Mode::Exclusive).ok_or_else(not_exclusive)?;
         } else if !writes.rows.is_empty() {
             let explicit = |fence: &Fence| self.ledger.leases.contains_key(&fence.token);
-            self.check_writable(progress.fences.iter().all(explicit))?;
+            let adds = writes.rows.iter().any(|(_, row)| row.is_some());
+            self.check_writable(progress.fences.iter().all(explicit), adds)?;
         }
         self.locks.set_term(holder, Term::Pinned { at, prepared });
         if progress.fences.len() > MAX_FENCES && writes.holds.iter().all(|hold| hold.user.is_none()) {

@@ -122,9 +122,10 @@ impl Tablet {
         }
     }
 
-    /// Whether rows may be written under a lease of this kind.
-    fn check_writable(&self, explicit: bool) -> Step<()> {
+    /// Whether rows may be written under a lease of this kind. `adds` says that not all are deleted.
+    fn check_writable(&self, explicit: bool, adds: bool) -> Step<()> {
         match &self.ledger.layout {
+            _ if adds && self.cannot_flush => Err(disks_full().into()),
             None => Err(no_layout().into()),
             Some(layout) if layout.require_lease && !explicit => {
                 Err(error!(NOT_IN_PREREQUISITE_STATE, "this table takes writes only under an explicit lease")
@@ -162,6 +163,10 @@ fn check_count(count: usize, limit: usize) -> Step<()> {
         return Ok(());
     }
     Err(error!(LIMIT_EXCEEDED, "one request may name at most {limit} keys or ranges of a tablet").into())
+}
+
+pub fn disks_full() -> Error {
+    error!(DISK_FULL, "too few nodes have room on their disks")
 }
 
 fn no_layout() -> Error {

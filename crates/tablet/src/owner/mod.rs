@@ -94,8 +94,15 @@ impl Node {
 
     fn serve<O: Op + Serve<Answer = <O as Op>::Output>>(self: &Arc<Self>) {
         let node = Arc::downgrade(self);
-        self.net.serve::<Request<O>>(move |_, request, responder| {
+        self.net.serve::<Request<O>>(move |_, mut request, responder| {
             let Some(node) = node.upgrade() else { return };
+            if let Some((owner, lane)) = request.forward.take() {
+                return node.net.call_then(owner, lane, &request, |response| {
+                    if let Ok(response) = response {
+                        responder.reply(&response);
+                    }
+                });
+            }
             let host = node.host.clone();
             host.clock.observe(request.clock);
             let reply = move |result| responder.reply(&Response { clock: host.clock.now(), result });

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Node;
 use crate::job::{Job, JobId};
+use crate::ops::disks_full;
 use crate::tablet::Tablet;
 
 /// Past this, requests for a tablet that is not serving go back to their gateways, which try again.
@@ -157,7 +158,10 @@ impl Slot {
             let trouble = trouble.or_else(|| Some("it is changing owner".into()));
             return TabletReport { trouble, stalled, ..TabletReport::default() };
         };
-        let worn = || if let Health::Worn(why) = tablet.saving.health() { Some(why.clone()) } else { None };
+        let worn = || match tablet.saving.health() {
+            Health::Worn(why) | Health::Full(why) => Some(why.clone()),
+            _ => tablet.cannot_flush.then(|| format!("it takes no more rows: {}", disks_full().message)),
+        };
         TabletReport {
             requests_per_second: tablet.load.per_second,
             bytes: tablet.rows.bytes(),
@@ -198,7 +202,8 @@ impl Slot {
         let mut state = self.state.lock();
         state.set_trouble(match &progress.health {
             Health::Stuck(why) | Health::Ended(why) => Some(why),
-            Health::Sound | Health::Worn(_) => None,
+            // Not a stall, since another owner could not even open it.
+            Health::Sound | Health::Worn(_) | Health::Full(_) => None,
         });
         self.run(&mut state, |tablet| tablet.observe(progress));
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lg_log::{Health, Lsn};
 use lg_rows::Job;
 use lg_types::cluster::{ClusterMap, NodeState, TabletInfo, Wish};
-use lg_types::{Key, NodeId, Result};
+use lg_types::{Key, NodeId, Result, SqlState, TableId};
 use tokio::time::sleep;
 
 use super::slot::Slot;
@@ -51,7 +51,8 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             let change = wanted_change(node, slot, tablet, wish.as_ref());
             let is_ending = change.is_some() || matches!(wish, Some(Wish::Join(_)));
             let enough = if is_ending { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };
-            let flush = (idle || tablet.log_growth() >= enough) && !has_large_fresh_prepare(tablet);
+            let is_due = idle || tablet.cannot_flush || tablet.log_growth() >= enough;
+            let flush = is_due && !has_large_fresh_prepare(tablet);
             (flush, change)
         };
         let look = || {
@@ -65,6 +66,10 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         if flush_due && let Err(error) = flush(node, slot).await {
             tracing::warn!("tablet {} could not flush: {error}", slot.info.id);
             failed = true;
+            // Dropping a table frees space, and must write to the catalog.
+            if error.state == SqlState::DISK_FULL && slot.info.table != TableId::CATALOG {
+                slot.on(|tablet| tablet.cannot_flush = true).await;
+            }
         }
         // A tablet that has stopped cannot start again without control, so it first checks that control is up.
         if let Some(change) = change {
@@ -126,7 +131,7 @@ async fn flush(node: &Node, slot: &Arc<Slot>) -> Result<()> {
     install(node, slot, slot.on(|tablet| tablet.rows.flush()).await, before).await?;
     let trim = |tablet: &mut Tablet| {
         tablet.saving.log().trim(before);
-        tablet.flushed_bytes = bytes;
+        (tablet.flushed_bytes, tablet.cannot_flush) = (bytes, false);
         tablet.parked.wake_on_change();
         // A split, or its segments to compact, may be due now.
         tablet.urgent = true;

@@ -183,13 +183,14 @@ impl Cluster {
             epoch: to.epoch,
             clock: Timestamp::MIN,
             layout: None,
+            forward: None,
             op,
         };
         let response = self.net.call(to.owner.node, Lane::Commit, &request).await.ok()?;
         self.host.clock.observe(response.clock);
         match response.result {
             Ok(answer) => Some(Ok(answer)),
-            Err(Refusal::Failed(error)) => Some(Err(error)),
+            Err(Refusal::Failed(error) | Refusal::Unable(error)) => Some(Err(error)),
             Err(Refusal::Moved) => None,
         }
     }

@@ -1,6 +1,8 @@
 //! Eight owners with real logs and rows, on an in-memory network and disks and a paused clock.
 
 mod cluster;
+mod detours;
+mod full_disks;
 mod leases;
 mod prepares;
 mod spreading;

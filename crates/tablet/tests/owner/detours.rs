@@ -1,0 +1,44 @@
+//! A gateway that is cut off from an owner whom everyone else reaches.
+
+use lg_txn::{LeaseName, Table, Terms};
+use lg_types::{Mode, NodeId};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_goes_round_a_cut_link_and_keeps_its_lease() {
+    let c = Cluster::start().await;
+    let (gateway, owner, mut session) = (c.gateway.host.node, c.owner(), c.gateway.session("test"));
+    let terms = Terms { mode: Mode::Exclusive, ttl: 5 * SECOND, wait: SECOND, attach: true, name: None };
+    let token = session.acquire(Table::new(TABLE, 1), vec![at(9)], &terms).await.unwrap()[0];
+
+    c.network.partition(&[gateway], &[owner]);
+    c.load(1..2, 0).await;
+    for value in 1..30 {
+        let started = Instant::now();
+        session.renew(LeaseName::Token(token)).await.unwrap();
+        c.load(1..2, value).await;
+        assert_eq!(c.get(TABLE, 1).await, Some(value));
+        assert!(started.elapsed() < SECOND / 5, "only the first request waits for the link");
+        sleep(SECOND).await;
+    }
+    assert_eq!(c.owner(), owner);
+
+    // Once the link is back, no other is needed.
+    c.network.heal();
+    sleep(SECOND).await;
+    let others: Vec<_> = (1..=8).map(NodeId).filter(|node| *node != owner).collect();
+    c.network.partition(&[gateway], &others);
+    assert!(!waits(SECOND / 5, c.load(2..3, 0)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_finds_the_one_node_that_reaches_both() {
+    let c = Cluster::start().await;
+    let bridge = c.tablet(TABLE, 0).group[3];
+    let others: Vec<_> = (1..=8).map(NodeId).filter(|node| *node != bridge).collect();
+    c.network.partition(&[c.gateway.host.node], &others);
+    c.load(1..2, 7).await;
+    assert_eq!(c.get(TABLE, 1).await, Some(7));
+}
