@@ -3,6 +3,7 @@
 //! A holder whose own node dies or freezes cannot renew, so each node is also pinged with an empty
 //! statement. A lost lease counts as healthy unless its node was silent for a second since it was renewed.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,17 @@ pub struct Renewals {
     pub timings: Timings,
     pub healthy_lost: u64,
     pub lost_with_their_node: u64,
+    pub losses: Vec<Loss>,
+}
+
+/// One holder's leases, for those who know better than a ping which nodes were healthy.
+#[derive(Clone, Debug)]
+pub struct Loss {
+    /// Its node's place among the URLs.
+    pub url: usize,
+    pub leases: u64,
+    /// From the last renewal that succeeded until the one that failed.
+    pub during: Range<Instant>,
 }
 
 pub struct LongLeases {
@@ -46,6 +58,7 @@ struct Pulse {
 
 struct Holder {
     url: Url,
+    place: usize,
     pulse: Arc<Mutex<Pulse>>,
     acquire: String,
     leases: u64,
@@ -72,7 +85,8 @@ impl LongLeases {
                 "SELECT lease_acquire('bench_events', ROW(id, 1)) FROM generate_series({first}, {last}, {step}) AS id"
             );
             let leases = (last - first) / step + 1;
-            let holder = Holder { url, pulse, acquire, leases, renewals: Arc::clone(&renewals) };
+            let place = index as usize % nodes.len();
+            let holder = Holder { url, place, pulse, acquire, leases, renewals: Arc::clone(&renewals) };
             let (ready, is_ready) = tokio::sync::oneshot::channel::<lg_types::Result<()>>();
             let (phase, stop) = (PERIOD.mul_f64(index as f64 / count as f64), stop.subscribe());
             acquired.push(async { is_ready.await?.map_err(anyhow::Error::from) });
@@ -168,6 +182,11 @@ impl Holder {
                 (false, true) => renewals.healthy_lost += self.leases,
                 (false, false) => renewals.lost_with_their_node += self.leases,
             }
+            renewals.losses.push(Loss {
+                url: self.place,
+                leases: self.leases,
+                during: previous..Instant::now(),
+            });
             return true;
         }
     }

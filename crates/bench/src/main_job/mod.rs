@@ -32,6 +32,7 @@ pub use assistants::assist;
 use data::Tidewater;
 use driver::Pace;
 use holders::LongLeases;
+pub use holders::Loss;
 use ledger::Ledger;
 pub use report::{JoinsAlone, Latency, Report, Trial};
 

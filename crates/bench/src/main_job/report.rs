@@ -12,7 +12,7 @@ use super::P99_LIMIT_MS;
 use super::analyst::JoinTimes;
 use super::data::Tidewater;
 use super::driver::Outcomes;
-use super::holders::Renewals;
+use super::holders::{Loss, Renewals};
 
 /// Latencies, where a failure counts as infinitely slow.
 #[derive(Clone, Serialize, Deserialize)]
@@ -142,6 +142,8 @@ pub struct Trial {
     pub renewals: Latency,
     pub healthy_leases_lost: u64,
     pub leases_lost_with_their_node: u64,
+    #[serde(skip)]
+    pub losses: Vec<Loss>,
     pub joins: usize,
     pub joins_failed: usize,
     pub join_seconds: Option<f64>,
@@ -173,6 +175,7 @@ impl Trial {
             renewals: renewals.timings.summary(),
             healthy_leases_lost: renewals.healthy_lost,
             leases_lost_with_their_node: renewals.lost_with_their_node,
+            losses: renewals.losses.clone(),
             joins: finished.len(),
             joins_failed: joins.len() - finished.len(),
             join_seconds: (!finished.is_empty())

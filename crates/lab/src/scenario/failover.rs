@@ -3,12 +3,13 @@
 //! Small tables with known owners are each written in a tight loop, through a node that never fails. When a
 //! node fails, the slowest write to its own tables is the takeover, and to the others, the loss of a store.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lg_bench::main_job::{MainJob, Trial};
+use lg_bench::main_job::{Loss, MainJob, Trial};
 use lg_client::Client;
 use rustix::process::Signal;
 use tokio::task::{JoinSet, block_in_place};
@@ -53,16 +54,18 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
     let strike_in_turn = async {
         sleep(Duration::from_secs(WARMUP_SECONDS.into()) + options.phase() * 3 / 5).await;
         let calm = watch().await.into_iter().fold(0.0, f64::max);
-        let mut rounds = Vec::new();
+        let (mut rounds, mut outages) = (Vec::new(), Vec::new());
         for (fault, leader) in FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
             let (end, owners) = (Instant::now() + options.phase(), owners(&mut admin, tables).await?);
             let is_leader = block_in_place(|| leader_of(cluster))?;
             let wanted = |node: &&u16| **node != GATEWAY && (**node == is_leader) == leader;
             let any = owners.iter().find(|node| **node != GATEWAY);
             let victim = *owners.iter().find(wanted).or(any).context("the gateway owns every table")?;
+            let struck = Instant::now();
             block_in_place(|| fault.strike(cluster, victim))?;
             let times = watch().await;
             block_in_place(|| fault.mend(cluster, victim, options))?;
+            outages.push((victim, struck..Instant::now()));
             let slowest = |own: bool| {
                 let times = times.iter().zip(&owners).filter(|(_, owner)| (**owner == victim) == own);
                 times.map(|(ms, _)| *ms).fold(0.0, f64::max)
@@ -70,9 +73,9 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
             rounds.push((fault, victim == is_leader, slowest(true), slowest(false)));
             sleep_until(end).await;
         }
-        Ok((calm, rounds))
+        Ok((calm, rounds, outages))
     };
-    let (trial, (calm, rounds)) = beside(&job, options, strike_in_turn).await?;
+    let (trial, (calm, rounds, outages)) = beside(&job, options, strike_in_turn).await?;
     describe(&trial, report);
     report.figure("slowest_write_ms_with_no_fault", calm);
     for (round, (fault, was_leader, own, others)) in (1..).zip(rounds) {
@@ -80,6 +83,7 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
         report.figure(format!("{who}_its_keys_ms"), own);
         report.figure(format!("{who}_other_keys_ms"), others);
     }
+    judge_losses(&trial, &outages, report);
     let failure = probes.try_join_next().transpose()?;
     report.figure("probe_error", failure.as_ref().map(ToString::to_string).unwrap_or_default());
     report.promise("a failover shows only as delay to a one-row statement", failure.is_none());
@@ -92,15 +96,18 @@ pub async fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) 
     let lose_a_disk = async {
         sleep(Duration::from_secs(WARMUP_SECONDS.into()) + options.phase()).await;
         block_in_place(|| {
+            let started = Instant::now();
             Fault::Killed.strike(cluster, victim)?;
-            let (lost, started) = (segment_bytes(&dir)?, Instant::now());
+            let lost = segment_bytes(&dir)?;
             std::fs::remove_dir_all(&dir)?;
             Fault::Killed.mend(cluster, victim, options)?;
-            Ok((lost as f64 / 1e6, started.elapsed().as_secs_f64()))
+            Ok((lost as f64 / 1e6, started..Instant::now()))
         })
     };
-    let (trial, (lost, seconds)) = beside(&job, options, lose_a_disk).await?;
+    let (trial, (lost, outage)) = beside(&job, options, lose_a_disk).await?;
+    let seconds = (outage.end - outage.start).as_secs_f64();
     describe(&trial, report);
+    judge_losses(&trial, &[(victim, outage)], report);
     report.figure("segment_mb_lost", lost);
     report.figure("healthy_again_after_s", seconds);
     report.figure("rebuilt_mb_a_second", lost / seconds);
@@ -108,6 +115,20 @@ pub async fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) 
     let by_second: Vec<_> = trial.updates_p99_ms_by_second.iter().map(|ms| ms.round()).collect();
     report.figure("update_p99_ms_by_second", by_second);
     check(&job, trial, report).await
+}
+
+/// A lease is healthy unless its holder's own node was out. One that is cut off still answers its clients, so
+/// the job cannot tell that by itself.
+fn judge_losses(trial: &Trial, outages: &[(u16, Range<Instant>)], report: &mut Report) {
+    let was_out = |loss: &&Loss| {
+        let meets = |out: &Range<Instant>| out.start < loss.during.end && loss.during.start < out.end;
+        outages.iter().any(|(node, out)| usize::from(*node) == loss.url + 1 && meets(out))
+    };
+    let (out, healthy): (Vec<_>, Vec<_>) = trial.losses.iter().partition(was_out);
+    let count = |losses: &[&Loss]| losses.iter().map(|loss| loss.leases).sum::<u64>();
+    report.figure("leases_lost_with_their_node", count(&out));
+    report.figure("healthy_leases_lost", count(&healthy));
+    report.promise("no healthy lease is lost", healthy.is_empty());
 }
 
 /// Runs a trial on a task of its own, since `faults` blocks.
