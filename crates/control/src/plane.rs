@@ -119,6 +119,11 @@ impl Plane {
         self.voter.shutdown();
     }
 
+    /// Tells an owner what the leader's balancer might have, without the leader.
+    pub fn wish(&self, owner: NodeId, wish: Wish) {
+        self.net.notify(owner, Lane::Commit, &Wished(wish));
+    }
+
     pub fn leader(&self) -> Option<NodeId> {
         self.feed.reign().map(|reign| reign.leader)
     }
@@ -298,7 +303,13 @@ impl Plane {
     fn usual_route(&self) -> Option<NodeId> {
         // Joiners go through the seeds, so that a cold start does not have a thousand nodes dial the leader.
         let reign = self.feed.reign().filter(|_| self.feed.version() > 0)?;
-        Some(self.route.lock().filter(|(known, _)| *known == reign).map_or(reign.leader, |(_, via)| via))
+        let relay = self.route.lock().filter(|&(known, via)| known == reign && !self.is_down(via));
+        Some(relay.map_or(reign.leader, |(_, via)| via))
+    }
+
+    /// A paused relay would hold a takeover's requests until they are hedged.
+    fn is_down(&self, node: NodeId) -> bool {
+        self.map().nodes.get(&node).is_some_and(|node| !node.state.is_live())
     }
 
     fn any_route(&self) -> NodeId {

@@ -19,8 +19,10 @@ pub struct Planner {
     owned: HashMap<NodeId, BTreeSet<TabletId>>,
     /// Built on demand, since a thousand nodes may join in one delta.
     ring: Option<Ring>,
-    /// The last few, so that a late copy of the command that created one does not bring it back.
-    dropped: VecDeque<TableId>,
+    /// The tables dropped since the map's version was `remembers_from`, each with the version that this made.
+    /// A late copy of the command that created one must not bring it back.
+    dropped: VecDeque<(u64, TableId)>,
+    remembers_from: u64,
     rng: fastrand::Rng,
 }
 
@@ -33,6 +35,7 @@ impl Planner {
             owned: HashMap::default(),
             ring: None,
             dropped: VecDeque::new(),
+            remembers_from: map.version,
             rng: fastrand::Rng::with_seed(seed),
         };
         map.tablets().for_each(|tablet| planner.index(tablet));
@@ -63,13 +66,19 @@ impl Planner {
 
     pub fn command(&mut self, command: Command) {
         match command {
-            Command::CreateTable { table } => self.create_table(table),
+            Command::CreateTable { table, seen } => {
+                if seen >= self.remembers_from && self.dropped.iter().all(|(_, dropped)| *dropped != table) {
+                    self.create_table(table);
+                }
+            }
             Command::DropTable { table } => {
                 let Some(tablets) = self.map.tables.get(&table).cloned() else { return };
                 tablets.values().for_each(|tablet| self.unindex(tablet.id));
                 self.edit(Edit::DropTable(table));
-                self.dropped.truncate(REMEMBERED_DROPS);
-                self.dropped.push_front(table);
+                self.dropped.push_back((self.map.version + 1, table));
+                if self.dropped.len() > REMEMBERED_DROPS {
+                    (self.remembers_from, _) = self.dropped.pop_front().expect("it is not empty");
+                }
             }
             Command::Open { tablet, log, .. } => {
                 if let Some(tablet) = self.current(tablet, log.epoch).filter(|tablet| !tablet.is_open()) {
@@ -179,10 +188,7 @@ impl Planner {
     }
 
     fn create_table(&mut self, table: TableId) {
-        if self.map.tables.contains_key(&table)
-            || self.dropped.contains(&table)
-            || self.ring().len() < MIN_NODES
-        {
+        if self.map.tables.contains_key(&table) || self.ring().len() < MIN_NODES {
             return;
         }
         let Some(owner) = self.least_busy(self.map.nodes.keys().copied()) else { return };

@@ -40,7 +40,7 @@ async fn main() {
     let count = std::env::args().nth(1).map_or(2_000_000, |rows| rows.parse().expect("ROWS is a number"));
     let (dir, control) = (tempfile::tempdir().unwrap(), LocalCluster::default());
     let nodes = start_nodes(dir.path(), &control).await;
-    control.command(Command::CreateTable { table: TABLE });
+    control.command(Command::CreateTable { table: TABLE, seen: u64::MAX });
     let mut rows = Rows::open(nodes[0].storage.clone(), TABLE, KeyRange::default(), Default::default());
     rows.set_layout(Arc::new(layout()));
     let mut bench = Bench { control, nodes, rows, count };

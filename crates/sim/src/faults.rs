@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use lg_shard::disk::Image;
-use lg_types::NodeId;
-use lg_types::cluster::{Command, Control};
+use lg_types::cluster::{ClusterMap, Command, Control, TabletInfo, Wish};
+use lg_types::{KeyRange, NodeId};
 
+use crate::table;
 use crate::trace::NOW;
 use crate::world::{Link, World};
 
@@ -43,6 +44,10 @@ pub enum Fault {
     Drain,
     /// Control takes a tablet from an owner that is doing well.
     FalseAlarm,
+    /// Neighbouring tablets are brought to one owner, and asked to merge.
+    Merge,
+    /// A tablet is asked to split into several at once.
+    Cut,
     JumpWallClock,
     JumpMonotonicClock,
 }
@@ -50,10 +55,10 @@ pub enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const ALL: [Fault; 24] = [
+const ALL: [Fault; 26] = [
     Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, Defect,
     ResetConnections, SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe,
-    Remove, Drain, FalseAlarm, JumpWallClock, JumpMonotonicClock,
+    Remove, Drain, FalseAlarm, Merge, Cut, JumpWallClock, JumpMonotonicClock,
 ];
 
 type Repair = Box<dyn FnOnce(&mut World)>;
@@ -234,6 +239,20 @@ impl Faults {
                 };
                 return drop(world.spawn(any, async move |services| services.plane.propose(reassign).await));
             }
+            Merge => return tablet.into_iter().for_each(|tablet| merge(tablet, &map, any, world)),
+            Cut => {
+                let Some(tablet) = tablet.cloned() else { return };
+                let keys = world.sizes.shape.all().into_iter().map(table::key);
+                let inside: Vec<_> =
+                    keys.filter(|key| tablet.range.start < *key && tablet.range.contains(key)).collect();
+                let count = world.rng.usize(1..6);
+                let mut cuts = world.rng.choose_multiple(inside, count);
+                cuts.sort();
+                let wish = Wish::Cut(tablet.id, cuts);
+                return drop(
+                    world.spawn(any, async move |services| services.plane.wish(tablet.owner.node, wish)),
+                );
+            }
             JumpWallClock => {
                 let jump = world.skew.mul_f64(world.rng.f64());
                 let Some(process) = world.process(node) else { return };
@@ -277,6 +296,24 @@ impl Faults {
             world.spawn(via, async move |services| services.plane.remove(node).await);
         }
     }
+}
+
+/// Merges `first` with up to three that follow it. A merge waits for a lull, so the wish is repeated.
+fn merge(first: &TabletInfo, map: &ClusterMap, via: NodeId, world: &mut World) {
+    let (rest, owner) = (KeyRange { start: first.range.start.clone(), end: None }, first.owner.node);
+    let all: Vec<_> = map.tablets_in(first.table, &rest).take(world.rng.usize(2..5)).cloned().collect();
+    world.spawn(via, async move |services| {
+        for TabletInfo { table, id, epoch, .. } in
+            all.iter().filter(|it| it.owner.node != owner).map(|it| &**it)
+        {
+            let gather = Command::Reassign { table: *table, tablet: *id, epoch: *epoch, to: Some(owner) };
+            let _ = services.plane.propose(gather).await;
+        }
+        for _ in 0..30 {
+            services.plane.wish(owner, Wish::Join(all.iter().map(|tablet| tablet.id).collect()));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
 }
 
 fn set_stopped(world: &mut World, node: NodeId, is_stopped: bool) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lg_shard::disk::Image;
-use lg_types::NodeId;
 use lg_types::cluster::{Control, NodeState};
+use lg_types::{NodeId, SqlState};
 use tokio::task::JoinHandle;
 
 use crate::check::{self, Conditions, Violation};
@@ -59,6 +59,7 @@ pub fn run(seed: u64) -> Report {
     let conditions = Conditions {
         is_calm: run.faults.struck.is_empty(),
         clocks_keep_pace: !run.faults.struck.contains(&Fault::JumpMonotonicClock),
+        handovers: &run.world.handovers,
     };
     let mut violations = ALARMS.take();
     violations.extend(check::all(&ops, last_read, conditions));
@@ -228,9 +229,14 @@ impl Run {
             ("milliseconds", NOW.get().as_millis() as usize),
             ("faults", self.faults.struck.len()),
             ("splits", map.tablets().count().saturating_sub(map.tables.len())),
+            ("merges", self.world.merges),
             ("epochs", map.tablets().map(|tablet| tablet.epoch.0 as usize).max().unwrap_or(0)),
             ("succeeded", count(&|op| op.succeeded().is_some())),
             ("refused", count(&Op::was_refused)),
+            (
+                "too_old",
+                count(&|op| op.error().is_some_and(|error| error.state == SqlState::SNAPSHOT_TOO_OLD)),
+            ),
             ("unknown", count(&|op| op.succeeded().is_none() && !op.was_refused())),
         ];
         counts.into_iter().map(|(name, count)| (name.to_owned(), count)).collect()

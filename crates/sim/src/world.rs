@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lg_mux::MemoryNetwork;
 use lg_shard::MemoryDisk;
-use lg_types::cluster::ClusterMap;
+use lg_types::cluster::{ClusterMap, TabletInfo};
 use lg_types::{Host, NodeId};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
@@ -34,6 +34,11 @@ pub struct World {
     tick: Duration,
     /// Nodes that start get a wall clock that is wrong by up to this much.
     pub skew: Duration,
+    /// Each turn after which some tablet was between two owners.
+    pub handovers: Vec<Duration>,
+    /// How often tablets became one.
+    pub merges: usize,
+    last_map: Arc<ClusterMap>,
 }
 
 pub struct Machine {
@@ -59,7 +64,8 @@ impl World {
         let machines =
             (0..sizes.nodes).map(|_| Machine { disk: MemoryDisk::new(rng.u64(..)), process: None }).collect();
         let tick = Duration::from_millis(rng.u64(1..=3));
-        World { rng, network, sizes, machines, cut: Vec::new(), tick, skew: Duration::ZERO }
+        let (cut, skew, handovers, merges, last_map) = Default::default();
+        World { rng, network, sizes, machines, cut, tick, skew, handovers, merges, last_map }
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -161,7 +167,21 @@ impl World {
                 self.kill(node);
             }
         }
+        self.watch_map();
         NOW.set(NOW.get() + self.tick);
+    }
+
+    fn watch_map(&mut self) {
+        let map = self.map();
+        if map.tablets().any(|tablet| tablet.log.is_some() && !tablet.is_open()) {
+            self.handovers.push(NOW.get());
+        }
+        if map.version > self.last_map.version {
+            let before = std::mem::replace(&mut self.last_map, map.clone());
+            let is_merged =
+                |new: &&Arc<TabletInfo>| before.tablets_in(new.table, &new.range).nth(1).is_some();
+            self.merges += map.tablets().filter(is_merged).count();
+        }
     }
 }
 

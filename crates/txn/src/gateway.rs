@@ -18,6 +18,7 @@ use crate::snapshot::Snapshots;
 
 /// Most transactions end well inside one tick, and so never cost a renewal or a deadlock search.
 pub(crate) const TICK: Duration = Duration::from_millis(250);
+const CREATE_TRIES: usize = 3;
 
 pub struct Gateway {
     pub host: Arc<Host>,
@@ -64,12 +65,15 @@ impl Gateway {
 
     /// Makes empty storage. It takes rows once a transaction has given it a layout.
     pub async fn create_table(&self) -> Result<TableId> {
-        let table = TableId(self.host.random());
-        self.propose(Command::CreateTable { table }).await?;
-        if !self.control.map().tables.contains_key(&table) {
-            return Err(error!(INSUFFICIENT_RESOURCES, "a table needs six nodes that are up"));
+        // A new leader ignores a request from an older map. Its answer brings this node's up to date.
+        for _ in 0..CREATE_TRIES {
+            let (table, seen) = (TableId(self.host.random()), self.control.map().version);
+            self.propose(Command::CreateTable { table, seen }).await?;
+            if self.control.map().tables.contains_key(&table) {
+                return Ok(table);
+            }
         }
-        Ok(table)
+        Err(error!(INSUFFICIENT_RESOURCES, "a table needs six nodes that are up"))
     }
 
     /// Destroys storage that no committed catalog row names.

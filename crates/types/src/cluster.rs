@@ -91,9 +91,10 @@ pub struct Heir {
 /// A change to the map. Those that name an epoch apply only while it is the tablet's current one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// Adds a table with one empty tablet, unless it exists.
+    /// Adds a table with one empty tablet, unless it may have existed since the map's version was `seen`.
     CreateTable {
         table: TableId,
+        seen: u64,
     },
     DropTable {
         table: TableId,

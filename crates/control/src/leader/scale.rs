@@ -30,7 +30,7 @@ fn cluster(tablets: u64) -> Planner {
         let (id, boot, state) = (NodeId(id), BootId(fastrand::u64(..)), NodeState::Up);
         planner.join(NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, drain: false });
     }
-    planner.command(Command::CreateTable { table: TABLE });
+    planner.command(Command::CreateTable { table: TABLE, seen: u64::MAX });
     for index in 1..=tablets {
         let last = |planner: &Planner| planner.map().tablet_at(TABLE, &key(index)).unwrap().clone();
         let (old, to) = (last(&planner), Some(NodeId((index % u64::from(NODES)) as u16 + 1)));

@@ -281,7 +281,8 @@ impl Term {
 
     /// The duties that no request prompts.
     fn review(&mut self) {
-        self.planner.command(Command::CreateTable { table: TableId::CATALOG });
+        let seen = self.planner.map().version;
+        self.planner.command(Command::CreateTable { table: TableId::CATALOG, seen });
         self.planner.set_voters(voters_of(&self.leader.raft).into_iter().collect());
 
         let nodes = self.planner.map().nodes.clone();

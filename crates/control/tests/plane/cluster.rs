@@ -138,7 +138,8 @@ impl Cluster {
 
     pub async fn create_tables(&self, tables: impl Iterator<Item = u64>) {
         let plane = &self.running.values().next_back().unwrap().0;
-        let created = tables.map(|table| plane.propose(Command::CreateTable { table: TableId(table) }));
+        let created =
+            tables.map(|table| plane.propose(Command::CreateTable { table: TableId(table), seen: u64::MAX }));
         assert!(futures::future::join_all(created).await.iter().all(Result::is_ok));
         self.settle().await;
     }

@@ -1,5 +1,6 @@
 //! Tablets leave a failed owner quickly, and a healthy one never.
 
+use futures::future::join_all;
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, Command, Control, NodeState};
 use tokio::time::sleep;
@@ -55,6 +56,37 @@ async fn an_owner_that_is_paused_or_cut_off_either_way_is_replaced_and_comes_bac
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_paused_owner_is_replaced_as_fast_when_requests_went_through_it() {
+    for seed in 0..24 {
+        // While the leader changes, nodes find the new one through any voter.
+        let (mut cluster, old) = victim(seed, true).await;
+        cluster.kill(old);
+        let plane = |node| cluster.plane(node);
+        join_all(cluster.nodes().into_iter().map(|node| async move { plane(node).refresh().await })).await;
+        cluster.boot(old).await;
+        sleep(ms(5000)).await;
+        let node = seed as u16 % 5 + 1;
+        cluster.network.pause(NodeId(node));
+        let took = cluster.until("takeover", served_without(node)).await;
+        assert!(took < ms(800), "{took:?} with seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_request_to_create_a_table_does_not_bring_it_back() {
+    let (mut cluster, leader) = victim(1, true).await;
+    let (plane, table) = (cluster.plane(7), lg_types::TableId(99));
+    let create = Command::CreateTable { table, seen: plane.map().version };
+    plane.propose(create.clone()).await.unwrap();
+    assert!(plane.map().tables.contains_key(&table));
+    plane.propose(Command::DropTable { table }).await.unwrap();
+    plane.propose(create.clone()).await.unwrap();
+    cluster.kill(leader);
+    plane.propose(create).await.unwrap();
+    assert!(!plane.map().tables.contains_key(&table));
+}
+
+#[tokio::test(start_paused = true)]
 async fn short_stalls_and_broken_connections_cause_no_takeover() {
     let (cluster, _) = victim(1, false).await;
     let before = cluster.map();
@@ -76,7 +108,7 @@ async fn a_node_cut_off_from_the_leader_alone_goes_through_others() {
     cluster.network.partition(&ids(&[leader]), &ids(&[7]));
     sleep(ms(5000)).await;
     let table = lg_types::TableId(99);
-    cluster.plane(7).propose(Command::CreateTable { table }).await.unwrap();
+    cluster.plane(7).propose(Command::CreateTable { table, seen: u64::MAX }).await.unwrap();
     assert!(cluster.plane(7).map().tables.contains_key(&table));
     assert_eq!(cluster.state(7), NodeState::Up);
 }
@@ -162,7 +194,11 @@ async fn slow_disks_neither_unseat_a_leader_nor_prevent_an_election() {
     cluster.disks.values().for_each(|disk| disk.set_sync_time(ms(600)));
     let leader = cluster.plane(7).leader();
     for table in 100..200 {
-        cluster.plane(7).propose(Command::CreateTable { table: lg_types::TableId(table) }).await.unwrap();
+        cluster
+            .plane(7)
+            .propose(Command::CreateTable { table: lg_types::TableId(table), seen: u64::MAX })
+            .await
+            .unwrap();
         assert_eq!(cluster.plane(7).leader(), leader);
     }
     cluster.kill(victim);

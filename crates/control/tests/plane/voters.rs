@@ -44,7 +44,11 @@ async fn two_old_disks_cannot_outvote_the_only_copy() {
         let others: Vec<u16> = (1..=5).filter(|node| *node != leader).collect();
         let images = [0, 1].map(|index| cluster.disks[&others[index]].image());
         others[2..].iter().for_each(|node| cluster.disks[node].set_stalled(true));
-        cluster.plane(leader).propose(Command::CreateTable { table: TableId(7) }).await.unwrap();
+        cluster
+            .plane(leader)
+            .propose(Command::CreateTable { table: TableId(7), seen: u64::MAX })
+            .await
+            .unwrap();
 
         cluster.nodes().into_iter().for_each(|node| cluster.kill(node));
         others[2..].iter().for_each(|node| cluster.disks[node].set_stalled(false));
@@ -120,7 +124,7 @@ async fn no_acknowledged_change_is_lost_under_random_faults() {
             let (node, table) = (rng.u16(1..=8), TableId(2 + step));
             let plane = cluster.plane(rng.u16(1..=8));
             proposals.push(tokio::spawn(async move {
-                plane.propose(Command::CreateTable { table }).await.map(|()| table)
+                plane.propose(Command::CreateTable { table, seen: u64::MAX }).await.map(|()| table)
             }));
             sleep(ms(rng.choice([2, 5, 9, 200, 700, 2500]).unwrap())).await;
             match rng.u8(..10) {

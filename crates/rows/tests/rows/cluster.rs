@@ -55,7 +55,7 @@ impl Cluster {
         for id in 1..=8 {
             cluster.boot(NodeId(id)).await;
         }
-        cluster.control.command(Command::CreateTable { table: TABLE });
+        cluster.control.command(Command::CreateTable { table: TABLE, seen: u64::MAX });
         let rows = cluster.open(KeyRange::default(), Manifest::default());
         cluster.tablets.lock().push((KeyRange::default(), rows));
         cluster

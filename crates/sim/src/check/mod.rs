@@ -7,6 +7,7 @@ mod renewals;
 mod snapshots;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use lg_types::{Mode, SqlState, Token};
 
@@ -17,12 +18,14 @@ pub struct Violation {
     pub what: String,
 }
 
-/// Only the promise about renewals depends on these.
+/// Only the promises about renewals and errors depend on these.
 #[derive(Clone, Copy)]
-pub struct Conditions {
+pub struct Conditions<'a> {
     /// No fault struck. Tablets still flush, split and move.
     pub is_calm: bool,
     pub clocks_keep_pace: bool,
+    /// The times at which some tablet was between two owners.
+    pub handovers: &'a [Duration],
 }
 
 type Verdict = Result<(), String>;
@@ -35,7 +38,7 @@ struct Record<'a> {
     /// A read of every register after all else had ended, unless the cluster never got that far.
     last_read: Option<&'a Op>,
     leases: Vec<Lease<'a>>,
-    conditions: Conditions,
+    conditions: Conditions<'a>,
 }
 
 /// An explicit lease that was granted.
@@ -76,7 +79,6 @@ pub fn all(ops: &[Op], last_read: Option<OpId>, conditions: Conditions) -> Vec<V
 /// Every error is one that the manual tells a program how to act on.
 fn check_errors(record: &Record) -> Verdict {
     use SqlState as S;
-    // A tablet that moves leaves its old versions behind, so even a calm run can lose a snapshot.
     let conflicts = [
         S::LEASE_LOST,
         S::LOCK_NOT_AVAILABLE,
@@ -84,9 +86,8 @@ fn check_errors(record: &Record) -> Verdict {
         S::DEADLOCK,
         S::QUERY_CANCELED,
         S::STALE_PLAN,
-        S::SNAPSHOT_TOO_OLD,
     ];
-    let failures = [S::OUTCOME_UNKNOWN, S::SYSTEM_ERROR];
+    let failures = [S::OUTCOME_UNKNOWN, S::SYSTEM_ERROR, S::SNAPSHOT_TOO_OLD];
     for (op, error) in record.ops.iter().filter_map(|op| Some((op, op.error()?))) {
         let is_failure = failures.contains(&error.state) || error.state.as_str().starts_with("53");
         // A commit cannot learn its fate from a table that is dropped under it.
@@ -95,14 +96,20 @@ fn check_errors(record: &Record) -> Verdict {
                 && op.ended.as_ref().is_some_and(|(ended, _)| *ended > other.invoked)
         };
         let met_a_drop = || record.ops.iter().any(|other| other.kind == Kind::DropTable && meets(other));
-        let has_cause = !record.conditions.is_calm || (error.state == S::OUTCOME_UNKNOWN && met_a_drop());
+        // A tablet that moves takes along only the snapshots that it has heard of.
+        let during = |at: &Duration| {
+            op.ended.as_ref().is_some_and(|(ended, _)| (op.invoked.time..=ended.time).contains(at))
+        };
+        let has_cause = !record.conditions.is_calm
+            || (error.state == S::OUTCOME_UNKNOWN && met_a_drop())
+            || (error.state == S::SNAPSHOT_TOO_OLD && record.conditions.handovers.iter().any(during));
         ensure!(conflicts.contains(&error.state) || (is_failure && has_cause), "op {}: {error}", op.id);
     }
     Ok(())
 }
 
 impl<'a> Record<'a> {
-    fn new(ops: &'a [Op], last_read: Option<OpId>, conditions: Conditions) -> Record<'a> {
+    fn new(ops: &'a [Op], last_read: Option<OpId>, conditions: Conditions<'a>) -> Record<'a> {
         let mut order = BTreeMap::<i64, &[OpId]>::new();
         for row in ops.iter().flat_map(|op| &op.seen) {
             let longest = order.entry(row.number()).or_default();

@@ -97,7 +97,7 @@ impl Cluster {
             cluster.boot(NodeId(id)).await;
         }
         for table in [TABLE, OTHER] {
-            cluster.control.command(Command::CreateTable { table });
+            cluster.control.command(Command::CreateTable { table, seen: u64::MAX });
             cluster.define(table, layout(1)).await;
         }
         cluster

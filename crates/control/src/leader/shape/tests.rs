@@ -53,7 +53,7 @@ fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() 
         let (id, boot, state) = (NodeId(id), BootId(1), NodeState::Up);
         planner.join(NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, drain: false });
     }
-    planner.command(Command::CreateTable { table: TABLE });
+    planner.command(Command::CreateTable { table: TABLE, seen: u64::MAX });
     let (mut shaper, start) = (Shaper::default(), Instant::now());
     for round in 0..1000 {
         for tablet in planner.map().clone().tablets() {
