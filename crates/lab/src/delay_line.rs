@@ -17,11 +17,9 @@ const MAX_HELD_BYTES: usize = 256 << 20;
 pub fn run(device: &str, delay: Duration, jitter: Duration) -> io::Result<()> {
     let mut tun = attach(device)?;
     // Otherwise each write would run the receiver's whole TCP stack on this one thread.
-    let processors = std::thread::available_parallelism()?.get().min(32);
-    let _ = std::fs::write(
-        format!("/sys/class/net/{device}/queues/rx-0/rps_cpus"),
-        format!("{:x}", (1u64 << processors) - 1),
-    );
+    let allowed = rustix::thread::sched_getaffinity(None)?;
+    let mask = (0..32).filter(|core| allowed.is_set(*core)).fold(0u32, |mask, core| mask | 1 << core);
+    let _ = std::fs::write(format!("/sys/class/net/{device}/queues/rx-0/rps_cpus"), format!("{mask:x}"));
     // A wire does not wait for a busy processor.
     let _ = rustix::process::setpriority_process(None, -20);
     let (mut held, mut held_bytes) = (VecDeque::<(Instant, Vec<u8>)>::new(), 0);

@@ -77,12 +77,7 @@ impl Network {
         for m in network.all() {
             let (namespace, gateway) = (network.namespace(m), format!("10.213.{m}.1"));
             let link = format!("link add m{m} up type veth peer name eth0 netns {namespace}");
-            // Table m is empty unless the machine has a delay line.
-            network.batch(
-                ROUTER,
-                "ip",
-                &format!("{link}\naddr add {gateway}/24 dev m{m}\nrule add iif m{m} table {}\n", table(m)),
-            )?;
+            network.batch(ROUTER, "ip", &format!("{link}\naddr add {gateway}/24 dev m{m}\n"))?;
             let own = format!("addr add {}/24 dev eth0\nroute add default via {gateway}", address(m));
             network.batch(m, "ip", &format!("link set lo up\nlink set eth0 up\n{own}\n"))?;
             network.shape(m, shape)?;
@@ -141,7 +136,9 @@ impl Network {
         self.filter(&format!("loss{m}"), (shape.loss > 0.0).then_some(&drop))?;
 
         // Deleting the device ends the process that served it.
-        let _ = self.batch(ROUTER, "ip", &format!("link delete d{m}\n"));
+        // Every packet is checked against every rule, so only a delayed machine has one.
+        let rule = format!("iif m{m} table {}", table(m));
+        let _ = self.batch(ROUTER, "ip", &format!("link delete d{m}\nrule delete {rule}\n"));
         if !(shape.rtt + shape.jitter).is_zero() {
             let times = [shape.rtt / 2, shape.jitter].map(|time| format!("{}us", time.as_micros()));
             self.batch(
@@ -157,7 +154,11 @@ impl Network {
                     .stdout(Stdio::null())
                     .stderr(Stdio::null()),
             )?;
-            self.batch(ROUTER, "ip", &format!("route add default dev d{m} table {}\n", table(m)))?;
+            self.batch(
+                ROUTER,
+                "ip",
+                &format!("route add default dev d{m} table {}\nrule add {rule}\n", table(m)),
+            )?;
         }
         Ok(())
     }

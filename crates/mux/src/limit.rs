@@ -6,6 +6,18 @@
 use crate::switches::switches;
 
 const TARGET_MICROS: f64 = 1500.0;
+/// The queue that is steered is the one that this part of the arrivals stayed under.
+const QUANTILE: f64 = 0.5;
+/// How much longer a queue the smallest limit aims at, so that nodes behind one link get equal shares.
+const FAIRNESS: f64 = 2.0;
+/// The part of a long path's round trip that is added to the target, and to a burst.
+const TARGET_OF_PATH: f64 = 0.03;
+const BURST_OF_PATH: f64 = 0.016;
+/// The part of the ideal step that is taken near the target, where a late result would overshoot.
+const GAIN: f64 = 1.0;
+const MAX_GROWTH: f64 = 1.125;
+/// The limit stops growing at this many round trips of the highest rate seen.
+const CEILING: f64 = 2.0;
 const BURST_MICROS: f64 = 250.0;
 /// Six full packets.
 const FLOOR: f64 = 8400.0;
@@ -14,7 +26,7 @@ const START: f64 = 32768.0;
 const MIN_RATE: f64 = 0.5;
 /// Long enough that bursts do not pass for the link's rate.
 const METER_MICROS: u64 = 10_000;
-/// Enough for a median, and a bound on memory.
+/// A round keeps only its latest samples, which bounds memory.
 const MAX_SAMPLES: usize = 256;
 
 /// All times are in microseconds.
@@ -63,9 +75,10 @@ impl Limit {
     pub fn observe(&mut self, arrived: u64, queueing: u64, round_trip: u64, now: u64) {
         self.measure_rate(arrived, now);
         let round = &mut self.round;
-        if round.samples.len() < MAX_SAMPLES {
-            round.samples.push((queueing, round_trip));
+        if round.samples.len() == MAX_SAMPLES {
+            round.samples.drain(..MAX_SAMPLES / 2);
         }
+        round.samples.push((queueing, round_trip));
         // A change shows only after the bytes that were already in flight have arrived.
         let length = self.round_trip.saturating_add(self.queueing).max(TARGET_MICROS as u64);
         if now - round.start >= length && round.samples.len() >= 3 {
@@ -85,27 +98,30 @@ impl Limit {
 
     /// The most that one peer should get at a time, so that its burst is short.
     pub fn burst(&self) -> u64 {
-        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 / 64.0)) as u64
+        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH)) as u64
     }
 
     fn adjust(&mut self, now: u64) {
         let mut round = std::mem::replace(&mut self.round, Round { start: now, ..Round::default() });
         let middle = round.samples.len() / 2;
-        self.queueing = round.samples.select_nth_unstable(middle).1.0;
+        let high = (round.samples.len() as f64 * QUANTILE) as usize;
+        self.queueing = round.samples.select_nth_unstable(high).1.0;
         self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
 
-        // Small limits aim at a longer queue, so nodes that share a link converge on equal shares.
-        let target = TARGET_MICROS * (1.0 + 2.0 * (FLOOR / self.bytes).sqrt()) + round_trip / 32.0;
+        let target =
+            TARGET_MICROS * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt()) + round_trip * TARGET_OF_PATH;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;
         } else if round.was_full {
             // Waiting for a slow peer is no reason to grow past what the link has shown it can carry.
             // An empty queue leaves more slack, since busy peers are slow to use their shares.
-            let ceiling =
-                self.peak_rate * (2.0 * round_trip + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
-            self.bytes = (self.bytes * ideal.min(1.125)).min(ceiling.max(self.bytes));
+            let ceiling = self.peak_rate
+                * (CEILING * round_trip + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
+            let gain = GAIN + (1.0 - GAIN) * (1.0 - queueing / target).powi(2);
+            let growth = MAX_GROWTH.min(1.0 + (ideal - 1.0) * gain);
+            self.bytes = (self.bytes * growth).min(ceiling.max(self.bytes));
         }
         self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));
     }

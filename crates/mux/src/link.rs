@@ -8,7 +8,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lg_types::{HashMap, NodeId};
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -147,18 +146,18 @@ impl Link {
             Some(waiter) => Kind::Call { method, id: self.calls.insert(waiter) as u64 },
             None => Kind::Notify { method },
         };
-        self.outbox.push(lane, kind, body.into(), now);
+        self.outbox.push(lane, kind, body, now);
     }
 
     pub fn reply(&mut self, lane: Lane, id: u64, body: Result<Vec<u8>, NetError>, now: u64) {
         match body {
-            Ok(body) => self.outbox.push(lane, Kind::Reply { id }, body.into(), now),
-            Err(error) => self.outbox.push(lane, Kind::Failure { id }, encode(&error).into(), now),
+            Ok(body) => self.outbox.push(lane, Kind::Reply { id }, body, now),
+            Err(error) => self.outbox.push(lane, Kind::Failure { id }, encode(&error), now),
         }
     }
 
     pub fn open(&mut self, lane: Lane, method: u16, body: Vec<u8>, ends: Ends, now: u64) {
-        self.outbox.push(lane, Kind::Open { method, key: ends.key }, body.into(), now);
+        self.outbox.push(lane, Kind::Open { method, key: ends.key }, body, now);
         self.add_stream(lane, ends);
     }
 
@@ -182,7 +181,7 @@ impl Link {
                 let Some(stream) = self.incoming.remove(&key) else { return };
                 stream.window.close(&mut shared.pool);
                 if !stream.ended {
-                    self.outbox.push(stream.lane, Kind::Stop { key }, Bytes::new(), shared.now);
+                    self.outbox.push(stream.lane, Kind::Stop { key }, Vec::new(), shared.now);
                 }
             }
         }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use lg_types::HashMap;
 
 use crate::command::encode;
@@ -47,11 +47,34 @@ struct LaneQueue {
 
 struct Message {
     kind: Kind,
-    /// What has not left yet.
-    body: Bytes,
-    length: usize,
+    body: Body,
+    /// How much of it has left.
+    sent: usize,
     paced: bool,
     queued_at: u64,
+}
+
+/// Turning a call's vector into `Bytes` would cost an allocation.
+enum Body {
+    Encoded(Vec<u8>),
+    Data(Bytes),
+}
+
+impl std::ops::Deref for Body {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Body::Encoded(bytes) => bytes,
+            Body::Data(bytes) => bytes,
+        }
+    }
+}
+
+impl Message {
+    fn unsent(&self) -> usize {
+        self.body.len() - self.sent
+    }
 }
 
 struct Outgoing {
@@ -65,12 +88,16 @@ struct Outgoing {
 }
 
 impl Outbox {
-    pub fn push(&mut self, lane: Lane, kind: Kind, body: Bytes, now: u64) {
+    pub fn push(&mut self, lane: Lane, kind: Kind, body: Vec<u8>, now: u64) {
+        self.push_body(lane, kind, Body::Encoded(body), now);
+    }
+
+    fn push_body(&mut self, lane: Lane, kind: Kind, body: Body, now: u64) {
         let lane = effective(lane);
         let (queue, most) = (&mut self.lanes[lane as usize], UNPACED_BYTES[lane as usize]);
         let paced = !body.is_empty() && (body.len() > most || queue.unpaced_bytes > 4 * most);
         *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();
-        queue.messages.push_back(Message { kind, length: body.len(), body, paced, queued_at: now });
+        queue.messages.push_back(Message { kind, body, sent: 0, paced, queued_at: now });
     }
 
     /// Adds a stream, whose opening message is already queued or came from the peer.
@@ -85,21 +112,21 @@ impl Outbox {
 
     pub fn push_data(&mut self, key: u64, body: Bytes, now: u64) {
         let Some(stream) = self.streams.get_mut(&key) else { return };
-        let (kind, lane) = (Kind::Data { key }, stream.lane);
+        let (kind, lane, body) = (Kind::Data { key }, stream.lane, Body::Data(body));
         let queue = &mut self.lanes[lane as usize];
         stream.bytes += body.len();
         // A short stream need not wait a round trip for a grant.
         if stream.bytes <= UNPACED_BYTES[Lane::Exchange as usize] || !switches().lanes {
             stream.after = queue.pushed() + 1;
             stream.gate.0.sent(body.len());
-            return self.push(lane, kind, body, now);
+            return self.push_body(lane, kind, body, now);
         }
         if stream.messages.is_empty() {
             queue.turns.push_back(key);
         }
         // An empty message is charged one byte, so that it asks for a turn like any other.
         queue.paced_bytes += body.len().max(1);
-        stream.messages.push_back(Message { kind, length: body.len(), body, paced: true, queued_at: now });
+        stream.messages.push_back(Message { kind, body, sent: 0, paced: true, queued_at: now });
     }
 
     /// Ends a stream: after its data if it finished, at once if it failed.
@@ -109,7 +136,7 @@ impl Outbox {
             Some(stream) => {
                 let lane = stream.lane;
                 self.remove_stream(key, NetError::Dropped);
-                self.push(lane, Kind::End { key }, encode(&end).into(), now);
+                self.push(lane, Kind::End { key }, encode(&end), now);
             }
             None => {}
         }
@@ -122,8 +149,7 @@ impl Outbox {
         if !stream.messages.is_empty() {
             let queue = &mut self.lanes[stream.lane as usize];
             queue.turns.retain(|other| *other != key);
-            queue.paced_bytes -=
-                stream.messages.iter().map(|message| message.body.len().max(1)).sum::<usize>();
+            queue.paced_bytes -= stream.messages.iter().map(|message| message.unsent().max(1)).sum::<usize>();
         }
     }
 
@@ -175,11 +201,10 @@ impl Outbox {
 
         let message = stream.messages.front_mut().expect("a stream in line has data");
         let taken = queue.write_piece(lane, message, out, most, now);
-        let sent = message.length - message.body.len();
-        if message.body.is_empty() {
-            stream.gate.0.sent(message.length);
+        if message.unsent() == 0 {
+            stream.gate.0.sent(message.sent);
             stream.messages.pop_front();
-        } else if sent % STREAM_TURN_BYTES >= taken {
+        } else if message.sent % STREAM_TURN_BYTES >= taken {
             return taken;
         }
         queue.turns.pop_front();
@@ -220,7 +245,7 @@ impl LaneQueue {
     fn write_message(&mut self, lane: Lane, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
         let mut message = self.messages.pop_front().expect("the lane has a message");
         let taken = self.write_piece(lane, &mut message, out, most, now);
-        if message.body.is_empty() {
+        if message.unsent() == 0 {
             self.departed += 1;
         } else {
             self.messages.push_front(message);
@@ -238,10 +263,10 @@ impl LaneQueue {
         now: u64,
     ) -> usize {
         let Message { kind, paced, .. } = *message;
-        let size = message.body.len().min(most);
-        let rest = (message.body.len() - size) as u32;
-        frame::write(out, &Header::Piece { lane, kind, paced, rest }, &message.body[..size]);
-        message.body.advance(size);
+        let size = message.unsent().min(most);
+        let rest = (message.unsent() - size) as u32;
+        frame::write(out, &Header::Piece { lane, kind, paced, rest }, &message.body[message.sent..][..size]);
+        message.sent += size;
         self.bytes_sent += size as u64;
         if rest == 0 {
             self.wait_micros = (7 * self.wait_micros + (now - message.queued_at)) / 8;
