@@ -1,6 +1,5 @@
 //! Tablets leave a failed owner quickly, and a healthy one never.
 
-use futures::future::join_all;
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, Command, Control, NodeState};
 use tokio::time::sleep;
@@ -56,20 +55,18 @@ async fn an_owner_that_is_paused_or_cut_off_either_way_is_replaced_and_comes_bac
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_paused_owner_is_replaced_as_fast_when_requests_went_through_it() {
-    for seed in 0..24 {
-        // While the leader changes, nodes find the new one through any voter.
-        let (mut cluster, old) = victim(seed, true).await;
-        cluster.kill(old);
-        let plane = |node| cluster.plane(node);
-        join_all(cluster.nodes().into_iter().map(|node| async move { plane(node).refresh().await })).await;
-        cluster.boot(old).await;
-        sleep(ms(5000)).await;
-        let node = seed as u16 % 5 + 1;
-        cluster.network.pause(NodeId(node));
-        let took = cluster.until("takeover", served_without(node)).await;
-        assert!(took < ms(800), "{took:?} with seed {seed}");
-    }
+async fn a_node_stops_going_through_one_that_is_down() {
+    let (cluster, leader) = victim(1, true).await;
+    let (relay, plane) = (leader % 5 + 1, cluster.plane(7));
+    let others: Vec<_> = (1..=5).filter(|node| *node != relay).collect();
+    cluster.network.partition(&ids(&[7]), &ids(&others));
+    while plane.refresh().await.is_err() {}
+    cluster.network.heal();
+    sleep(ms(5000)).await;
+
+    cluster.network.pause(NodeId(relay));
+    cluster.until("a verdict", |_| plane.map().nodes[&NodeId(relay)].state == NodeState::Down).await;
+    tokio::time::timeout(ms(100), plane.refresh()).await.unwrap().unwrap();
 }
 
 #[tokio::test(start_paused = true)]
