@@ -40,7 +40,7 @@ pub struct Engine {
     pub(crate) host: Arc<Host>,
     pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
-    pub(crate) storage: Arc<Storage>,
+    pub storage: Arc<Storage>,
     pub(crate) memory: Pool,
     /// Places for this gateway's queries that wait for memory.
     pub(crate) queue: Semaphore,

@@ -116,7 +116,7 @@ impl Rows {
         let claim = match &work {
             Work::Repair(repair) => repair.segments().map(|id| id.0..=id.0).collect(),
             _ => {
-                let first = self.storage.host.random() >> 1;
+                let first = self.storage.host.random() >> 2;
                 vec![first..=first + u64::from(u32::MAX)]
             }
         };
@@ -164,11 +164,15 @@ impl Rows {
         }
         runs.retain(|run| !run.0.is_empty());
         filters.into_iter().for_each(|(shard, filter)| self.storage.filters.insert(shard, filter));
+        self.advance(next);
+        true
+    }
+
+    pub(crate) fn advance(&mut self, mut next: State) {
         next.manifest.revision += 1;
         let last = self.states.len() - 1;
         self.states[last].replaced_at = self.storage.host.clock.now().max(next.manifest.newest);
         self.states.push_back(next);
-        true
     }
 }
 
@@ -186,17 +190,7 @@ impl Job {
     async fn work(self, group: Vec<NodeId>) -> Result<Edit> {
         let Job { storage, table, range, claim, work } = self;
         let map = storage.control.map();
-        let (next_id, segments, filters) = (*claim.0[0].start(), Vec::new(), Vec::new());
-        let mut out = Output {
-            storage: &storage,
-            is_busy: true,
-            table,
-            group: &group,
-            next_id,
-            builder: None,
-            segments,
-            filters,
-        };
+        let mut out = Output::new(&storage, table, &group, *claim.0[0].start());
         let change = match work {
             Work::Flush { layout, memtables, unflushed, is_first } => {
                 let _turn = storage.flushes.acquire().await;
@@ -229,8 +223,13 @@ pub(crate) struct Output<'a> {
     filters: Vec<(ShardRef, Filter)>,
 }
 
-impl Output<'_> {
-    async fn push_entries(&mut self, layout: &Layout, entries: Vec<Entry>) -> Result<()> {
+impl<'a> Output<'a> {
+    pub fn new(storage: &'a Storage, table: TableId, group: &'a [NodeId], next_id: u64) -> Output<'a> {
+        let (builder, segments, filters) = Default::default();
+        Output { storage, is_busy: true, table, group, next_id, builder, segments, filters }
+    }
+
+    pub async fn push_entries(&mut self, layout: &Layout, entries: Vec<Entry>) -> Result<()> {
         let columns: Vec<usize> = (0..layout.columns.len()).collect();
         let mut rest = &entries[..];
         while !rest.is_empty() {

@@ -9,6 +9,7 @@
 mod compaction;
 mod fetch;
 mod job;
+mod load;
 mod manifest;
 mod memtable;
 mod merge;
@@ -22,6 +23,7 @@ mod storage;
 pub use fetch::{Fetch, Fetched};
 pub use job::{Edit, Job};
 pub use lg_segment::{ColumnBounds, Config as SegmentConfig, InUse, Limit, ShardRef};
+pub use load::Loaded;
 pub use manifest::Manifest;
 pub use memtable::Written;
 pub use read::{Page, Read, Version};

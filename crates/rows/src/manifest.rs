@@ -60,7 +60,7 @@ impl Manifest {
 }
 
 impl Run {
-    fn segments_in(&self, range: &KeyRange) -> &[Arc<Segment>] {
+    pub fn segments_in(&self, range: &KeyRange) -> &[Arc<Segment>] {
         let from_start = &self.0[self.0.partition_point(|segment| *segment.last() < range.start)..];
         &from_start[..from_start.partition_point(|segment| range.ends_after(segment.first()))]
     }

@@ -58,6 +58,11 @@ impl Redundancy {
         Redundancy { vouched, ..Redundancy::default() }
     }
 
+    /// These stores took shards, nobody here knows when.
+    pub fn doubt(&mut self, stores: impl Iterator<Item = NodeId>) {
+        self.vouched.extend(stores.map(|store| (store, None)));
+    }
+
     /// Adds what a neighbour knows of its own segments.
     pub fn absorb(&mut self, other: &Redundancy) {
         for (&store, &boot) in &other.vouched {

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use lg_segment::ShardRef;
+use lg_segment::{Segment, ShardRef};
 use lg_types::{Key, KeyRange, NodeId, Result, TableId, Timestamp};
 use lg_value::{Layout, Row};
 use tokio::time::Instant;
@@ -168,7 +168,7 @@ impl Rows {
             expired.extend(self.states.pop_front());
         }
         if !expired.is_empty() {
-            let place = |segment: &Arc<lg_segment::Segment>| (segment.id, segment.stores);
+            let place = |segment: &Arc<Segment>| (segment.id, segment.stores);
             let mut seen: BTreeSet<_> = self.states[0].manifest.segments().map(place).collect();
             let all = expired.iter().flat_map(|state| state.manifest.segments());
             self.storage.segments.release(all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref));
@@ -221,7 +221,9 @@ impl Rows {
         let segments = self.states.iter().flat_map(|state| state.manifest.segments());
         let named: BTreeSet<_> = segments.filter_map(|segment| segment.shard_on(store)).collect();
         let claims = [self.flushing.upgrade(), self.maintaining.upgrade()];
-        let is_claimed = |shard: &ShardRef| claims.iter().flatten().any(|claim| claim.covers(shard.segment));
+        let is_claimed = |shard: &ShardRef| {
+            self.awaits(shard.segment) || claims.iter().flatten().any(|claim| claim.covers(shard.segment))
+        };
         shards
             .iter()
             .map(|shard| self.inherited_at.is_some() || named.contains(shard) || is_claimed(shard))
@@ -245,8 +247,20 @@ impl Rows {
 
     /// A key strictly inside the range that halves it by size.
     pub fn split_key(&self) -> Option<Key> {
+        let total = |weights: &[(Key, u64)]| weights.iter().map(|(_, weight)| weight).sum::<u64>();
+        // A cut between segments leaves the halves nothing to rewrite.
+        let whole = self.current().manifest.segments().filter(|segment| self.range.contains(segment.first()));
+        let bytes = |segment: &Segment| segment.files.iter().map(|file| u64::from(file.bytes)).sum();
         let mut weights: Vec<(Key, u64)> =
-            self.sources().map(|source| (source.file().first.clone(), source.file().bytes.into())).collect();
+            whole.map(|segment| (segment.first().clone(), bytes(segment))).collect();
+        if weights.iter().any(|(_, weight)| 4 * weight > 3 * self.bytes())
+            || 2 * total(&weights) < self.bytes()
+        {
+            weights = self
+                .sources()
+                .map(|source| (source.file().first.clone(), source.file().bytes.into()))
+                .collect();
+        }
         // Walking the memtables takes a while, and tells little once files hold most of the rows.
         if self.unflushed_bytes() * 4 >= self.bytes() || weights.len() < 8 {
             for generation in self.memtables_from(self.current().unflushed) {
@@ -257,7 +271,7 @@ impl Rows {
             }
         }
         weights.sort();
-        let (half, mut before) = (weights.iter().map(|(_, weight)| weight).sum::<u64>() / 2, 0);
+        let (half, mut before) = (total(&weights) / 2, 0);
         let candidates = weights.into_iter().filter_map(|(key, weight)| {
             before += weight;
             (before > weight && key > self.range.start).then(|| ((before - weight).abs_diff(half), key))

@@ -82,6 +82,7 @@ ops! {
     0x401 Lock => Locked,
     0x402 Unlock => (),
     0x403 KeepAlive => (),
+    0x41f Adopt => (),
     0x404 Blockers => Vec<TxnId>,
     0x405 Commit => Timestamp,
     0x406 Prepare => Vote,
@@ -389,6 +390,10 @@ pub struct Inquire {
 /// The prepares whose decision is not saved here. Until it is, the other participants keep the outcome.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenPrepares;
+
+/// Adds a bulk load's segments to a table that is being filled, and has none of their keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Adopt(pub lg_rows::Loaded);
 
 /// Refuses every later [`Prepare`], for good, and answers once no transaction's fate rests on this tablet.
 /// Ask every tablet of a table before dropping it, since a participant that is gone counts as having refused.

@@ -25,6 +25,9 @@ pub struct Column {
 }
 
 impl Layout {
+    /// The version of storage that one statement is still filling, and that nobody else can name.
+    pub const FILLING: u32 = 0;
+
     /// A value for every column, including those added since `row` was written.
     pub fn decode(&self, row: &Row) -> Result<Vec<Value>> {
         let mut values = row.decode()?;

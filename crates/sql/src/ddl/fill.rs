@@ -2,11 +2,13 @@
 //!
 //! Nobody else can name such storage until the transaction commits the catalog, and it is destroyed if
 //! that never happens. So its rows need not wait in the gateway for one huge commit: they are saved as
-//! they come, by small transactions of their own, several at a time. That puts no limit on their size,
-//! and lets the tablets split and spread meanwhile.
+//! they come, several batches at a time. That puts no limit on their size, and lets the tablets split and
+//! spread meanwhile. A batch whose keys lie above all earlier ones is written straight to segments. Any
+//! other may repeat a key, and goes through small transactions.
 
 use std::sync::Arc;
 
+use lg_tablet::protocol::Adopt;
 use lg_txn::{Gateway, Locking};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::{Context, Layout, Row};
@@ -14,10 +16,13 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::heavy::Lane;
+use crate::server::Node;
 
-/// An owner decodes a batch in one step, so it must be small.
-const BATCH_BYTES: usize = 1 << 20;
-const BATCH_ROWS: usize = 4096;
+/// An owner decodes a transaction in one step, so it must be small.
+const TRANSACTION_BYTES: usize = 1 << 20;
+const TRANSACTION_ROWS: usize = 4096;
+/// Batches double from that size to this many times it, which is most of a segment.
+const LARGEST_BATCH: usize = 24;
 /// Enough to keep the gateway, an owner and its stores all busy.
 const IN_FLIGHT: usize = 6;
 const MAX_RETRIES: usize = 20;
@@ -25,10 +30,12 @@ const MAX_RETRIES: usize = 20;
 pub struct Fill {
     pub id: TableId,
     pub layout: Layout,
-    gateway: Arc<Gateway>,
+    node: Arc<Node>,
     unique: Option<Unique>,
     batch: Vec<(Key, Row)>,
     batch_bytes: usize,
+    /// The size of the next batch, in transactions.
+    scale: usize,
     highest: Option<Key>,
     /// Some batch in flight took its keys' absence for granted.
     appending: bool,
@@ -46,22 +53,18 @@ pub struct Unique {
 }
 
 impl Fill {
-    pub async fn start(
-        gateway: Arc<Gateway>,
-        id: TableId,
-        layout: Layout,
-        unique: Option<Unique>,
-    ) -> Result<Fill> {
-        let mut side = gateway.session("");
+    pub async fn start(node: Arc<Node>, id: TableId, layout: Layout, unique: Option<Unique>) -> Result<Fill> {
+        let mut side = node.gateway.session("");
         let everything = vec![Span::Range(KeyRange::default())];
         side.lock(lg_txn::Table::system(id), everything, Locking::without_rows(Mode::Exclusive)).await?;
-        side.set_layout(id, Layout { require_lease: false, ..layout.clone() });
+        side.set_layout(id, Layout { version: Layout::FILLING, require_lease: false, ..layout.clone() });
         side.commit().await.map_err(nothing_saved)?;
         let (batch, saving) = Default::default();
         Ok(Fill {
             id,
             layout,
-            gateway,
+            node,
+            scale: 1,
             unique,
             batch,
             batch_bytes: 0,
@@ -75,7 +78,9 @@ impl Fill {
         for (key, row) in rows {
             self.batch_bytes += key.len() + row.0.len();
             self.batch.push((key, row));
-            if self.batch.len() >= BATCH_ROWS || self.batch_bytes >= BATCH_BYTES {
+            if self.batch.len() >= self.scale * TRANSACTION_ROWS
+                || self.batch_bytes >= self.scale * TRANSACTION_BYTES
+            {
                 self.send().await?;
             }
         }
@@ -90,7 +95,9 @@ impl Fill {
 
     async fn send(&mut self) -> Result<()> {
         let mut rows = std::mem::take(&mut self.batch);
-        self.batch_bytes = 0;
+        let is_small =
+            std::mem::take(&mut self.batch_bytes) < TRANSACTION_BYTES && rows.len() < TRANSACTION_ROWS;
+        self.scale = LARGEST_BATCH.min(2 * self.scale);
         rows.sort_by(|a, b| a.0.cmp(&b.0));
         let (Some((first, _)), Some((last, _))) = (rows.first(), rows.last()) else { return Ok(()) };
         if let Some([_, (_, row)]) = rows.array_windows().find(|[a, b]| a.0 == b.0) {
@@ -100,11 +107,39 @@ impl Fill {
         let appends = self.highest.as_ref().is_none_or(|highest| highest < first);
         self.highest = self.highest.take().max(Some(last.clone()));
         // A check for clashes must not overtake a batch that makes none.
-        let room =
-            if std::mem::replace(&mut self.appending, appends) && !appends { 0 } else { IN_FLIGHT - 1 };
-        self.wait_until_at_most(room).await?;
+        if std::mem::replace(&mut self.appending, appends) && !appends {
+            self.wait_until_at_most(0).await?;
+        }
+        if appends && !is_small {
+            return self.write_segments(rows).await;
+        }
+        let mut rows = rows.into_iter().peekable();
+        while rows.peek().is_some() {
+            let mut bytes = 0;
+            let next = || {
+                let (key, row) = rows.next_if(|_| bytes < TRANSACTION_BYTES)?;
+                bytes += key.len() + row.0.len();
+                Some((key, row))
+            };
+            self.transact(std::iter::from_fn(next).take(TRANSACTION_ROWS).collect(), appends).await?;
+        }
+        Ok(())
+    }
 
-        let (gateway, id, checks) = (self.gateway.clone(), self.id, !appends && self.unique.is_some());
+    async fn write_segments(&mut self, rows: Vec<(Key, Row)>) -> Result<()> {
+        self.wait_until_at_most(IN_FLIGHT - 1).await?;
+        let (node, id, layout) = (self.node.clone(), self.id, self.layout.clone());
+        self.saving.spawn(async move {
+            let loaded = node.engine.storage.clone().load(id, layout, rows).await?;
+            let adopt = |_: &_| Adopt(loaded.clone());
+            node.gateway.ask_each(lg_txn::Table::system(id), &loaded.range, adopt).await.map(|_| None)
+        });
+        Ok(())
+    }
+
+    async fn transact(&mut self, rows: Vec<(Key, Row)>, appends: bool) -> Result<()> {
+        self.wait_until_at_most(IN_FLIGHT - 1).await?;
+        let (gateway, id, checks) = (self.node.gateway.clone(), self.id, !appends && self.unique.is_some());
         let (lane, (report, outcome)) = (Lane::default(), oneshot::channel());
         let work = lane.clone().drive(
             None,

@@ -139,9 +139,8 @@ impl Editor<'_> {
         };
         let unique =
             Unique { constraint: constraint.into(), names, columns, context: self.session.context() };
-        let (id, gateway) = (self.create_storage().await?, self.session.node.gateway.clone());
-        let fill =
-            Fill::start(gateway, id, layout, of.is_none_or(Index::is_unique).then_some(unique)).await?;
+        let (id, node) = (self.create_storage().await?, self.session.node.clone());
+        let fill = Fill::start(node, id, layout, of.is_none_or(Index::is_unique).then_some(unique)).await?;
         self.session.transaction.fills.push(fill);
         Ok(id)
     }

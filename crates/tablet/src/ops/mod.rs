@@ -1,5 +1,6 @@
 //! Each request of the protocol as a step, and the checks that several share.
 
+mod adopt;
 mod apply;
 mod commit;
 mod explicit;

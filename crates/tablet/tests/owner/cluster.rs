@@ -32,7 +32,7 @@ pub struct Cluster {
     pub disks: BTreeMap<NodeId, Arc<MemoryDisk>>,
     /// Owns nothing, and never fails.
     pub gateway: Arc<Gateway>,
-    running: Mutex<BTreeMap<NodeId, Tablets>>,
+    running: Mutex<BTreeMap<NodeId, (Tablets, Arc<Storage>)>>,
     config: Config,
     host: Arc<Host>,
     net: Net,
@@ -115,9 +115,14 @@ impl Cluster {
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
         let rows = lg_rows::Config { row_cache_bytes: 32 << 10, ..Default::default() };
         let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), rows).await.unwrap();
-        self.running
-            .lock()
-            .insert(node, Tablets::start(host, net, control, logs, storage, self.config.clone()));
+        self.running.lock().insert(
+            node,
+            (Tablets::start(host, net, control, logs, storage.clone(), self.config.clone()), storage),
+        );
+    }
+
+    pub fn storage(&self, node: NodeId) -> Arc<Storage> {
+        self.running.lock()[&node].1.clone()
     }
 
     pub fn kill(&self, node: NodeId) {

@@ -186,3 +186,24 @@ async fn moves_neither_renew_an_explicit_lease_nor_cut_it_short() {
     sleep(SECOND / 2).await;
     assert!(!c.renew(1, hold.token).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn loaded_segments_outlast_sweeps_and_a_takeover_and_cannot_be_adopted_late() {
+    let c = Cluster::with(Config::default()).await;
+    c.define(TABLE, layout(lg_value::Layout::FILLING)).await;
+    let rows = (0..1000).map(|id| (key(id), row(id, 7))).collect();
+    let loaded = c.storage(c.owner()).load(TABLE, layout(1), rows).await.unwrap();
+    let (table, adopt) = (lg_txn::Table::system(TABLE), |_: &_| lg_tablet::protocol::Adopt(loaded.clone()));
+    assert_eq!(c.get(TABLE, 5).await, None);
+    sleep(60 * SECOND).await;
+    for _copy in 0..2 {
+        c.gateway.ask_each(table, &loaded.range, adopt).await.unwrap();
+        assert_eq!(c.get(TABLE, 5).await, Some(7));
+    }
+    c.kill(c.tablet(TABLE, 0).owner.node);
+    assert_eq!(c.get(TABLE, 999).await, Some(7));
+
+    c.define(TABLE, layout(1)).await;
+    let late = c.gateway.ask_each(table, &loaded.range, adopt).await.unwrap_err();
+    assert_eq!(late.state, lg_types::SqlState::NOT_IN_PREREQUISITE_STATE);
+}
