@@ -132,10 +132,12 @@ impl Shared {
     }
 
     async fn follow_map(self: Arc<Self>) {
-        let mut changes = self.map.clone();
+        let (mut changes, mut known) = (self.map.clone(), Arc::new(ClusterMap::default()));
         while changes.changed().await.is_ok() {
             let mut writer = self.writer.lock();
-            writer.on_map(&changes.borrow_and_update());
+            let map = changes.borrow_and_update().clone();
+            writer.on_map(&map, !map.nodes.ptr_eq(&known.nodes));
+            known = map;
             self.poll_soon();
         }
     }

@@ -163,8 +163,9 @@ impl Writer {
         seats.map(farewell).collect()
     }
 
-    pub fn on_map(&mut self, map: &ClusterMap) {
-        for (&key, log) in &mut self.logs {
+    /// Once a log is open, only changes to the nodes concern it.
+    pub fn on_map(&mut self, map: &ClusterMap, nodes_changed: bool) {
+        for (&key, log) in self.logs.iter_mut().filter(|(_, log)| nodes_changed || !log.is_open) {
             log.consult(map);
             log.touch(key, &mut self.touched);
         }

@@ -93,20 +93,21 @@ impl Rows {
         if self.maintaining.strong_count() > 0 || now < self.maintain_at {
             return None;
         }
-        let manifest = self.manifest();
-        let work = self.redundancy.next(&self.storage, &manifest, map, now).or_else(|| {
-            let (runs, layout) = (&manifest.runs, self.layout.as_ref()?);
-            let segment_bytes = self.storage.config.segment_bytes as u64;
-            if self.sheds && !manifest.is_within(&self.range) {
-                return Some(Work::Compact(Compaction::of_everything(
-                    runs,
-                    &self.range,
-                    layout,
-                    segment_bytes,
-                )));
-            }
-            Compaction::pick(runs, &self.range, layout, segment_bytes, is_quiet).map(Work::Compact)
-        })?;
+        let (manifest, is_undisturbed) = (self.manifest(), self.is_undisturbed(map));
+        let work =
+            self.redundancy.next(&self.storage, &manifest, map, now, is_undisturbed).or_else(|| {
+                let (runs, layout) = (&manifest.runs, self.layout.as_ref()?);
+                let segment_bytes = self.storage.config.segment_bytes as u64;
+                if self.sheds && !manifest.is_within(&self.range) {
+                    return Some(Work::Compact(Compaction::of_everything(
+                        runs,
+                        &self.range,
+                        layout,
+                        segment_bytes,
+                    )));
+                }
+                Compaction::pick(runs, &self.range, layout, segment_bytes, is_quiet).map(Work::Compact)
+            })?;
         let job = self.job(work);
         (self.maintaining, self.maintain_at) = (Arc::downgrade(&job.claim), now + RETRY_AFTER);
         Some(job)

@@ -19,6 +19,7 @@ mod redundancy;
 mod rows;
 mod scan;
 mod storage;
+mod tally;
 
 pub use fetch::{Fetch, Fetched};
 pub use job::{Edit, Job};

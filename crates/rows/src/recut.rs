@@ -38,6 +38,7 @@ impl Rows {
             maintaining: Weak::new(),
             redundancy: self.redundancy.clone(),
             sheds: false,
+            tally: Default::default(),
             range,
             ..*self
         };

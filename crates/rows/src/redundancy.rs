@@ -122,10 +122,15 @@ impl Redundancy {
         manifest: &Manifest,
         map: &ClusterMap,
         now: Instant,
+        is_undisturbed: bool,
     ) -> Option<Work> {
         self.down_since.retain(|&store, _| live_boot(map, store).is_none());
         for &store in self.vouched.keys().filter(|&&store| live_boot(map, store).is_none()) {
             self.down_since.entry(store).or_insert(now);
+        }
+        if is_undisturbed && self.audited_at.is_some_and(|audited| now - audited < storage.config.audit_every)
+        {
+            return None;
         }
         if !self.lost.is_empty() {
             let current: BTreeSet<_> = manifest.segments().map(|segment| segment.id).collect();
@@ -227,8 +232,23 @@ impl Repair {
 }
 
 impl Rows {
+    /// Whether all its stores are up and vouched for, so that no segment need be looked at.
+    pub(crate) fn is_undisturbed(&self, map: &ClusterMap) -> bool {
+        let Redundancy { vouched, lost, damage_reports, .. } = &self.redundancy;
+        let is_sound = |store| {
+            let up = map.nodes.get(store).filter(|node| node.state == NodeState::Up);
+            up.is_some_and(|node| vouched.get(store) == Some(&Some(node.boot)))
+        };
+        lost.is_empty()
+            && *damage_reports == self.storage.segments.damage_reports()
+            && self.tally().stores.iter().all(is_sound)
+    }
+
     /// Why its segments are not known to be at full redundancy.
     pub fn trouble(&self, map: &ClusterMap) -> Option<String> {
+        if self.is_undisturbed(map) {
+            return None;
+        }
         let manifest = &self.current().manifest;
         let (mut short, mut worst, mut stores) = (0, 0, BTreeSet::new());
         for segment in manifest.segments() {

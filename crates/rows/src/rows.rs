@@ -51,6 +51,7 @@ pub struct Rows {
     pub(crate) sheds: bool,
     pub(crate) last_scan: Option<Instant>,
     pub(crate) redundancy: Redundancy,
+    pub(crate) tally: parking_lot::Mutex<Option<crate::tally::Tally>>,
 }
 
 /// A memtable, and this tablet's share of it.
@@ -91,6 +92,7 @@ impl Rows {
             maintain_at: Instant::now(),
             quiet_since: None,
             sheds: false,
+            tally: Default::default(),
             kept_from: 0,
             last_scan: None,
             redundancy: Redundancy::unaudited(&manifest),
@@ -232,17 +234,16 @@ impl Rows {
 
     /// The stores that hold shards that it needs, for older snapshots too.
     pub fn stores(&self) -> Vec<NodeId> {
-        let segments = self.states.iter().flat_map(|state| state.manifest.segments());
-        segments.flat_map(|segment| segment.stores).collect::<BTreeSet<_>>().into_iter().collect()
+        self.tally().stores.iter().copied().collect()
     }
 
-    fn sources(&self) -> impl Iterator<Item = Source> {
+    pub(crate) fn sources(&self) -> impl Iterator<Item = Source> {
         self.current().manifest.runs.iter().flat_map(|run| run.sources_in(&self.range))
     }
 
     /// About how much it holds, uncompressed.
     pub fn bytes(&self) -> u64 {
-        self.sources().map(|source| u64::from(source.file().bytes)).sum::<u64>() + self.unflushed_bytes()
+        self.tally().flushed_bytes + self.unflushed_bytes()
     }
 
     /// A key strictly inside the range that halves it by size.

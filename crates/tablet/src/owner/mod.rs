@@ -147,7 +147,8 @@ impl Node {
                         return;
                     }
                     let map = maps.borrow_and_update().clone();
-                    self.all_slots().iter().for_each(|slot| slot.map_changed());
+                    let concerned = |slot: &&Arc<Slot>| concerns(&known, &map, &slot.info);
+                    self.all_slots().iter().filter(concerned).for_each(|slot| slot.map_changed());
                     for info in changed_tablets(&known, &map).filter(|info| self.should_open(info)) {
                         tasks.spawn(lifecycle::take_over(self.clone(), self.add_slot(info.clone())));
                     }
@@ -196,6 +197,12 @@ impl Node {
         let share = self.config.node_log_bytes / self.slots.lock().len().max(1) as u64;
         share.clamp(self.config.flush_bytes / 8, self.config.flush_bytes)
     }
+}
+
+/// In a large cluster the map changes all the time, and nearly always for other tablets.
+fn concerns(old: &ClusterMap, new: &ClusterMap, tablet: &TabletInfo) -> bool {
+    let entry = |map: &ClusterMap| map.tablet_at(tablet.table, &tablet.range.start).map(Arc::as_ptr);
+    !old.nodes.ptr_eq(&new.nodes) || entry(old) != entry(new)
 }
 
 /// Skips whatever the two maps share, so a change costs little however many tablets there are.

@@ -82,7 +82,7 @@ impl Slot {
         }
     }
 
-    /// Tries `check` now, at every tick, and whenever the map changes.
+    /// Tries `check` now, at every tick, and whenever the map changes for this tablet or for a node.
     pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
         loop {
             let chores = self.chores.notified();
