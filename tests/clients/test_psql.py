@@ -57,10 +57,27 @@ def test_descriptions_match_postgresql(both, command):
 @pytest.mark.parametrize(
     ("command", "expected"),
     [(r"\l", "leasegrid"), (r"\dn", "public"), (r"\du", "Superuser"), (r"\d", "psql_totals"), (r"\dp", "psql_orders")]
-    + [(r"\d+ psql_orders", "numeric(10,2)"), (r"\d+ psql_totals", "total"), (r"\dt+", "psql_orders")],
+    + [(r"\d+ psql_orders", "numeric(10,2)"), (r"\d+ psql_totals", "total"), (r"\dt+", "psql_orders")]
+    + [(r"\l+", "pg_default"), (r"\db+", "pg_default")],
 )
 def test_listings(both, command, expected):
     assert expected in psql(both[0], command)
+
+
+def test_there_are_no_extensions(url):
+    assert psql(url, r"\dx") == ""
+
+
+def test_a_dump_from_postgresql_restores(own_cluster, postgres_url):
+    source, url = postgres_url.removesuffix("postgres") + "dumped", own_cluster.urls[0]
+    psql(postgres_url, "CREATE DATABASE dumped")
+    insert = "INSERT INTO psql_orders (code, tags) VALUES ('{}', '{{a,b}}') RETURNING id, line"
+    psql(source, SCHEMA, insert.format("first"))
+    dump = run(PG_BIN / "pg_dump", "--no-owner", source)
+    assert "ADD GENERATED ALWAYS AS IDENTITY" in dump
+    run(PG_BIN / "psql", "-X", "-v", "ON_ERROR_STOP=1", url, input=dump)
+    for command in (insert.format("second"), "SELECT id, code, tags FROM psql_orders ORDER BY 1", r"\d psql_orders"):
+        assert psql(url, command) == psql(source, command)
 
 
 def test_a_leased_update(url):
@@ -80,6 +97,21 @@ def test_copy_loads_a_spreadsheets_file_or_nothing(url, tmp_path):
     psql(url, r"\copy psql_copied FROM good.csv csv header delimiter ';'", cwd=tmp_path)
     copied = psql(url, "COPY (SELECT * FROM psql_copied ORDER BY id) TO STDOUT (FORMAT csv)")
     assert copied == '1,a;b,2027-01-05\n2,"say ""é""",\n'
+
+
+@pytest.mark.parametrize("rows", [10, 20_000, 150_000])
+@pytest.mark.parametrize(
+    ("bad", "cause"),
+    [("-1,,1,", "not-null"), ("-1,x,-1,", "check constraint"), ("3,x,1,", "_pkey"), ("-1,c3,1,", "_code_key")],
+)
+def test_a_broken_constraint_names_its_line(url, rows, bad, cause):
+    table = "psql_lines (id int PRIMARY KEY, code text NOT NULL UNIQUE, n int CHECK (n > 0), note text)"
+    psql(url, "DROP TABLE IF EXISTS psql_lines", f"CREATE TABLE {table}")
+    good = [f"{id},c{id},1," for id in range(1, rows)]
+    data = "\n".join(["id,code,n,note", '0,c0,1,"two\nlines"', "", *good, bad, "-2,last,1,"])
+    with pytest.raises(AssertionError, match=f"line {rows + 4}: .*{cause}"):
+        psql(url, "COPY psql_lines FROM STDIN csv header", input=data)
+    assert psql(url, "SELECT count(*) FROM psql_lines") == "0\n"
 
 
 @pytest.fixture(scope="module")

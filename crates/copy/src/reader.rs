@@ -1,5 +1,7 @@
 //! From a stream's bytes to rows of values.
 
+use std::collections::VecDeque;
+
 use lg_types::{Error, Result, error};
 use lg_value::{Context, Value};
 
@@ -9,6 +11,9 @@ use crate::options::{Column, Header};
 use crate::{Format, MAX_ROW_BYTES, Options};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// Far more rows than can be on their way to being saved.
+const MAX_JUMPS: usize = 1 << 20;
 
 /// Errors say where they are: `COPY orders, line 3, column id: ..`. After one, the reader is of no more use.
 pub struct Reader {
@@ -21,6 +26,9 @@ pub struct Reader {
     pending: Vec<u8>,
     /// Where the next row starts. The binary format counts rows.
     line: u64,
+    rows: u64,
+    /// The number and line of each recent row that did not start on the line after the last row's start.
+    jumps: VecDeque<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,8 +42,18 @@ enum Stage {
 
 impl Reader {
     pub fn new(options: Options, table: &str, context: Context) -> Reader {
-        let (framer, pending) = Default::default();
-        Reader { options, table: table.into(), context, framer, stage: Stage::Start, pending, line: 1 }
+        let (framer, pending, rows, jumps) = Default::default();
+        Reader {
+            options,
+            table: table.into(),
+            context,
+            framer,
+            stage: Stage::Start,
+            pending,
+            line: 1,
+            rows,
+            jumps,
+        }
     }
 
     /// Appends the rows that `chunk` completes. Each value has its column's type.
@@ -98,10 +116,31 @@ impl Reader {
             _ if self.options.columns.len() > 1
                 && self.options.delimiter != b' '
                 && row.iter().all(|&b| b == b' ') => {}
-            _ => rows.push(self.values(row)?),
+            _ => {
+                rows.push(self.values(row)?);
+                self.count_row();
+            }
         }
         self.line += u64::from(!starting) + frame.inner_lines;
         Ok(Some(frame.length))
+    }
+
+    fn count_row(&mut self) {
+        if self.jumps.back().is_none_or(|(row, line)| line + (self.rows - row) != self.line) {
+            if self.jumps.len() == MAX_JUMPS {
+                self.jumps.pop_front();
+            }
+            self.jumps.push_back((self.rows, self.line));
+        }
+        self.rows += 1;
+    }
+
+    /// Says where an error lies that was found later in a row. Rows count from 0.
+    pub fn locate_row(&self, error: Error, row: u64) -> Error {
+        match self.jumps.iter().rev().find(|(first, _)| *first <= row) {
+            Some((first, line)) => self.locate_line(error, line + (row - first), None),
+            None => error,
+        }
     }
 
     /// Skips a byte-order mark.
@@ -201,9 +240,13 @@ impl Reader {
     }
 
     fn locate(&self, error: Error, column: Option<&Column>) -> Error {
+        self.locate_line(error, self.line, column)
+    }
+
+    fn locate_line(&self, error: Error, line: u64, column: Option<&Column>) -> Error {
         const MAX_MESSAGE_BYTES: usize = 500;
         let column = column.map_or(String::new(), |column| format!(", column {}", column.name));
         let cause = &error.message[..error.message.floor_char_boundary(MAX_MESSAGE_BYTES)];
-        Error { message: format!("COPY {}, line {}{column}: {cause}", self.table, self.line), ..error }
+        Error { message: format!("COPY {}, line {line}{column}: {cause}", self.table), ..error }
     }
 }

@@ -10,6 +10,11 @@ pub struct Writer {
     context: Context,
 }
 
+/// Without branches, so that many bytes are tested at once.
+fn any(text: &[u8], test: impl Fn(u8) -> bool) -> bool {
+    text.iter().fold(false, |found, &byte| found | test(byte))
+}
+
 impl Writer {
     pub fn new(options: Options, context: Context) -> Writer {
         Writer { options, context }
@@ -63,7 +68,7 @@ impl Writer {
                 text == null.as_bytes() || text == b"\\." || text.starts_with("\u{feff}".as_bytes());
             if force_quote
                 || misread
-                || text.iter().any(|&byte| [delimiter, quote, b'\r', b'\n'].contains(&byte))
+                || any(text, |byte| (byte == delimiter) | (byte == quote) | (byte == b'\r') | (byte == b'\n'))
             {
                 let text = out.split_off(start);
                 out.push(quote);
@@ -72,7 +77,7 @@ impl Writer {
                 }
                 out.push(quote);
             }
-        } else if text.iter().any(|&byte| byte < b' ' || byte == delimiter || byte == b'\\') {
+        } else if any(text, |byte| (byte < b' ') | (byte == delimiter) | (byte == b'\\')) {
             for byte in out.split_off(start) {
                 match CONTROLS.iter().position(|&control| control == byte) {
                     Some(index) => out.extend([b'\\', LETTERS[index]]),

@@ -62,6 +62,12 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         )),
     }),
     ("has_table_privilege", "text text | text", Type::Bool, has_privilege),
+    ("has_database_privilege", "text text", Type::Bool, |c| match &*c.text(1).to_uppercase() {
+        "CONNECT" => Ok(true.into()),
+        other => Err(Error::unsupported(format_args!("the privilege {other} on a database"))),
+    }),
+    ("pg_has_role", "text text", Type::Bool, |c| Ok(c.catalog.acts_as(c.role, c.text(0)).into())),
+    ("pg_tablespace_location", "oid", Type::Text, |_| Ok("".into())),
     // There is one schema for users, and it is always on the path.
     (
         "pg_table_is_visible pg_type_is_visible pg_function_is_visible pg_collation_is_visible",
@@ -86,7 +92,8 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         nothing,
     ),
     // Sizes are known only to the tablets' owners. NULL lets psql's `\dt+` show the rest.
-    ("pg_table_size pg_relation_size pg_total_relation_size", "oid", Type::Int8, nothing),
+    ("pg_table_size pg_relation_size pg_total_relation_size pg_tablespace_size", "oid", Type::Int8, nothing),
+    ("pg_database_size", "text", Type::Int8, nothing),
     ("to_regclass", "text", Type::Reference, |c| Ok(c.by_name("regclass").into())),
     ("to_regtype", "text", Type::Reference, |c| Ok(c.by_name("regtype").into())),
     ("to_regnamespace", "text", Type::Reference, |c| Ok(c.by_name("regnamespace").into())),

@@ -222,6 +222,7 @@ pub static TABLES: &[Table] = &[
         "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool",
     ),
     empty("pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, extversion text"),
+    empty("pg_available_extensions", "name name, default_version text, installed_version text, comment text"),
     empty("pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"),
     empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
     empty(

@@ -14,6 +14,8 @@ pub struct Writer {
     buffer: Vec<u8>,
     /// How much of the buffer has gone, so that an interrupted send never tears a message.
     sent: usize,
+    /// Bytes in earlier buffers.
+    before: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +94,20 @@ impl Writer {
         self.buffer.len() >= FULL_BYTES
     }
 
+    /// How many bytes have ever been appended.
+    pub fn position(&self) -> u64 {
+        self.before + self.buffer.len() as u64
+    }
+
+    /// Takes back all that follows `position`, unless some of it has been sent.
+    pub fn rewind(&mut self, position: u64) -> bool {
+        let unsent = position >= self.before + self.sent as u64;
+        if unsent {
+            self.buffer.truncate((position - self.before) as usize);
+        }
+        unsent
+    }
+
     pub(crate) fn unsent(&self) -> &[u8] {
         &self.buffer[self.sent..]
     }
@@ -99,7 +115,7 @@ impl Writer {
     pub(crate) fn advance(&mut self, count: usize) {
         self.sent += count;
         if self.unsent().is_empty() {
-            *self = Writer::default();
+            *self = Writer { before: self.position(), ..Writer::default() };
         }
     }
 

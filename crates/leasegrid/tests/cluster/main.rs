@@ -7,12 +7,14 @@ mod faults;
 mod formats;
 mod indexes;
 mod lifecycle;
+mod limits;
 mod load;
 mod main_job;
 mod operations;
 mod protocol;
 mod queries;
 #[cfg(target_os = "linux")]
+mod retries;
 mod sockets;
 mod sql_files;
 mod storage;

@@ -46,7 +46,7 @@ async fn plan_with(client: &Client, query: &str, wanted: &str) -> String {
     }
 }
 
-async fn wait_until(client: &Client, condition: &str) {
+pub async fn wait_until(client: &Client, condition: &str) {
     let started = Instant::now();
     while lines(client, &format!("SELECT {condition}")).await.unwrap() != ["t"] {
         assert!(started.elapsed() < PATIENCE, "still waiting until {condition}");
@@ -187,22 +187,14 @@ async fn a_join_sees_one_snapshot_while_transfers_commit() {
     }
     let done = Cell::new(false);
     let transfers = async {
-        let (mut committed, mut rolled_back) = (0, 0);
+        let mut committed = 0;
         for id in (1..=5000).step_by(7).cycle().take_while(|_| !done.get()) {
             let both = format!(
                 "UPDATE here SET n = n - 1 WHERE id = {id}; UPDATE there SET n = n + 1 WHERE id = {id}"
             );
-            match writer.batch_execute(&both).await {
-                Ok(()) => committed += 1,
-                // On a starved machine a transfer can lose its leases.
-                Err(error) => {
-                    assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error:?}");
-                    rolled_back += 1;
-                    println!("rolled back: {error:?}");
-                }
-            }
+            writer.batch_execute(&both).await.unwrap();
+            committed += 1;
         }
-        assert!(rolled_back * 10 <= committed, "{rolled_back} rolled back, and {committed} committed");
         committed
     };
     let audit =

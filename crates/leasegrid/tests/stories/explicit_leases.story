@@ -167,3 +167,10 @@ a> SELECT lease_acquire('shipments', 1, colour => 'red')
 ERROR 42883
 a> SELECT lease_acquire_range('shipments', 5, 5)
 ERROR 22023
+
+# RESET lifts the demand for a lease.
+a> CREATE TABLE guarded (id int PRIMARY KEY) WITH (require_lease = true)
+a> INSERT INTO guarded VALUES (1)
+ERROR 55000
+a> ALTER TABLE guarded RESET (fillfactor, require_lease)
+b> INSERT INTO guarded VALUES (1)

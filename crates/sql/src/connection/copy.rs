@@ -34,7 +34,7 @@ impl Connection {
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         self.session.begin_write("COPY FROM").await?;
-        let (mut insert, columns) =
+        let (insert, columns) =
             self.session.planner(&self.session.catalog(), &[]).copy_from(table, columns)?;
         let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
         self.writer.copy_in(options.format == Format::Binary, columns.len());
@@ -42,6 +42,21 @@ impl Connection {
         self.session.lane.heavy().await;
         let (mut reader, arguments) =
             (lg_copy::Reader::new(options, table, context), Arguments::new(Vec::new(), context));
+        self.receive_rows(&mut reader, insert, &columns, &arguments).await.map_err(|error| {
+            match self.session.progress.failed_row {
+                Some(row) => reader.locate_row(error, row),
+                None => error,
+            }
+        })
+    }
+
+    async fn receive_rows(
+        &mut self,
+        reader: &mut lg_copy::Reader,
+        mut insert: Insert,
+        columns: &Columns,
+        arguments: &Arguments,
+    ) -> Result<Output> {
         let (mut given, mut given_bytes, mut count, mut data) = (Vec::new(), 0, 0, bytes::Bytes::new());
         // Unknown until the data has ended or passed `LOAD_BYTES`.
         let mut is_load = None;
@@ -62,12 +77,12 @@ impl Connection {
             }
             if is_load.is_some() && (given.len() >= BATCH_ROWS || given_bytes >= 64 * CHUNK_BYTES) {
                 let batch = std::mem::take(&mut given);
-                count += self.insert_batch(&mut insert, &columns, batch, count == 0, &arguments).await?;
+                count += self.insert_batch(&mut insert, columns, batch, count == 0, arguments).await?;
                 given_bytes = 0;
             }
         }
         reader.finish(&mut given)?;
-        count += self.insert_batch(&mut insert, &columns, given, count == 0, &arguments).await?;
+        count += self.insert_batch(&mut insert, columns, given, count == 0, arguments).await?;
         if is_load == Some(true) {
             watch!(self).over(self.session.finish_load(&insert.writing.stored.table)).await?;
         }

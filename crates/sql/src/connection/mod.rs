@@ -3,6 +3,7 @@
 mod copy;
 mod prefetch;
 mod results;
+mod script;
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -21,7 +22,7 @@ use crate::heavy::LIGHT_BYTES;
 use crate::session::{Block, Session, State};
 use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement};
-use crate::syntax::{self, Command};
+use crate::syntax::Command;
 
 /// How much of a waiting connection's future is in use, short of a wait for an owner.
 const ACTIVE_BYTES: usize = 4096;
@@ -265,31 +266,6 @@ impl Connection {
     async fn forget_unnamed(&mut self) {
         let old = self.session.statements.remove(&b""[..]);
         self.session.lane.heavy_if(old.as_ref().is_some_and(|old| old.text.len() > LIGHT_BYTES)).await;
-    }
-
-    async fn simple_query(&mut self, script: &str) -> Result<()> {
-        self.forget_unnamed().await;
-        let mut statements = syntax::statements(script).peekable();
-        let Some(mut text) = statements.next() else {
-            self.writer.empty_query();
-            return self.end_implicit().await;
-        };
-        if statements.peek().is_some() {
-            for text in syntax::statements(script) {
-                Box::pin(self.session.check_syntax(text)).await?;
-            }
-        }
-        loop {
-            self.start_statement(shown(text).into());
-            let mut bound = watch!(self).over(self.session.prepare_simple(text)).await?;
-            self.run(&mut bound, &Formats::TEXT, None, statements.peek().is_none()).await?;
-            let Some(next) = statements.next() else { return self.end_implicit().await };
-            text = next;
-            self.session.lane.pause().await;
-            if self.writer.is_full() {
-                self.flush().await?;
-            }
-        }
     }
 
     async fn parse(&mut self, name: &str, text: &str, oids: &[u32]) -> Result<()> {

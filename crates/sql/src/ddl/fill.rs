@@ -27,12 +27,18 @@ const LARGEST_BATCH: usize = 24;
 const IN_FLIGHT: usize = 6;
 const MAX_RETRIES: usize = 20;
 
+/// A row, with how many were added before it.
+type Numbered = (Key, Row, u64);
+
 pub struct Fill {
     pub id: TableId,
     pub layout: Layout,
     node: Arc<Node>,
     unique: Option<Unique>,
-    batch: Vec<(Key, Row)>,
+    added: u64,
+    /// The number of the row whose key was taken.
+    pub failed_row: Option<u64>,
+    batch: Vec<Numbered>,
     batch_bytes: usize,
     /// The size of the next batch, in transactions.
     scale: usize,
@@ -40,7 +46,7 @@ pub struct Fill {
     /// Some batch in flight took its keys' absence for granted.
     appending: bool,
     /// Each ends with a row whose key was taken, if there was one.
-    saving: JoinSet<Result<Option<Row>>>,
+    saving: JoinSet<Result<Option<Numbered>>>,
 }
 
 /// How to report two rows with one key.
@@ -66,6 +72,8 @@ impl Fill {
             node,
             scale: 1,
             unique,
+            added: 0,
+            failed_row: None,
             batch,
             batch_bytes: 0,
             highest: None,
@@ -77,7 +85,8 @@ impl Fill {
     pub async fn add(&mut self, rows: impl Iterator<Item = (Key, Row)>) -> Result<()> {
         for (key, row) in rows {
             self.batch_bytes += key.len() + row.0.len();
-            self.batch.push((key, row));
+            self.batch.push((key, row, self.added));
+            self.added += 1;
             if self.batch.len() >= self.scale * TRANSACTION_ROWS
                 || self.batch_bytes >= self.scale * TRANSACTION_BYTES
             {
@@ -99,8 +108,8 @@ impl Fill {
             std::mem::take(&mut self.batch_bytes) < TRANSACTION_BYTES && rows.len() < TRANSACTION_ROWS;
         self.scale = LARGEST_BATCH.min(2 * self.scale);
         rows.sort_by(|a, b| a.0.cmp(&b.0));
-        let (Some((first, _)), Some((last, _))) = (rows.first(), rows.last()) else { return Ok(()) };
-        if let Some([_, (_, row)]) = rows.array_windows().find(|[a, b]| a.0 == b.0) {
+        let (Some((first, ..)), Some((last, ..))) = (rows.first(), rows.last()) else { return Ok(()) };
+        if let Some([_, row]) = rows.array_windows().find(|[a, b]| a.0 == b.0) {
             return Err(self.duplicate(row));
         }
         // Keys above all earlier ones cannot clash, and one lease covers them.
@@ -111,15 +120,15 @@ impl Fill {
             self.wait_until_at_most(0).await?;
         }
         if appends && !is_small {
-            return self.write_segments(rows).await;
+            return self.write_segments(rows.into_iter().map(|(key, row, _)| (key, row)).collect()).await;
         }
         let mut rows = rows.into_iter().peekable();
         while rows.peek().is_some() {
             let mut bytes = 0;
             let next = || {
-                let (key, row) = rows.next_if(|_| bytes < TRANSACTION_BYTES)?;
+                let (key, row, number) = rows.next_if(|_| bytes < TRANSACTION_BYTES)?;
                 bytes += key.len() + row.0.len();
-                Some((key, row))
+                Some((key, row, number))
             };
             self.transact(std::iter::from_fn(next).take(TRANSACTION_ROWS).collect(), appends).await?;
         }
@@ -137,14 +146,14 @@ impl Fill {
         Ok(())
     }
 
-    async fn transact(&mut self, rows: Vec<(Key, Row)>, appends: bool) -> Result<()> {
+    async fn transact(&mut self, rows: Vec<Numbered>, appends: bool) -> Result<()> {
         self.wait_until_at_most(IN_FLIGHT - 1).await?;
         let (gateway, id, checks) = (self.node.gateway.clone(), self.id, !appends && self.unique.is_some());
         let (lane, (report, outcome)) = (Lane::default(), oneshot::channel());
         let work = lane.clone().drive(
             None,
             Box::pin(async move {
-                lane.heavy_if_page(&rows).await;
+                lane.heavy().await;
                 let _ = report.send(save(&gateway, id, &rows, appends, checks).await);
             }),
         );
@@ -166,7 +175,8 @@ impl Fill {
         Ok(())
     }
 
-    fn duplicate(&self, row: &Row) -> Error {
+    fn duplicate(&mut self, (_, row, number): &Numbered) -> Error {
+        self.failed_row = Some(*number);
         let (Some(unique), Ok(values)) = (&self.unique, row.decode()) else {
             return Error::internal("two index entries have one key");
         };
@@ -180,24 +190,24 @@ impl Fill {
 async fn save(
     gateway: &Arc<Gateway>,
     id: TableId,
-    rows: &[(Key, Row)],
+    rows: &[Numbered],
     appends: bool,
     checks: bool,
-) -> Result<Option<Row>> {
+) -> Result<Option<Numbered>> {
     let attempt = || async {
         let spans = match appends {
             true => vec![Span::Range(KeyRange {
                 start: rows[0].0.clone(),
                 end: Some(rows[rows.len() - 1].0.next()),
             })],
-            false => rows.iter().map(|(key, _)| Span::Key(key.clone())).collect(),
+            false => rows.iter().map(|(key, ..)| Span::Key(key.clone())).collect(),
         };
         let locking = Locking { fetch: checks, any_order: true, ..Locking::without_rows(Mode::Exclusive) };
         let mut side = gateway.session("");
-        if let Some((_, row)) = side.lock(lg_txn::Table::system(id), spans, locking).await?.rows.pop() {
-            return Ok(Some(row));
+        if let Some((taken, _)) = side.lock(lg_txn::Table::system(id), spans, locking).await?.rows.first() {
+            return Ok(Some(rows[rows.partition_point(|(key, ..)| key < taken)].clone()));
         }
-        rows.iter().try_for_each(|(key, row)| side.write(id, key.clone(), Some(row.clone())))?;
+        rows.iter().try_for_each(|(key, row, _)| side.write(id, key.clone(), Some(row.clone())))?;
         side.commit().await.map(|()| None)
     };
     let is_passing =

@@ -147,7 +147,7 @@ impl Editor<'_> {
 
     async fn finish_fills(&mut self) -> Result<()> {
         for mut fill in std::mem::take(&mut self.session.transaction.fills) {
-            fill.finish().await?;
+            fill.finish().await.inspect_err(|_| self.session.progress.failed_row = fill.failed_row)?;
             self.adopt(fill.id, fill.layout).await?;
         }
         Ok(())

@@ -13,7 +13,7 @@ use crate::run::{Arguments, Count, Output};
 use crate::settings::boolean;
 use crate::syntax::{refuse, relation_name};
 
-/// Applies `WITH (..)` or `SET (..)`.
+/// Applies `WITH (..)` or `SET (..)`, and `RESET (..)` as the parser is given it.
 pub(super) fn set_options(table: &mut Table, options: &[ast::SqlOption]) -> Result<()> {
     for option in options {
         let (name, value) = match option {
@@ -22,6 +22,7 @@ pub(super) fn set_options(table: &mut Table, options: &[ast::SqlOption]) -> Resu
             other => return Err(Error::unsupported(format_args!("the table option {other}"))),
         };
         match name.as_str() {
+            "require_lease" if value == "DEFAULT" => table.require_lease = false,
             "require_lease" => table.require_lease = boolean(&name, value.trim_matches('\''))?,
             hint if hint == "fillfactor" || hint.starts_with("autovacuum_") => {}
             _ => return Err(error!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"")),

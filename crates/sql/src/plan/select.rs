@@ -177,7 +177,7 @@ impl Planner<'_> {
 
     /// Calls that act, such as `lease_acquire`, stay with the session, which makes them exactly once for
     /// each row of the result. The engine only computes their arguments.
-    async fn engine_select(&mut self, mut query: ast::Query) -> Result<(Select, Columns)> {
+    pub(super) async fn engine_select(&mut self, mut query: ast::Query) -> Result<(Select, Columns)> {
         let acts = |expr: &ast::Expr| any_expr(expr, call::names_action);
         let is_input = |expr: &ast::Expr| match expr {
             ast::Expr::Value(_) | ast::Expr::Nested(_) | ast::Expr::Tuple(_) => false,

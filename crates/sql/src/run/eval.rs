@@ -66,6 +66,11 @@ fn count_calls(exprs: &[Expr]) -> usize {
         .sum()
 }
 
+/// Whether `exprs` are the columns of a row of this width, in order.
+pub(super) fn is_whole_row(exprs: &[Expr], width: usize) -> bool {
+    exprs.len() == width && exprs.iter().enumerate().all(|(place, expr)| expr.kind == Kind::Column(place))
+}
+
 /// Whether the only call in this select list acquires a lease, so that all its rows can acquire together.
 pub fn acquires_together(exprs: &[Expr]) -> bool {
     let acquires = |expr: &Expr| matches!(expr.kind, Kind::External(id) if Call::numbered(id).is_ok_and(Call::is_acquire));
@@ -109,6 +114,9 @@ impl Session {
     ) -> Result<()> {
         if rows.len() > 1 && acquires_together(exprs) {
             return Box::pin(self.project_acquiring(exprs, rows, arguments)).await;
+        }
+        if rows.first().is_some_and(|row| is_whole_row(exprs, row.len())) {
+            return Ok(());
         }
         for (rows_left, row) in (1..=rows.len()).rev().zip(rows) {
             *row = self.evaluate_all(exprs, arguments.over(row), rows_left).await?;

@@ -2,8 +2,9 @@
 
 use lg_txn::Locking;
 use lg_types::{HashSet, Key, Mode, Result, error};
-use lg_value::{Expr, Kind, Row, Value};
+use lg_value::{Row, Value};
 
+use super::eval::is_whole_row;
 use super::modify::Written;
 use super::read::passes;
 use super::{Arguments, BATCH_ROWS, Edit, Output, Values, index};
@@ -76,13 +77,14 @@ impl Session {
         given: Vec<Values>,
         arguments: &Arguments,
     ) -> Result<()> {
-        let in_place = |(place, value): (usize, &Expr)| value.kind == Kind::Column(place);
-        let whole = insert.rows[0].iter().enumerate().all(in_place);
+        let whole = given.first().is_some_and(|row| is_whole_row(&insert.rows[0], row.len()));
         let mut given = given.into_iter();
         while given.len() > 0 {
             let batch: Vec<_> = given.by_ref().take(8 * BATCH_ROWS).collect();
             let rows = if whole { batch } else { self.proposed_rows(insert, &batch, arguments).await? };
+            let count = rows.len() as u64;
             self.insert_rows(&insert.writing, rows, arguments).await?;
+            self.progress.rows_before += count;
         }
         Ok(())
     }

@@ -20,10 +20,10 @@ pub struct Edit {
 
 /// The keys that some edits free and fill, in a table or in one of its indexes.
 #[derive(Default)]
-struct Moves<'a> {
+struct Moves {
     freed: Vec<Key>,
-    /// Each with the row that it is for.
-    filled: Vec<(Key, Row, &'a [Value])>,
+    /// Each with the position of its edit.
+    filled: Vec<(Key, Row, usize)>,
 }
 
 pub(super) fn check_size(key: &Key, row: &Row) -> Result<()> {
@@ -65,7 +65,8 @@ impl Writing {
         columns.iter().map(text).collect::<Vec<_>>().join(", ")
     }
 
-    fn duplicate(&self, constraint: &str, columns: &[usize], row: &[Value], arguments: &Arguments) -> Error {
+    fn duplicate(&self, constraint: &str, columns: &[usize], edit: &Edit, arguments: &Arguments) -> Error {
+        let row = edit.new.as_deref().unwrap_or_default();
         lg_value::duplicate_key(
             constraint,
             &self.stored.table.names(columns),
@@ -77,25 +78,26 @@ impl Writing {
 impl Session {
     pub async fn write(&mut self, writing: &Writing, edits: &[Edit], arguments: &Arguments) -> Result<()> {
         let (stored, mut moves) = (&writing.stored, Moves::default());
-        for Edit { old, new } in edits {
+        for (position, Edit { old, new }) in edits.iter().enumerate() {
             let old = old.as_ref().map(|(key, _)| key);
             let Some(new) = new else {
                 moves.freed.extend(old.cloned());
                 continue;
             };
-            writing.check(new, arguments)?;
+            writing.check(new, arguments).inspect_err(|_| self.blame(position))?;
             let (key, row) = (stored.layout.key_of(new), Row::encode(new));
-            check_size(&key, &row)?;
+            check_size(&key, &row).inspect_err(|_| self.blame(position))?;
             if old == Some(&key) {
                 self.buffer(stored.storage(), key, Some(row))?;
             } else {
                 moves.freed.extend(old.cloned());
-                moves.filled.push((key, row, new));
+                moves.filled.push((key, row, position));
             }
         }
         if !moves.freed.is_empty() || !moves.filled.is_empty() {
-            let duplicate =
-                |row: &[Value]| writing.duplicate(stored.table.key_name(), &stored.table.key, row, arguments);
+            let duplicate = |at: usize| {
+                writing.duplicate(stored.table.key_name(), &stored.table.key, &edits[at], arguments)
+            };
             Box::pin(self.make_moves(stored.storage(), moves, true, duplicate)).await?;
         }
         for position in 0..stored.table.indexes.len() {
@@ -112,19 +114,19 @@ impl Session {
         arguments: &Arguments,
     ) -> Result<()> {
         let (index, mut moves) = (&writing.stored.table.indexes[position], Moves::default());
-        for Edit { old, new } in edits {
+        for (at, Edit { old, new }) in edits.iter().enumerate() {
             let old = old.as_ref().map(|(key, values)| index::entry(index, values, key));
             let entry =
                 new.as_ref().map(|values| index::entry(index, values, &writing.stored.layout.key_of(values)));
             if old != entry {
                 moves.freed.extend(old.map(|(key, _)| key));
-                if let Some(((key, row), values)) = entry.zip(new.as_deref()) {
-                    check_size(&key, &row)?;
-                    moves.filled.push((key, row, values));
+                if let Some((key, row)) = entry {
+                    check_size(&key, &row).inspect_err(|_| self.blame(at))?;
+                    moves.filled.push((key, row, at));
                 }
             }
         }
-        let duplicate = |row: &[Value]| writing.duplicate(&index.name, &index.columns, row, arguments);
+        let duplicate = |at: usize| writing.duplicate(&index.name, &index.columns, &edits[at], arguments);
         self.make_moves(index::storage(index), moves, index.is_unique(), duplicate).await
     }
 
@@ -132,26 +134,33 @@ impl Session {
     async fn make_moves(
         &mut self,
         storage: lg_txn::Table,
-        Moves { freed, filled }: Moves<'_>,
+        Moves { freed, filled }: Moves,
         may_clash: bool,
-        duplicate: impl Fn(&[Value]) -> Error,
+        duplicate: impl Fn(usize) -> Error,
     ) -> Result<()> {
         if let Some(fill) = self.transaction.fills.iter_mut().find(|fill| fill.id == storage.id) {
             self.progress.wrote = true;
-            return fill.add(filled.into_iter().map(|(key, row, _)| (key, row))).await;
+            let added = fill.add(filled.into_iter().map(|(key, row, _)| (key, row))).await;
+            self.progress.failed_row = fill.failed_row;
+            return added;
         }
         let locking =
             Locking { fetch: may_clash, any_order: true, ..Locking::new(Mode::Exclusive, self.patience()) };
         let keys: Vec<_> = freed.iter().chain(filled.iter().map(|(key, ..)| key)).collect();
         let existing = self.lease_keys(storage, keys.into_iter(), locking).await?;
         let (vacated, mut taken): (HashSet<_>, _) = (freed.iter().collect(), HashSet::default());
-        for (key, _, row) in filled.iter().filter(|_| may_clash) {
+        for &(ref key, _, position) in filled.iter().filter(|_| may_clash) {
             if find(&existing, key).is_some() && !vacated.contains(key) || !taken.insert(key) {
-                return Err(duplicate(row));
+                self.blame(position);
+                return Err(duplicate(position));
             }
         }
         freed.into_iter().try_for_each(|key| self.buffer(storage, key, None))?;
         filled.into_iter().try_for_each(|(key, row, _)| self.buffer(storage, key, Some(row)))
+    }
+
+    fn blame(&mut self, edit: usize) {
+        self.progress.failed_row = Some(self.progress.rows_before + edit as u64);
     }
 
     pub(super) fn buffer(&mut self, storage: lg_txn::Table, key: Key, row: Option<Row>) -> Result<()> {

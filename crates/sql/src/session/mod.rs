@@ -22,12 +22,12 @@ use crate::call::{Facts, Reserved};
 use crate::heavy::Lane;
 use crate::run::Output;
 use crate::server::Node;
-use crate::settings::Settings;
+use crate::settings::{Isolation, Settings};
 use crate::statement::{Bound, Kind, Planning, Purpose, Statement};
 use crate::syntax::Command;
 
 /// Each try follows a change to the catalog or the loss of an owner, so this many mean that something is wrong.
-const MAX_TRIES: usize = 10;
+pub const MAX_TRIES: usize = 10;
 
 /// Of named statements, and of portals and cursors.
 const MAX_NAMED: usize = 10_000;
@@ -60,6 +60,15 @@ pub struct Progress {
     pub wrote: bool,
     /// It made a call that a rollback does not undo.
     pub acted: bool,
+    /// The rows of a `COPY` that came before the batch that is being written.
+    pub rows_before: u64,
+    /// Which of its rows broke a constraint, from 0.
+    pub failed_row: Option<u64>,
+}
+
+/// At the higher levels the same error may be a real conflict, which the client must hear of.
+pub fn lost_a_lease(error: &Error, level: Isolation) -> bool {
+    error.state == SqlState::SERIALIZATION_FAILURE && level.is_read_committed()
 }
 
 impl Session {
@@ -197,20 +206,19 @@ impl Session {
     async fn run_with_retries(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
         self.transaction.check_not_failed()?;
         self.node.store.mark_in_use();
-        let (first, mut tries) = (self.transaction.is_blank(), 0);
+        self.start_transaction();
+        let (first, level, mut tries) = (self.transaction.is_blank(), self.transaction.level, 0);
         loop {
             let error = match self.try_plan(bound, watch).await {
                 Ok(output) => return Ok(output),
                 Err(error) => error,
             };
-            let (stale, Progress { alone, wrote, acted }) =
+            let (stale, Progress { alone, wrote, acted, .. }) =
                 (error.state == SqlState::STALE_PLAN, self.progress);
-            let lost_lease =
-                error.state == SqlState::SERIALIZATION_FAILURE && self.settings.isolation.is_read_committed();
             tries += 1;
             if acted || tries == MAX_TRIES {
                 return Err(error);
-            } else if alone && (stale || lost_lease) || first && stale {
+            } else if (alone || first) && (stale || lost_a_lease(&error, level)) {
                 Box::pin(self.restart_transaction()).await;
             } else if !stale || wrote || self.transaction.catalog().is_some() {
                 return Err(error);

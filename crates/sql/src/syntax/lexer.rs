@@ -122,6 +122,11 @@ pub fn statements(script: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+/// Its keywords and unquoted names.
+pub fn words_of(statement: &str) -> impl Iterator<Item = &str> {
+    tokens(statement).filter(|token| token.kind == Kind::Word).map(|token| token.text)
+}
+
 /// Refuses a statement whose tree could be too large or too deep.
 pub fn check_size(statement: &str) -> Result<()> {
     /// One pair of brackets.

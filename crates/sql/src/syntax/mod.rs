@@ -5,10 +5,11 @@
 
 mod admin;
 mod lexer;
+mod unparsed;
 mod utility;
 mod words;
 
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result, SqlState, error};
 use lg_value::Type;
 use sqlparser::ast;
 
@@ -92,6 +93,8 @@ pub enum Command {
 pub struct Data {
     pub statement: ast::Statement,
     pub overriding_identity: bool,
+    /// It reads a whole table to its end, which the engine does faster than a lookup.
+    pub is_dump: bool,
 }
 
 pub enum TransactionControl {
@@ -121,8 +124,11 @@ pub fn parse(text: &str) -> Result<Command> {
     }
     lexer::check_size(statement)?;
     let mut words = Words::new(statement)?;
-    let command = utility::command(&mut words)?;
-    words.end().map(|()| command)
+    let command = utility::command(&mut words).and_then(|command| words.end().map(|()| command));
+    command.map_err(|error| match error.state {
+        SqlState::SYNTAX_ERROR => unparsed::refusal(statement).unwrap_or(error),
+        _ => error,
+    })
 }
 
 /// Parses an expression that the catalog holds.
@@ -162,6 +168,14 @@ fn stored_text<T: ast::VisitMut + ToString + PartialEq>(
 ) -> Result<String> {
     let mut has_parameter = false;
     crate::plan::rewrite(&mut node, |expr| {
+        // A dump names each sequence with its schema.
+        if let ast::Expr::Cast { expr, data_type: ast::DataType::Regclass, .. } = expr
+            && let ast::Expr::Value(literal) = &mut **expr
+            && let ast::Value::SingleQuotedString(name) = &mut literal.value
+            && let Some(plain) = name.strip_prefix("public.")
+        {
+            *name = plain.into();
+        }
         let ast::Expr::Value(ast::ValueWithSpan { value, .. }) = expr else { return };
         match value {
             // The printer would take these quotes for already escaped.

@@ -100,6 +100,43 @@ fn set_aside_identity_options(tokens: &mut Vec<TokenWithSpan>) -> Vec<Vec<TokenW
     lists
 }
 
+/// The parser lacks `ALTER TABLE .. RESET (a, b)`, which is `SET (a = DEFAULT, b = DEFAULT)`.
+fn reset_as_set(tokens: &mut Vec<TokenWithSpan>) {
+    let mut words = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
+    if !["alter", "table"].iter().all(|word| words.next().is_some_and(|token| is_word(&token.token, word))) {
+        return;
+    }
+    let mut in_list = false;
+    for token in
+        std::mem::take(tokens).into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_)))
+    {
+        match (&token.token, tokens.last_mut()) {
+            (Token::LParen, Some(last)) if is_word(&last.token, "reset") => {
+                (last.token, in_list) = (Token::make_keyword("SET"), true);
+            }
+            (Token::Comma | Token::RParen, _) if in_list => {
+                tokens.extend([Token::Eq, Token::make_keyword("DEFAULT")].map(TokenWithSpan::wrap));
+                in_list = token.token == Token::Comma;
+            }
+            _ => {}
+        }
+        tokens.push(token);
+    }
+}
+
+/// Blanks the brackets of a function without arguments that returns the rows of the view with its name.
+fn read_as_view(tokens: &mut [TokenWithSpan], name: &str) {
+    for at in 2..tokens.len() {
+        if let [function, open, close] = &mut tokens[at - 2..=at]
+            && (&open.token, &close.token) == (&Token::LParen, &Token::RParen)
+            && is_word(&function.token, name)
+        {
+            (open.token, close.token) =
+                (Token::Whitespace(Whitespace::Space), Token::Whitespace(Whitespace::Space));
+        }
+    }
+}
+
 fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
     Parser::new(&PostgreSqlDialect {}).with_recursion_limit(NO_LIMIT).with_tokens_with_locations(tokens)
 }
@@ -115,6 +152,8 @@ impl<'a> Words<'a> {
         blank(&mut tokens, &["from", "only"], 1);
         blank(&mut tokens, &["update", "only"], 1);
         join_strings(&mut tokens);
+        reset_as_set(&mut tokens);
+        read_as_view(&mut tokens, "pg_available_extensions");
         let overriding_identity = blank(&mut tokens, &["overriding", "system", "value"], 0);
         let identities = set_aside_identity_options(&mut tokens);
         Ok(Words { text, parser: parser(tokens), overriding_identity, identities })
@@ -277,7 +316,11 @@ impl<'a> Words<'a> {
         if !self.sees_data() {
             return Err(self.unexpected());
         }
-        Ok(Box::new(Data { statement: self.statement()?, overriding_identity: self.overriding_identity }))
+        Ok(Box::new(Data {
+            statement: self.statement()?,
+            overriding_identity: self.overriding_identity,
+            is_dump: false,
+        }))
     }
 
     /// The text from the next token on.

@@ -1,0 +1,63 @@
+//! A lost transaction lease is the client's business only once it has been shown something.
+
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+use crate::common::Cluster;
+use crate::queries::{lines, wait_until};
+
+const QUEUED: &str = "EXISTS (SELECT FROM leasegrid.leases WHERE NOT granted)";
+
+async fn owner(cluster: &Cluster, client: &Client, table: &str) -> u16 {
+    let query = format!("SELECT sql_addr FROM leasegrid.tablets WHERE table_name = '{table}'");
+    let address = lines(client, &query).await.unwrap().remove(0);
+    (1..=8).find(|node| cluster.url(*node).contains(&address)).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_is_run_again_after_a_takeover_but_a_block_fails() {
+    let cluster = Cluster::start();
+    let admin = cluster.connect(1).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)";
+    admin.batch_execute(setup).await.unwrap();
+    let victim = owner(&cluster, &admin, "t").await;
+    let connect = async || cluster.connect(victim % 8 + 1).await;
+    let (holder, script, block) = (connect().await, connect().await, connect().await);
+
+    holder.batch_execute("BEGIN; SELECT FROM t WHERE id = 2 FOR UPDATE").await.unwrap();
+    block.batch_execute("BEGIN; UPDATE t SET n = n + 1 WHERE id = 3").await.unwrap();
+    let both =
+        "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n; UPDATE t SET n = n + 1 WHERE id = 2 RETURNING n";
+    let takeover = async {
+        wait_until(&holder, QUEUED).await;
+        cluster.kill(victim);
+    };
+    let (answer, ()) = tokio::join!(lines(&script, both), takeover);
+    assert_eq!(answer.unwrap(), ["1", "1"]);
+    let lost = block.batch_execute("COMMIT").await.unwrap_err();
+    assert_eq!(lost.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    assert_eq!(lines(&script, "SELECT n FROM t ORDER BY id").await.unwrap(), ["1", "1", "0"]);
+}
+
+/// Its place in the queue expires while its gateway is frozen, but it held nothing yet.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_statement_of_a_block_waits_again() {
+    let cluster = Cluster::start();
+    let admin = cluster.connect(1).await;
+    admin.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await.unwrap();
+    let owner = owner(&cluster, &admin, "t").await;
+    let frozen = owner % 8 + 1;
+    let (holder, waiter) = (cluster.connect(owner).await, cluster.connect(frozen).await);
+    holder.batch_execute("SELECT lease_acquire('t', 1, ttl => '1 hour')").await.unwrap();
+    waiter.batch_execute("BEGIN").await.unwrap();
+    let freeze = async {
+        wait_until(&holder, QUEUED).await;
+        cluster.pause(frozen);
+        wait_until(&holder, &format!("NOT {QUEUED}")).await;
+        cluster.resume(frozen);
+        holder.batch_execute("SELECT lease_release()").await.unwrap();
+    };
+    let (answer, ()) = tokio::join!(lines(&waiter, "SELECT id FROM t WHERE id = 1 FOR UPDATE"), freeze);
+    assert_eq!(answer.unwrap(), ["1"]);
+    waiter.batch_execute("COMMIT").await.unwrap();
+}

@@ -1,0 +1,68 @@
+//! The simple protocol: one message with any number of statements.
+
+use lg_types::Result;
+use lg_wire::Formats;
+
+use super::{Connection, watch};
+use crate::activity::{Watch, shown};
+use crate::session::{MAX_TRIES, lost_a_lease};
+use crate::statement::{Kind, Planning, Purpose};
+use crate::syntax;
+
+impl Connection {
+    /// A script that is a transaction by itself runs again if it loses a lease, as a lone statement does,
+    /// unless the client has had some of its answers.
+    pub(super) async fn simple_query(&mut self, script: &str) -> Result<()> {
+        self.forget_unnamed().await;
+        match syntax::statements(script).take(2).count() {
+            0 => {
+                self.writer.empty_query();
+                return self.end_implicit().await;
+            }
+            1 => {}
+            _ => {
+                for text in syntax::statements(script) {
+                    Box::pin(self.session.check_syntax(text)).await?;
+                }
+            }
+        }
+        let (start, mut tries) = (self.writer.position(), 1..MAX_TRIES);
+        loop {
+            let (mut repeatable, level) =
+                (self.session.transaction.is_idle(), self.session.settings.isolation);
+            let Err(error) = self.run_script(script, &mut repeatable).await else { return Ok(()) };
+            if !(repeatable
+                && lost_a_lease(&error, level)
+                && tries.next().is_some()
+                && self.writer.rewind(start))
+            {
+                return Err(error);
+            }
+            self.session.notices.clear();
+            Box::pin(self.session.rollback()).await;
+        }
+    }
+
+    /// Clears `repeatable` at a statement that a rollback might not undo.
+    async fn run_script(&mut self, script: &str, repeatable: &mut bool) -> Result<()> {
+        let mut statements = syntax::statements(script).peekable();
+        while let Some(text) = statements.next() {
+            let last = statements.peek().is_none();
+            self.start_statement(shown(text).into());
+            let mut bound = watch!(self).over(self.session.prepare_simple(text)).await?;
+            *repeatable &=
+                matches!(bound.statement.kind, Kind::Planned(Planning { purpose: Purpose::Send, .. }));
+            let result = self.run(&mut bound, &Formats::TEXT, None, last).await.map(drop);
+            // A lone statement has had its tries.
+            *repeatable &= !self.session.progress.acted && !self.session.progress.alone;
+            result?;
+            if !last {
+                self.session.lane.pause().await;
+                if self.writer.is_full() {
+                    self.flush().await?;
+                }
+            }
+        }
+        self.end_implicit().await
+    }
+}
