@@ -4,18 +4,22 @@
 Usage: queries.py URL tpch SCALE [ENGINE ...]    loads TPC-H into the cluster unless it is there
        queries.py URL main-job [ENGINE ...]      uses the tables that `leasegrid bench main-job` loaded
 
-ENGINE is duckdb or spark. Needs psycopg, duckdb, tpchgen-cli and, for spark, pyspark. DuckDB reads its own
-database file, and Spark reads Parquet files. Engines take turns at each query, and the best run counts.
+ENGINE is duckdb, spark or trino. Needs psycopg, duckdb and tpchgen-cli; for spark, pyspark; for trino, its
+Python client, Java, and TRINO_HOME. DuckDB reads its own database file, and the other two read Parquet files
+that they have analysed. Engines take turns at each query, and the best run after the first counts.
 """
 
+import contextlib
 import math
 import os
 import re
+import socket
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 
@@ -44,13 +48,22 @@ def load_tpch(url: str, duck: duckdb.DuckDBPyConnection, scale: str, work: Path)
             ours.execute(schema)
     duck.execute(re.sub(r",\s*PRIMARY KEY \(.*?\)| PRIMARY KEY", "", schema))
 
-    for table in tables:
-        subprocess.run(["tpchgen-cli", "csv", "-s", scale, "-T", table, "-o", work], check=True, capture_output=True)
-        path = work / f"{table}.csv"
-        duck.cursor().execute(f"COPY {table} FROM '{path}' (HEADER)")
+    def generate(table: str, part: int, parts: int) -> Path:
+        path = work / f"{table}-{part}.csv"
+        command = ["tpchgen-cli", "csv", "-s", scale, "-T", table, "--parts", str(parts), "--part", str(part), "--stdout"]
+        with path.open("w") as file:
+            subprocess.run(command, check=True, stdout=file, stderr=subprocess.DEVNULL)
         if not is_loaded:
             psql(url, f"\\copy {table} FROM '{path}' (FORMAT csv, HEADER)")
-        path.unlink()
+        return path
+
+    for table in tables:
+        parts = 1 if table in ("nation", "region") else 8
+        with ThreadPoolExecutor(parts) as pool:
+            paths = list(pool.map(generate, [table] * parts, range(1, parts + 1), [parts] * parts))
+        for path in paths:
+            duck.execute(f"COPY {table} FROM '{path}' (HEADER)")
+            path.unlink()
     return tables
 
 
@@ -75,6 +88,9 @@ def start_spark(duck: duckdb.DuckDBPyConnection, tables: list[str], work: Path) 
         "spark.driver.host": "127.0.0.1",
         "spark.driver.bindAddress": "127.0.0.1",
         "spark.local.dir": str(work),
+        "spark.sql.warehouse.dir": str(work / "spark"),
+        "spark.sql.cbo.enabled": "true",
+        "spark.sql.cbo.joinReorder.enabled": "true",
         "spark.sql.shuffle.partitions": "64",
         "spark.sql.autoBroadcastJoinThreshold": "64m",
         "spark.sql.files.maxPartitionBytes": "32m",
@@ -84,17 +100,69 @@ def start_spark(duck: duckdb.DuckDBPyConnection, tables: list[str], work: Path) 
     spark = SparkSession.builder.master("local[*]").config(map=settings).getOrCreate()
     spark.sparkContext.setLogLevel("ERROR")
     for table in tables:
-        duck.execute(f"COPY {table} TO '{work / table}.parquet'")
-        spark.read.parquet(f"{work / table}.parquet").createOrReplaceTempView(table)
+        spark.catalog.createTable(table, path=str(parquet(duck, table, work)), source="parquet")
+        spark.sql(f"ANALYZE TABLE {table} COMPUTE STATISTICS FOR ALL COLUMNS")
     return lambda query: spark.sql(query.replace("strpos(", "instr(")).collect()
 
 
+@contextlib.contextmanager
+def start_trino(duck: duckdb.DuckDBPyConnection, tables: list[str], work: Path) -> Iterator[Engine]:
+    import trino
+
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    home, directory, heap = Path(os.environ["TRINO_HOME"]), work / "trino", int(MEMORY.rstrip("g"))
+    (directory / "etc/catalog").mkdir(parents=True)
+    (directory / "etc/catalog/hive.properties").write_text(
+        f"connector.name=hive\nhive.metastore=file\nhive.metastore.catalog.dir=file://{directory}/metastore\n"
+        "hive.metastore-cache-ttl=1h\nhive.file-status-cache-tables=*\n"
+    )
+    (directory / "etc/config.properties").write_text(
+        f"node.environment=compare\nnode.bind-ip=127.0.0.1\nnode.internal-address=127.0.0.1\nplugin.dir={home}/plugin\n"
+        f"http-server.http.port={port}\ndiscovery.uri=http://127.0.0.1:{port}\n"
+        f"query.max-memory-per-node={heap * 0.8}GB\nmemory.heap-headroom-per-node={heap * 0.15}GB\n"
+    )
+    java = ["java", f"-Xmx{MEMORY}", "-XX:G1HeapRegionSize=32M", "-XX:ReservedCodeCacheSize=512M"]
+    java += ["-Djdk.attach.allowAttachSelf=true", "-Dconfig=etc/config.properties", "-cp", f"{home}/lib/*"]
+    with (directory / "log").open("w") as log:
+        server = subprocess.Popen([*java, "io.trino.server.TrinoServer"], cwd=directory, stdout=log, stderr=log)
+    try:
+        while "SERVER STARTED" not in (logged := (directory / "log").read_text()):
+            if server.poll() is not None:
+                raise SystemExit(f"Trino did not start:\n{logged[-4000:]}")
+            time.sleep(1)
+        connection = trino.dbapi.connect("127.0.0.1", port, user="compare", catalog="hive", schema="compare")
+
+        def run(query: str) -> Rows:
+            rows: Rows = connection.cursor().execute(query).fetchall()
+            return rows
+
+        run("CREATE SCHEMA compare")
+        for table in tables:
+            columns = ", ".join(f"{name} {kind}" for name, kind, *_ in duck.execute(f"DESCRIBE {table}").fetchall())
+            place = parquet(duck, table, work)
+            run(f"CREATE TABLE {table} ({columns}) WITH (format = 'PARQUET', external_location = 'file://{place}')")
+            run(f"ANALYZE {table}")
+        yield run
+    finally:
+        server.kill()
+
+
+def parquet(duck: duckdb.DuckDBPyConnection, table: str, work: Path) -> Path:
+    directory = work / table
+    if not directory.exists():
+        directory.mkdir()
+        duck.execute(f"COPY {table} TO '{directory}/all.parquet'")
+    return directory
+
+
 def agree(a: Rows, b: Rows) -> bool:
-    """The other engines divide in floating point, or to six decimals."""
+    """The other engines divide in floating point, or round a quotient to the decimals that they show."""
 
     def same(x: object, y: object) -> bool:
         if isinstance(x, Decimal | int) and isinstance(y, Decimal | int | float):
-            return math.isclose(x, y, rel_tol=1e-12, abs_tol=1e-6)
+            is_rounded = isinstance(x, Decimal) and isinstance(y, Decimal) and x.quantize(y) == y
+            return is_rounded or math.isclose(x, y, rel_tol=1e-12, abs_tol=1e-6)
         return x == y
 
     return len(a) == len(b) and all(
@@ -123,7 +191,7 @@ def compare(engines: dict[str, Engine], queries: list[str]) -> bool:
 
 def main(url: str, workload: str, *rest: str) -> int:
     ours = psycopg.connect(url, autocommit=True)
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as servers:
         work = Path(directory)
         duck = duckdb.connect(work / "duck.db", config={"memory_limit": MEMORY + "b"})
         if workload == "tpch":
@@ -140,6 +208,8 @@ def main(url: str, workload: str, *rest: str) -> int:
             engines["duckdb"] = lambda query: duck.execute(query).fetchall()
         if "spark" in rest:
             engines["spark"] = start_spark(duck, tables, work)
+        if "trino" in rest:
+            engines["trino"] = servers.enter_context(start_trino(duck, tables, work))
         return int(not compare(engines, queries))
 
 

@@ -1,4 +1,4 @@
-//! A node's query engine, as the SQL layer sees it. All its work is done on the background runtime.
+//! A node's query engine, as the SQL layer sees it. None of its work is done on the caller's thread.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -15,14 +15,15 @@ use lg_types::{Error, HashMap, Host, KeyRange, Result, error};
 use lg_value::{Type, Value};
 use parking_lot::Mutex;
 use sqlparser::ast;
-use tokio::sync::{Semaphore, mpsc};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio_util::sync::DropGuard;
 
 use crate::exchange::Channel;
 use crate::exchange::sieve::Publish;
 use crate::memory::Pool;
 use crate::plan::{Op, Rooted};
 use crate::sample::{Draw, Samples};
+use crate::schedule::{Scheduler, Tasks};
 use crate::site::{self, Assign, Site, SiteId, guarded};
 use crate::statement::{Progress, Statement};
 use crate::{
@@ -46,6 +47,7 @@ pub struct Engine {
     pub(crate) queue: Semaphore,
     pub(crate) spill_dir: PathBuf,
     pub(crate) samples: Samples,
+    pub(crate) scheduler: Arc<Scheduler>,
     pub(crate) sites: Mutex<HashMap<SiteId, Arc<Site>>>,
     /// Where DataFusion's sort spills.
     pub(crate) sorting: Result<RuntimeEnv, String>,
@@ -80,6 +82,7 @@ impl Engine {
         let _ = std::fs::remove_dir_all(&config.spill_dir);
         let _ = std::fs::create_dir_all(&config.spill_dir);
         let engine = Arc::new(Engine {
+            scheduler: Scheduler::new(host.clone()),
             host,
             net,
             control,
@@ -100,9 +103,9 @@ impl Engine {
             own.detach(|engine| site::serve(engine, assign, reports, orders))
         });
         let own = engine.clone();
-        engine.net.accept(move |from, Channel { site, exchange }, _, stream| {
+        engine.net.accept(move |from, Channel { site, exchange, sorter }, _, stream| {
             own.at_site(site, move |site| {
-                site.clone().spawn(async move { site.inboxes[&exchange].fill(from, stream).await })
+                site.clone().spawn(async move { site.inboxes[&exchange].fill(from, sorter, stream).await })
             })
         });
         let own = engine.clone();
@@ -121,7 +124,7 @@ impl Engine {
         self: &Arc<Self>,
         work: impl FnOnce(Arc<Engine>) -> F,
     ) {
-        self.host.background_runtime().spawn(work(self.clone()));
+        self.scheduler.tasks().spawn(work(self.clone()));
     }
 
     /// The transport's thread takes no lock that a low-priority thread might hold. A site that has ended
@@ -131,16 +134,6 @@ impl Engine {
             let site = engine.sites.lock().get(&id).cloned();
             site.map(work);
         });
-    }
-
-    /// Dropping the result stops the work.
-    async fn in_background<T: Send + 'static>(
-        &self,
-        work: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        AbortOnDropHandle::new(self.host.background_runtime().spawn(guarded(work)))
-            .await
-            .map_err(Error::internal)?
     }
 
     /// Resolves names and types. `params` are the declared ones, `Type::Unknown` where there is none.
@@ -165,9 +158,9 @@ impl Engine {
         params: Vec<Type>,
         targets: Vec<Type>,
     ) -> Result<Arc<Prepared>> {
-        self.in_background(
-            async move { bind::bind(&query, &catalog, &*system, params, &targets).map(Arc::new) },
-        )
+        outcome(self.scheduler.tasks(), async move {
+            bind::bind(&query, &catalog, &*system, params, &targets).map(Arc::new)
+        })
         .await
     }
 
@@ -177,7 +170,7 @@ impl Engine {
             return Err(error!(INVALID_PARAMETER_VALUE, "a query can have at most {MAX_WORKERS} workers"));
         }
         let prepared = prepared.clone();
-        self.in_background(async move {
+        outcome(self.scheduler.tasks(), async move {
             let bound = &prepared.bound;
             let mut names = bound.names.clone();
             let root = optimize::simplify(
@@ -205,10 +198,11 @@ impl Engine {
 
     pub fn run(self: &Arc<Self>, query: Query, snapshot: Arc<dyn Snapshot>) -> Rows {
         let (chunks, receiver) = mpsc::channel(QUEUED_CHUNKS);
-        let engine = self.clone();
+        let (engine, tasks) = (self.clone(), self.scheduler.tasks());
+        let own = tasks.clone();
         let work = async move {
             let statement =
-                Statement::new(engine.clone(), query.prepared, query.request, query.names, snapshot);
+                Statement::new(engine.clone(), own, query.prepared, query.request, query.names, snapshot);
             let send_all = async {
                 let _listing = engine.list(&statement);
                 let (mut run, mut next) = statement.begin(query.root, false).await?;
@@ -224,11 +218,7 @@ impl Engine {
             };
             let _ = chunks.send(guarded(send_all).await).await;
         };
-        Rows {
-            chunks: receiver,
-            end: None,
-            _task: AbortOnDropHandle::new(self.host.background_runtime().spawn(work)),
-        }
+        Rows { chunks: receiver, end: None, _task: tasks.spawn_owned(work) }
     }
 
     /// The lines of `EXPLAIN`. With `analyze` it runs the query, and discards its rows.
@@ -238,10 +228,16 @@ impl Engine {
         snapshot: Arc<dyn Snapshot>,
         analyze: bool,
     ) -> Result<Vec<String>> {
-        let engine = self.clone();
-        self.in_background(async move {
-            let statement =
-                Statement::new(engine.clone(), query.prepared, query.request, query.names.clone(), snapshot);
+        let (engine, tasks) = (self.clone(), self.scheduler.tasks());
+        outcome(tasks.clone(), async move {
+            let statement = Statement::new(
+                engine.clone(),
+                tasks,
+                query.prepared,
+                query.request,
+                query.names.clone(),
+                snapshot,
+            );
             let _listing = engine.list(&statement);
             if analyze {
                 explain::analyze(&statement, query.root).await
@@ -284,11 +280,21 @@ impl Engine {
     }
 }
 
+/// Runs `work` among `tasks`. Dropping the result stops it.
+async fn outcome<T: Send + 'static>(
+    tasks: Arc<Tasks>,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let (done, outcome) = oneshot::channel();
+    let _task = tasks.spawn_owned(async { drop(done.send(guarded(work).await)) });
+    outcome.await.map_err(Error::internal)?
+}
+
 /// A running query. Dropping it cancels the query.
 pub struct Rows {
     chunks: mpsc::Receiver<Result<Option<Vec<Vec<Value>>>>>,
     end: Option<Result<()>>,
-    _task: AbortOnDropHandle<()>,
+    _task: DropGuard,
 }
 
 impl Rows {

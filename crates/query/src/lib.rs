@@ -6,6 +6,7 @@
 //! - `optimize` rewrites it, and decides which operators run on workers.
 //! - `statement` and `placement` find the data and choose the nodes, and `run` starts a `site` on each.
 //! - `operator` and `eval` do a worker's computing, and `exchange` moves rows between workers.
+//! - `schedule` decides which threads all of that runs on.
 
 mod batch;
 mod bind;
@@ -21,6 +22,7 @@ mod placement;
 mod plan;
 mod run;
 mod sample;
+mod schedule;
 mod site;
 mod statement;
 mod system;

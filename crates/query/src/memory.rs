@@ -5,6 +5,8 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion_common::DataFusionError;
 use datafusion_execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
@@ -69,6 +71,11 @@ impl Budget {
     pub fn reservation(self: &Arc<Self>) -> MemoryReservation {
         MemoryConsumer::new("operator").register(&(self.clone() as Arc<dyn MemoryPool>))
     }
+
+    /// This budget, for an operator that cannot work in less than `bytes`.
+    pub fn assuring(self: &Arc<Self>, bytes: usize) -> Arc<dyn MemoryPool> {
+        Arc::new(Assured { budget: self.clone(), bytes, used: 0.into() })
+    }
 }
 
 impl MemoryPool for Budget {
@@ -108,6 +115,48 @@ impl MemoryPool for Budget {
 impl fmt::Display for Budget {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name())
+    }
+}
+
+#[derive(Debug)]
+struct Assured {
+    budget: Arc<Budget>,
+    bytes: usize,
+    used: AtomicUsize,
+}
+
+impl MemoryPool for Assured {
+    fn name(&self) -> &str {
+        self.budget.name()
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, bytes: usize) {
+        self.used.fetch_add(bytes, Relaxed);
+        self.budget.grow(reservation, bytes);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, bytes: usize) {
+        self.used.fetch_sub(bytes, Relaxed);
+        self.budget.shrink(reservation, bytes);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<(), DataFusionError> {
+        match self.budget.try_grow(reservation, bytes) {
+            Ok(()) => drop(self.used.fetch_add(bytes, Relaxed)),
+            Err(_) if self.reserved() + bytes <= self.bytes => self.grow(reservation, bytes),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn reserved(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+}
+
+impl fmt::Display for Assured {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.budget.fmt(f)
     }
 }
 

@@ -118,7 +118,9 @@ pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
             Op::Aggregate(aggregate) if node.spread && !aggregate.partial => {
                 tables += held(&node.inputs[0]) / nodes
             }
-            Op::Window(_) if node.spread => tables += held(&node.inputs[0]) / nodes,
+            Op::Window(_) | Op::Sort { keep: None, .. } if node.spread => {
+                tables += held(&node.inputs[0]) / nodes
+            }
             Op::Exchange(_) => {
                 buffers += estimator.bytes(node).min((roster.workers * 2 * MAX_BUFFERED) as f64) / nodes
             }

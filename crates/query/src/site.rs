@@ -31,10 +31,13 @@ use crate::memory::Budget;
 use crate::operator::join::{self, Built};
 use crate::operator::{ScanWork, Worker};
 use crate::plan::{Op, Plan, Route};
+use crate::schedule::Tasks;
 use crate::statement::Statement;
 
 /// Covers plans, batches and the hash of keys. Nodes that differ in it cannot share a query.
 pub const FORMAT: u32 = 2;
+/// A site that reads this much is no small query, and need not take a prompt thread to find that out.
+const LARGE_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SiteId {
@@ -141,6 +144,7 @@ pub struct Site {
     pub failure: SetOnce<Error>,
     outboxes: Mutex<Vec<Arc<Outbox>>>,
     statement: Option<Arc<Statement>>,
+    tasks: Arc<Tasks>,
     ended: CancellationToken,
 }
 
@@ -176,7 +180,12 @@ impl Site {
                 _ => {}
             }
         }
+        let tasks = statement.as_ref().map_or_else(|| engine.scheduler.tasks(), |own| own.tasks.clone());
+        if scans.iter().flat_map(|scan| &scan.parts).map(|part| part.bytes).sum::<u64>() > LARGE_BYTES {
+            tasks.skip_prompt_time();
+        }
         let site = Arc::new(Site {
+            tasks,
             engine: engine.clone(),
             eval: Evaluator { context, system: statement.as_ref().map(|statement| statement.system()) },
             counters: nodes.iter().map(|_| Counters::default()).collect(),
@@ -205,11 +214,15 @@ impl Site {
         let is_here = |node: &Plan| node.spread == (self.id.index > 0);
         for node in self.plan.nodes() {
             match &node.op {
-                Op::Exchange(_) if is_here(&node.inputs[0]) => {
-                    let outbox = Arc::new(Outbox::open(self, node, workers.len()));
-                    self.outboxes.lock().push(outbox.clone());
-                    for worker in &workers {
-                        self.spawn(exchange::produce(worker.clone(), node, outbox.clone())?);
+                Op::Exchange(route) if is_here(&node.inputs[0]) => {
+                    let is_sorted = matches!(route, Route::Sorted);
+                    for sharers in workers.chunks(if is_sorted { 1 } else { workers.len() }) {
+                        let sorter = is_sorted.then_some(sharers[0].index);
+                        let outbox = Arc::new(Outbox::open(self, node, sharers.len(), sorter));
+                        self.outboxes.lock().push(outbox.clone());
+                        for worker in sharers {
+                            self.spawn(exchange::produce(worker.clone(), node, outbox.clone())?);
+                        }
                     }
                 }
                 Op::Join(join) if join.broadcast && is_here(node) => {
@@ -225,17 +238,20 @@ impl Site {
         Ok(())
     }
 
-    /// A worker's rows from an exchange.
+    /// A worker's rows from an exchange. From a sorted one, the rows that the worker has sent.
     pub fn receive(&self, exchange: &Plan, worker: usize) -> Result<Batches> {
-        let consumer =
-            if let Op::Exchange(Route::Hash { .. }) = exchange.op { self.roster.place(worker).1 } else { 0 };
+        let consumer = match exchange.op {
+            Op::Exchange(Route::Hash { .. }) => self.roster.place(worker).1,
+            Op::Exchange(Route::Sorted) => worker,
+            _ => 0,
+        };
         self.inboxes[&exchange.number].claim(consumer, batch::schema(batch::types(&exchange.output)))
     }
 
     /// Runs `work` until it or the site ends. If it fails or panics, so does the query.
     pub fn spawn(self: &Arc<Self>, work: impl Future<Output = Result<()>> + Send + 'static) {
         let site = self.clone();
-        self.engine.host.background_runtime().spawn(async move {
+        self.tasks.spawn(async move {
             if let Some(Err(error)) = site.ended.run_until_cancelled(guarded(work)).await {
                 let _ = site.failure.set(error);
             }

@@ -21,6 +21,7 @@ use crate::optimize::{self, Estimator, ScanFacts, Width, ranges};
 use crate::placement::{self, Located};
 use crate::plan::{Names, Op, Rooted, Scan, Source, expr};
 use crate::run::{Run, Staged};
+use crate::schedule::Tasks;
 use crate::{Engine, Prepared, Request, Snapshot, System};
 
 /// Long enough for the cluster to notice a dead node and move its tablets.
@@ -33,6 +34,7 @@ type HeldRows = Arc<Vec<Batch>>;
 
 pub struct Statement {
     pub engine: Arc<Engine>,
+    pub tasks: Arc<Tasks>,
     pub prepared: Arc<Prepared>,
     pub request: Request,
     pub budget: Arc<Budget>,
@@ -54,6 +56,7 @@ pub struct Progress {
 impl Statement {
     pub fn new(
         engine: Arc<Engine>,
+        tasks: Arc<Tasks>,
         prepared: Arc<Prepared>,
         request: Request,
         names: Names,
@@ -63,6 +66,7 @@ impl Statement {
         let (progress, held, held_memory) = (Arc::default(), Mutex::default(), budget.reservation());
         Arc::new(Statement {
             engine,
+            tasks,
             prepared,
             request,
             budget,

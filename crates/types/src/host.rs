@@ -66,34 +66,40 @@ impl Host {
         join(self.background_runtime().spawn(async { work() })).await
     }
 
-    /// The low-priority runtime, started on first use. Queries run here.
-    pub fn background_runtime(&self) -> Handle {
+    /// Queries begin here, at normal priority. Like the runtimes below, it is started on first use.
+    pub fn prompt_runtime(&self) -> Handle {
         static RUNTIME: OnceLock<Runtime> = OnceLock::new();
-        if self.simulated {
-            return Handle::current();
-        }
-        let start = || {
-            let mut builder = Builder::new_multi_thread();
-            builder.worker_threads(threads::cores());
-            builder.thread_name("background").thread_stack_size(16 << 20).on_thread_start(lower_priority);
-            builder.enable_all().build().expect("the background threads start")
-        };
-        RUNTIME.get_or_init(start).handle().clone()
+        self.runtime(&RUNTIME, "prompt", threads::own_cores().min(4), threads::use_all_cores)
     }
 
-    /// For flushes, compaction and repair, started on first use. Unlike queries, these must keep up on
-    /// a busy machine, so their threads have a low share of it rather than only what is left over.
+    /// Large queries run here, on what every other thread leaves of the machine.
+    pub fn background_runtime(&self) -> Handle {
+        static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+        self.runtime(&RUNTIME, "background", threads::own_cores(), lower_priority)
+    }
+
+    /// Large queries move here while nothing is left, and get a low share of the machine.
+    pub fn reserve_runtime(&self) -> Handle {
+        static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+        self.runtime(&RUNTIME, "reserve", threads::own_cores(), lower_share)
+    }
+
+    /// For flushes, compaction and repair, which must keep up on a busy machine.
     pub fn upkeep_runtime(&self) -> Handle {
         static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+        self.runtime(&RUNTIME, "upkeep", 4, lower_share)
+    }
+
+    fn runtime(&self, once: &OnceLock<Runtime>, name: &str, threads: usize, prepare: fn()) -> Handle {
         if self.simulated {
             return Handle::current();
         }
         let start = || {
             let mut builder = Builder::new_multi_thread();
-            builder.thread_name("upkeep").worker_threads(4).on_thread_start(lower_share);
-            builder.enable_all().build().expect("the upkeep threads start")
+            builder.thread_name(name).worker_threads(threads).thread_stack_size(16 << 20);
+            builder.on_thread_start(prepare).enable_all().build().expect("the threads start")
         };
-        RUNTIME.get_or_init(start).handle().clone()
+        once.get_or_init(start).handle().clone()
     }
 }
 

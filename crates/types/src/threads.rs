@@ -3,7 +3,7 @@
 //! A busy node keeps its core thread on one of them, and a thread inherits that from whichever started it.
 
 use std::num::NonZero;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use rustix::process::getpid;
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
@@ -13,6 +13,18 @@ pub fn cores() -> usize {
     static CORES: LazyLock<usize> =
         LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
     *CORES
+}
+
+static LOCAL_NODES: OnceLock<usize> = OnceLock::new();
+
+pub fn share_cores_among(local_nodes: usize) {
+    let _ = LOCAL_NODES.set(local_nodes.max(1));
+}
+
+/// Twice this node's share, since nodes are not all busy at once. More threads would only each keep
+/// memory of their own, and wake to find nothing to do.
+pub fn own_cores() -> usize {
+    (2 * cores()).div_ceil(LOCAL_NODES.get().copied().unwrap_or(1)).max(2).min(cores())
 }
 
 /// Every thread that a node starts begins with this. The main thread is never confined, so it has them all.

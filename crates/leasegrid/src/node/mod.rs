@@ -63,13 +63,14 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
 }
 
 /// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a
-/// background thread fails only its query, or reaches here again through `Host::background`; one in a
+/// query thread fails only its query, or reaches here again through `Host::background`; one in a
 /// client's connection ends only that.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if std::thread::current().name() != Some("background") && !lg_sql::in_connection() {
+        let runs_queries = matches!(std::thread::current().name(), Some("prompt" | "background" | "reserve"));
+        if !runs_queries && !lg_sql::in_connection() {
             std::process::abort();
         }
     }));

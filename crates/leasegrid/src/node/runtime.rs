@@ -26,6 +26,7 @@ const LONGEST_NAP: Duration = Duration::from_micros(300);
 
 pub fn build(config: &Config, host: Arc<Host>) -> std::io::Result<Runtime> {
     let (threads, cores) = (config.threads, lg_types::threads::cores());
+    lg_types::threads::share_cores_among(config.local_nodes);
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     if threads == 1 && cores / 2 < config.local_nodes {
         builder.event_interval(TASKS_PER_TURN).on_thread_park(move || {

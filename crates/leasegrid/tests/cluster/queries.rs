@@ -81,6 +81,16 @@ async fn joins_groups_and_sorts_that_do_not_fit_spill_or_queue_and_keep_their_an
     let sorted = "SELECT i FROM generate_series(1, 5000000::int8) i ORDER BY -i OFFSET 4999998";
     assert_eq!(lines(&client, sorted).await.unwrap(), ["2", "1"]);
 
+    let scrambled = "SELECT i * 7919 % 100003 AS n, repeat('x', 40) || i FROM generate_series(1, 100002::int8) i ORDER BY n DESC";
+    plan_with(&client, scrambled, "Gather sorted runs").await;
+    let numbers = lines(&client, scrambled).await.unwrap();
+    assert!(
+        numbers
+            .iter()
+            .map(|line| line.split('|').next().unwrap().parse().ok())
+            .eq((1..=100_002).rev().map(Some))
+    );
+
     let (join, joined) = series_join(2_000_000);
     let run = async |node| lines(&wide(&cluster, node, 12).await, &join).await.unwrap();
     for answer in join_all((1..=6).cycle().take(12).map(run)).await {

@@ -46,15 +46,16 @@ pub fn unpack<T>(
         out.extend((0..count).map(|_| convert(least)));
         return Some(());
     }
-    let number = |bit: usize| {
-        let word = bytes.get(bit / 8..bit / 8 + 8).map_or_else(
-            || last_word(&bytes[bit / 8..]),
-            |word| u64::from_le_bytes(word.try_into().expect("it has eight bytes")),
-        );
-        convert(least.wrapping_add((word >> (bit % 8) & mask) as i64))
-    };
+    let number =
+        |bit: usize| convert(least.wrapping_add((word(&bytes[bit / 8..]) >> (bit % 8) & mask) as i64));
     out.extend((0..count).map(|nth| nth * width).map(number));
     Some(())
+}
+
+/// The first eight bytes, padded with zeros.
+#[inline]
+pub fn word(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or_else(|| last_word(bytes), |word| u64::from_le_bytes(*word))
 }
 
 #[cold]

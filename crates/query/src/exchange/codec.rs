@@ -162,9 +162,8 @@ pub mod tests {
 
     #[test]
     fn batches_come_back_with_any_symbols_and_cut_ones_are_refused() {
-        let (encoders, mut described) = (Encoders::train(&[&sample(500).0]), Vec::new());
-        encoders.describe(&mut described);
-        let decoders = Decoders::parse(&described).unwrap();
+        let encoders = Encoders::train(&[&sample(500).0]);
+        let decoders = Decoders::parse(&encoders.description).unwrap();
         for rows in [0, 1, 9, 2000] {
             let (batch, schema) = sample(rows);
             let sizes = [None, Some(&encoders)].map(|symbols| {

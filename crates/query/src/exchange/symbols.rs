@@ -5,52 +5,48 @@
 
 use fsst::{Compressor, Decompressor, Symbol};
 
+use super::coder::Coder;
 use crate::batch::{self, Batch};
 
-/// The compressor works on this many stretches at once, since each step must wait for the one before.
-const LANES: usize = 4;
 const SYMBOLS: usize = 255;
 
 /// A sender's table for each column of text or bytes.
-pub struct Encoders(Vec<Option<Compressor>>);
+pub struct Encoders {
+    coders: Vec<Option<Coder>>,
+    /// For each column the number of symbols, and then each one's length and bytes.
+    pub description: Vec<u8>,
+}
 
 impl Encoders {
-    /// Takes about a millisecond a column. Text that the tables do not suit is sent as it is.
+    /// Takes about 2 ms a column. Text that the tables do not suit is sent as it is.
     pub fn train(samples: &[&Batch]) -> Encoders {
-        let train = |column: usize| {
+        let mut encoders = Encoders { coders: Vec::new(), description: Vec::new() };
+        for column in 0..samples.first().map_or(0, |batch| batch.columns.len()) {
             let stretches = samples.iter().map(|batch| {
                 let (offsets, bytes) = batch::strings(&batch.columns[column])?;
-                Some(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize])
+                Some(&bytes[offsets[0] as usize..offsets[batch.rows] as usize])
             });
-            Some(Compressor::train(&stretches.collect::<Option<_>>()?))
-        };
-        Encoders((0..samples.first().map_or(0, |batch| batch.columns.len())).map(train).collect())
+            let trained = stretches.collect::<Option<_>>().map(|stretches| Compressor::train(&stretches));
+            let symbols = trained.iter().flat_map(|own| own.symbol_table().iter().zip(own.symbol_lengths()));
+            encoders.description.push(symbols.clone().count() as u8);
+            for (symbol, &length) in symbols {
+                encoders.description.push(length);
+                encoders.description.extend_from_slice(&symbol.to_u64().to_le_bytes()[..length.into()]);
+            }
+            encoders.coders.push(trained.as_ref().map(Coder::new));
+        }
+        encoders
     }
 
     /// Appends the codes for `bytes`, unless they would be no shorter.
     pub fn compress(&self, column: usize, bytes: &[u8], out: &mut Vec<u8>) -> bool {
-        let (Some(compressor), start) = (&self.0[column], out.len()) else { return false };
-        let stretches: Vec<_> = bytes.chunks(bytes.len().div_ceil(LANES).max(1)).collect();
-        compressor.compress_bulk_into::<LANES>(&stretches, out, &mut Vec::new());
+        let (Some(coder), start) = (&self.coders[column], out.len()) else { return false };
+        coder.code(bytes, out);
         let is_shorter = out.len() - start < bytes.len();
         if !is_shorter {
             out.truncate(start);
         }
         is_shorter
-    }
-
-    /// For each column the number of symbols, and then each one's length and bytes.
-    pub fn describe(&self, out: &mut Vec<u8>) {
-        for compressor in &self.0 {
-            let (symbols, lengths) = compressor
-                .as_ref()
-                .map_or_else(Default::default, |own| (own.symbol_table(), own.symbol_lengths()));
-            out.push(symbols.len() as u8);
-            for (symbol, &length) in symbols.iter().zip(lengths) {
-                out.push(length);
-                out.extend_from_slice(&symbol.to_u64().to_le_bytes()[..length.into()]);
-            }
-        }
     }
 }
 
@@ -59,7 +55,7 @@ impl Encoders {
 pub struct Decoders(Vec<([Symbol; SYMBOLS], [u8; SYMBOLS])>);
 
 impl Decoders {
-    /// Reads [`Encoders::describe`].
+    /// Reads [`Encoders::description`].
     pub fn parse(mut input: &[u8]) -> Option<Decoders> {
         let mut tables = Vec::new();
         while let Some(&count) = input.split_off_first() {

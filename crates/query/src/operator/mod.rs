@@ -25,7 +25,7 @@ use lg_value::{Expr, Value};
 pub use scan::ScanWork;
 
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
-use crate::plan::{Column, Op, Plan, expr};
+use crate::plan::{Column, Op, Plan, Route, expr};
 use crate::site::Site;
 
 #[derive(Clone)]
@@ -95,13 +95,19 @@ impl Worker {
             Op::Window(_) => window::window(self, plan)?,
             Op::Sort { keys, keep } => {
                 let columns = &plan.inputs[0].output;
-                sort::sort(
-                    self,
-                    input()?,
-                    batch::types(columns).cloned().collect(),
-                    sort::positioned(keys, columns)?,
-                    *keep,
-                )?
+                let (types, keys) =
+                    (batch::types(columns).cloned().collect(), sort::positioned(keys, columns)?);
+                if let Op::Exchange(Route::Sorted) = plan.inputs[0].op {
+                    let run = |index| Worker { index, ..self.clone() }.start(&plan.inputs[0]);
+                    sort::merge(
+                        self,
+                        (0..self.site.roster.workers).map(run).collect::<Result<_>>()?,
+                        types,
+                        keys,
+                    )?
+                } else {
+                    sort::sort(self, input()?, types, keys, *keep)?
+                }
             }
             Op::Recursive(recursive) => nested::recursive(self, recursive, plan)?,
         };

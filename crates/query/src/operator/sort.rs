@@ -1,4 +1,5 @@
 //! Sorts with DataFusion's operator, which spills, and keeps only a heap when few rows are wanted.
+//! A large sort is done by the workers, and the gateway only merges their runs.
 
 use std::fmt;
 use std::sync::Arc;
@@ -7,15 +8,18 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::SchemaRef;
 use datafusion_common::DataFusionError;
 use datafusion_execution::config::SessionConfig;
+use datafusion_execution::memory_pool::MemoryConsumer;
 use datafusion_execution::runtime_env::RuntimeEnvBuilder;
 use datafusion_execution::{SendableRecordBatchStream, TaskContext};
 use datafusion_physical_expr::LexOrdering;
 use datafusion_physical_plan::ExecutionPlan;
 use datafusion_physical_plan::expressions::{Column as Position, PhysicalSortExpr};
+use datafusion_physical_plan::metrics::BaselineMetrics;
 use datafusion_physical_plan::sorts::sort::SortExec;
+use datafusion_physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion_physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion_physical_plan::streaming::{PartitionStream, StreamingTableExec};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use lg_types::{Error, Result, error};
 use lg_value::Type;
 use parking_lot::Mutex;
@@ -27,6 +31,8 @@ use crate::plan::{Column, SortKey, expr};
 
 /// Set aside for merging, so that a sort can always spill.
 const MERGE_BYTES: usize = 1 << 20;
+/// What a sort needs to get on, whatever the node's other workers hold.
+const ASSURED_BYTES: usize = 8 << 20;
 
 pub fn positioned(keys: &[SortKey], columns: &[Column]) -> Result<Vec<SortKey>> {
     keys.iter().map(|key| Ok(SortKey { expr: expr::positioned(&key.expr, columns)?, ..*key })).collect()
@@ -35,9 +41,38 @@ pub fn positioned(keys: &[SortKey], columns: &[Column]) -> Result<Vec<SortKey>> 
 pub fn sort(
     worker: &Worker,
     input: Batches,
-    mut types: Vec<Type>,
+    types: Vec<Type>,
     keys: Vec<SortKey>,
     keep: Option<usize>,
+) -> Result<Batches> {
+    order(worker, vec![input], types, keys, |ordering, sources, context| {
+        let source =
+            StreamingTableExec::try_new(sources[0].schema().clone(), sources, None, [], false, None)?;
+        SortExec::new(ordering, Arc::new(source)).with_fetch(keep).execute(0, context)
+    })
+}
+
+pub fn merge(worker: &Worker, runs: Vec<Batches>, types: Vec<Type>, keys: Vec<SortKey>) -> Result<Batches> {
+    order(worker, runs, types, keys, |ordering, sources, context| {
+        StreamingMergeBuilder::new()
+            .with_schema(sources[0].schema().clone())
+            .with_streams(sources.iter().map(|source| source.execute(context.clone())).collect())
+            .with_expressions(&ordering)
+            .with_metrics(BaselineMetrics::new(&Default::default(), 0))
+            .with_batch_size(context.session_config().batch_size())
+            .with_reservation(MemoryConsumer::new("merge").register(context.memory_pool()))
+            .build()
+    })
+}
+
+type Sorted = Result<SendableRecordBatchStream, DataFusionError>;
+
+fn order(
+    worker: &Worker,
+    inputs: Vec<Batches>,
+    mut types: Vec<Type>,
+    keys: Vec<SortKey>,
+    operator: impl FnOnce(LexOrdering, Vec<Arc<dyn PartitionStream>>, Arc<TaskContext>) -> Sorted,
 ) -> Result<Batches> {
     let own: Vec<usize> = (0..types.len()).collect();
     // A key that Arrow cannot sort as it stands travels as an extra column.
@@ -51,26 +86,31 @@ pub fn sort(
             });
         PhysicalSortExpr::new(Arc::new(Position::new("", position)), SortOptions { descending, nulls_first })
     };
-    let Some(ordering) = LexOrdering::new(keys.into_iter().map(&mut place)) else { return Ok(input) };
-    let eval = worker.site.eval.clone();
-    let input = map(input, move |mut batch| {
-        for (key, array) in extra.iter().zip(eval.project(&extra, &batch)?.columns) {
-            batch.columns.push(lg_columns::comparable(&key.ty, &array)?);
-        }
-        Ok(batch)
-    });
-
+    let Some(ordering) = LexOrdering::new(keys.into_iter().map(&mut place)) else {
+        return Ok(stream::select_all(inputs).boxed());
+    };
     let schema = batch::schema(&types);
-    let source = Arc::new(Source { schema: schema.clone(), input: Mutex::new(Some(input)) });
-    let source =
-        StreamingTableExec::try_new(schema, vec![source], None, [], false, None).map_err(translate)?;
+    let source = |input| {
+        let (eval, extra) = (worker.site.eval.clone(), extra.clone());
+        let input = map(input, move |mut batch| {
+            for (key, array) in extra.iter().zip(eval.project(&extra, &batch)?.columns) {
+                batch.columns.push(lg_columns::comparable(&key.ty, &array)?);
+            }
+            Ok(batch)
+        });
+        Arc::new(Source { schema: schema.clone(), input: Mutex::new(Some(input)) })
+            as Arc<dyn PartitionStream>
+    };
+    let runs = inputs.len();
+    let sources = inputs.into_iter().map(source).collect();
     let disk = worker
         .site
         .engine
         .sorting
         .as_ref()
         .map_err(|cause| error!(IO_ERROR, "sorts have nowhere to spill: {cause}"))?;
-    let runtime = RuntimeEnvBuilder::from_runtime_env(disk).with_memory_pool(worker.site.budget.clone());
+    let runtime = RuntimeEnvBuilder::from_runtime_env(disk)
+        .with_memory_pool(worker.site.budget.assuring(ASSURED_BYTES + runs * MERGE_BYTES));
     let config = SessionConfig::new()
         .with_sort_spill_reservation_bytes(MERGE_BYTES)
         .with_batch_size(batch::BATCH_ROWS / 4);
@@ -85,10 +125,7 @@ pub fn sort(
         window,
         runtime.build_arc().map_err(translate)?,
     );
-    let sorted = SortExec::new(ordering, Arc::new(source))
-        .with_fetch(keep)
-        .execute(0, Arc::new(context))
-        .map_err(translate)?;
+    let sorted = operator(ordering, sources, Arc::new(context)).map_err(translate)?;
     Ok(sorted.map_ok(move |batch| Batch::from(batch).select(&own)).map_err(translate).boxed())
 }
 

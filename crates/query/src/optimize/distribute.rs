@@ -14,6 +14,8 @@ const MAX_BROADCAST_BYTES: f64 = 48e6;
 const TABLE_BYTES: f64 = 24.0;
 /// Only a probing side's hot keys can be spread out, so a side that has some is the worse one to build.
 const HOT_BUILD_PENALTY: f64 = 8.0;
+/// The gateway sorts fewer rows sooner than every worker could open a stream to it.
+const MIN_SPREAD_SORT: f64 = 20_000.0;
 /// A shorter series stays at the gateway, and so in order.
 const MIN_SPREAD_SERIES: u64 = 100_000;
 
@@ -116,6 +118,13 @@ impl Distributor<'_> {
         input = match &op {
             Op::Aggregate(aggregate) => return self.aggregate(input, aggregate.clone(), rows),
             Op::Window(window) => input.grouped(window.partition.clone()),
+            Op::Sort { keys, keep: None }
+                if input.plan.spread
+                    && rows >= MIN_SPREAD_SORT
+                    && !keys.iter().any(|key| expr::is_volatile(&key.expr)) =>
+            {
+                Placed::anywhere(Plan { spread: false, ..input.then(op.clone(), rows).sent(Route::Sorted) })
+            }
             Op::Sort { .. } | Op::Limit { .. } if input.plan.spread => {
                 Placed::anywhere(self.trimmed(input, &op).gathered())
             }

@@ -81,6 +81,7 @@ impl Writer<'_> {
             Op::Union { .. } => "Union".into(),
             Op::Recursive(_) => "Recursive union".into(),
             Op::Exchange(Route::Gather) => "Gather".into(),
+            Op::Exchange(Route::Sorted) => "Gather sorted runs".into(),
             Op::Exchange(Route::Broadcast) => "Broadcast".into(),
             Op::Exchange(Route::Hash { keys, hot }) => {
                 let hot = match hot {

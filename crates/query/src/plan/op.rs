@@ -292,6 +292,8 @@ pub struct Recursive {
 pub enum Route {
     /// To the gateway.
     Gather,
+    /// To the gateway, which merges the workers' sorted rows.
+    Sorted,
     /// To every node that has workers.
     Broadcast,
     /// To the worker that the keys' hash selects.
@@ -316,7 +318,7 @@ macro_rules! parts {
                 let mut all = Vec::new();
                 match self {
                     Op::Held(_) | Op::Series { .. } | Op::Apply { .. } => {}
-                    Op::Exchange(Route::Gather | Route::Broadcast) => {}
+                    Op::Exchange(Route::Gather | Route::Sorted | Route::Broadcast) => {}
                     Op::Scan(Scan { filter: exprs, .. })
                     | Op::Filter(exprs)
                     | Op::Exchange(Route::Hash { keys: exprs, .. }) => all.extend(exprs),

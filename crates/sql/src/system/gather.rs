@@ -51,7 +51,7 @@ pub fn serve(node: &Arc<Node>) {
     let own = node.clone();
     node.net.serve(move |_, gather: Gather, responder| {
         let node = own.clone();
-        own.host.background_runtime().spawn(async move { responder.reply(&gather.own_rows(&node).await) });
+        own.host.prompt_runtime().spawn(async move { responder.reply(&gather.own_rows(&node).await) });
     });
 }
 

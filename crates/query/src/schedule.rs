@@ -1,0 +1,143 @@
+//! Which threads a query's tasks run on.
+//!
+//! A query starts at normal priority, so a small one is answered promptly on any machine. Once it has had
+//! a few milliseconds, it moves to threads that get only what leases and writes leave over. If those find
+//! that nothing is left, it moves for a while to threads with a low but certain share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
+use lg_types::Host;
+use rustix::time::{ClockId, clock_gettime};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+/// The processor time that a query may take on one node at normal priority.
+const PROMPT_TIME: Duration = Duration::from_millis(30);
+/// A step that took this long, and was running for under a tenth of it, shows that the machine is full.
+const STALL: Duration = Duration::from_millis(200);
+/// Finding out again costs one more stall.
+const STAYS_FULL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Tier {
+    Prompt,
+    Background,
+    Reserve,
+}
+
+pub struct Scheduler {
+    host: Arc<Host>,
+    epoch: Instant,
+    /// In microseconds from the epoch.
+    full_until: AtomicU64,
+}
+
+/// The tasks of one query on one node, which change threads together.
+pub struct Tasks {
+    scheduler: Arc<Scheduler>,
+    spent_micros: AtomicU64,
+}
+
+impl Scheduler {
+    pub fn new(host: Arc<Host>) -> Arc<Scheduler> {
+        Arc::new(Scheduler { host, epoch: Instant::now(), full_until: 0.into() })
+    }
+
+    pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
+        Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into() })
+    }
+
+    fn micros(&self, at: Instant) -> u64 {
+        at.saturating_duration_since(self.epoch).as_micros() as u64
+    }
+}
+
+impl Tasks {
+    /// For work that is known to be large.
+    pub fn skip_prompt_time(&self) {
+        self.spent_micros.fetch_add(PROMPT_TIME.as_micros() as u64, Relaxed);
+    }
+
+    pub fn spawn(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        self.clone().place(work.boxed());
+    }
+
+    /// Dropping the result stops the work.
+    pub fn spawn_owned(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) -> DropGuard {
+        let stop = CancellationToken::new();
+        self.spawn(stop.clone().run_until_cancelled_owned(work).map(drop));
+        stop.drop_guard()
+    }
+
+    fn place(self: Arc<Self>, work: BoxFuture<'static, ()>) {
+        let (tier, host, mut work) = (self.tier(Instant::now()), &self.scheduler.host, Some(work));
+        let runtime = match tier {
+            Tier::Prompt => host.prompt_runtime(),
+            Tier::Background => host.background_runtime(),
+            Tier::Reserve => host.reserve_runtime(),
+        };
+        runtime.spawn(poll_fn(move |cx| {
+            let (began, used) = (Instant::now(), thread_time());
+            if let Some(work) = work.take_if(|_| self.tier(began) != tier) {
+                self.clone().place(work);
+            }
+            let step = work.as_mut().map_or(Poll::Ready(()), |work| work.poll_unpin(cx));
+            self.record(tier, began, began.elapsed(), thread_time() - used);
+            step
+        }));
+    }
+
+    fn tier(&self, now: Instant) -> Tier {
+        if self.spent_micros.load(Relaxed) < PROMPT_TIME.as_micros() as u64 {
+            Tier::Prompt
+        } else if self.scheduler.micros(now) < self.scheduler.full_until.load(Relaxed) {
+            Tier::Reserve
+        } else {
+            Tier::Background
+        }
+    }
+
+    fn record(&self, tier: Tier, began: Instant, elapsed: Duration, running: Duration) {
+        match tier {
+            Tier::Prompt => drop(self.spent_micros.fetch_add(running.as_micros() as u64, Relaxed)),
+            Tier::Background if elapsed > STALL.max(10 * running) => {
+                self.scheduler.full_until.store(self.scheduler.micros(began + elapsed + STAYS_FULL), Relaxed)
+            }
+            _ => {}
+        }
+    }
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_types::NodeId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_task_leaves_the_prompt_threads_and_takes_the_reserve_when_it_stalls() {
+        async fn thread_after_step() -> String {
+            tokio::task::yield_now().await;
+            std::thread::current().name().unwrap_or_default().to_owned()
+        }
+        let (done, names) = tokio::sync::oneshot::channel();
+        Scheduler::new(Host::real(NodeId(1))).tasks().spawn(async {
+            let first = thread_after_step().await;
+            let start = thread_time();
+            while thread_time() - start <= PROMPT_TIME {}
+            let second = thread_after_step().await;
+            std::thread::sleep(2 * STALL);
+            done.send([first, second, thread_after_step().await]).unwrap();
+        });
+        assert_eq!(names.await.unwrap(), ["prompt", "background", "reserve"]);
+    }
+}
