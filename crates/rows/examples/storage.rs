@@ -1,6 +1,6 @@
 //! Times one tablet's storage alone: eight nodes in one process, with real files, TCP and TLS.
 //!
-//! `cargo run --release -p lg-rows --example storage [ROWS]`
+//! `cargo run --release -p lg-rows --example storage [ROWS [BLOCK_CACHE_MIB]]`
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -37,9 +37,12 @@ struct Bench {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    let count = std::env::args().nth(1).map_or(2_000_000, |rows| rows.parse().expect("ROWS is a number"));
+    let number = |nth| std::env::args().nth(nth).map(|text| text.parse::<u32>().expect("a number"));
+    let (count, block_cache_mib) = (number(1).unwrap_or(2_000_000).into(), number(2).unwrap_or(0));
+    let mut config = Config { row_cache_bytes: 1 << 20, tidy_after: Duration::MAX, ..Config::default() };
+    config.segments.block_cache_bytes = u64::from(block_cache_mib) << 20;
     let (dir, control) = (tempfile::tempdir().unwrap(), LocalCluster::default());
-    let nodes = start_nodes(dir.path(), &control).await;
+    let nodes = start_nodes(dir.path(), &control, &config).await;
     control.command(Command::CreateTable { table: TABLE, seen: u64::MAX });
     let mut rows = Rows::open(nodes[0].storage.clone(), TABLE, KeyRange::default(), Default::default());
     rows.set_layout(Arc::new(layout()));
@@ -74,7 +77,7 @@ async fn main() {
 }
 
 /// Each on a core thread of its own, but the first, which owns the tablet, on this one.
-async fn start_nodes(dir: &std::path::Path, control: &LocalCluster) -> Vec<Node> {
+async fn start_nodes(dir: &std::path::Path, control: &LocalCluster, config: &Config) -> Vec<Node> {
     let credentials = Credentials::from_pem(&Credentials::generate_pem()).unwrap();
     let (mut nodes, mut addresses) = (Vec::new(), Vec::new());
     for id in 1..=8 {
@@ -85,12 +88,11 @@ async fn start_nodes(dir: &std::path::Path, control: &LocalCluster) -> Vec<Node>
             std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
         }
         let (host, disk) = (Host::real(NodeId(id)), RealDisk::open(dir.join(id.to_string())).unwrap());
-        let (control, credentials) = (control.join(&host), credentials.clone());
+        let (control, credentials, config) = (control.join(&host), credentials.clone(), config.clone());
         let start = async move {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let net = Net::listen(host.node, listener, &credentials);
-            let config = Config { row_cache_bytes: 1 << 20, tidy_after: Duration::MAX, ..Config::default() };
             let storage = Storage::start(host.clone(), net.clone(), disk, control, config).await.unwrap();
             (Node { host, net, storage }, address)
         };
@@ -161,7 +163,7 @@ impl Bench {
     }
 
     async fn read(&mut self, name: &str) {
-        self.look_up(&format!("{name}: lookups, warming"), 64, 20_000).await;
+        self.look_up(&format!("{name}: lookups, warming"), 64, 200_000).await;
         self.look_up(&format!("{name}: lookups, 1 at a time"), 1, 10_000).await;
         self.look_up(&format!("{name}: lookups, 64 at a time"), 64, 100_000).await;
         self.scan(&format!("{name}: scan 3 columns"), vec![1, 3, 7]).await;

@@ -4,7 +4,6 @@ use lg_segment::{Entry, Filter, Limit};
 use lg_types::{Key, KeyRange, Result, Span, Timestamp};
 use lg_value::Row;
 
-use crate::manifest::Run;
 use crate::rows::State;
 use crate::{Fetch, Fetched, Rows};
 
@@ -117,15 +116,30 @@ impl View<'_> {
             }
         }
         let version = |row| Version { row, newest: newest.unwrap_or_else(|| self.rows.newest_forgotten()) };
-        if let Some(row) = self.fetched.and_then(|fetched| fetched.get(key)) {
-            if newest.is_none() {
-                storage.rows.insert(slot, version(row.clone()));
-            }
-            return Some(version(row));
+        let row = match self.fetched.and_then(|fetched| fetched.get(key)) {
+            Some(row) => row,
+            None => match self.stored(key)? {
+                Some(row) => row,
+                // Nothing was decoded, so caching it would save nothing.
+                None => return Some(version(None)),
+            },
+        };
+        if newest.is_none() {
+            storage.rows.insert(slot, version(row.clone()));
         }
-        let hash = Filter::hash(key);
-        let lacks_key = |run: &Run| storage.file_for(run, key, hash).is_none();
-        self.state.manifest.runs.iter().all(lacks_key).then(|| version(None))
+        Some(version(row))
+    }
+
+    /// The key's entry in the newest run that has one, if bounds, filters and cached blocks can tell.
+    fn stored(&self, key: &Key) -> Option<Option<Option<Row>>> {
+        let (storage, hash) = (&self.rows.storage, Filter::hash(key));
+        for run in self.state.manifest.runs.iter().rev() {
+            let Some(file) = storage.file_for(run, key, hash) else { continue };
+            if let Some(entry) = storage.segments.cached(&file.segment, file.position, key)? {
+                return Some(Some(entry));
+            }
+        }
+        Some(None)
     }
 
     /// Returns false, having added nothing, if the span's first rows must be fetched.

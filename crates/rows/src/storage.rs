@@ -35,7 +35,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
-            row_cache_bytes: 256 << 20,
+            row_cache_bytes: 128 << 20,
             filter_cache_bytes: 256 << 20,
             memtable_bytes: 1 << 30,
             segment_bytes: 32 << 20,
@@ -58,6 +58,7 @@ impl Config {
             rebuild_after: 4 * second,
             audit_every: 5 * second,
             segments: lg_segment::Config {
+                block_cache_bytes: 4 << 10,
                 sweep_every: 3 * second,
                 scrub_rest: 3 * second,
                 ..Default::default()

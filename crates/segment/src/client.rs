@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::format::{Index, Search, from_section};
+use crate::mirror::Mirror;
 use crate::protocol::{Damaged, Lookup, Probe, Released, Restore};
 use crate::store::Store;
 use crate::upkeep::Upkeep;
@@ -37,6 +38,7 @@ pub struct Segments {
     pub(crate) restores: [Mutex<()>; MAX_RESTORES],
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
     pub(crate) scan_indexes: Cache<ShardRef, Arc<Index>>,
+    pub(crate) mirrors: Cache<ShardRef, Arc<Mirror>>,
     damage_reports: Arc<AtomicU64>,
     _upkeep: JoinSet<()>,
 }
@@ -69,6 +71,7 @@ impl Segments {
         });
         let (scan_indexes, hedges) = (crate::cache(config.index_cache_bytes, 4), Semaphore::new(MAX_HEDGES));
         let segments = Arc::new(Segments {
+            mirrors: crate::cache(config.block_cache_bytes, 1),
             host,
             net,
             control,
@@ -104,13 +107,22 @@ impl Segments {
 
     /// The rows of sorted, disjoint spans in one file. One round trip, unless its store fails.
     pub async fn lookup(
-        &self,
-        segment: &Segment,
+        self: &Arc<Self>,
+        segment: &Arc<Segment>,
         file: usize,
         spans: Vec<Span>,
         limit: Limit,
     ) -> Result<Found> {
         self.host.meters.cold_lookups.add(1);
+        if let [Span::Key(key)] = &spans[..] {
+            self.mirror(segment, file, key).await?;
+            if let Some(found) = self.cached(segment, file, key) {
+                return Ok(Found {
+                    entries: Vec::from_iter(found.map(|row| (key.clone(), row))),
+                    rest: None,
+                });
+            }
+        }
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
         let direct = async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
         let rebuild = || async {
@@ -155,6 +167,7 @@ impl Segments {
         for segment in segments {
             for (position, store) in segment.stores.into_iter().enumerate() {
                 by_store.entry(store).or_default().push(segment.shard(position));
+                self.mirrors.remove(&segment.shard(position));
             }
         }
         for (store, shards) in by_store.into_iter().filter(|(store, _)| self.is_live(*store)) {

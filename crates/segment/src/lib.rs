@@ -10,6 +10,7 @@ mod cache;
 mod client;
 mod descriptor;
 mod format;
+mod mirror;
 mod placement;
 mod protocol;
 mod rebuild;
@@ -33,6 +34,8 @@ pub use scan::{Projection, Scan};
 pub struct Config {
     /// For files' page indexes. Lookups and scans each get this much.
     pub index_cache_bytes: u64,
+    /// For whole blocks of the files that this node's tablets read.
+    pub block_cache_bytes: u64,
     /// A lookup that has waited this long for its store starts a rebuild as well.
     pub hedge_after: Duration,
     /// How often a store asks about all its files, at most. Owners point out most of the unused ones sooner.
@@ -45,6 +48,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             index_cache_bytes: 128 << 20,
+            block_cache_bytes: 384 << 20,
             hedge_after: Duration::from_millis(15),
             sweep_every: Duration::from_secs(20),
             scrub_rest: Duration::from_secs(60),

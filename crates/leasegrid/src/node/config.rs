@@ -54,7 +54,7 @@ pub struct NodeArgs {
     /// Memory for queries, in MiB. Past it they spill to disk or queue [default: 2048]
     #[arg(long, env = "LEASEGRID_QUERY_MEMORY_MIB", value_name = "MIB")]
     query_memory_mib: Option<usize>,
-    /// Memory for caching rows, in MiB [default: 256]
+    /// Memory for caching rows, in MiB [default: 512]
     #[arg(long, env = "LEASEGRID_ROW_CACHE_MIB", value_name = "MIB")]
     row_cache_mib: Option<u32>,
     /// Tablets split at this size, times their table's tablets per node, in KiB [default: 32768]
@@ -124,7 +124,8 @@ impl NodeArgs {
         let control = lg_control::Config { machine, peer_addr, sql_addr, http_addr, seeds, remove_after };
         let (mut rows, mut tablet) = (lg_rows::Config::default(), lg_tablet::Config::default());
         if let Some(mib) = self.row_cache_mib.or(file.row_cache_mib) {
-            rows.row_cache_bytes = u64::from(mib) << 20;
+            rows.row_cache_bytes = (u64::from(mib) << 20) / 4;
+            rows.segments.block_cache_bytes = 3 * rows.row_cache_bytes;
         }
         if let Some(kib) = self.segment_kib.or(file.segment_kib) {
             ensure!((1..=1 << 18).contains(&kib), "--segment-kib must be from 1 to 262144");

@@ -66,9 +66,13 @@ impl Index {
     }
 
     /// As stored.
-    pub(super) fn block_bytes(&self, block: usize) -> usize {
+    pub fn block_bytes(&self, block: usize) -> usize {
+        self.page_lengths(block).sum()
+    }
+
+    pub(super) fn page_lengths(&self, block: usize) -> impl Iterator<Item = usize> {
         let pages = (block..self.crcs.len()).step_by(self.rows.len());
-        pages.map(|page| (self.offsets[page + 1] - self.offsets[page]) as usize).sum()
+        pages.map(|page| (self.offsets[page + 1] - self.offsets[page]) as usize)
     }
 
     /// The pages of these blocks in these columns. Both ascend, so the extents do too.

@@ -49,6 +49,7 @@ impl Limit {
 /// A lookup that knows which pages it needs.
 pub(crate) struct Search {
     ranges: Vec<KeyRange>,
+    is_one_key: bool,
     limit: Limit,
     blocks: Vec<usize>,
     columns: Vec<usize>,
@@ -85,7 +86,7 @@ impl Search {
             }
         }
         blocks.sort_unstable();
-        Search { ranges, limit, blocks, columns, rest }
+        Search { ranges, is_one_key: matches!(spans, [Span::Key(_)]), limit, blocks, columns, rest }
     }
 
     /// Whether decoding it takes less time than waking another thread would.
@@ -102,6 +103,11 @@ impl Search {
 
     /// `bytes` are those of [`Search::extents`].
     pub fn finish(mut self, index: &Index, bytes: &Bytes) -> Result<Found> {
+        if let ([block], true) = (&self.blocks[..], self.is_one_key) {
+            let key = self.ranges.remove(0).start;
+            let entries = index.find(*block, bytes, &key)?.map(|row| (key, row));
+            return Ok(Found { entries: entries.into_iter().collect(), rest: None });
+        }
         let mut pages = Pages::new(index, &self.blocks, &self.columns, bytes);
         let mut room = self.limit.rows.max(1);
         let mut full = false;

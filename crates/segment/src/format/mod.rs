@@ -12,6 +12,7 @@ mod index;
 mod label;
 mod lookup;
 mod page;
+mod point;
 #[cfg(test)]
 mod tests;
 mod thrift;

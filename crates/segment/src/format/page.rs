@@ -193,12 +193,7 @@ impl Decoder {
     /// Appends these rows of `page`. The ranges ascend, and there is at least one.
     pub fn append(&mut self, page: &[u8], ranges: &[Range<usize>], scratch: &mut Scratch) -> Result<()> {
         let (header, mut levels, mut values) = Header::split(page);
-        if header.compressed {
-            let Scratch { decompressed, .. } = scratch;
-            decompressed.resize(decompressed.len().max(header.values_bytes), 0);
-            let len = lz4_flex::block::decompress_into(values, decompressed).map_err(Error::internal)?;
-            values = &decompressed[..len];
-        }
+        values = header.decompress(values, &mut scratch.decompressed)?;
         let wanted = ranges.last().map_or(0, |last| last.end).min(header.present);
         if self.kind == Kind::Integer && header.present == header.rows && ranges[0] == (0..header.rows) {
             let end = self.integers.len() + wanted;
@@ -288,6 +283,39 @@ impl Decoder {
     }
 }
 
+/// Where `key` is in a page of keys, which has no nulls and is never compressed.
+pub fn position(page: &[u8], key: &[u8], Scratch { numbers, .. }: &mut Scratch) -> Option<usize> {
+    let (header, _, values) = Header::split(page);
+    numbers.clear();
+    let mut keys = delta::decode(values, header.rows, numbers);
+    numbers[..header.rows].iter().position(|&len| keys.split_off(..len as usize) == Some(key))
+}
+
+/// One row's integer, or its length and bytes. `None` if it is null.
+pub fn cell<'a>(
+    page: &'a [u8],
+    kind: Kind,
+    row: usize,
+    scratch: &'a mut Scratch,
+) -> Result<Option<(i64, &'a [u8])>> {
+    let (header, mut levels, values) = Header::split(page);
+    let mut nth = row;
+    if header.present < header.rows {
+        thrift::take_varint(&mut levels);
+        if !bit(levels, row) {
+            return Ok(None);
+        }
+        nth = (0..row).filter(|&row| bit(levels, row)).count();
+    }
+    let Scratch { numbers, decompressed } = scratch;
+    numbers.clear();
+    let bytes = delta::decode(header.decompress(values, decompressed)?, nth + 1, numbers);
+    let mut cursor = Cursor { numbers, bytes, next: 0 };
+    cursor.take(kind, nth);
+    let (number, bytes) = cursor.take(kind, 1);
+    Ok(Some((number[0], bytes)))
+}
+
 struct Header {
     rows: usize,
     /// The rows that are not null.
@@ -298,6 +326,16 @@ struct Header {
 }
 
 impl Header {
+    #[inline]
+    fn decompress<'a>(&self, values: &'a [u8], buffer: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+        if !self.compressed {
+            return Ok(values);
+        }
+        buffer.resize(buffer.len().max(self.values_bytes), 0);
+        let len = lz4_flex::block::decompress_into(values, buffer).map_err(Error::internal)?;
+        Ok(&buffer[..len])
+    }
+
     /// A page's header, definition levels and values, as [`Source::encode`] wrote them.
     #[inline]
     fn split(mut page: &[u8]) -> (Header, &[u8], &[u8]) {

@@ -142,6 +142,24 @@ fn lookups_page_through_exactly_the_rows_of_their_spans() {
 }
 
 #[test]
+fn each_key_is_found_alone_with_its_row() {
+    for seed in 0..10 {
+        let entries = random_entries(seed);
+        let (encoded, files) = files(&entries);
+        for (file, bytes) in encoded.files.iter().zip(&files) {
+            let index: Index = from_section(&read(bytes, &[file.index])).unwrap();
+            let columns = Vec::from_iter(0..index.columns());
+            for (key, row) in entries.iter().filter(|(key, _)| (&file.first..=&file.last).contains(&key)) {
+                let block = index.block_of(key);
+                let pages = read(bytes, &index.extents(&[block], &columns));
+                assert_eq!(index.find(block, &pages, key).unwrap().as_ref(), Some(row));
+                assert_eq!(index.find(block, &pages, &key.next()).unwrap(), None);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_filter_admits_its_keys_and_few_others() {
     let hash = |number| Filter::hash(&key(number));
     let filter = Filter::new(&Vec::from_iter((0..10_000).map(|n| hash(2 * n))));
