@@ -155,7 +155,7 @@ async fn a_flush_needs_six_synced_stores_and_uses_spares() {
     cluster.disks[&NodeId(4)].set_stalled(true);
     cluster.put(1, cluster.now(), None);
     let job = cluster.with(&key(1), Rows::flush).unwrap();
-    assert_eq!(cluster.finish(&key(1), job).await.unwrap_err().state, SqlState::INSUFFICIENT_RESOURCES);
+    assert_eq!(cluster.finish(&key(1), job).await.unwrap_err().state, SqlState::DISK_FULL);
 
     // A power cut, and two disks lost for good.
     for node in (2..=8).map(NodeId) {
