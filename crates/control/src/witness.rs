@@ -14,7 +14,7 @@ use lg_types::cluster::Member;
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use crate::feed::Feed;
 use crate::placement::Ring;
@@ -35,15 +35,20 @@ const IGNORED: Duration = Duration::from_secs(3);
 
 /// Answers pings, from before the node has joined.
 pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
-    let pong = move || Pong { boot: host.boot, version: feed.version(), reign: feed.reign() };
+    let boot = host.boot;
+    let pong = move || Pong { boot, version: feed.version(), reign: feed.reign() };
     let waiting = Arc::new(Mutex::new(Vec::<Responder<Pong>>::new()));
     let (held, pong_now) = (waiting.clone(), pong.clone());
     net.serve::<Ping>(move |_, ping, responder| match ping.on_beat {
         true => held.lock().push(responder),
         false => responder.reply(&pong_now()),
     });
+    // Neighbours whose clocks agree beat together, so one waking serves all six of them.
+    let late = host.clock.now().unix_time().as_micros() % BEAT.as_micros();
+    let mut beats = interval_at(Instant::now() + BEAT - Duration::from_micros(late as u64), BEAT);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        sleep(BEAT).await;
+        beats.tick().await;
         waiting.lock().drain(..).for_each(|responder| responder.reply(&pong()));
     }
 }

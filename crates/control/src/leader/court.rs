@@ -20,6 +20,13 @@ const WITH_TWO: Duration = Duration::from_millis(100);
 const WITH_ONE: Duration = Duration::from_millis(1000);
 /// How long two witnesses must insist if the accused does answer the leader.
 const PARTIAL_PARTITION: Duration = Duration::from_secs(2);
+/// A node that is back this soon after its verdict was only slow.
+const FALSE_ALARM: Duration = Duration::from_secs(2);
+/// Several such nodes in this time mean that machines are overloaded, and takeovers would add to that.
+/// A probe then gets [`WHILE_WARY`] longer.
+const WARY_FOR: Duration = Duration::from_secs(60);
+const WARY_FROM: usize = 3;
+const WHILE_WARY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Probe {
@@ -34,6 +41,8 @@ pub enum Probe {
 #[derive(Default)]
 pub struct Court {
     cases: BTreeMap<NodeId, Case>,
+    convicted: BTreeMap<NodeId, Instant>,
+    false_alarms: BTreeMap<NodeId, Instant>,
 }
 
 struct Case {
@@ -84,6 +93,13 @@ impl Court {
         }
     }
 
+    /// The run of `node` that was declared down has come back.
+    pub fn returned(&mut self, node: NodeId, now: Instant) {
+        if self.convicted.remove(&node).is_some_and(|at| now - at <= FALSE_ALARM) {
+            self.false_alarms.insert(node, now);
+        }
+    }
+
     /// The next node to declare down, and why. The most accused goes first, since the word of a node
     /// that is down no longer counts: when two sides accuse each other, the smaller one loses.
     pub fn verdict(&mut self, map: &ClusterMap, now: Instant) -> Option<(NodeId, String)> {
@@ -93,6 +109,8 @@ impl Court {
             case.several_since = several.then(|| case.several_since.unwrap_or(now));
             map.is_live(case.member) && !case.accusers.is_empty()
         });
+        self.false_alarms.retain(|_, at| now - *at < WARY_FOR);
+        let grace = if self.false_alarms.len() >= WARY_FROM { WHILE_WARY } else { Duration::ZERO };
         let can_spare_one = || map.nodes.values().filter(|node| node.state.is_live()).count() > MIN_NODES;
         let guilty = self.cases.values().filter_map(|case| {
             let unanswered = case.unanswered_since.map_or(Duration::ZERO, |since| now - since);
@@ -100,10 +118,10 @@ impl Court {
             let finding = match case.last_probe {
                 Some(Probe::Refused) => "its connection was refused",
                 Some(Probe::Restarted) if unanswered >= WITH_TWO => "it has restarted and not rejoined",
-                _ if unanswered.min(agreed) >= WITH_TWO || unanswered >= WITH_ONE => {
+                _ if unanswered.min(agreed) >= WITH_TWO + grace || unanswered >= WITH_ONE + grace => {
                     "it does not answer the leader"
                 }
-                _ if agreed >= PARTIAL_PARTITION && can_spare_one() => "only the leader reaches it",
+                _ if agreed >= PARTIAL_PARTITION + grace && can_spare_one() => "only the leader reaches it",
                 _ => return None,
             };
             Some((case, finding))
@@ -112,6 +130,7 @@ impl Court {
         let accusers: Vec<_> = case.accusers.keys().map(NodeId::to_string).collect();
         let node = case.member.node;
         self.cases.remove(&node);
+        self.convicted.insert(node, now);
         Some((node, format!("witnesses lost it (nodes {}), and {finding}", accusers.join(", "))))
     }
 }

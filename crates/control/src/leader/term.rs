@@ -212,6 +212,9 @@ impl Term {
                 if !map.is_live(node.member()) {
                     let how = known
                         .map_or("joined", |old| if old.boot == node.boot { "is back" } else { "restarted" });
+                    if known.is_some_and(|old| old.boot == node.boot) {
+                        self.court.returned(id, Instant::now());
+                    }
                     tracing::info!("node {id} {how}, at {} on machine {:?}", node.peer_addr, node.machine);
                 }
                 self.planner.join(node);

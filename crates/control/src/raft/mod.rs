@@ -31,7 +31,7 @@ use crate::delta::Delta;
 use crate::feed::Feed;
 
 pub const VOTERS: usize = 5;
-const HEARTBEAT: Duration = Duration::from_millis(60);
+const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A leader commits only while a majority has answered within this. `election` says why it is long.
 const LEADER_LEASE: Duration = Duration::from_secs(5);
 /// A leader whose own disk has hung for this long falls silent, so that another is elected.

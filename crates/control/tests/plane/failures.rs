@@ -100,6 +100,27 @@ async fn short_stalls_and_broken_connections_cause_no_takeover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn after_three_false_alarms_stalls_are_borne_for_a_while() {
+    let cluster = Cluster::start(12).await;
+    sleep(ms(3000)).await;
+    let is_convicted = async |node: u16, stall: u64| {
+        cluster.network.pause(NodeId(node));
+        sleep(ms(stall)).await;
+        let state = cluster.state(node);
+        cluster.network.resume(NodeId(node));
+        sleep(ms(3000)).await;
+        state == NodeState::Down
+    };
+    for node in 7..=9 {
+        assert!(is_convicted(node, 1000).await);
+    }
+    assert!(!is_convicted(10, 2000).await);
+    assert!(is_convicted(11, 5000).await);
+    sleep(ms(60_000)).await;
+    assert!(is_convicted(10, 1000).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_cut_off_from_the_leader_alone_goes_through_others() {
     let (cluster, leader) = victim(1, true).await;
     cluster.network.partition(&ids(&[leader]), &ids(&[7]));

@@ -12,6 +12,8 @@ use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const PERIOD: Duration = Duration::from_millis(250);
+/// Looking is a tenth of all that an idle node does.
+const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// Shares of a core, at which a thread takes one and gives it back.
 const BUSY: f64 = 0.2;
 const IDLE: f64 = 0.05;
@@ -23,10 +25,12 @@ pub fn keep(thread: Pid) -> io::Result<()> {
     let cores: Vec<usize> = (0..CpuSet::MAX_CPU).rev().filter(|&core| all.is_set(core)).collect();
     let mut candidates = cores.iter().copied().cycle();
     let (mut seat, mut before) = (None, seconds_run_and_queued(thread)?);
+    let mut period = PERIOD;
     loop {
-        std::thread::sleep(PERIOD);
+        std::thread::sleep(period);
         let now = seconds_run_and_queued(thread)?;
-        let [ran, queued] = [0, 1].map(|kind| (now[kind] - before[kind]) / PERIOD.as_secs_f64());
+        let [ran, queued] = [0, 1].map(|kind| (now[kind] - before[kind]) / period.as_secs_f64());
+        period = if ran < IDLE { IDLE_PERIOD } else { PERIOD };
         before = now;
         if seat.take_if(|_| ran < IDLE || queued > ran / 2.0).is_some() {
             sched_setaffinity(Some(thread), &all)?;
