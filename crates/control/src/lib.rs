@@ -29,3 +29,5 @@ mod witness;
 pub use local::LocalCluster;
 pub use placement::{GROUP_SIZE, MIN_NODES};
 pub use plane::{AdminError, Config, Plane};
+#[cfg(feature = "fuzz")]
+pub use raft::replays;

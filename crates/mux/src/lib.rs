@@ -55,6 +55,8 @@ mod wire;
 
 pub use call::{Call, Reply, Responder};
 pub use error::NetError;
+#[cfg(feature = "fuzz")]
+pub use link::feed::feed;
 pub use memory::MemoryNetwork;
 pub use net::{Net, PeerChange, PeerEvent};
 pub use stats::{LaneStats, LinkStats};

@@ -403,5 +403,7 @@ pub(crate) enum Tick {
     Dead,
 }
 
+#[cfg(any(test, feature = "fuzz"))]
+pub mod feed;
 #[cfg(test)]
 mod tests;

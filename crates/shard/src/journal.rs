@@ -126,6 +126,19 @@ impl Queue {
     }
 }
 
+/// Whether a store would start from a frame that has these entries under a good checksum.
+#[cfg(any(test, feature = "fuzz"))]
+pub fn replays(entries: &[u8]) -> bool {
+    let mut header = [&MAGIC[..], entries].concat();
+    header.resize(BLOCK, 0);
+    // Under an unchecked header, the same bytes may be refused but must not be followed out of bounds.
+    let _ = Frame::parse(&header.into());
+    let mut queue = Queue::new(7, 0, 1, BLOCK);
+    queue.open().bytes.extend(entries);
+    let frame = Frame::parse(&queue.pop().unwrap().blocks).unwrap().unwrap();
+    crate::shelf::Shelf::replay(lg_types::BootId(1), &[frame], false, queue).is_ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -163,13 +176,7 @@ mod tests {
             header.resize(BLOCK, 0);
             assert!(Frame::parse(&header.into()).unwrap().is_none());
 
-            let mut queue = Queue::new(7, 0, 1, BLOCK);
-            queue.open().bytes.extend(noise);
-            let frame = Frame::parse(&queue.pop().unwrap().blocks).unwrap().unwrap();
-            match crate::shelf::Shelf::replay(lg_types::BootId(1), &[frame], false, queue) {
-                Ok(_) => replayed += 1,
-                Err(_) => refused += 1,
-            }
+            if replays(&noise) { replayed += 1 } else { refused += 1 }
         }
         assert!(replayed > 0 && refused > 0, "{replayed} replayed, {refused} refused");
     }

@@ -20,4 +20,6 @@ mod tail;
 
 pub use disk::{Disk, MemoryDisk, RealDisk};
 pub use fence::{Fence, Floor};
+#[cfg(feature = "fuzz")]
+pub use journal::replays;
 pub use store::{Config, Store};

@@ -185,7 +185,7 @@ impl Saved {
             Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
             Record::Truncate(index) => drop(self.entries.split_off(&index)),
             Record::Purge(last) => {
-                self.entries = self.entries.split_off(&(last.index + 1));
+                self.entries = self.entries.split_off(&last.index.saturating_add(1));
                 self.purged = Some(last);
             }
             Record::Snapshot(meta, map) => self.snapshot = Some((meta, map)),
@@ -220,6 +220,15 @@ impl Saved {
         records.for_each(|record| frame(&mut file, &encode(&record)));
         file
     }
+}
+
+/// Whether a voter would start from a file of these records under good checksums, followed by `tail`.
+#[cfg(feature = "fuzz")]
+pub fn replays(records: &[&[u8]], tail: &[u8]) -> bool {
+    let mut file = Vec::new();
+    frame(&mut file, &encode(&VERSION));
+    records.iter().for_each(|record| frame(&mut file, record));
+    Saved::parse(&[&file, tail].concat()).is_ok()
 }
 
 fn frame(file: &mut Vec<u8>, payload: &[u8]) {

@@ -25,6 +25,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
+#[cfg(feature = "fuzz")]
+pub use self::journal::replays;
 use self::journal::{Journal, Record};
 pub use self::storage::Machine;
 use crate::delta::Delta;

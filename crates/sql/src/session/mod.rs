@@ -215,12 +215,14 @@ impl Session {
             };
             let (stale, Progress { alone, wrote, acted, .. }) =
                 (error.state == SqlState::STALE_PLAN, self.progress);
+            // The next try has a new snapshot, and the present catalog unless the transaction has its own.
+            let outdated = stale || error.state == SqlState::SNAPSHOT_TOO_OLD && level.is_read_committed();
             tries += 1;
             if acted || tries == MAX_TRIES {
                 return Err(error);
-            } else if (alone || first) && (stale || lost_a_lease(&error, level)) {
+            } else if (alone || first) && (outdated || lost_a_lease(&error, level)) {
                 Box::pin(self.restart_transaction()).await;
-            } else if !stale || wrote || self.transaction.catalog().is_some() {
+            } else if !outdated || wrote || stale && self.transaction.catalog().is_some() {
                 return Err(error);
             }
             self.progress.wrote = false;
