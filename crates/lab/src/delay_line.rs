@@ -12,14 +12,18 @@ use std::time::{Duration, Instant};
 
 /// 10 Gbit/s for 200 ms. Past it packets are dropped, as a full queue would.
 const MAX_HELD_BYTES: usize = 256 << 20;
+/// Bounds how long reading can hold up the packets that are due.
+const PACKETS_A_ROUND: usize = 64;
+/// While it holds packets, the line works once in this time. Waking for each would cost a core for
+/// every 200 Mbit/s.
+const TICK: Duration = Duration::from_micros(100);
 
 /// Returns when the device is deleted.
-pub fn run(device: &str, delay: Duration, jitter: Duration) -> io::Result<()> {
+pub fn run(device: &str, delay: Duration, jitter: Duration, is_fast: bool) -> io::Result<()> {
     let mut tun = attach(device)?;
-    // Otherwise each write would run the receiver's whole TCP stack on this one thread.
-    let allowed = rustix::thread::sched_getaffinity(None)?;
-    let mask = (0..32).filter(|core| allowed.is_set(*core)).fold(0u32, |mask, core| mask | 1 << core);
-    let _ = std::fs::write(format!("/sys/class/net/{device}/queues/rx-0/rps_cpus"), format!("{mask:x}"));
+    if is_fast {
+        let _ = spread(device);
+    }
     // A wire does not wait for a busy processor.
     let _ = rustix::process::setpriority_process(None, -20);
     let (mut held, mut held_bytes) = (VecDeque::<(Instant, Vec<u8>)>::new(), 0);
@@ -30,21 +34,34 @@ pub fn run(device: &str, delay: Duration, jitter: Duration) -> io::Result<()> {
             // A packet that the kernel refuses is lost, as on a wire.
             let _ = tun.write(&packet);
         }
-        match tun.read(&mut buffer) {
-            Ok(size) if held_bytes + size > MAX_HELD_BYTES => {}
-            Ok(size) => {
+        let arrived = Instant::now();
+        for _ in 0..PACKETS_A_ROUND {
+            let size = match tun.read(&mut buffer) {
+                Ok(size) => size,
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Ok(()),
+                Err(_) => {
+                    if held.is_empty() {
+                        wait_for_packet(&tun)
+                    } else {
+                        std::thread::sleep(TICK)
+                    }
+                    break;
+                }
+            };
+            if held_bytes + size <= MAX_HELD_BYTES {
                 held_bytes += size;
-                held.push_back((
-                    Instant::now() + delay + jitter.mul_f64(fastrand::f64()),
-                    buffer[..size].to_vec(),
-                ));
+                held.push_back((arrived + delay + jitter.mul_f64(fastrand::f64()), buffer[..size].to_vec()));
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                wait(&tun, held.front().map(|(due, _)| *due))
-            }
-            Err(_) => return Ok(()),
         }
     }
+}
+
+/// Has every allowed core handle what comes out of the line. Otherwise its one thread runs each
+/// receiver's TCP stack too, which is cheaper but stops at a few Gbit/s.
+fn spread(device: &str) -> io::Result<()> {
+    let allowed = rustix::thread::sched_getaffinity(None)?;
+    let mask = (0..32).filter(|core| allowed.is_set(*core)).fold(0u32, |mask, core| mask | 1 << core);
+    std::fs::write(format!("/sys/class/net/{device}/queues/rx-0/rps_cpus"), format!("{mask:x}"))
 }
 
 fn attach(device: &str) -> io::Result<File> {
@@ -65,11 +82,8 @@ fn attach(device: &str) -> io::Result<File> {
     if attached { Ok(tun) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Sleeps until a packet arrives or `until`, to the microsecond.
-fn wait(tun: &File, until: Option<Instant>) {
-    let left = until.map_or(Duration::from_secs(1), |time| time.saturating_duration_since(Instant::now()));
-    let timeout = libc::timespec { tv_sec: left.as_secs() as _, tv_nsec: left.subsec_nanos().into() };
+fn wait_for_packet(tun: &File) {
     let mut readable = libc::pollfd { fd: tun.as_raw_fd(), events: libc::POLLIN, revents: 0 };
-    // SAFETY: both pointers are to live values, and there is one descriptor.
-    unsafe { libc::ppoll(&mut readable, 1, &timeout, std::ptr::null()) };
+    // SAFETY: the pointer is to one live value.
+    unsafe { libc::poll(&mut readable, 1, 1000) };
 }

@@ -150,6 +150,7 @@ impl Network {
                 self.lab_command(ROUTER, "delay-line")?
                     .arg(format!("d{m}"))
                     .args(times)
+                    .args(shape.rate.0.is_none_or(|bits| bits > 2_000_000_000).then_some("--fast"))
                     .stdin(Stdio::null())
                     .stdout(Stdio::null())
                     .stderr(Stdio::null()),
