@@ -24,6 +24,8 @@ const FAN_OUT: usize = 32;
 const HISTORY_EDITS: usize = 4096;
 /// A map of 100,000 tablets is about 15 MB.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+const PUNCTUAL: Duration = Duration::from_millis(5);
+const LATEST: Duration = Duration::from_millis(200);
 
 pub struct Feed {
     host: Arc<Host>,
@@ -34,6 +36,8 @@ pub struct Feed {
     pub doubts: Notify,
     /// When a neighbour or a voter last answered. `None` until the first neighbour has.
     heard: Mutex<Option<Instant>>,
+    /// How late this node has lately been for its beats, on average.
+    lateness: Mutex<Duration>,
     history: Mutex<History>,
     /// The peers being fetched from. There may be several, so that a paused one holds nothing up.
     fetching: Mutex<Vec<NodeId>>,
@@ -56,6 +60,7 @@ impl Feed {
             reign: watch::Sender::default(),
             doubts: Notify::new(),
             heard: Mutex::default(),
+            lateness: Mutex::default(),
             history: Mutex::default(),
             fetching: Mutex::default(),
             encoded: tokio::sync::Mutex::default(),
@@ -115,6 +120,17 @@ impl Feed {
     /// Zero for a node that has no neighbours yet, since nothing would show that it hears again.
     pub fn silence(&self) -> Duration {
         self.heard.lock().map_or(Duration::ZERO, |heard| heard.elapsed())
+    }
+
+    /// One long pause says little of the machine, so it counts as a short one.
+    pub fn woke_late(&self, by: Duration) {
+        let mut lateness = self.lateness.lock();
+        *lateness = (*lateness * 15 + by.saturating_sub(PUNCTUAL).min(LATEST)) / 16;
+    }
+
+    /// How much longer to wait for others. A node that waits for a core itself expects that they do too.
+    pub fn allowance(&self) -> Duration {
+        *self.lateness.lock() * 16
     }
 
     /// Sends a committed delta to every live node. An empty one only announces the leader.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lg_mux::{Lane, Net};
+use lg_mux::{Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::{
     ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodeState, Wish,
@@ -267,12 +267,17 @@ impl Plane {
             let (mut reigns, mut sent) = (self.feed.watch_reign(), FuturesUnordered::new());
             let (mut next_at, mut route) = (Instant::now(), self.usual_route());
             let mut retry_after = RETRY_AFTER;
+            // Each new route costs a seed a handshake, and a thousand may be joining, so these keep to one.
+            let is_newcomer = self.feed.version() == 0 && !self.voter.contacts().contains(&self.host.node);
             loop {
                 tokio::select! {
                     biased;
                     Some((via, result)) = sent.next() => match result {
                         Ok(outcome) => break (via, outcome),
-                        Err(_) => {
+                        Err(error) => {
+                            if is_newcomer && error != NetError::Unreachable {
+                                route = Some(via);
+                            }
                             next_at = next_at.min(Instant::now() + retry_after);
                             retry_after = (retry_after * 3 / 2).min(HEDGE_AFTER / 2);
                         }
@@ -282,7 +287,7 @@ impl Plane {
                         let via = route.take().unwrap_or_else(|| self.any_route());
                         let reply = self.net.call(via, Lane::Commit, &ask);
                         sent.push(async move { (via, reply.await) });
-                        next_at = Instant::now() + HEDGE_AFTER;
+                        next_at = Instant::now() + if is_newcomer { 2 * HEDGE_AFTER } else { HEDGE_AFTER };
                     }
                 }
             }

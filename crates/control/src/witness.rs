@@ -27,6 +27,8 @@ const SLICE: Duration = Duration::from_millis(170);
 const SILENT_SLICES: u32 = 3;
 /// Often, so that a newly elected leader hears of it at once.
 const REPEAT_ACCUSATION: Duration = Duration::from_millis(25);
+/// But still within the time that the leader remembers it, where every message adds to an overload.
+const SLOWEST_REPEAT: Duration = Duration::from_millis(150);
 /// A node that has only just come into view may still be setting up connections.
 const GRACE: Duration = Duration::from_millis(1500);
 
@@ -35,7 +37,7 @@ const IGNORED: Duration = Duration::from_secs(3);
 
 /// Answers pings, from before the node has joined.
 pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
-    let boot = host.boot;
+    let (boot, timed) = (host.boot, feed.clone());
     let pong = move || Pong { boot, version: feed.version(), reign: feed.reign() };
     let waiting = Arc::new(Mutex::new(Vec::<Responder<Pong>>::new()));
     let (held, pong_now) = (waiting.clone(), pong.clone());
@@ -48,7 +50,7 @@ pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
     let mut beats = interval_at(Instant::now() + BEAT - Duration::from_micros(late as u64), BEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        beats.tick().await;
+        timed.woke_late(beats.tick().await.elapsed());
         waiting.lock().drain(..).for_each(|responder| responder.reply(&pong()));
     }
 }
@@ -86,11 +88,14 @@ async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
             net.notify(reign.leader, Lane::Lease, &Accuse { member, silent });
         }
     };
+    let repeat = || (REPEAT_ACCUSATION + feed.allowance()).min(SLOWEST_REPEAT);
     let mut slices = 0;
     loop {
         let mut reply = pin!(net.call(member.node, Lane::Lease, &Ping { on_beat: true }));
         let result = loop {
-            match timeout(if slices < SILENT_SLICES { SLICE } else { REPEAT_ACCUSATION }, &mut reply).await {
+            let slice =
+                if slices < SILENT_SLICES { SLICE + feed.allowance() / SILENT_SLICES } else { repeat() };
+            match timeout(slice, &mut reply).await {
                 Ok(result) => break result,
                 Err(_) => slices = SILENT_SLICES.min(slices + 1),
             }
@@ -109,7 +114,7 @@ async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
             _ => {
                 slices = SILENT_SLICES;
                 accuse(accuse_from, true);
-                sleep(REPEAT_ACCUSATION).await;
+                sleep(repeat()).await;
             }
         }
     }
@@ -119,7 +124,10 @@ async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
 pub async fn would_vouch(me: NodeId, net: &Net, feed: &Feed) -> bool {
     let witnesses: Vec<_> = Ring::new(&feed.map()).after(me).take(WITNESSES).collect();
     let ping = |node: &NodeId| {
-        timeout(SLICE * SILENT_SLICES, net.call(*node, Lane::Lease, &Ping { on_beat: false }))
+        timeout(
+            SLICE * SILENT_SLICES + feed.allowance(),
+            net.call(*node, Lane::Lease, &Ping { on_beat: false }),
+        )
     };
     let answers = join_all(witnesses.iter().map(ping)).await;
     answers.iter().filter(|answer| !matches!(answer, Ok(Ok(_)))).count() <= 1

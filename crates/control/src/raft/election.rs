@@ -60,8 +60,9 @@ impl Voter {
     }
 
     pub(super) fn would_vote(&self, PreVote(last): PreVote) -> bool {
+        let loyalty = LOYALTY + self.feed.allowance();
         let loyal =
-            matches!(*self.news.lock(), News::Heard(at) if at.elapsed() < LOYALTY) || self.is_followed();
+            matches!(*self.news.lock(), News::Heard(at) if at.elapsed() < loyalty) || self.is_followed();
         !loyal && self.is_complete(last) && last >= self.journal.read(|saved| saved.last())
     }
 
@@ -80,7 +81,9 @@ impl Voter {
             let one_turn = TURN + self.journal.slow_write().min(SLOWEST_RETRY / 4);
             let due = match (turn, *self.news.lock()) {
                 (None, _) => now + SILENCE,
-                (Some(turn), News::Heard(at)) => at + SILENCE + one_turn * turn as u32,
+                (Some(turn), News::Heard(at)) => {
+                    at + SILENCE + self.feed.allowance() + one_turn * turn as u32
+                }
                 (Some(turn), News::Refused(at)) => at + AFTER_REFUSAL + one_turn * turn as u32,
             };
             if now < due {

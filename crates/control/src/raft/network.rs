@@ -169,7 +169,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
-        if self.network.feed.silence() > DEAF {
+        if self.network.feed.silence() > DEAF + self.network.feed.allowance() {
             return Err(Unreachable::new(&AnyError::error("this node hears nobody")).into());
         }
         let lane = if request.entries.is_empty() { Lane::Lease } else { Lane::Commit };
