@@ -297,9 +297,13 @@ impl Rows {
 impl Drop for Rows {
     fn drop(&mut self) {
         // If the table was dropped, this is how the stores hear of it soon.
-        if !self.storage.control.map().tables.contains_key(&self.table) {
+        let (map, node) = (self.storage.control.map(), self.storage.host.node);
+        if !map.tables.contains_key(&self.table) {
             let segments = self.states.iter().flat_map(|state| state.manifest.segments());
             self.storage.segments.release(segments.map(Arc::as_ref));
+        }
+        if map.tablets_in(self.table, &self.range).all(|tablet| tablet.owner.node != node) {
+            self.current().manifest.segments().for_each(|segment| self.storage.segments.forget(segment));
         }
         let grace =
             self.last_scan.map_or(Duration::ZERO, |planned| SCAN_GRACE.saturating_sub(planned.elapsed()));

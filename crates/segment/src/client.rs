@@ -165,9 +165,9 @@ impl Segments {
     pub fn release<'a>(&self, segments: impl IntoIterator<Item = &'a Segment>) {
         let mut by_store: BTreeMap<NodeId, Vec<ShardRef>> = BTreeMap::new();
         for segment in segments {
+            self.forget(segment);
             for (position, store) in segment.stores.into_iter().enumerate() {
                 by_store.entry(store).or_default().push(segment.shard(position));
-                self.mirrors.remove(&segment.shard(position));
             }
         }
         for (store, shards) in by_store.into_iter().filter(|(store, _)| self.is_live(*store)) {

@@ -61,6 +61,11 @@ impl Segments {
         Ok(())
     }
 
+    /// Makes room for other files' blocks.
+    pub fn forget(&self, segment: &Segment) {
+        (0..segment.files.len()).for_each(|file| drop(self.mirrors.remove(&segment.shard(file))));
+    }
+
     /// Should this fail, a later lookup tries again.
     async fn start_mirror(self: Arc<Self>, segment: Arc<Segment>, file: usize) {
         let load = async {
