@@ -43,7 +43,7 @@ impl Cluster {
         Cluster::start_in(dir, nodes, &[])
     }
 
-    fn start_in(dir: TempDir, nodes: u16, flags: &[&str]) -> Cluster {
+    pub fn start_in(dir: TempDir, nodes: u16, flags: &[&str]) -> Cluster {
         let mut cluster = Cluster { _turn: Turn::take(), dir, urls: Vec::new() };
         let (port, nodes) = (free_ports().to_string(), nodes.to_string());
         cluster.up_with(&[&["--nodes", &nodes, "--port", &port], flags].concat());

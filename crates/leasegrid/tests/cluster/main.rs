@@ -5,6 +5,7 @@ mod common;
 mod console;
 mod faults;
 mod formats;
+mod full_disk;
 mod indexes;
 mod lifecycle;
 mod limits;
