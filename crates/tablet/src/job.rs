@@ -93,6 +93,8 @@ pub trait Serve: Send + 'static {
     const ENDS_TXN: bool = false;
     /// Whether it can share the record of the same kind of job ahead of it in line.
     const RIDES: bool = false;
+    /// Whether it keeps leases alive, and so goes ahead of a backlog.
+    const RENEWS: bool = false;
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Self::Answer, After)>;
 
@@ -136,6 +138,7 @@ pub struct Traits<'a> {
     pub key: Option<&'a Key>,
     pub saves: bool,
     pub rides: bool,
+    pub renews: bool,
 }
 
 struct Call<O: Serve, R: FnOnce(Result<O::Answer, Refusal>)> {
@@ -214,7 +217,13 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
     }
 
     fn op(&self) -> Traits<'_> {
-        Traits { txn: self.op.txn(), key: self.op.key(), saves: self.op.once().is_some(), rides: O::RIDES }
+        Traits {
+            txn: self.op.txn(),
+            key: self.op.key(),
+            saves: self.op.once().is_some(),
+            rides: O::RIDES,
+            renews: O::RENEWS,
+        }
     }
 
     fn answer(mut self: Box<Self>) {
@@ -242,6 +251,8 @@ pub struct Parked {
     on_turn: Vec<JobId>,
     deadlines: BTreeSet<(Instant, JobId)>,
     woken: VecDeque<JobId>,
+    /// New jobs. They stay here only while the tablet has had its share of the thread.
+    backlog: VecDeque<Box<dyn Job>>,
     /// For the shell to run, and hand back to [`Tablet::fetched`].
     pub fetches: Vec<(JobId, Fetch)>,
 }
@@ -292,7 +303,7 @@ impl Parked {
     }
 
     pub fn wants_turn(&self) -> bool {
-        !self.on_turn.is_empty() || !self.woken.is_empty()
+        !self.on_turn.is_empty() || !self.woken.is_empty() || !self.backlog.is_empty()
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
@@ -321,12 +332,21 @@ impl Tablet {
         if let Some(key) = job.op().key {
             self.load.count(key);
             // Renewals and releases have no key, and are what lets a long line shorten.
-            if self.parked.jobs.len() >= MAX_PARKED {
+            if self.parked.jobs.len() + self.parked.backlog.len() >= MAX_PARKED {
                 let error =
                     error!(INSUFFICIENT_RESOURCES, "{MAX_PARKED} requests already wait for these rows");
                 job.progress().failure = Some(error);
             }
         }
+        if job.op().renews { self.start(job) } else { self.parked.backlog.push_back(job) }
+    }
+
+    /// Runs the first step of the oldest job that has had none. Returns whether there was one.
+    pub fn start_next(&mut self) -> bool {
+        self.parked.backlog.pop_front().map(|job| self.start(job)).is_some()
+    }
+
+    fn start(&mut self, job: Box<dyn Job>) {
         self.parked.last_id += 1;
         self.run(self.parked.last_id, job);
     }

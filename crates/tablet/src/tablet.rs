@@ -23,8 +23,11 @@ use crate::saving::{Effect, Saving};
 use crate::snapshots::Snapshots;
 use crate::time::{BUSY_TICK, IDLE_TICK, Uptime};
 
-/// Rows or jobs handled before the core thread gets a turn at other work: about a millisecond's worth.
+/// Rows handled before the core thread gets a turn at other work: about a millisecond's worth.
 pub const SLICE: usize = 1024;
+
+/// A job's step takes as long as this many rows.
+const STEP_COST: usize = 8;
 
 /// How far ahead of the clock a ceiling is saved. A takeover makes the clock leap by up to this much, and a
 /// tablet left idle for longer pays one more fsync on its next grant.
@@ -66,6 +69,9 @@ pub struct Tablet {
     pub floor: Token,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
     expired: BTreeMap<(NodeId, Option<Arc<str>>), u32>,
+    /// What is left of its [`SLICE`]. Only a tick or news from the log renews it, and those run in tasks of
+    /// their own, so a rush of requests that arrive together cannot keep the thread.
+    budget: usize,
     saved_ceiling: Timestamp,
     /// False until the map names this log, and again once a move or split has begun.
     serving: bool,
@@ -106,6 +112,7 @@ impl Tablet {
             flush_after,
             cannot_flush: false,
             urgent: false,
+            budget: SLICE,
             expired: BTreeMap::new(),
             floor: Token::default(),
             serving: false,
@@ -135,15 +142,18 @@ impl Tablet {
     pub fn event<T>(&mut self, event: impl FnOnce(&mut Tablet) -> T) -> T {
         self.uptime.advance(self.is_able(), !self.locks.is_empty());
         let result = event(self);
-        let mut budget = SLICE;
-        while budget > 0 {
-            if self.resume_next() {
-                budget -= 1;
+        while self.budget > 0 {
+            // What is under way goes before new jobs, except for a write that takes many slices.
+            let cost = if self.resume_next() || (self.applying.is_some() && self.start_next()) {
+                STEP_COST
             } else if let Some(effect) = self.saving.next_due() {
-                self.take_effect(effect, &mut budget);
+                self.take_effect(effect)
+            } else if self.start_next() {
+                STEP_COST
             } else {
                 break;
-            }
+            };
+            self.budget = self.budget.saturating_sub(cost);
         }
         let was_short = self.log_growth() < self.flush_after;
         self.saving.append(None);
@@ -152,6 +162,7 @@ impl Tablet {
     }
 
     pub fn observe(&mut self, progress: &Progress) {
+        self.budget = SLICE;
         self.urgent |= *self.saving.health() != progress.health;
         self.saving.observe(progress);
         if self.has_room() {
@@ -173,6 +184,7 @@ impl Tablet {
     /// Returns whether it is time to look for chores.
     pub fn tick(&mut self) -> bool {
         let now = self.uptime.instant();
+        self.budget = SLICE;
         self.parked.wake_due(now);
         self.locks.drain();
         self.wake_granted(false);
@@ -371,11 +383,11 @@ impl Tablet {
         }
     }
 
-    fn take_effect(&mut self, effect: Effect, budget: &mut usize) {
-        *budget -= 1;
+    /// Returns its cost, in rows.
+    fn take_effect(&mut self, effect: Effect) -> usize {
+        let cost = if let Effect::Write { rows, .. } = &effect { 1 + rows.len() } else { 1 };
         match effect {
             Effect::Write { holder, at, mut rows } => {
-                *budget = budget.saturating_sub(rows.len());
                 self.put(at, rows.by_ref().take(SLICE));
                 self.applying = (rows.len() > 0).then_some(holder);
                 match self.applying {
@@ -393,6 +405,7 @@ impl Tablet {
             Effect::Confirm(job) => self.saving.answer_when_confirmed(job),
             Effect::Signal(signal) => drop(signal.send(())),
         }
+        cost
     }
 
     /// Lets stores forget all fences but those of young and live leases.

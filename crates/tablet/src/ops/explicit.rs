@@ -185,6 +185,7 @@ impl Serve for Acquire {
 
 impl Serve for Renew {
     type Answer = Vec<(Token, Span)>;
+    const RENEWS: bool = true;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
         let live = tablet.own_leases(&self.leases, &self.role)?;

@@ -67,6 +67,7 @@ impl Serve for Unlock {
 
 impl Serve for KeepAlive {
     type Answer = ();
+    const RENEWS: bool = true;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
         let now = tablet.uptime.now();
