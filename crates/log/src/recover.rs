@@ -8,6 +8,7 @@ use lg_mux::{Lane, Net};
 use lg_shard::protocol::{LogId, Origin, Page, Seal};
 use lg_types::Host;
 use lg_types::cluster::{ClusterMap, Member, NodeState};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -18,6 +19,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(10);
 const LAST_RETRY: Duration = Duration::from_millis(250);
 /// A recovery that has taken this long reports why, and then again at this pace.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// A long log on a slow link is no delay while pages come this often. Another owner would only start again.
+const FLOWING: Duration = Duration::from_secs(2);
 
 pub(crate) struct Recovery<'a> {
     pub host: &'a Host,
@@ -30,7 +33,8 @@ pub(crate) struct Recovery<'a> {
 
 impl Recovery<'_> {
     pub async fn run(&self, delayed: impl Fn(Delay)) -> Result<Recovered, Superseded> {
-        let fetch = |(seat, &member)| async move { (seat, self.fetch(member).await) };
+        let last_page = &Mutex::new(None);
+        let fetch = |(seat, &member)| async move { (seat, self.fetch(member, last_page).await) };
         let mut fetches: FuturesUnordered<_> = self.members.iter().enumerate().map(fetch).collect();
         let mut holdings = vec![None; self.members.len()];
         let mut report_at = Instant::now() + REPORT_EVERY;
@@ -60,7 +64,10 @@ impl Recovery<'_> {
                     }
                     report_at = Instant::now() + REPORT_EVERY;
                     tracing::debug!(tablet = %self.id.tablet, epoch = %self.id.epoch, "{delay}");
-                    delayed(delay);
+                    let is_flowing = last_page.lock().is_some_and(|at| at.elapsed() < FLOWING);
+                    if !(is_flowing && matches!(delay, Delay::Awaiting(_))) {
+                        delayed(delay);
+                    }
                 }
                 Err(_) => {}
             }
@@ -77,7 +84,7 @@ impl Recovery<'_> {
     }
 
     /// Asks until one run of the store has given every page.
-    async fn fetch(&self, member: Member) -> Result<Holding, Superseded> {
+    async fn fetch(&self, member: Member, last_page: &Mutex<Option<Instant>>) -> Result<Holding, Superseded> {
         let mut seal = Seal { log: self.id, origin: self.origin.clone(), boot: member.boot, page: 0 };
         let (mut pages, mut answering, mut pause) = (Vec::new(), None, FIRST_RETRY);
         loop {
@@ -93,7 +100,7 @@ impl Recovery<'_> {
             }
             pages.push(shards);
             let Some(next) = next else { return Ok(Holding { standing, saved, trimmed, pages }) };
-            seal.page = next;
+            (seal.page, *last_page.lock()) = (next, Some(Instant::now()));
         }
     }
 }

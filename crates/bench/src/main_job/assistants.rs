@@ -192,6 +192,7 @@ pub async fn assist(options: &Options, address: &str) -> Result<()> {
         load_time: None,
         connections: connections.0..connections.1,
         assistants: Assistants::default(),
+        measuring: Default::default(),
     });
     let ((steps, mut next_step), (finish, mut done)) = (mpsc::channel(1), mpsc::channel::<Done>(1));
     let follow = async {

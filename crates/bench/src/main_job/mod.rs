@@ -24,6 +24,7 @@ use futures::future::OptionFuture;
 use indicatif::{ProgressBar, ProgressStyle};
 use lg_client::{Client, Url};
 use lg_types::SqlState;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use analyst::Analysts;
@@ -125,6 +126,7 @@ struct Shared {
     /// This generator's share of the order service's connections.
     connections: Range<u32>,
     assistants: Assistants,
+    measuring: Notify,
 }
 
 impl MainJob {
@@ -162,6 +164,7 @@ impl MainJob {
             load_time,
             connections: if assistants.is_empty() { 0..options.connections } else { 0..0 },
             assistants,
+            measuring: Notify::new(),
         })))
     }
 
@@ -192,6 +195,7 @@ impl MainJob {
                 assistants.start_measuring().await?;
                 traffic.start_measuring();
                 holders.start_measuring();
+                self.0.measuring.notify_one();
                 cpu = report::CpuMeter::start();
             }
             sleep(Duration::from_secs(1)).await;
@@ -206,6 +210,11 @@ impl MainJob {
         orders.add(assisted?);
         progress.finish_and_clear();
         Ok(Trial::new(rate, &orders, &joins, &renewals, cpu))
+    }
+
+    /// Returns once a trial has connected and warmed up, which takes a while in a large cluster.
+    pub async fn measuring(&self) {
+        self.0.measuring.notified().await;
     }
 
     /// Finds the peak, then steps down from it until the tail is short enough.

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use lg_bench::main_job::MainJob;
+use anyhow::{Result, anyhow, ensure};
+use lg_bench::main_job::{MainJob, Trial};
 use rustix::process::Signal;
-use tokio::task::block_in_place;
+use tokio::task::{JoinHandle, block_in_place};
 use tokio::time::{Instant, sleep};
 
 use super::Options;
-use super::main_job::{WARMUP_SECONDS, check, describe, prepare, rate};
+use super::main_job::{check, describe, prepare, rate};
 use crate::cluster::Cluster;
 use crate::figures::Report;
 
@@ -24,8 +24,8 @@ pub async fn machine_loss(options: &Options, cluster: &Cluster, report: &mut Rep
     ensure!(network.machines >= 9, "machine-loss needs at least 9 machines, so that 8 are left");
     let job = prepare(options, cluster, 3 * options.seconds).await?;
     let lost: BTreeSet<_> = cluster.all().filter(|node| cluster.machine(*node) == 1).collect();
-    let trial = in_background(&job, options);
-    sleep(Duration::from_secs(WARMUP_SECONDS.into()) + options.phase()).await;
+    let trial = under_way(&job, options).await?;
+    sleep(options.phase()).await;
     let (before, started) = (verdicts(cluster)?, Instant::now());
     let tablets = owners(cluster).await?.into_values().filter(|owner| lost.contains(owner)).count();
     block_in_place(|| {
@@ -55,8 +55,8 @@ pub async fn machine_loss(options: &Options, cluster: &Cluster, report: &mut Rep
 /// Every node is killed in mid-write, and all start again together.
 pub async fn restart(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
     let job = prepare(options, cluster, options.seconds).await?;
-    let trial = in_background(&job, options);
-    sleep(Duration::from_secs(WARMUP_SECONDS.into()) + options.phase() / 2).await;
+    let trial = under_way(&job, options).await?;
+    sleep(options.phase() / 2).await;
     block_in_place(|| kill(cluster, cluster.all()))?;
     // Requests dial for their own ends, so the clients are left to give up first.
     let trial = trial.await??;
@@ -84,12 +84,14 @@ pub async fn start_again(options: &Options, cluster: &Cluster, report: &mut Repo
     Ok(())
 }
 
-fn in_background(
-    job: &MainJob,
-    options: &Options,
-) -> tokio::task::JoinHandle<Result<lg_bench::main_job::Trial>> {
-    let (job, rate) = (job.clone(), rate(options));
-    tokio::spawn(async move { job.trial(Some(rate)).await })
+async fn under_way(job: &MainJob, options: &Options) -> Result<JoinHandle<Result<Trial>>> {
+    let (own, rate) = (job.clone(), rate(options));
+    let mut trial = tokio::spawn(async move { own.trial(Some(rate)).await });
+    tokio::select! {
+        biased;
+        () = job.measuring() => Ok(trial),
+        ended = &mut trial => ended?.and(Err(anyhow!("the trial ended before it was measured"))),
+    }
 }
 
 /// Stops all of them first, so that none sees another go.
