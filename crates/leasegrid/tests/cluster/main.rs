@@ -7,6 +7,8 @@ mod faults;
 mod formats;
 mod full_disk;
 mod indexes;
+#[cfg(target_os = "linux")]
+mod lab;
 mod lifecycle;
 mod limits;
 mod load;

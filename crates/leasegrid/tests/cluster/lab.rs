@@ -1,0 +1,143 @@
+//! The lab itself: it shapes and cuts real packets, judges what it measured, and leaves nothing behind.
+//!
+//! These need root and nftables, so `scripts/check` runs them apart. A busy machine can break a timed
+//! promise, so they assert only what no load can change.
+
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+fn lab(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_leasegrid"));
+    command.arg("lab").args(arguments.split(' '));
+    command
+}
+
+fn is_gone(name: &str) -> bool {
+    let traces = [format!("/run/netns/leasegrid.{name}.0"), format!("/var/lib/leasegrid-lab/{name}")];
+    !traces.iter().any(|path| Path::new(path).exists())
+}
+
+fn has_ended(pid: &str) -> bool {
+    let ended = || std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default().is_empty();
+    (0..600).any(|_| {
+        std::thread::sleep(Duration::from_millis(50));
+        ended()
+    })
+}
+
+/// Runs an experiment, whose exit code must agree with its promises.
+fn report(arguments: &str) -> Value {
+    let child = lab(arguments).arg("--json").stdout(Stdio::piped()).spawn().unwrap();
+    let (name, output) = (format!("run-{}", child.id()), child.wait_with_output().unwrap());
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let all_held = report["promises"].as_array().unwrap().iter().all(|promise| promise["held"] == true);
+    assert_eq!(output.status.success(), all_held, "{report}");
+    assert!(is_gone(&name));
+    report
+}
+
+fn held(report: &Value, words: &str) -> bool {
+    let mut promises = report["promises"].as_array().unwrap().iter();
+    promises.find(|promise| promise["promise"].as_str().unwrap().contains(words)).unwrap()["held"] == true
+}
+
+/// A lab that goes down even if its test fails.
+struct Named(String);
+
+impl Named {
+    fn try_run(&self, arguments: &str, script: Option<&str>) -> Output {
+        lab(arguments).args(script).env("LEASEGRID_LAB", &self.0).output().unwrap()
+    }
+
+    fn run(&self, arguments: &str) -> String {
+        let output = self.try_run(arguments, None);
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// How long machine 1 takes to connect to machine 2's node, if it can.
+    fn connect(&self, patience: &str) -> Option<Duration> {
+        let (start, exec) = (Instant::now(), format!("exec --machine 1 -- timeout {patience} bash -c"));
+        self.try_run(&exec, Some(": </dev/tcp/10.213.2.2/10002")).status.success().then(|| start.elapsed())
+    }
+}
+
+impl Drop for Named {
+    fn drop(&mut self) {
+        self.try_run("down", None);
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_lab_is_delayed_cut_healed_and_removed_by_hand() {
+    let lab = Named(format!("test-{}", std::process::id()));
+    lab.run("up --machines 6");
+    let status = lab.run("status");
+    let pids: Vec<_> = status.split(", ").filter_map(|field| field.strip_prefix("pid ")).collect();
+    assert_eq!(pids.len(), 6);
+
+    lab.run("shape --rtt 1s");
+    assert!(lab.connect("60").unwrap() >= Duration::from_secs(1));
+    lab.run("shape");
+    lab.run("partition 2 --one-way");
+    assert_eq!(lab.connect("2"), None);
+    lab.run("heal");
+    assert!(lab.connect("60").is_some());
+
+    lab.run("down");
+    assert!(is_gone(&lab.0) && pids.into_iter().all(has_ended));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_flood_stays_under_the_cap_and_fails_when_renewals_do() {
+    let capped = report("flood incast --workers 8 --rate 10mbit --seconds 3");
+    let mbit_s = capped["figures"]["shuffled_mbit_s"].as_f64().unwrap();
+    assert!(mbit_s > 0.0 && mbit_s <= 10.0, "{capped}");
+
+    let lossy = report("flood incast --workers 8 --loss 100 --seconds 1");
+    assert!(lossy["figures"]["renewal_p99_ms"].is_null() && !held(&lossy, "under 200 ms"), "{lossy}");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_scenario_runs_every_phase_and_checks_its_answers() {
+    let report = report("run shuffle-flood --size 5000 --seconds 1");
+    assert!(held(&report, "every join is right") && held(&report, "every export is complete"), "{report}");
+    for phase in ["idle", "load", "join", "export", "repair"] {
+        assert!(report["figures"][format!("{phase}_renewal_count")].as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn an_interrupt_removes_the_lab_and_its_processes() {
+    let mut child = lab("flood all-to-all --rate 1mbit --seconds 600").spawn().unwrap();
+    let name = format!("run-{}", child.id());
+    let peer = loop {
+        let namespace = format!("leasegrid.{name}.8");
+        let pids = Command::new("ip").args(["netns", "pids", &namespace]).output().unwrap().stdout;
+        // The credentials are written once the lab's own tools have finished.
+        let has_peers = Path::new(&format!("/var/lib/leasegrid-lab/{name}/cluster.pem")).exists();
+        match String::from_utf8(pids).unwrap().lines().next() {
+            Some(pid) if has_peers => break pid.to_owned(),
+            _ => assert_eq!(child.try_wait().unwrap(), None),
+        }
+    };
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert!(!child.wait().unwrap().success());
+    assert!(is_gone(&name) && has_ended(&peer));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_missing_tool_is_named() {
+    let output = lab("flood incast").env("PATH", "/nonexistent").output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("install the iproute2 package"), "{output:?}");
+}
