@@ -16,11 +16,12 @@ const ACCOUNTS: i64 = 20_000;
 struct Load {
     stop: Arc<AtomicBool>,
     clients: JoinSet<i64>,
+    analyst: JoinSet<()>,
 }
 
 impl Load {
     async fn start(cluster: &Cluster, node: u16) -> Load {
-        let mut load = Load { stop: Arc::default(), clients: JoinSet::new() };
+        let mut load = Load { stop: Arc::default(), clients: JoinSet::new(), analyst: JoinSet::new() };
         for number in 0..4 {
             let (mut client, stop) = (cluster.connect(node).await, load.stop.clone());
             let held = ACCOUNTS / 4 * number;
@@ -51,12 +52,21 @@ impl Load {
                 added as i64
             });
         }
+        let (analyst, stop) = (cluster.connect(node).await, load.stop.clone());
+        load.analyst.spawn(async move {
+            analyst.batch_execute("SET leasegrid.workers = 8").await.unwrap();
+            while !stop.load(Relaxed) {
+                let join = "SELECT count(*) FROM accounts a JOIN accounts b USING (id) WHERE a.n = b.n";
+                assert_eq!(analyst.query_one(join, &[]).await.unwrap().get::<_, i64>(0), ACCOUNTS);
+            }
+        });
         load
     }
 
     /// Returns how much the clients added.
     async fn stop(self) -> i64 {
         self.stop.store(true, Relaxed);
+        self.analyst.join_all().await;
         let added = self.clients.join_all().await;
         assert!(added.iter().all(|added| *added > 0));
         added.into_iter().sum()

@@ -265,7 +265,7 @@ pub struct Planned {
 
 impl Planner<'_> {
     pub async fn plan(&mut self, data: Data) -> Result<Planned> {
-        let Data { mut statement, overriding_identity, is_dump } = data;
+        let Data { mut statement, overriding_identity } = data;
         let own_params = lift::count_params(&statement)?.max(self.typer.params.len());
         self.typer.params.resize(own_params, Type::Unknown);
         let subplans = self.subplans(&mut statement).await?;
@@ -279,8 +279,7 @@ impl Planner<'_> {
         }
         let (body, columns) = match statement {
             ast::Statement::Query(query) => {
-                let (select, columns) =
-                    if is_dump { self.engine_select(*query).await? } else { self.select(*query).await? };
+                let (select, columns) = self.select(*query).await?;
                 (Body::Select(Arc::new(select)), Some(columns))
             }
             ast::Statement::Insert(insert) => self.insert(insert, with, overriding_identity).await?,

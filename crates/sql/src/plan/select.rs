@@ -8,7 +8,7 @@ use sqlparser::ast;
 
 use super::lift::{self, Lifted, any_expr, select_of};
 use super::path::Order;
-use super::{Columns, Lookup, Planner, RowLock, Select, Source};
+use super::{Columns, Lookup, Planner, Reach, RowLock, Select, Source};
 use crate::call;
 use crate::syntax::refuse;
 
@@ -145,7 +145,10 @@ impl Planner<'_> {
             order.descending = descending;
             order.columns.push(column);
         }
-        let lookup = Lookup::choose(&stored, filter.as_ref(), &order, limit.is_some());
+        // A whole table is better read by the engine: at its stores, in parallel, and on a lower lane.
+        let any_order_to_the_end = lock.is_none() && limit.is_none() && ordering.is_empty();
+        let lookup = Lookup::choose(&stored, filter.as_ref(), &order, limit.is_some())
+            .filter(|lookup| !(any_order_to_the_end && lookup.reach() == Reach::Everything));
         Ok(lookup.map(|lookup| {
             (Select { source: Source::Lookup(lookup), lock, output: Some(output), offset, limit }, columns)
         }))
@@ -177,7 +180,7 @@ impl Planner<'_> {
 
     /// Calls that act, such as `lease_acquire`, stay with the session, which makes them exactly once for
     /// each row of the result. The engine only computes their arguments.
-    pub(super) async fn engine_select(&mut self, mut query: ast::Query) -> Result<(Select, Columns)> {
+    async fn engine_select(&mut self, mut query: ast::Query) -> Result<(Select, Columns)> {
         let acts = |expr: &ast::Expr| any_expr(expr, call::names_action);
         let is_input = |expr: &ast::Expr| match expr {
             ast::Expr::Value(_) | ast::Expr::Nested(_) | ast::Expr::Tuple(_) => false,

@@ -93,8 +93,6 @@ pub enum Command {
 pub struct Data {
     pub statement: ast::Statement,
     pub overriding_identity: bool,
-    /// It reads a whole table to its end, which the engine does faster than a lookup.
-    pub is_dump: bool,
 }
 
 pub enum TransactionControl {

@@ -266,7 +266,7 @@ fn copy(words: &mut Words) -> Result<Command> {
         let list = if list.is_empty() { "*".into() } else { list.join(", ") };
         let statement =
             ast::Statement::Query(Box::new(super::query(&format!("SELECT {list} FROM {table}"))?));
-        Box::new(Data { statement, overriding_identity: false, is_dump: true })
+        Box::new(Data { statement, overriding_identity: false })
     };
     words.expect("to")?;
     Ok(Command::CopyTo { data, options: copy_options(words, "stdout")? })

@@ -316,11 +316,7 @@ impl<'a> Words<'a> {
         if !self.sees_data() {
             return Err(self.unexpected());
         }
-        Ok(Box::new(Data {
-            statement: self.statement()?,
-            overriding_identity: self.overriding_identity,
-            is_dump: false,
-        }))
+        Ok(Box::new(Data { statement: self.statement()?, overriding_identity: self.overriding_identity }))
     }
 
     /// The text from the next token on.
