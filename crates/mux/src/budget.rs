@@ -45,6 +45,8 @@ pub(crate) struct News {
     pub urgent: bool,
     pub queueing: u64,
     pub round_trip: u64,
+    /// How long its bytes waited for a processor.
+    pub idle: u64,
 }
 
 #[derive(Default)]
@@ -100,7 +102,7 @@ impl Budget {
         }
         let arrived = news.arrived.saturating_sub(flow.arrived);
         if arrived > 0 {
-            self.limit.observe(arrived, news.queueing, news.round_trip, now);
+            self.limit.observe(arrived, news.queueing, news.round_trip, news.idle, now);
             flow.fit_window(arrived, news.queueing, &self.limit);
         }
         if arrived > 0 || news.wanted <= news.arrived {

@@ -7,17 +7,18 @@ use crate::switches::switches;
 
 const TARGET_MICROS: f64 = 1500.0;
 /// The queue that is steered is the one that this part of the arrivals stayed under.
-const QUANTILE: f64 = 0.5;
+const QUANTILE: f64 = 0.75;
 /// How much longer a queue the smallest limit aims at, so that nodes behind one link get equal shares.
-const FAIRNESS: f64 = 2.0;
+const FAIRNESS: f64 = 1.0;
 /// The part of a long path's round trip that is added to the target, and to a burst.
 const TARGET_OF_PATH: f64 = 0.03;
-const BURST_OF_PATH: f64 = 0.016;
-/// The part of the ideal step that is taken near the target, where a late result would overshoot.
-const GAIN: f64 = 1.0;
+const BURST_OF_PATH: f64 = 0.004;
 const MAX_GROWTH: f64 = 1.125;
-/// The limit stops growing at this many round trips of the highest rate seen.
-const CEILING: f64 = 2.0;
+/// The limit stops growing at this many round trips of the highest rate seen. More would take several
+/// round trips to undo once the link fills.
+const CEILING: f64 = 1.2;
+/// Nodes that wait for a processor send in bursts, so their wait is added to the target, up to this.
+const MAX_IDLE_MICROS: f64 = 10_000.0;
 const BURST_MICROS: f64 = 250.0;
 /// Six full packets.
 const FLOOR: f64 = 8400.0;
@@ -38,6 +39,8 @@ pub(crate) struct Limit {
     meter: (u64, u64),
     pub queueing: u64,
     pub round_trip: u64,
+    /// How long arrivals wait for a processor, as a moving average.
+    idle: f64,
     round: Round,
 }
 
@@ -57,6 +60,7 @@ impl Default for Limit {
             meter: (0, 0),
             queueing: 0,
             round_trip: 0,
+            idle: 0.0,
             round: Round::default(),
         }
     }
@@ -72,7 +76,8 @@ impl Limit {
         self.round.was_full = true;
     }
 
-    pub fn observe(&mut self, arrived: u64, queueing: u64, round_trip: u64, now: u64) {
+    pub fn observe(&mut self, arrived: u64, queueing: u64, round_trip: u64, idle: u64, now: u64) {
+        self.idle += ((idle as f64).min(MAX_IDLE_MICROS) - self.idle) / 32.0;
         self.measure_rate(arrived, now);
         let round = &mut self.round;
         if round.samples.len() == MAX_SAMPLES {
@@ -109,8 +114,9 @@ impl Limit {
         self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
 
-        let target =
-            TARGET_MICROS * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt()) + round_trip * TARGET_OF_PATH;
+        let target = TARGET_MICROS * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
+            + round_trip * TARGET_OF_PATH
+            + self.idle;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;
@@ -119,9 +125,7 @@ impl Limit {
             // An empty queue leaves more slack, since busy peers are slow to use their shares.
             let ceiling = self.peak_rate
                 * (CEILING * round_trip + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
-            let gain = GAIN + (1.0 - GAIN) * (1.0 - queueing / target).powi(2);
-            let growth = MAX_GROWTH.min(1.0 + (ideal - 1.0) * gain);
-            self.bytes = (self.bytes * growth).min(ceiling.max(self.bytes));
+            self.bytes = (self.bytes * ideal.min(MAX_GROWTH)).min(ceiling.max(self.bytes));
         }
         self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));
     }

@@ -59,9 +59,10 @@ impl Pacing {
     /// Tells the budgets what has changed.
     pub fn account(&mut self, peer: NodeId, backlog: Backlog, budgets: &mut Budgets, now: u64) {
         let round_trip = self.delays.round_trip();
+        let idle = (u64::from(self.heard.idle) + self.lag.map_or(0, |(_, idle, _)| idle.into())) / 2;
         let update = |budget: &mut Budget, seen: &mut (u64, u64), (wanted, arrived), urgent, queueing| {
             if std::mem::replace(seen, (wanted, arrived)) != (wanted, arrived) {
-                budget.update(peer, News { wanted, arrived, urgent, queueing, round_trip }, now);
+                budget.update(peer, News { wanted, arrived, urgent, queueing, round_trip, idle }, now);
             }
         };
         let inbound = (self.heard.wanted, self.received);
@@ -108,3 +109,6 @@ pub(crate) struct Backlog {
     pub bytes: u64,
     pub urgent: bool,
 }
+
+#[cfg(test)]
+mod tests;
