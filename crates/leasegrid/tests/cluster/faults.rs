@@ -172,7 +172,7 @@ async fn tampering(cluster: &Cluster, node: u16, how: &str, during: impl Future<
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs strace, and the right to attach it"]
+#[ignore = "attaches strace, so run it under `unshare --map-root-user`"]
 async fn an_owners_disk_stalls_fills_up_and_fails() {
     let (cluster, bank) = start().await;
     for how in ["delay_enter=20s", "error=ENOSPC", "error=EIO"] {

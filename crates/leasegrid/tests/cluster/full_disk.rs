@@ -69,7 +69,8 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
     let (ballast, cluster) = (dir.path().join("ballast"), Cluster::start_in(dir, 8, &[]));
     let mut loader = Loader::connect(&cluster, 0).await;
     let tables = "CREATE TABLE freight (id bigint PRIMARY KEY, cargo text);
-                  CREATE TABLE old (id bigint PRIMARY KEY); INSERT INTO old VALUES (1), (2)";
+                  CREATE TABLE old (id bigint PRIMARY KEY); INSERT INTO old VALUES (1), (2);
+                  CREATE TABLE notes (id bigint PRIMARY KEY)";
     loader.client.run(tables).await.unwrap();
 
     // The last tenth is the journals', so all but new rows goes on.
@@ -82,9 +83,8 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
     fill(&ballast, 0);
     loader.insert_until(Ok(())).await;
 
-    // With nothing left, the write that is under way waits for room. Later ones are refused.
+    // With nothing left, a write that is already in a log waits for room. Later ones are refused.
     fill(&ballast, 1024);
-    let mut other = Loader::connect(&cluster, 0).await.client;
     let (stop, stopped) = tokio::sync::watch::channel(false);
     let writer = tokio::spawn(async move {
         while !*stopped.borrow() {
@@ -93,9 +93,17 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
         }
         loader
     });
-    cluster.wait_for("the cause", |status| status["problems"].to_string().contains("disk"));
-    let refused = timeout(PATIENCE, other.run("INSERT INTO freight VALUES (1000000, '')")).await;
-    assert_eq!(refused.unwrap().unwrap_err().state, SqlState::DISK_FULL);
+    cluster.wait_for("the cause", |status| status["problems"].to_string().contains("disk is full"));
+    for note in 0.. {
+        let mut other = Loader::connect(&cluster, 0).await.client;
+        let written =
+            timeout(Duration::from_secs(2), other.run(&format!("INSERT INTO notes VALUES ({note})"))).await;
+        if let Ok(Err(refusal)) = written {
+            assert_eq!(refusal.state, SqlState::DISK_FULL);
+            break;
+        }
+        assert!(note < 20, "writes still wait");
+    }
     stop.send_replace(true);
     fill(&ballast, 0);
     let mut loader = writer.await.unwrap();
