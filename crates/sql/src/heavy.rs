@@ -55,13 +55,25 @@ pub struct Lane(Arc<Flags>);
 #[derive(Default)]
 struct Flags {
     heavy: AtomicBool,
-    renews: AtomicBool,
+    /// It waits for no turn.
+    goes_first: AtomicBool,
+    has_renewed: AtomicBool,
 }
 
 impl Lane {
-    /// A connection whose latest statement is a renewal waits for no turn. Its next is likely one too.
-    pub fn set_renews(&self, renews: bool) {
-        self.0.renews.store(renews, Relaxed);
+    /// The statement that it is running is a renewal.
+    pub fn renews(&self) {
+        self.0.has_renewed.store(true, Relaxed);
+        self.0.goes_first.store(true, Relaxed);
+    }
+
+    pub fn starts_statement(&self) {
+        self.0.goes_first.store(false, Relaxed);
+    }
+
+    /// If it has ever renewed, its next statement is read at once, in case that is a renewal too.
+    pub fn awaits_statement(&self) {
+        self.0.goes_first.store(self.0.has_renewed.load(Relaxed), Relaxed);
     }
 
     pub async fn heavy(&self) {
@@ -106,7 +118,7 @@ impl Lane {
     /// Runs `work` to its end, on whichever thread it asks for. On this one it waits for its `turns`.
     pub async fn drive(self, turns: Option<Arc<Turns>>, mut work: Work) {
         loop {
-            if let Some(turns) = turns.as_ref().filter(|_| !self.0.renews.load(Relaxed)) {
+            if let Some(turns) = turns.as_ref().filter(|_| !self.0.goes_first.load(Relaxed)) {
                 turns.take().await;
             }
             if poll_fn(|context| Poll::Ready(poll_marked(&mut work, context))).await.is_ready() {
@@ -161,5 +173,21 @@ mod tests {
         };
         lane.clone().drive(None, Box::pin(work(lane))).await;
         assert_eq!(threads.await.unwrap(), [false, true, true]);
+    }
+
+    #[tokio::test]
+    async fn a_renewal_passes_a_crowd_of_other_connections() {
+        let (turns, order) = (Turns::start(), Arc::new(parking_lot::Mutex::new(Vec::new())));
+        let connect = |renews| {
+            let (lane, order) = (Lane::default(), order.clone());
+            if renews {
+                lane.renews();
+                lane.starts_statement();
+                lane.awaits_statement();
+            }
+            tokio::spawn(lane.drive(Some(turns.clone()), Box::pin(async move { order.lock().push(renews) })))
+        };
+        futures::future::try_join_all((0..=2000).map(|nth| connect(nth == 2000))).await.unwrap();
+        assert!(order.lock().iter().position(|&renews| renews).unwrap() < 200);
     }
 }

@@ -217,7 +217,9 @@ impl Session {
             }
         };
         self.progress.acted = true;
-        self.lane.set_renews(request.call == Call::Renew);
+        if request.call == Call::Renew {
+            self.lane.renews();
+        }
         match (request.call, name) {
             (Call::Renew, Some(name)) => self.txn.renew(name).await.map(|()| Value::Bool(true)),
             (Call::Release, Some(name)) => self.txn.release(name).await.map(Value::Bool),

@@ -221,12 +221,13 @@ impl Connection {
         self.writer.ready(transaction.status());
         self.flush().await?;
         self.session.lane.light().await;
+        self.session.lane.awaits_statement();
         Ok(())
     }
 
     fn start_statement(&mut self, text: Arc<str>) {
         self.activity.start(text);
-        self.session.lane.set_renews(false);
+        self.session.lane.starts_statement();
         self.deadline = Deadline::after(self.session.settings.statement_timeout);
     }
 
