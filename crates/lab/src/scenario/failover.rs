@@ -202,7 +202,7 @@ fn leader_of(cluster: &Cluster) -> Result<u16> {
     Ok(status["leader"].as_u64().context("status names no leader")? as u16)
 }
 
-fn segment_bytes(node_dir: &Path) -> Result<u64> {
+pub fn segment_bytes(node_dir: &Path) -> Result<u64> {
     let sizes = std::fs::read_dir(node_dir.join("segments"))?.map(|entry| Ok(entry?.metadata()?.len()));
     sizes.sum()
 }

@@ -37,7 +37,7 @@ pub async fn load(cluster: &Cluster, rows: u64) -> Result<()> {
     futures::future::try_join_all(loaders).await?.into_iter().collect()
 }
 
-fn piece(ids: std::ops::Range<u64>, rows: u64) -> Bytes {
+pub fn piece(ids: std::ops::Range<u64>, rows: u64) -> Bytes {
     const LETTERS: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
     let (mut text, mut cargo) = (Vec::new(), [0; ROW_BYTES as usize - 16]);
     for id in ids {

@@ -2,9 +2,9 @@
 
 mod failover;
 mod freight;
+mod growth;
 mod holders;
 mod main_job;
-mod many_tablets;
 mod paused_holder;
 mod shuffle_flood;
 mod slow_coordinator;
@@ -38,8 +38,8 @@ enum Scenario {
     MachineLoss,
     /// The main job until every node is killed; counts the dials and takeovers of the restart
     Restart,
-    /// Times control, takeover and restart among tiny tablets. Add `-- --split-kib 1`
-    ManyTablets,
+    /// Loads rows, then times routing, takeover, restart, cold reads and rebuild. For tiny tablets, add `-- --split-kib 1`
+    Growth,
 }
 
 #[derive(Debug, clap::Args)]
@@ -100,7 +100,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
                 Scenario::MachineLoss => upheaval::machine_loss(options, &cluster, &mut report).await,
                 Scenario::Restart => upheaval::restart(options, &cluster, &mut report).await,
-                Scenario::ManyTablets => many_tablets::run(options, &cluster, &mut report).await,
+                Scenario::Growth => growth::run(options, &cluster, &mut report).await,
             }
         })
     })?;

@@ -1,27 +1,32 @@
-//! The tablet and segment counts of a large database, from little data: run it with small `--split-kib` and
-//! `--segment-kib`. It times everything that might grow with those counts.
+//! Times everything that might grow with the data. With small `--split-kib` and `--segment-kib`, little data
+//! makes the tablet and segment counts of a large database.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use lg_client::Client;
+use lg_types::SqlState;
 use rustix::process::Signal;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-use super::{Options, upheaval};
+use super::failover::segment_bytes;
+use super::{Options, freight, upheaval};
 use crate::cluster::Cluster;
-use crate::figures::Report;
+use crate::figures::{Latencies, Report};
 
 const TABLES: u64 = 10;
-const ROWS_A_COPY: u64 = 10_000;
+const ROWS_A_COPY: u64 = 5_000;
+const READERS: u16 = 32;
 /// The first node that does not vote.
 const GATEWAY: u16 = 6;
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
     let (rows, started) = (options.rows() / TABLES, Instant::now());
-    try_join_all((0..TABLES).map(|table| load(cluster, table, rows))).await?;
+    let loaders = (0..TABLES).map(|table| tokio::spawn(load(cluster.clone(), table, rows)));
+    try_join_all(loaders).await?.into_iter().collect::<Result<()>>()?;
+    report.figure("loaded_after_s", started.elapsed().as_secs_f64());
     let mut client = cluster.connect(GATEWAY).await?;
     report.figure("tablets", settle(cluster, &mut client).await?);
     report.figure("settled_after_s", started.elapsed().as_secs_f64());
@@ -30,12 +35,12 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     idle(cluster, options.phase(), report).await?;
 
     for (name, sql) in [
-        ("point_write", "UPDATE lab_many_0 SET writes = 0 WHERE id = 1"),
+        ("point_write", "UPDATE lab_grown_0 SET pair = pair WHERE id = 1"),
         ("create_and_drop_table", "CREATE TABLE lab_new (id int PRIMARY KEY); DROP TABLE lab_new"),
-        ("count_of_one_table", "SELECT count(*) FROM lab_many_0"),
+        ("count_of_one_table", "SELECT count(*) FROM lab_grown_0"),
         (
             "repeatable_read",
-            "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM lab_many_0 WHERE id = 1; COMMIT",
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM lab_grown_0 WHERE id = 1; COMMIT",
         ),
         ("status", "SELECT * FROM leasegrid.health"),
     ] {
@@ -61,31 +66,65 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     report.figure("verdicts_of_down", upheaval::verdicts(cluster)?.into_values().sum::<usize>());
     block_in_place(|| upheaval::kill(cluster, 1..cluster.nodes))?;
     upheaval::start_again(options, cluster, report).await?;
+    cold_reads(cluster, rows, report).await?;
+    block_in_place(|| rebuild(options, cluster, report))?;
 
     let (mut client, mut found) = (cluster.connect(GATEWAY).await?, (0, 0));
     for table in 0..TABLES {
-        let totals = client.run(&format!("SELECT count(*), sum(writes) FROM lab_many_{table}")).await?;
-        found = (found.0 + totals.only_row()?.get::<u64>(0)?, found.1 + totals.only_row()?.get::<usize>(1)?);
+        let totals = client.run(&format!("SELECT count(*), sum(pair) FROM lab_grown_{table}")).await?;
+        found = (found.0 + totals.only_row()?.get::<u64>(0)?, found.1 + totals.only_row()?.get::<u64>(1)?);
     }
-    report.promise("every row and every write is there", found == (rows * TABLES, writes));
+    report.promise(
+        "every row and every write is there",
+        found == (rows * TABLES, TABLES * rows * (rows - 1) / 2 + writes as u64),
+    );
     Ok(())
 }
 
-/// Rows of 100 bytes.
-async fn load(cluster: &Cluster, table: u64, rows: u64) -> Result<()> {
+async fn load(cluster: Cluster, table: u64, rows: u64) -> Result<()> {
     let mut client = cluster.connect(table as u16 % cluster.nodes + 1).await?;
-    client
-        .run(&format!("CREATE TABLE lab_many_{table} (id bigint PRIMARY KEY, writes int, cargo text)"))
-        .await?;
+    let name = format!("lab_grown_{table}");
+    client.run(&format!("CREATE TABLE {name} (id bigint PRIMARY KEY, pair bigint, cargo text)")).await?;
     for first in (0..rows).step_by(ROWS_A_COPY as usize) {
-        let cargo = || std::iter::repeat_with(fastrand::alphanumeric).take(84).collect::<String>();
-        let text: String =
-            (first..rows.min(first + ROWS_A_COPY)).map(|id| format!("{id}\t0\t{}\n", cargo())).collect();
-        let copy = format!("COPY lab_many_{table} FROM STDIN");
-        while let Err(error) = client.copy_in(&copy, [Ok(text.clone().into())]).await {
-            anyhow::ensure!(error.state == lg_types::SqlState::SERIALIZATION_FAILURE, error);
+        let piece = freight::piece(first..rows.min(first + ROWS_A_COPY), rows);
+        while let Err(error) = client.copy_in(&format!("COPY {name} FROM STDIN"), [Ok(piece.clone())]).await {
+            ensure!(error.state == SqlState::SERIALIZATION_FAILURE, error);
         }
     }
+    Ok(())
+}
+
+/// Rows from all over, for three seconds. After a restart no cache of a node has them.
+async fn cold_reads(cluster: &Cluster, rows: u64, report: &mut Report) -> Result<()> {
+    let connect = |reader| cluster.connect(reader % cluster.nodes + 1);
+    let (clients, span) = (try_join_all((0..READERS).map(connect)).await?, Duration::from_secs(3));
+    let end = Instant::now() + span;
+    let readers = clients.into_iter().map(async |mut client| {
+        let mut times = Vec::new();
+        while Instant::now() < end {
+            let (started, id) = (Instant::now(), fastrand::u64(..rows));
+            client.query("SELECT cargo FROM lab_grown_0 WHERE id = $1", &[&id]).await?.only_row()?;
+            times.push(started.elapsed());
+        }
+        anyhow::Ok(times)
+    });
+    let (times, mut latencies) = (try_join_all(readers).await?.concat(), Latencies::default());
+    for took in times {
+        let request = latencies.begin();
+        latencies.answer(request, took);
+    }
+    report.latencies("cold_reads_in_3_s", &latencies);
+    Ok(())
+}
+
+fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
+    let victim = cluster.nodes;
+    upheaval::kill(cluster, victim..=victim)?;
+    report.figure("wiped_mb", segment_bytes(&cluster.file(victim, ""))? as f64 / 1e6);
+    std::fs::remove_dir_all(cluster.file(victim, ""))?;
+    let started = Instant::now();
+    Cluster::start(cluster.network.clone(), &options.layout)?;
+    report.figure("rebuilt_after_s", started.elapsed().as_secs_f64());
     Ok(())
 }
 
@@ -93,13 +132,13 @@ async fn load(cluster: &Cluster, table: u64, rows: u64) -> Result<()> {
 async fn settle(cluster: &Cluster, client: &mut Client) -> Result<u64> {
     let mut before = 0;
     loop {
-        block_in_place(|| cluster.wait_until_healthy())?;
         let count: u64 = client.run("SELECT count(*) FROM leasegrid.tablets").await?.only_row()?.get(0)?;
         if count.abs_diff(before) <= count / 100 {
+            block_in_place(|| cluster.wait_until_healthy())?;
             return Ok(count);
         }
         before = count;
-        sleep(Duration::from_secs(15)).await;
+        sleep(Duration::from_secs(12)).await;
     }
 }
 
@@ -131,12 +170,12 @@ async fn take_over(
     signal: Signal,
 ) -> Result<(usize, Duration)> {
     let tablets = format!(
-        "SELECT table_name, start_key FROM leasegrid.tablets WHERE owner = {victim} AND table_name LIKE 'lab_many_%'"
+        "SELECT table_name, start_key FROM leasegrid.tablets WHERE owner = {victim} AND table_name LIKE 'lab_grown_%'"
     );
     let mut writes = Vec::new();
     for row in admin.run(&tablets).await?.rows {
         let (table, id): (String, u64) = (row.get(0)?, row.get(1).unwrap_or(0));
-        let sql = format!("UPDATE {table} SET writes = writes + 1 WHERE id = {id}");
+        let sql = format!("UPDATE {table} SET pair = pair + 1 WHERE id = {id}");
         writes.push((cluster.connect(GATEWAY).await?, sql));
     }
     let started = Instant::now();
