@@ -161,7 +161,8 @@ impl Cluster {
         command.args(["--peers", &seeds.join(","), "--peer-addr", &self.address(node, 12_000)]);
         command
             .args(["--sql-addr", &self.address(node, 10_000), "--http-addr", &self.address(node, 14_000)])
-            .args(flags);
+            .args(flags)
+            .env("LEASEGRID_LOCAL_NODES", self.nodes.to_string());
         // The node inherits this lock as its standard input, so the lock ends exactly when it does.
         let mut pid_file = File::create(self.file(node, ".pid"))?;
         pid_file.lock()?;

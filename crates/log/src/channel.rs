@@ -11,10 +11,10 @@ use tokio::time::Instant;
 use crate::tail::Sent;
 
 /// The most requests in flight to one store.
-const WINDOW: usize = 3;
+const WINDOW: usize = 6;
 /// A request costs far more than a record in it, so a small one waits for the last one's answer, and
-/// takes all that has queued meanwhile. Only on a long round trip does it go ahead, after this time.
-const SPACING: Duration = Duration::from_millis(2);
+/// takes all that has queued meanwhile. After this time, about a busy node's turn, it goes ahead anyway.
+const SPACING: Duration = Duration::from_micros(700);
 const MIN_PATIENCE: Duration = Duration::from_millis(4);
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const LAST_RETRY: Duration = Duration::from_millis(500);

@@ -1,5 +1,6 @@
 //! What the handles that other crates hold ask of the node's transport task.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -9,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::mailbox::{Answer, Mailbox};
 use crate::stream::Ends;
 use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Sender};
 
@@ -60,14 +62,17 @@ pub(crate) enum Handler {
 }
 
 pub(crate) enum Waiter {
-    Future(oneshot::Sender<Result<Vec<u8>, NetError>>),
+    Future(oneshot::Sender<Answer>, Option<Mailbox>),
     Callback(Box<Callback>),
 }
 
 impl Waiter {
-    pub fn complete(self, reply: Result<std::borrow::Cow<[u8]>, NetError>) {
+    pub fn complete(self, reply: Result<Cow<[u8]>, NetError>) {
         match (self, reply) {
-            (Waiter::Future(future), reply) => drop(future.send(reply.map(|body| body.into_owned()))),
+            (Waiter::Future(future, None), reply) => drop(future.send(reply.map(Cow::into_owned))),
+            (Waiter::Future(future, Some(mailbox)), reply) => {
+                drop(mailbox.send((future, reply.map(Cow::into_owned))))
+            }
             (Waiter::Callback(callback), Ok(body)) => callback(Ok(&body)),
             (Waiter::Callback(callback), Err(error)) => callback(Err(error)),
         }

@@ -9,6 +9,7 @@ use tokio::sync::{broadcast, mpsc, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
 use crate::dispatch::Chore;
+use crate::mailbox::MAILBOX;
 use crate::stream::Ends;
 use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
 
@@ -71,7 +72,7 @@ impl Net {
     /// Queues the request at once, before the result is awaited.
     pub fn call<C: Call>(&self, to: NodeId, lane: Lane, request: &C) -> Reply<C::Reply> {
         let (sender, receiver) = oneshot::channel();
-        self.request(to, lane, request, Some(Waiter::Future(sender)));
+        self.request(to, lane, request, Some(Waiter::Future(sender, MAILBOX.get())));
         Reply::new(receiver)
     }
 

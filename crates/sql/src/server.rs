@@ -14,6 +14,7 @@ use lg_types::{Error, Host, Result, error};
 use lg_wire::{Greeting, Login, Severity, Tls};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -52,6 +53,8 @@ pub struct Config {
     pub gateway: Arc<Gateway>,
     pub engine: Arc<Engine>,
     pub listener: TcpListener,
+    /// Connections are dealt out to these runtimes in turn. Each has one thread.
+    pub homes: Vec<Handle>,
     /// The password of [`ADMIN`], which can log in even while the catalog cannot be read.
     pub admin_password: String,
     pub tls: Tls,
@@ -82,7 +85,7 @@ pub struct Server {
 
 /// Serves SQL on the current runtime.
 pub fn start(config: Config) -> Server {
-    let Config { host, net, control, gateway, engine, listener, admin_password, tls } = config;
+    let Config { host, net, control, gateway, engine, listener, homes, admin_password, tls } = config;
     let (store, (sessions, admin_verifier, logins)) = (Store::start(gateway.clone()), Default::default());
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile)
         .current
@@ -106,7 +109,7 @@ pub fn start(config: Config) -> Server {
     node.net.serve(move |_, signal: Signal, responder| responder.reply(&own.sessions.signal(&signal)));
     crate::ddl::serve(&node);
     crate::system::serve(&node);
-    Server { accepting: tokio::spawn(accept(node.clone(), listener)), node }
+    Server { accepting: tokio::spawn(accept(node.clone(), listener, homes)), node }
 }
 
 impl Server {
@@ -133,14 +136,18 @@ impl Server {
     }
 }
 
-async fn accept(node: Arc<Node>, listener: TcpListener) {
-    let turns = Turns::start();
-    for arrival in 0.. {
-        match listener.accept().await {
+async fn accept(node: Arc<Node>, listener: TcpListener, homes: Vec<Handle>) {
+    let homes: Vec<_> = homes.iter().map(|home| (home, Turns::start(home))).collect();
+    for (arrival, (home, turns)) in (0..).zip(homes.iter().cycle()) {
+        let move_home = |(socket, address): (TcpStream, _)| {
+            let _home = home.enter();
+            Ok((TcpStream::from_std(socket.into_std()?)?, address))
+        };
+        match listener.accept().await.and_then(move_home) {
             Ok((socket, address)) => {
                 let lane = Lane::default();
                 let work = Box::pin(serve(node.clone(), lane.clone(), socket, address, arrival));
-                tokio::spawn(lane.drive(Some(turns.clone()), work));
+                home.spawn(lane.drive(Some(turns.clone()), work));
                 // So that it is counted, and another dropped for it, before the next takes a descriptor.
                 if arrival % 16 == 0 {
                     tokio::task::yield_now().await;

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 /// About a millisecond's work, and enough that they share their messages.
@@ -17,9 +18,9 @@ pub struct Turns {
 }
 
 impl Turns {
-    pub fn start() -> Arc<Turns> {
+    pub fn start(home: &Handle) -> Arc<Turns> {
         let turns = Arc::new(Turns { left: Semaphore::new(PER_PASS), asked: Notify::new() });
-        tokio::spawn(turns.clone().hand_out());
+        home.spawn(turns.clone().hand_out());
         turns
     }
 

@@ -7,6 +7,7 @@ mod host;
 mod id;
 mod key;
 mod meters;
+pub mod seat;
 pub mod threads;
 
 pub use clock::{Clock, Timestamp, Token};

@@ -15,7 +15,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use futures::future::try_join_all;
 use lg_client::Client;
-use lg_types::SqlState;
+use lg_types::{SqlState, seat, threads};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
@@ -112,7 +112,10 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
                 let (go, wait) = oneshot::channel();
                 let _ = ready.send(go);
                 wait.await?;
-                Pool::new(job, signals, first + thread).run(clients, pace).await
+                spawn_local(keep_off_seats());
+                let outcomes = Pool::new(job, signals, first + thread).run(clients, pace).await;
+                threads::use_all_cores();
+                outcomes
             })
         }));
     }
@@ -122,6 +125,13 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
         Err(_) => return Err(traffic.first_error().await),
     }
     Ok(traffic)
+}
+
+/// A generator that shares a machine with the nodes leaves their busiest threads alone.
+async fn keep_off_seats() {
+    while seat::keep_off().is_ok() {
+        sleep(seat::PERIOD).await;
+    }
 }
 
 impl Traffic {

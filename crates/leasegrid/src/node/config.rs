@@ -45,10 +45,10 @@ pub struct NodeArgs {
     /// Its failure domain: shards of one record go to different machines [default: the host name]
     #[arg(long, env = "LEASEGRID_MACHINE", value_name = "NAME")]
     machine: Option<String>,
-    /// Threads for leases, writes and SQL sessions. Queries have their own [default: 1]
+    /// Threads for requests: the first for leases and writes, and any others for SQL sessions. Queries have their own [default: 1 to 3, by cores]
     #[arg(long, env = "LEASEGRID_THREADS")]
     threads: Option<usize>,
-    /// How many nodes share this machine's cores. With under two each, they trade delay for larger batches [default: 1]
+    /// How many nodes share this machine's cores. Each sizes itself to its share [default: 1]
     #[arg(long, env = "LEASEGRID_LOCAL_NODES")]
     local_nodes: Option<usize>,
     /// Memory for queries, in MiB. Past it they spill to disk or queue [default: 2048]
@@ -112,7 +112,9 @@ impl NodeArgs {
             "--peers lists no other node, and a cluster needs six or more"
         );
 
-        let threads = self.threads.or(file.threads).unwrap_or(1);
+        let local_nodes = self.local_nodes.or(file.local_nodes).unwrap_or(1);
+        ensure!(local_nodes > 0, "--local-nodes must be 1 or more");
+        let threads = self.threads.or(file.threads).unwrap_or(super::runtime::default_threads(local_nodes));
         ensure!((1..=256).contains(&threads), "--threads must be from 1 to 256");
         let query_memory_mib = self.query_memory_mib.or(file.query_memory_mib).unwrap_or(2048);
         ensure!((16..=1 << 24).contains(&query_memory_mib), "--query-memory-mib must be from 16 to 16777216");
@@ -142,7 +144,7 @@ impl NodeArgs {
             )?,
             listen: self.listen.or(file.listen),
             threads,
-            local_nodes: self.local_nodes.or(file.local_nodes).unwrap_or(1),
+            local_nodes,
             query_memory_bytes: query_memory_mib << 20,
             services: lg_node::Config { control, store: lg_shard::Config::default(), rows, tablet },
         })

@@ -7,7 +7,6 @@ mod config;
 pub mod directory;
 mod memory;
 mod runtime;
-mod seat;
 
 use std::io::IsTerminal;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -21,6 +20,7 @@ use lg_shard::RealDisk;
 use lg_types::Host;
 use lg_types::cluster::{Control, NodeState};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -45,21 +45,10 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     abort_on_panic();
 
     let host = Host::real(config.id);
-    let runtime = runtime::build(&config, host.clone())?;
-    runtime.spawn(huge_pages);
-    let (started, core_thread) = std::sync::mpsc::channel();
-    // It ends with an error when the core thread does, or where the kernel keeps no such figures.
-    std::thread::Builder::new().name("seat".into()).spawn(move || core_thread.recv().map(seat::keep))?;
-    let core = std::thread::Builder::new().name("core".into()).stack_size(runtime::STACK_BYTES).spawn(
-        move || {
-            let _ = started.send(rustix::thread::gettid());
-            let result = runtime.block_on(serve(config, host));
-            // Dropping it would wait for a disk that may have hung.
-            std::mem::forget(runtime);
-            result
-        },
-    )?;
-    core.join().expect("a panic aborts")
+    runtime::run(config, host, async |config, host, homes| {
+        tokio::spawn(huge_pages);
+        serve(config, host, homes).await
+    })?
 }
 
 /// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a
@@ -76,7 +65,7 @@ fn abort_on_panic() {
     }));
 }
 
-async fn serve(config: Config, host: Arc<Host>) -> Result<ExitCode> {
+async fn serve(config: Config, host: Arc<Host>, homes: Vec<Handle>) -> Result<ExitCode> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let secrets = Arc::new(Secrets::load(&config.secrets)?);
     let credentials =
@@ -105,6 +94,7 @@ async fn serve(config: Config, host: Arc<Host>) -> Result<ExitCode> {
         gateway: node.gateway.clone(),
         engine,
         listener: sql_listener,
+        homes,
         admin_password: secrets.password.clone(),
         tls: lg_sql::Tls::from_pem(&secrets.certificate_pem, &secrets.key_pem)?,
     });

@@ -1,42 +1,96 @@
-//! The core runtime, and how it gathers work into batches.
+//! A node's busy threads: the core thread, and those that take SQL sessions off it where cores allow.
+//!
+//! The core thread has every connection to a peer, so each of its turns writes to all of them at once.
+//! Sessions gain nothing from sharing a thread, and are about half of the work.
 //!
 //! A turn of the loop costs much the same for one request as for twenty: a wake-up, a read and a write
-//! for each peer, and an fsync. So a busy node that is short of cores naps before it waits for more.
+//! for each peer, and an fsync. So a busy thread that shares its machine naps before it waits for more.
 //! Whatever arrives meanwhile shares the next turn, and its senders have no sleeping thread to wake.
-//! With a core to itself a node does not nap, since that would only add delay.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
-use lg_types::Host;
-use tokio::runtime::{Builder, Runtime};
+use lg_types::{Host, seat, threads};
+use rustix::process::Pid;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::Config;
 
 /// Deeply nested SQL is planned on these threads.
-pub const STACK_BYTES: usize = 32 << 20;
+const STACK_BYTES: usize = 32 << 20;
 /// Each waits on the disk. More would only lengthen its queue.
 const BLOCKING_THREADS: usize = 64;
 /// Tasks to run before the sockets are polled and the transport writes. Tokio's 61 cuts batches short.
 const TASKS_PER_TURN: u32 = 400;
-/// With fewer requests in flight there is nothing to gather, and a nap would only delay them.
+/// With this many cores a node has some to spare, and a nap would only add delay.
+const AMPLE_CORES: usize = 8;
+/// With fewer requests in flight there is nothing to gather.
 const NAP_FROM_REQUESTS: u64 = 6;
 const NAP_PER_REQUEST: Duration = Duration::from_micros(15);
-const LONGEST_NAP: Duration = Duration::from_micros(300);
+const LONGEST_NAP: Duration = Duration::from_micros(200);
 
-pub fn build(config: &Config, host: Arc<Host>) -> std::io::Result<Runtime> {
-    let (threads, cores) = (config.threads, lg_types::threads::cores());
-    lg_types::threads::share_cores_among(config.local_nodes);
-    let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    if threads == 1 && cores / 2 < config.local_nodes {
-        builder.event_interval(TASKS_PER_TURN).on_thread_park(move || {
+/// Two threads of sessions are as many as the core thread can feed.
+pub fn default_threads(local_nodes: usize) -> usize {
+    (threads::cores() / local_nodes).saturating_sub(1).clamp(1, 3)
+}
+
+/// Runs `serve` on the core thread, and gives it the runtimes for sessions.
+pub fn run<F: Future<Output: Send + 'static>>(
+    config: Config,
+    host: Arc<Host>,
+    serve: impl FnOnce(Config, Arc<Host>, Vec<Handle>) -> F + Send + 'static,
+) -> io::Result<F::Output> {
+    threads::share_cores_among(config.local_nodes);
+    let (core, mut homes, mut sessions) = (build(&config, host.clone())?, Vec::new(), Vec::new());
+    for _ in 1..config.threads {
+        let runtime = build(&config, host.clone())?;
+        runtime.spawn(lg_mux::take_replies_in_batches());
+        homes.push(runtime.handle().clone());
+        sessions.push(start("sessions", runtime, std::future::pending::<()>)?.0);
+    }
+    if homes.is_empty() {
+        homes.push(core.handle().clone());
+    }
+    let seats = seat::most_seats(threads::cores()) / config.local_nodes;
+    let (core, ended) = start("core", core, || serve(config, host, homes))?;
+    let seated: Vec<_> = [core].into_iter().chain(sessions).take(seats).collect();
+    if !seated.is_empty() {
+        // It gives up where the kernel keeps no figures for threads.
+        std::thread::Builder::new().name("seats".into()).spawn(move || seat::keep(&seated))?;
+    }
+    Ok(ended.join().expect("a panic aborts"))
+}
+
+fn build(config: &Config, host: Arc<Host>) -> io::Result<Runtime> {
+    let mut builder = Builder::new_current_thread();
+    if threads::cores() / config.local_nodes < AMPLE_CORES {
+        builder.on_thread_park(move || {
             let requests = host.meters.requests_in_flight.get();
             if requests >= NAP_FROM_REQUESTS {
                 std::thread::sleep(LONGEST_NAP.min(NAP_PER_REQUEST * requests as u32));
             }
         });
     }
-    builder.on_thread_start(lg_types::threads::use_all_cores);
-    builder.worker_threads(threads).max_blocking_threads(BLOCKING_THREADS);
+    builder.event_interval(TASKS_PER_TURN).max_blocking_threads(BLOCKING_THREADS);
+    builder.on_thread_start(threads::use_all_cores);
     builder.thread_name("worker").thread_stack_size(STACK_BYTES).enable_all().build()
+}
+
+/// Runs `runtime` on a thread of its own, until `work` ends.
+fn start<F: Future<Output: Send + 'static>>(
+    name: &str,
+    runtime: Runtime,
+    work: impl FnOnce() -> F + Send + 'static,
+) -> io::Result<(Pid, JoinHandle<F::Output>)> {
+    let (started, thread) = mpsc::channel();
+    let ended = std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(move || {
+        let _ = started.send(rustix::thread::gettid());
+        let result = runtime.block_on(work());
+        // Dropping it would wait for a disk that may have hung.
+        std::mem::forget(runtime);
+        result
+    })?;
+    Ok((thread.recv().map_err(io::Error::other)?, ended))
 }

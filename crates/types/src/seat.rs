@@ -1,0 +1,128 @@
+//! Gives a busy thread a core to itself: its *seat*.
+//!
+//! Left alone, the kernel moves a thread to cores where nothing is cached, and runs whatever it wakes
+//! in its place. Each hop of a request then waits for that too. Nodes that share a machine claim seats by
+//! locking a file for each core, keep their other threads off all seats, and give theirs back when idle.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use rustix::process::{Pid, getpid};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+pub const PERIOD: Duration = Duration::from_millis(250);
+/// Looking is a tenth of all that an idle node does.
+const IDLE_PERIOD: Duration = Duration::from_secs(1);
+/// Shares of a core, at which a thread takes a seat and gives it back.
+const BUSY: f64 = 0.2;
+const IDLE: f64 = 0.05;
+/// A seat is crowded once its thread has queued half as long as it ran, this many times in a row.
+const CROWDED_PERIODS: u32 = 3;
+
+/// A quarter of the cores is left for all other work.
+pub fn most_seats(cores: usize) -> usize {
+    cores * 3 / 4
+}
+
+struct Watched {
+    thread: Pid,
+    seconds: [f64; 2],
+    seat: Option<File>,
+    crowded_periods: u32,
+}
+
+/// Seats each of `threads` whenever it is busy, and returns when one has ended.
+pub fn keep(threads: &[Pid]) -> io::Result<()> {
+    let all = sched_getaffinity(Some(getpid()))?;
+    let (mut seats, mut period) = (seats_among(&all), PERIOD);
+    let watch = |&thread| Watched { thread, seconds: [0.0; 2], seat: None, crowded_periods: 0 };
+    let mut watched: Vec<_> = threads.iter().map(watch).collect();
+    loop {
+        std::thread::sleep(period);
+        let (was_seated, mut busiest) = (watched.iter().any(|one| one.seat.is_some()), 0.0);
+        for one in &mut watched {
+            busiest = one.review(period, &mut seats)?.max(busiest);
+        }
+        let seated: Vec<_> = watched.iter().filter(|one| one.seat.is_some()).map(|one| one.thread).collect();
+        if was_seated || !seated.is_empty() {
+            confine_others(&seated, &if seated.is_empty() { all } else { without_seats(all) })?;
+        }
+        period = if busiest < IDLE { IDLE_PERIOD } else { PERIOD };
+    }
+}
+
+impl Watched {
+    /// Takes or leaves a seat, and returns the share of `period` for which the thread ran.
+    fn review(&mut self, period: Duration, seats: &mut [usize]) -> io::Result<f64> {
+        let before = std::mem::replace(&mut self.seconds, seconds_run_and_queued(self.thread)?);
+        let [ran, queued] = [0, 1].map(|kind| (self.seconds[kind] - before[kind]) / period.as_secs_f64());
+        self.crowded_periods = if queued > ran / 2.0 { self.crowded_periods + 1 } else { 0 };
+        if self.seat.is_some() {
+            self.seat.take_if(|_| ran < IDLE || self.crowded_periods >= CROWDED_PERIODS);
+        } else if ran > BUSY
+            && queued < ran
+            && let Some((place, lock)) =
+                (0..seats.len()).find_map(|place| Some((place, claim(seats[place])?)))
+        {
+            let mut one = CpuSet::new();
+            one.set(seats[place]);
+            sched_setaffinity(Some(self.thread), &one)?;
+            (self.seat, self.crowded_periods) = (Some(lock), 0);
+            // Should this one prove crowded, the next try starts after it.
+            seats.rotate_left(place + 1);
+        }
+        Ok(ran)
+    }
+}
+
+/// Moves the calling thread to the cores that are nobody's seat just now.
+pub fn keep_off() -> io::Result<()> {
+    Ok(sched_setaffinity(None, &without_seats(sched_getaffinity(Some(getpid()))?))?)
+}
+
+/// From the top, since the low cores take most interrupts.
+fn seats_among(all: &CpuSet) -> Vec<usize> {
+    (0..CpuSet::MAX_CPU)
+        .rev()
+        .filter(|&core| all.is_set(core))
+        .take(most_seats(all.count() as usize))
+        .collect()
+}
+
+fn without_seats(mut all: CpuSet) -> CpuSet {
+    let is_taken =
+        |&core: &usize| File::open(lock_path(core)).is_ok_and(|file| file.try_lock_shared().is_err());
+    seats_among(&all).into_iter().filter(is_taken).for_each(|core| all.unset(core));
+    all
+}
+
+/// Idle-class threads delay nobody, and the main thread remembers which cores the process has.
+fn confine_others(seated: &[Pid], cores: &CpuSet) -> io::Result<()> {
+    let threads = fs::read_dir("/proc/self/task")?.flatten();
+    let threads = threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+    for thread in threads.filter(|thread| !seated.contains(thread) && *thread != getpid()) {
+        // SAFETY: the call takes no pointer.
+        if unsafe { libc::sched_getscheduler(thread.as_raw_pid()) } != libc::SCHED_IDLE {
+            // It fails if the thread has just ended.
+            let _ = sched_setaffinity(Some(thread), cores);
+        }
+    }
+    Ok(())
+}
+
+fn lock_path(core: usize) -> PathBuf {
+    std::env::temp_dir().join(format!("leasegrid-core-{core}.lock"))
+}
+
+fn claim(core: usize) -> Option<File> {
+    let file = File::open(lock_path(core)).or_else(|_| File::create_new(lock_path(core))).ok()?;
+    file.try_lock().ok().map(|()| file)
+}
+
+fn seconds_run_and_queued(thread: Pid) -> io::Result<[f64; 2]> {
+    let text = fs::read_to_string(format!("/proc/self/task/{thread}/schedstat"))?;
+    let mut nanoseconds = text.split_whitespace().map(|field| field.parse().unwrap_or(0.0));
+    Ok([(); 2].map(|()| nanoseconds.next().unwrap_or(0.0) / 1e9))
+}
