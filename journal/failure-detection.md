@@ -51,3 +51,17 @@ are cut from 3, 4 and 5, and all reach the leader, convicting the first to be ac
 writes. So control never convicts a node that answers it if that would leave fewer than six, and the general remedy
 comes from the other end: an owner that cannot save reports the tablet as stalled, and it moves to a random member of
 the group until it lands on one that can.
+
+That left a gateway that is cut off from one owner alone, whose requests failed after 20 s. Moving the tablet would
+only trade one gateway's trouble for another's, and a detour inside the transport would hide cuts from the witnesses. So
+the gateway names a member of the owner's group to pass requests on. Requests were already safe to repeat and to delay.
+Only this was built. Its test first failed because a request held in the cut link arrived after the healing, and took a
+lease for a transaction that was over. That costs one term, as it always has.
+
+## A takeover that took 1.6 s
+
+A paused owner was twice replaced after 1.6 s instead of 0.6. A node that has found the leader through another voter
+kept that route for the whole reign, and a request that gets no answer is sent another way after one second. A simulated
+test with such a route through the paused node shows that delay, and the route is now dropped when the map shows the node
+down. Both slow takeovers came after other nodes had been killed, but their logs were not kept, so this cause is inferred. Our first
+test only changed the leader, and passed without the fix.

@@ -43,8 +43,8 @@ against `first-version`.
 - We then blamed the nap for all of that latency, and said so in the commit. Most of it stayed when the nap was gone. The
   other difference from `first-version` in those runs is that a join sent 234 MB on loopback instead of 127 to 205, because
   it compressed less, and all those bytes pass through the core threads. That is a lead, and is not tested.
-- We expected renewals in the stampede to be stuck behind woken sessions. Pacing those changed nothing, so the cause is
-  still unknown.
+- We expected renewals in the stampede to be stuck behind woken sessions. Pacing those changed nothing, because a
+  larger cause hid it: see [renewals-in-a-rush.md](renewals-in-a-rush.md).
 - For over an hour we blamed builds for a slow 32-core machine. A `taskset` meant for one measurement had pinned the shell
   to 12 cores.
 
