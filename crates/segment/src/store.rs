@@ -4,9 +4,9 @@
 //! a moment ago cannot remove one that a repair has written since.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use imbl::OrdMap;
 use lg_mux::{Net, Receiver};
 use lg_shard::Disk;
 use lg_shard::coding::DATA;
-use lg_types::{Error, Host, Result, TableId, error};
+use lg_types::{Error, Host, KeyRange, Result, TableId, error};
 use tokio::sync::mpsc;
 
 use crate::descriptor::Extent;
@@ -45,6 +45,8 @@ pub(crate) struct Stored {
     pub table: TableId,
     pub shard: ShardRef,
     pub damaged: AtomicBool,
+    /// From its label. Every sweep needs it, and would otherwise read from every file.
+    pub range: OnceLock<KeyRange>,
 }
 
 /// What the store's upkeep should look at soon.
@@ -69,7 +71,7 @@ impl Store {
             if name.ends_with(".new") {
                 store.disk.remove(&name).await.map_err(disk_error)?;
             } else if let Some((table, shard)) = parse_name(&file.name) {
-                store.add(Stored { name, table, shard, damaged: false.into() }).await;
+                store.add(Stored { name, table, shard, damaged: false.into(), range: OnceLock::new() }).await;
             }
         }
         store.serve(net);
@@ -126,7 +128,7 @@ impl Store {
             return Err(error);
         }
         self.disk.rename(&draft, &name).await.map_err(disk_error)?;
-        self.add(Stored { name, table, shard, damaged: false.into() }).await;
+        self.add(Stored { name, table, shard, damaged: false.into(), range: OnceLock::new() }).await;
         Ok(())
     }
 

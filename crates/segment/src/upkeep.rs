@@ -27,6 +27,9 @@ const SCRUB_PAUSE: Duration = Duration::from_millis(25);
 
 /// Gathers released files into one question, and spaces out retries.
 const SWEEP_PAUSE: Duration = Duration::from_secs(1);
+/// Sweeps of all files only catch what notices missed, so a large store makes them seldom.
+const REST_A_FILE: Duration = Duration::from_millis(10);
+const FILES_A_TURN: u32 = 128;
 const OWNER_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Upkeep {
@@ -93,7 +96,12 @@ impl Upkeep {
 
     /// A file whose label is damaged could belong anywhere in its table.
     async fn range(&self, file: &Stored) -> KeyRange {
-        self.label(file).await.map(|label| label.range).unwrap_or_default()
+        if file.range.get().is_none()
+            && let Ok(label) = self.label(file).await
+        {
+            file.range.get_or_init(|| label.range);
+        }
+        file.range.get().cloned().unwrap_or_default()
     }
 
     pub async fn sweep_forever(&self, mut released: mpsc::Receiver<Vec<ShardRef>>) {
@@ -115,7 +123,12 @@ impl Upkeep {
                 let started = Instant::now();
                 // Whatever this leaves undecided waits for the next one.
                 self.sweep(files.values().cloned().collect()).await;
-                next_sweep = Instant::now() + self.config.sweep_every.max(5 * started.elapsed());
+                next_sweep = Instant::now()
+                    + self
+                        .config
+                        .sweep_every
+                        .max(5 * started.elapsed())
+                        .max(REST_A_FILE * files.len() as u32);
             } else {
                 doubtful =
                     self.sweep(doubtful.iter().filter_map(|shard| files.get(shard).cloned()).collect()).await;
@@ -134,7 +147,10 @@ impl Upkeep {
             map = self.control.map();
         }
         let mut questions = BTreeMap::new();
-        for file in &files {
+        for (count, file) in (1..).zip(&files) {
+            if count % FILES_A_TURN == 0 {
+                tokio::task::yield_now().await;
+            }
             for tablet in map.tablets_in(file.table, &self.range(file).await) {
                 let question = || InUse { table: tablet.table, tablet: tablet.id, shards: Vec::new() };
                 questions
