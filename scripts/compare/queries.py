@@ -50,7 +50,19 @@ def load_tpch(url: str, duck: duckdb.DuckDBPyConnection, scale: str, work: Path)
 
     def generate(table: str, part: int, parts: int) -> Path:
         path = work / f"{table}-{part}.csv"
-        command = ["tpchgen-cli", "csv", "-s", scale, "-T", table, "--parts", str(parts), "--part", str(part), "--stdout"]
+        command = [
+            "tpchgen-cli",
+            "csv",
+            "-s",
+            scale,
+            "-T",
+            table,
+            "--parts",
+            str(parts),
+            "--part",
+            str(part),
+            "--stdout",
+        ]
         with path.open("w") as file:
             subprocess.run(command, check=True, stdout=file, stderr=subprocess.DEVNULL)
         if not is_loaded:
@@ -69,6 +81,12 @@ def load_tpch(url: str, duck: duckdb.DuckDBPyConnection, scale: str, work: Path)
 
 def psql(url: str, command: str) -> None:
     subprocess.run(["psql", "-Xq", url, "-c", command], check=True)
+
+
+def main_job_join() -> str:
+    source = (ROOT / "crates/bench/src/main_job/analyst.rs").read_text()
+    join: str = re.findall(r'const JOIN: &str = "(.*?)";', source, re.DOTALL)[0]
+    return join + " ORDER BY 1"
 
 
 def export_main_job(url: str, duck: duckdb.DuckDBPyConnection, work: Path) -> list[str]:
@@ -199,8 +217,7 @@ def main(url: str, workload: str, *rest: str) -> int:
             queries = (TPCH / "queries.sql").read_text().split(";\n")[:-1]
         else:
             tables = export_main_job(url, duck, work)
-            source = (ROOT / "crates/bench/src/main_job/analyst.rs").read_text()
-            queries = [re.findall(r'const JOIN: &str = "(.*?)";', source, re.DOTALL)[0] + " ORDER BY 1"]
+            queries = [main_job_join()]
             ours.execute("SET leasegrid.workers = 64")
         duck.execute("CHECKPOINT")
         engines: dict[str, Engine] = {"leasegrid": lambda query: ours.execute(query).fetchall()}

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use datafusion_execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use lg_catalog::Catalog;
@@ -36,6 +37,9 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// Enough for the next chunk to be ready when the session wants it.
 const QUEUED_CHUNKS: usize = 4;
 
+/// How long a node that is asked to stop waits for the queries that it works on.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+
 /// Gateway for its own node's sessions, and worker for every node's.
 pub struct Engine {
     pub(crate) host: Arc<Host>,
@@ -51,6 +55,7 @@ pub struct Engine {
     pub(crate) sites: Mutex<HashMap<SiteId, Arc<Site>>>,
     /// Where DataFusion's sort spills.
     pub(crate) sorting: Result<RuntimeEnv, String>,
+    pub(crate) is_stopping: AtomicBool,
     running: Mutex<BTreeMap<u64, Entry>>,
 }
 
@@ -96,6 +101,7 @@ impl Engine {
             spill_dir: config.spill_dir,
             samples: Samples::new(),
             sites: Mutex::default(),
+            is_stopping: false.into(),
             running: Mutex::default(),
         });
         let own = engine.clone();
@@ -272,6 +278,19 @@ impl Engine {
             rows_sent: entry.progress.rows_sent.load(Relaxed),
         };
         self.running.lock().iter().map(describe).collect()
+    }
+
+    /// Turns new queries away, and gives the running ones a moment to finish.
+    pub async fn stop(self: &Arc<Self>) {
+        self.is_stopping.store(true, Relaxed);
+        let engine = self.clone();
+        let idle = outcome(self.scheduler.tasks(), async move {
+            while !engine.sites.lock().is_empty() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            Ok(())
+        });
+        let _ = tokio::time::timeout(STOP_PATIENCE, idle).await;
     }
 
     /// What queries, from any gateway, have set aside on this node.

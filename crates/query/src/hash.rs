@@ -112,7 +112,7 @@ fn absorb(hashes: &mut [u64], nulls: Option<&NullBuffer>, words: impl Iterator<I
 }
 
 /// Every step can be undone, so no two words give the same result.
-fn mix(word: u64) -> u64 {
+pub fn mix(word: u64) -> u64 {
     const ODD: u64 = 0xd6e8_feb8_6659_fd93;
     let once = (word ^ word >> 32).wrapping_add(ODD).wrapping_mul(ODD);
     let twice = (once ^ once >> 32).wrapping_mul(ODD);

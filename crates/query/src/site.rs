@@ -306,6 +306,9 @@ pub async fn serve(engine: Arc<Engine>, assign: Assign, mut reports: Sender, mut
                 "node {} runs query format {FORMAT}, not {}", engine.host.node, assign.format
             ));
         }
+        if engine.is_stopping.load(Relaxed) {
+            return Err(lost(engine.host.node, "it is stopping"));
+        }
         let budget = tokio::select! {
             budget = engine.memory.admit(assign.buffer_bytes, assign.table_bytes, assign.wait) => budget,
             _ = orders.recv() => return Ok(()),

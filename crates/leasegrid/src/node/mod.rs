@@ -92,7 +92,7 @@ async fn serve(config: Config, host: Arc<Host>, homes: Vec<Handle>) -> Result<Ex
         net,
         control,
         gateway: node.gateway.clone(),
-        engine,
+        engine: engine.clone(),
         listener: sql_listener,
         homes,
         admin_password: secrets.password.clone(),
@@ -115,6 +115,7 @@ async fn serve(config: Config, host: Arc<Host>, homes: Vec<Handle>) -> Result<Ex
             let _ = tokio::time::timeout(HAND_OVER_TIMEOUT, plane.hand_over()).await;
         }
         sql.stop().await;
+        engine.stop().await;
     };
     tokio::select! {
         reason = run => {

@@ -172,7 +172,7 @@ fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRe
                 (0..rows).map(|row| position(within.value(row), wanted.value(row))).collect();
             Arc::new(Int32Array::new(positions.into(), NullBuffer::union(within.nulls(), wanted.nulls())))
         }
-        ("extract", [_, date]) if expr.args[1].ty == Type::Date && expr.ty == Type::Numeric(None) => {
+        ("extract", [_, date]) if expr.args[1].ty == Type::Date && matches!(expr.ty, Type::Numeric(_)) => {
             let part = match text(0)? {
                 "year" => temporal::DatePart::Year,
                 "month" => temporal::DatePart::Month,
@@ -181,7 +181,8 @@ fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRe
             };
             let ordinary = date.array.as_primitive::<Date32Type>().iter().flatten().all(is_ordinary_day);
             let numbers = temporal::date_part(ordinary.then_some(&date.array)?, part).ok()?;
-            decimal::widen(&Vector { array: numbers, constant: false }, &Type::Int4, &expr.ty)?
+            let numbers = Vector { array: numbers, constant: false };
+            conform(decimal::widen(&numbers, &Type::Int4, &Type::Numeric(None))?, &expr.ty).ok()?
         }
         _ => return None,
     })

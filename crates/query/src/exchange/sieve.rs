@@ -1,96 +1,163 @@
-//! Summaries of a join's right keys, sent to the scans beneath its left side.
+//! A join's right keys, sent to the scans beneath its left side.
 //!
-//! Each worker summarises the table that it built, at the size that it turned out to need. Nothing is
-//! merged: a scan tests each row against the summary of the worker that the row would be sent to.
+//! Each worker sends the keys that it built, as integers, and each node makes one filter of them all.
+//! Integers that lie close together get a bit each, which is exact and is read in order when a scan is.
+//! Other keys go into a Bloom filter.
+
+use std::sync::Arc;
 
 use arrow::array::BooleanArray;
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use bytes::Bytes;
 use lg_mux::{Call, Lane};
-use lg_types::Result;
+use lg_types::{Error, Result};
 use lg_value::Expr;
 use serde::{Deserialize, Serialize};
-use tokio::sync::SetOnce;
+use tokio::sync::{OnceCell, SetOnce};
 
+use super::bits;
 use crate::batch::Batch;
 use crate::eval::Evaluator;
 use crate::hash::{self, Keys};
 use crate::operator::Worker;
 use crate::site::SiteId;
 
-/// At four keys to a word, about one absent key in 200 gets through.
+/// At four keys to a word, about one absent key in 200 gets through a Bloom filter.
 const KEYS_PER_WORD: usize = 4;
-/// The optimiser expected far fewer, and the filter would cost more to send than it saves.
-const MAX_KEYS: usize = 4 << 20;
+/// The optimiser expected far fewer, and they would cost more to send than they save.
+const MAX_KEYS: usize = 16 << 20;
+/// An exact filter may take this many bits for each key, within these limits.
+const BITS_PER_KEY: u64 = 512;
+const EXACT_BITS: [u64; 2] = [1 << 20, 1 << 27];
 
-/// A Bloom filter that sets four bits of one word for each key. With no words it passes everything.
+/// One table's keys.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Summary {
-    words: Bytes,
+    /// How many [`numbers`], and those in [`bits`]. Without them, every row passes.
+    numbers: Option<(usize, Bytes)>,
     bounds: Option<[i64; 2]>,
 }
 
-fn slot(hash: u64, words: usize) -> (usize, u64) {
-    let bits = [0, 6, 12, 18].iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 63));
-    ((((hash >> 32) * words as u64) >> 32) as usize, bits)
+/// An integer key stands for itself, and any other has part of its hash stand for it.
+fn numbers(keys: &Keys) -> ScalarBuffer<i64> {
+    let hashed = || keys.hashes().into_iter().map(|hash| (hash >> 32) as i64).collect();
+    keys.integers().map_or_else(hashed, |integers| integers.values().clone())
 }
 
 impl Summary {
-    pub fn new(hashes: &[u64], bounds: Option<[i64; 2]>) -> Summary {
-        if hashes.len() > MAX_KEYS {
-            return Summary { words: Bytes::new(), bounds };
-        }
-        let mut words = vec![0u64; hashes.len() / KEYS_PER_WORD + 1];
-        for &hash in hashes {
-            let (word, bits) = slot(hash, words.len());
-            words[word] |= bits;
-        }
-        Summary { words: words.into_iter().flat_map(u64::to_le_bytes).collect(), bounds }
-    }
-
-    fn may_contain(&self, hash: u64) -> bool {
-        let words = self.words.as_chunks::<8>().0;
-        let (word, bits) = slot(hash, words.len());
-        words.get(word).is_none_or(|word| u64::from_le_bytes(*word) & bits == bits)
+    /// The table is one of `shares`.
+    pub fn new(keys: &Keys, shares: usize) -> Summary {
+        let pack = || {
+            let mut packed = Vec::new();
+            bits::pack(numbers(keys).iter().copied(), &mut packed);
+            (keys.0.rows, packed.into())
+        };
+        Summary { numbers: (keys.0.rows * shares <= MAX_KEYS).then(pack), bounds: keys.bounds() }
     }
 }
 
+enum Filter {
+    Everything,
+    /// A bit for each number from `least` on, and then at least one that is not set.
+    Exact {
+        least: i64,
+        words: Vec<u64>,
+    },
+    /// Each number sets four bits of one word.
+    Bloom(Vec<u64>),
+}
+
+fn bloom_slot(number: i64, words: usize) -> (usize, u64) {
+    let hash = hash::mix(number as u64);
+    let bits = 1 << (hash & 63) | 1 << (hash >> 6 & 63) | 1 << (hash >> 12 & 63) | 1 << (hash >> 18 & 63);
+    ((((hash >> 32) * words as u64) >> 32) as usize, bits)
+}
+
+impl Filter {
+    fn new(parts: &[&Summary]) -> Result<Filter> {
+        let mut numbers = Vec::new();
+        for part in parts {
+            let Some((count, packed)) = &part.numbers else { return Ok(Filter::Everything) };
+            bits::unpack(&mut &packed[..], *count, &mut numbers, |number| number)
+                .ok_or_else(|| Error::internal("a join filter is damaged"))?;
+        }
+        let [least, most] = [numbers.iter().min(), numbers.iter().max()].map(|end| end.copied().unwrap_or(0));
+        if most.abs_diff(least) <= (numbers.len() as u64 * BITS_PER_KEY).clamp(EXACT_BITS[0], EXACT_BITS[1]) {
+            let mut words = vec![0; most.abs_diff(least) as usize / 64 + 2];
+            for bit in numbers.into_iter().map(|number| (number - least) as usize) {
+                words[bit / 64] |= 1 << (bit % 64);
+            }
+            return Ok(Filter::Exact { least, words });
+        }
+        let mut words = vec![0; numbers.len() / KEYS_PER_WORD + 1];
+        for number in numbers {
+            let (word, bits) = bloom_slot(number, words.len());
+            words[word] |= bits;
+        }
+        Ok(Filter::Bloom(words))
+    }
+
+    fn test(&self, numbers: &[i64]) -> BooleanBuffer {
+        match self {
+            Filter::Everything => BooleanBuffer::new_set(numbers.len()),
+            Filter::Exact { least, words } => mask(numbers, |number| {
+                let bit = number.wrapping_sub(*least) as usize;
+                words[(bit / 64).min(words.len() - 1)] >> (bit % 64) & 1 == 1
+            }),
+            Filter::Bloom(words) => mask(numbers, |number| {
+                let (word, bits) = bloom_slot(number, words.len());
+                words[word] & bits == bits
+            }),
+        }
+    }
+}
+
+fn mask(numbers: &[i64], passes: impl Fn(i64) -> bool) -> BooleanBuffer {
+    let word =
+        |numbers: &[i64]| numbers.iter().rev().fold(0, |word, &number| word << 1 | u64::from(passes(number)));
+    BooleanBuffer::new(numbers.chunks(64).map(word).collect::<Vec<u64>>().into(), 0, numbers.len())
+}
+
 /// One join's summaries, as they arrive at one node.
-pub struct Sieve(Vec<SetOnce<Summary>>);
+pub struct Sieve {
+    parts: Vec<SetOnce<Summary>>,
+    filter: OnceCell<Arc<Filter>>,
+}
 
 impl Sieve {
     pub fn new(parts: usize) -> Sieve {
-        Sieve((0..parts).map(|_| SetOnce::new()).collect())
+        Sieve { parts: (0..parts).map(|_| SetOnce::new()).collect(), filter: OnceCell::new() }
     }
 
     pub fn fill(&self, part: usize, summary: Summary) {
-        self.0.get(part).map(|slot| slot.set(summary));
+        self.parts.get(part).map(|slot| slot.set(summary));
     }
 
-    pub async fn sifter(&self, keys: Vec<Expr>) -> Sifter {
+    pub async fn sifter(&self, keys: Vec<Expr>) -> Result<Sifter> {
         let mut parts = Vec::new();
-        for part in &self.0 {
-            parts.push(part.wait().await.clone());
+        for part in &self.parts {
+            parts.push(part.wait().await);
         }
-        Sifter { keys, parts, tested: 0, passed: 0 }
+        let widen =
+            |[min, max]: [i64; 2], part: &&Summary| part.bounds.map(|own| [min.min(own[0]), max.max(own[1])]);
+        let bounds = parts.iter().try_fold([i64::MAX, i64::MIN], widen);
+        let filter =
+            self.filter.get_or_try_init(|| async { Filter::new(&parts).map(Arc::new) }).await?.clone();
+        Ok(Sifter { keys, bounds, filter, tested: 0, passed: 0 })
     }
 }
 
 /// One scan's use of a sieve.
 pub struct Sifter {
     pub keys: Vec<Expr>,
-    parts: Vec<Summary>,
+    /// The least and greatest first key.
+    pub bounds: Option<[i64; 2]>,
+    filter: Arc<Filter>,
     tested: usize,
     passed: usize,
 }
 
 impl Sifter {
-    pub fn bounds(&self) -> Option<[i64; 2]> {
-        let widen =
-            |[min, max]: [i64; 2], part: &Summary| part.bounds.map(|own| [min.min(own[0]), max.max(own[1])]);
-        self.parts.iter().try_fold([i64::MAX, i64::MIN], widen)
-    }
-
     /// Stops testing once it is clear that most rows pass.
     pub fn sift(&mut self, batch: Batch, eval: &Evaluator) -> Result<Batch> {
         const TRIAL_ROWS: usize = 50_000;
@@ -99,14 +166,7 @@ impl Sifter {
         }
         // A key that fails to compute may belong to a row that some filter above would have removed.
         let Ok(keys) = Keys::compute(&self.keys, &batch, eval) else { return Ok(batch) };
-        let hashes = keys.hashes();
-        let passing = match &self.parts[..] {
-            [only] => BooleanBuffer::collect_bool(batch.rows, |row| only.may_contain(hashes[row])),
-            parts => BooleanBuffer::collect_bool(batch.rows, |row| {
-                parts[hash::share(hashes[row], hash::SHUFFLE_ROUND, parts.len())].may_contain(hashes[row])
-            }),
-        };
-        let passing = batch.filter(&BooleanArray::from(passing))?;
+        let passing = batch.filter(&BooleanArray::from(self.filter.test(&numbers(&keys))))?;
         (self.tested, self.passed) = (self.tested + batch.rows, self.passed + passing.rows);
         Ok(passing)
     }
@@ -167,5 +227,33 @@ impl Drop for Promise {
             let reply = site.engine.net.call(node, Lane::Exchange, &message);
             site.spawn(async move { reply.await.map_err(|cause| crate::site::lost(node, cause)) });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    fn passing(built: &[Vec<i64>], tested: &[i64]) -> Vec<i64> {
+        let summary = |keys: &Vec<i64>| {
+            Summary::new(
+                &Keys(Batch { rows: keys.len(), columns: vec![Arc::new(Int64Array::from(keys.clone()))] }),
+                1,
+            )
+        };
+        let summaries: Vec<_> = built.iter().map(summary).collect();
+        let filter = Filter::new(&summaries.iter().collect::<Vec<_>>()).unwrap();
+        filter.test(tested).set_indices().map(|row| tested[row]).collect()
+    }
+
+    #[test]
+    fn close_keys_pass_exactly_and_far_ones_nearly() {
+        let tested: Vec<_> = (-300..300).chain([i64::MIN, i64::MAX]).collect();
+        assert_eq!(passing(&[vec![60, -3], vec![], vec![124]], &tested), [-3, 60, 124]);
+        assert_eq!(passing(&[vec![]], &tested), [0; 0]);
+        let far = passing(&[vec![i64::MAX, 5], vec![i64::MIN]], &tested);
+        assert!([5, i64::MIN, i64::MAX].iter().all(|key| far.contains(key)) && far.len() < 10, "{far:?}");
     }
 }

@@ -35,7 +35,7 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
         let work = &site.scans[slot];
         let (mut options, mut range, mut sifters) = (work.options.clone(), Some(KeyRange::default()), Vec::new());
         for (sieve, keys) in sieves.into_iter().filter(|_| !work.parts.is_empty()) {
-            let sifter = site.sieves[&sieve].sifter(keys).await;
+            let sifter = site.sieves[&sieve].sifter(keys).await?;
             narrow(&sifter, &mut options, &mut range);
             sifters.push(sifter);
         }
@@ -55,7 +55,7 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
 /// Skips what lies outside the least and greatest key that a join has built.
 fn narrow(sifter: &Sifter, options: &mut Arc<ScanOptions>, range: &mut Option<KeyRange>) {
     let key: &Expr = &sifter.keys[0];
-    let Some((position, [min, max])) = expr::as_column(key).zip(sifter.bounds()) else { return };
+    let Some((position, [min, max])) = expr::as_column(key).zip(sifter.bounds) else { return };
     let column = options.columns[position];
     Arc::make_mut(options).bounds.push(ColumnBounds { column, min, max });
     if min > max {

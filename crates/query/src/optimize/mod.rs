@@ -16,7 +16,7 @@ mod sieve;
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_value::{Expr, Kind, Value};
+use lg_value::{Expr, Kind, Type, Value};
 
 pub use distribute::Width;
 pub use estimate::{Estimator, ScanFacts};
@@ -69,6 +69,20 @@ pub fn fold(expr: &mut Expr, params: &[Value], eval: &Evaluator) {
     };
     if let Some(value) = value {
         *expr = Expr::constant(value, expr.ty.clone());
+    }
+    compare_as_dates(expr);
+}
+
+/// Adding an interval to a date gives a timestamp. If that is a midnight, a date need not become one too.
+fn compare_as_dates(expr: &mut Expr) {
+    const DAY: i64 = 86_400_000_000;
+    if let (Kind::Compare(_), [cast, limit]) = (&expr.kind, &mut expr.args[..])
+        && let (Kind::Cast(_), Type::Timestamp, [date]) = (&cast.kind, &cast.ty, &cast.args[..])
+        && let Some(&Value::Timestamp(micros)) = expr::as_constant(limit)
+        && date.ty == Type::Date
+        && micros % DAY == 0
+    {
+        (*cast, *limit) = (date.clone(), Expr::constant(Value::Date((micros / DAY) as i32), Type::Date));
     }
 }
 

@@ -8,7 +8,7 @@ use lg_value::Expr;
 use super::{Estimator, Width};
 use crate::plan::{JoinKind, Op, Plan, expr};
 
-/// Every node receives the whole summary, at about two bytes a key.
+/// Every node receives the whole summary, at about three bytes a key.
 const MAX_KEYS: f64 = 8e6;
 /// The greatest expected share of passing rows that repays testing them all.
 const MAX_PASSING: f64 = 0.4;
