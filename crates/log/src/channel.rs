@@ -10,8 +10,9 @@ use tokio::time::Instant;
 
 use crate::tail::Sent;
 
-/// The most requests in flight to one store.
+/// The most requests in flight to one store. Full ones queue on its disk, where more would only make it late.
 const WINDOW: usize = 6;
+const FULL_WINDOW: usize = 3;
 /// A request costs far more than a record in it, so a small one waits for the last one's answer, and
 /// takes all that has queued meanwhile. After this time, about a busy node's turn, it goes ahead anyway.
 const SPACING: Duration = Duration::from_micros(700);
@@ -113,9 +114,11 @@ impl Channel {
     }
 
     pub fn wants_batch(&self, now: Instant) -> bool {
-        let is_due = |last: &Flight| last.was_full || last.sent_at + SPACING <= now;
+        let is_due = |last: &Flight| match last.was_full {
+            true => self.flights.len() < FULL_WINDOW,
+            false => self.flights.len() < WINDOW && last.sent_at + SPACING <= now,
+        };
         !self.queue.is_empty()
-            && self.flights.len() < WINDOW
             && self.flights.back().is_none_or(is_due)
             && !matches!(self.condition, Condition::Failed { .. })
     }

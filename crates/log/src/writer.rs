@@ -18,8 +18,8 @@ use crate::health::Monitor;
 use crate::tail::{Scratch, Seat, Tail};
 use crate::{Health, Progress};
 
-/// With six in flight to each of five stores, a large payload queues for 8 ms on a 1 Gbit/s link.
-const REQUEST_BYTES: usize = 32 << 10;
+/// With three in flight to each of five stores, a large payload queues for 8 ms on a 1 Gbit/s link.
+const REQUEST_BYTES: usize = 64 << 10;
 /// How often logs are checked for being stuck, while any has work waiting.
 const SCAN_EVERY: Duration = Duration::from_millis(100);
 
