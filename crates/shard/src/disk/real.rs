@@ -2,11 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSliceMut};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Once};
 
 use bytes::Bytes;
 use rustix::io::{ReadWriteFlags, preadv2};
@@ -87,16 +88,19 @@ impl Disk for RealDisk {
 
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
         let path = self.0.dir.join(name);
-        read_ranges(&path, ranges, File::read_exact_at).map_err(|error| naming(&path, error))
+        let asked = Once::new();
+        let fill = |file: &File, buffer: &mut [u8], offset| {
+            read_cached(file, buffer, offset).or_else(|_| {
+                // A row's pages lie far apart. Asked for together, they cost one wait for the device.
+                asked.call_once(|| ranges.iter().for_each(|range| read_ahead(file, range)));
+                file.read_exact_at(buffer, offset)
+            })
+        };
+        read_ranges(&path, ranges, fill).map_err(|error| naming(&path, error))
     }
 
     fn read_ranges_cached(&self, name: &str, ranges: &[Range<u64>]) -> Option<Vec<u8>> {
-        let fill = |file: &File, buffer: &mut [u8], offset| {
-            let len = buffer.len();
-            let read = preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)?;
-            if read == len { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) }
-        };
-        read_ranges(&self.0.dir.join(name), ranges, fill).ok()
+        read_ranges(&self.0.dir.join(name), ranges, read_cached).ok()
     }
 
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
@@ -151,6 +155,18 @@ fn read(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
     let mut data = vec![0; file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize];
     file.read_exact_at(&mut data, offset)?;
     Ok(data.into())
+}
+
+fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    let len = buffer.len();
+    let read = preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)?;
+    if read == len { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) }
+}
+
+/// Only a hint: the read that follows reports any failure.
+fn read_ahead(file: &File, range: &Range<u64>) {
+    let len = NonZeroU64::new(range.end.saturating_sub(range.start));
+    let _ = len.map(|len| rustix::fs::fadvise(file, range.start, Some(len), rustix::fs::Advice::WillNeed));
 }
 
 fn read_ranges(
