@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const UNIT: usize = 1 << 20;
-/// What any query may use without asking, so that small ones never wait behind large ones.
+/// What a query that expects to need no more may use without asking, so that it never waits behind
+/// large ones.
 const ALLOWANCE: usize = 16 << 20;
 
 pub struct Pool {
@@ -35,13 +36,17 @@ impl Pool {
 
     /// A budget that starts with nothing set aside.
     pub fn unreserved(&self) -> Arc<Budget> {
-        Arc::new(Budget { pool: self.free.clone(), state: Mutex::default() })
+        Arc::new(Budget {
+            pool: self.free.clone(),
+            state: Mutex::new(State { used: 0, allowance: ALLOWANCE, permit: None }),
+        })
     }
 
     /// Sets aside up to half the pool, so that one stalled client cannot hold up everyone. `buffers` is
     /// for the queues between operators, and `tables` for the operators themselves.
     pub async fn admit(&self, buffers: usize, tables: usize, wait: bool) -> Option<Arc<Budget>> {
-        let units = (buffers.saturating_add(tables).saturating_sub(ALLOWANCE) / UNIT).min(self.units / 2);
+        let wanted = buffers.saturating_add(tables);
+        let units = if wanted <= ALLOWANCE { 0 } else { (wanted / UNIT).min(self.units / 2) };
         let (free, wanted) = (self.free.clone(), units as u32);
         let permit = if wait {
             free.acquire_many_owned(wanted).await.ok()
@@ -49,7 +54,11 @@ impl Pool {
             free.try_acquire_many_owned(wanted).ok()
         }?;
         let budget = self.unreserved();
-        *budget.state.lock() = State { used: buffers.min(units * UNIT / 2), permit: Some(permit) };
+        *budget.state.lock() = State {
+            used: buffers.min(units * UNIT / 2),
+            allowance: ALLOWANCE.saturating_sub(units * UNIT),
+            permit: Some(permit),
+        };
         Some(budget)
     }
 }
@@ -61,9 +70,11 @@ pub struct Budget {
     state: Mutex<State>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct State {
     used: usize,
+    /// What it holds besides its permit.
+    allowance: usize,
     permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -93,7 +104,8 @@ impl MemoryPool for Budget {
 
     fn try_grow(&self, _: &MemoryReservation, bytes: usize) -> Result<(), DataFusionError> {
         let mut state = self.state.lock();
-        let held = ALLOWANCE + state.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits) * UNIT;
+        let held =
+            state.allowance + state.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits) * UNIT;
         let missing = (state.used + bytes).saturating_sub(held).div_ceil(UNIT);
         if missing > 0 {
             let more = u32::try_from(missing)

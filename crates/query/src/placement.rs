@@ -121,8 +121,12 @@ pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
             Op::Window(_) | Op::Sort { keep: None, .. } if node.spread => {
                 tables += held(&node.inputs[0]) / nodes
             }
+            Op::Scan(_) => {
+                buffers += estimator.bytes(node).min((roster.workers * MAX_BUFFERED) as f64) / nodes
+            }
+            // Rows wait in the splitter, in messages, and in their consumer's queue.
             Op::Exchange(_) => {
-                buffers += estimator.bytes(node).min((roster.workers * 2 * MAX_BUFFERED) as f64) / nodes
+                buffers += 2.0 * estimator.bytes(node).min((roster.workers * MAX_BUFFERED) as f64) / nodes
             }
             _ => {}
         }
