@@ -40,9 +40,10 @@ impl Shape {
         )
     }
 
-    /// How many packets the kernel may handle as one. That saves CPU, but they queue and drop as one.
+    /// How many packets the kernel may handle as one, as a network card would. That saves CPU, but they
+    /// queue and drop as one, so they must fit the queue's burst.
     pub fn segments(&self) -> u64 {
-        if self.loss > 0.0 { 1 } else { self.rate.0.map_or(44, |bits| (bits / 90_000_000).clamp(1, 44)) }
+        if self.loss > 0.0 { 1 } else { self.rate.0.map_or(44, |bits| (bits / 25_000_000).clamp(1, 44)) }
     }
 }
 

@@ -19,7 +19,8 @@ const MAX_GROWTH: f64 = 1.125;
 const CEILING: f64 = 1.2;
 /// Nodes that wait for a processor send in bursts, so their wait is added to the target, up to this.
 const MAX_IDLE_MICROS: f64 = 10_000.0;
-const BURST_MICROS: f64 = 250.0;
+/// A share costs three writes whatever its size. This one is a full 60 kB packet at 1 Gbit/s.
+const BURST_MICROS: f64 = 480.0;
 /// Six full packets.
 const FLOOR: f64 = 8400.0;
 const START: f64 = 32768.0;
