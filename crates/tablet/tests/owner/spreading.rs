@@ -191,23 +191,44 @@ async fn a_merge_waits_for_transactions_and_ranges_and_keeps_other_leases() {
     assert_eq!((taken.state, holder.renew_all().await.unwrap()), (SqlState::LOCK_NOT_AVAILABLE, 2));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_release_that_was_sent_to_two_tablets_ends_both_leases_after_they_merge() {
-    let c = Cluster::with(Config::default()).await;
+/// A session with explicit leases on rows 10 and 90, in two tablets of one owner.
+async fn holder_in_two_tablets(c: &Cluster) -> lg_txn::Session {
     c.load(0..100, 0).await;
-    cut(&c, &[50]).await;
-    let (mut holder, owner) = (c.gateway.session("test"), NodeId(1 + c.gateway.host.node.0 % 8));
-    c.tablets().iter().for_each(|tablet| c.control.request_move(tablet.id, owner));
+    cut(c, &[50]).await;
+    let mut holder = c.gateway.session("test");
     let terms =
         Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: Duration::ZERO, attach: true, name: None };
     holder.acquire(SYSTEM, vec![at(10), at(90)], &terms).await.unwrap();
     sleep(SECOND).await;
-    c.network.block(c.gateway.host.node, owner);
-    let (released, ()) = tokio::join!(holder.release_all(), async {
-        merge_all(&c, 2 * SECOND).await;
+    holder
+}
+
+/// Holds up `requests` on their way, until the tablets that they were made for have merged.
+async fn overtaken_by_a_merge<T>(c: &Cluster, requests: impl Future<Output = T>) -> T {
+    (1..=8).for_each(|node| c.network.block(c.gateway.host.node, NodeId(node)));
+    let (answer, ()) = tokio::join!(requests, async {
+        merge_all(c, 2 * SECOND).await;
+        assert_eq!(c.tablets().len(), 1);
         c.network.heal();
     });
-    assert_eq!((c.tablets().len(), released.unwrap()), (1, 2));
+    answer
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_that_was_sent_to_two_tablets_ends_both_leases_after_they_merge() {
+    let c = Cluster::with(Config::default()).await;
+    let mut holder = holder_in_two_tablets(&c).await;
+    assert_eq!(overtaken_by_a_merge(&c, holder.release_all()).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_was_sent_to_two_tablets_saves_both_rows_after_they_merge() {
+    let c = Cluster::with(Config::default()).await;
+    let mut holder = holder_in_two_tablets(&c).await;
+    holder.lock(SYSTEM, vec![at(10), at(90)], Locking::new(Mode::Exclusive, Wait::Forever)).await.unwrap();
+    [10, 90].into_iter().for_each(|id| holder.write(TABLE, key(id), Some(row(id, 1))).unwrap());
+    overtaken_by_a_merge(&c, holder.commit()).await.unwrap();
+    assert_eq!(total(&c).await.unwrap(), 2);
 }
 
 #[tokio::test(start_paused = true)]
