@@ -45,3 +45,42 @@ are kept between rounds, so it ends.
 below a `LIMIT`. So the engine never runs such calls: it computes their arguments, and the session makes them once for each row of the
 result. Expressions are evaluated without waiting, and these calls must wait, so evaluation stops at an unanswered call and is repeated
 with its answer. Hoisting the calls out ahead of the row would have been simpler, but runs those in a `CASE` branch that is not taken.
+
+## With cold caches
+
+The figures above are for one connection in a loop. With 1,024 connections, the main job's profile put about 13 µs a statement in the
+SQL crates, on a machine whose last-level cache was shared with builds. No function stood out: the samples sat on the first load from each
+of a session's structures. The system calls were already one read and one write a round trip. Each Execute also built a future of
+3,680 bytes and copied it to the heap.
+
+We kept one path for a statement's meaning (retries, isolation, commit) and shortened what lies around it:
+
+- Bind, Execute and Sync that arrive together are read in place, and need no portal and no boxed future.
+- A statement on one row evaluates over the stored row, and decodes only the columns that it names.
+- A socket keeps no buffer. A fresh one from the allocator is warmer than its own.
+- A session that wakes prefetches its state, so that the misses overlap.
+
+Four builds ran at once on 20 cores at a load average near 85, each with 200 pgbench clients that repeated `SELECT .. FOR UPDATE` and
+`UPDATE` on a held row of 12 columns. These are µs a statement on the serving thread, from `perf`, in two rounds:
+
+| Without TLS | SQL crates | All user time outside the gateway and below | Kernel |
+|---|--:|--:|--:|
+| Before | 4.2, 4.2 | 9.4, 9.6 | 10.5, 10.5 |
+| After, without the prefetch | 3.5, 4.1 | 6.4, 8.3 | 9.0, 10.0 |
+| Prefetching 1 KiB of the future | 3.0, 3.5 | 6.3, 7.4 | 9.4, 10.5 |
+| Prefetching 4 KiB, which we kept | 2.9, 3.0 | 6.3, 6.4 | 9.3, 9.4 |
+
+The aim was 2 µs of user time, and we missed it. What remains is flat. The largest entry, 0.5 µs, is the function that looks a
+statement up by name. TLS adds 1.6 to 2 µs. A record layer of our own might save half of that, but it was only argued: we chose not to own
+that code. The kernel now takes more than all the rest.
+
+Once sessions had several threads, each got its own copy of a plan, so that reference counts stay on one core. The SQL crates went from
+4.2–4.9 to 3.4–3.8 µs in three pairs of runs. The kernel's share fell by as much, which the change cannot explain, so it may be noise.
+
+## Reading a whole table
+
+`COPY table TO` and `SELECT * FROM table` were lookups, which page through each owner in turn: 110,000 to 150,000 rows a second for
+a million rows of 295 bytes, half of the CPU time on core threads. The query engine gave 340,000 to 420,000 on the same busy machine. We
+first sent only `COPY` there. Then a 100 MB export over 100 Mbit/s links took 47 s as a lookup, with 600 MB on the commit lane, and 9 s
+through the engine. So every unordered read of a whole table goes to the engine. The price is that a large result has no order, and
+fails with `58000` if a worker is lost after its first row.

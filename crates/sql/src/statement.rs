@@ -114,8 +114,9 @@ impl Default for Plans {
     }
 }
 
+/// Each thread of sessions has its own copy of a plan, or its reference counts would pass from core to core.
 fn hash(request: Request) -> u64 {
-    foldhash::quality::FixedState::default().hash_one(request)
+    foldhash::quality::FixedState::default().hash_one((request, tokio::runtime::Handle::current().id()))
 }
 
 impl Plans {

@@ -7,9 +7,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use lg_catalog::{Catalog, Role};
 use lg_txn::{Gateway, Locking, Reading};
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
@@ -88,16 +90,20 @@ pub struct Store {
     /// When the last successful check began. Held during a check, so that callers share them.
     checked: tokio::sync::Mutex<Option<Instant>>,
     in_use: Notify,
+    /// `in_use` has been told since the last check began.
+    marked: AtomicBool,
 }
 
 impl Store {
     pub fn start(gateway: Arc<Gateway>) -> Arc<Store> {
         let known = ArcSwap::from_pointee(Known { catalog: Arc::new(empty()), plans: Plans::default() });
-        let store = Arc::new(Store { gateway, known, checked: Default::default(), in_use: Notify::new() });
+        let (checked, in_use, marked) = Default::default();
+        let store = Arc::new(Store { gateway, known, checked, in_use, marked });
         let watcher = store.clone();
         tokio::spawn(async move {
             loop {
                 watcher.in_use.notified().await;
+                watcher.marked.store(false, Relaxed);
                 if let Err(error) = watcher.refresh().await {
                     tracing::debug!(%error, "the catalog could not be checked");
                 }
@@ -107,8 +113,8 @@ impl Store {
         store
     }
 
-    pub fn known(&self) -> Arc<Known> {
-        self.known.load_full()
+    pub fn known(&self) -> Guard<Arc<Known>> {
+        self.known.load()
     }
 
     pub fn is_current(&self, catalog: &Arc<Catalog>) -> bool {
@@ -117,7 +123,10 @@ impl Store {
 
     /// Has the copy checked soon.
     pub fn mark_in_use(&self) {
-        self.in_use.notify_one();
+        // Every statement comes here, and only a read leaves the flag in every core's cache.
+        if !self.marked.load(Relaxed) && !self.marked.swap(true, Relaxed) {
+            self.in_use.notify_one();
+        }
     }
 
     /// Brings the copy up to every change committed before this call.

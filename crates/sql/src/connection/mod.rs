@@ -24,7 +24,7 @@ use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement};
 use crate::syntax::Command;
 
-/// How much of a waiting connection's future is in use, short of a wait for an owner.
+/// How much of a connection's future is prefetched. A point statement's state fits.
 const ACTIVE_BYTES: usize = 4096;
 
 pub struct Connection {
@@ -85,9 +85,10 @@ impl Connection {
         let ended = {
             let (connection, activity) = (Place::of(&*self), Place::of(&*self.activity));
             let (settings, tls) = (Place::of(&*self.session.settings), self.socket.tls().map(Place::of));
+            let timer = Place::of(&*self.idle);
             let mut conversation = pin!(self.converse());
             let own = Place::of(&*conversation).first(ACTIVE_BYTES);
-            let places = [connection, own, tls.unwrap_or_default(), activity, settings];
+            let places = [connection, own, tls.unwrap_or_default(), activity, settings, timer];
             poll_fn(move |context| {
                 places.into_iter().for_each(Place::prefetch);
                 conversation.as_mut().poll(context)
