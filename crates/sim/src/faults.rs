@@ -309,7 +309,7 @@ fn merge(first: &TabletInfo, map: &ClusterMap, via: NodeId, world: &mut World) {
             let gather = Command::Reassign { table: *table, tablet: *id, epoch: *epoch, to: Some(owner) };
             let _ = services.plane.propose(gather).await;
         }
-        for _ in 0..30 {
+        for _ in 0..80 {
             services.plane.wish(owner, Wish::Join(all.iter().map(|tablet| tablet.id).collect()));
             tokio::time::sleep(Duration::from_millis(100)).await;
         }

@@ -20,6 +20,9 @@ use crate::world::World;
 
 /// How long a healed cluster may take over each step towards full health.
 const PATIENCE: Duration = Duration::from_secs(40);
+/// Tablets merge only once a split is some seconds past, and while no transaction is at work in them.
+/// So seeds that merge go on for this long, with slower clients.
+const SLACK: Duration = Duration::from_secs(8);
 const RETRY: Duration = Duration::from_millis(200);
 
 pub struct Report {
@@ -89,7 +92,9 @@ impl Run {
             + Duration::from_millis(
                 self.world.rng.choice([1500, 2500, 2500, 4000, 9000]).unwrap_or_default(),
             );
-        while NOW.get() < end && ALARMS.with_borrow(Vec::is_empty) {
+        let slack = if self.faults.enabled.contains(&Fault::Merge) { SLACK } else { Duration::ZERO };
+        while NOW.get() < end + slack && ALARMS.with_borrow(Vec::is_empty) {
+            workload.set_slack(NOW.get() > end);
             self.faults.step(&mut self.world);
             self.world.nodes().into_iter().for_each(|node| self.start_clients(node, workload));
             self.world.step();

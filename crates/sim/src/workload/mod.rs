@@ -37,6 +37,8 @@ pub struct Workload {
 #[derive(Default)]
 struct Shared {
     is_over: bool,
+    /// Clients rest ten times as long.
+    is_slack: bool,
     /// Leases that any client may use, as through a connection pool. Many have ended.
     pool: Vec<Lease>,
     /// A second table, where some transfers leave a receipt. It is dropped and replaced now and then.
@@ -85,6 +87,10 @@ impl Workload {
         self.shared.lock().is_over = true;
     }
 
+    pub fn set_slack(&self, is_slack: bool) {
+        self.shared.lock().is_slack = is_slack;
+    }
+
     pub fn is_over(&self) -> bool {
         self.shared.lock().is_over
     }
@@ -100,7 +106,8 @@ impl Client {
                 Temper::Impatient => drop(timeout(limit, self.do_something()).await),
                 Temper::Reader => drop(timeout(limit / 4, self.read(register, None)).await),
             }
-            self.rest(self.workload.rest).await;
+            let slack = if self.workload.shared.lock().is_slack { 10 } else { 1 };
+            self.rest(self.workload.rest * slack).await;
         }
     }
 
