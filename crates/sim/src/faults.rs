@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use lg_shard::disk::Image;
-use lg_types::cluster::{ClusterMap, Command, Control, TabletInfo, Wish};
+use lg_types::cluster::{Command, Control, TabletInfo, Wish};
 use lg_types::{KeyRange, NodeId};
 
 use crate::table;
@@ -239,7 +239,7 @@ impl Faults {
                 };
                 return drop(world.spawn(any, async move |services| services.plane.propose(reassign).await));
             }
-            Merge => return tablet.into_iter().for_each(|tablet| merge(tablet, &map, any, world)),
+            Merge => return tablet.into_iter().for_each(|tablet| merge(tablet, any, world)),
             Cut => {
                 let Some(tablet) = tablet.cloned() else { return };
                 let keys = world.sizes.shape.all().into_iter().map(table::key);
@@ -298,20 +298,23 @@ impl Faults {
     }
 }
 
-/// Merges `first` with up to three that follow it. A merge waits for a lull, so the wish is repeated.
-fn merge(first: &TabletInfo, map: &ClusterMap, via: NodeId, world: &mut World) {
-    let (rest, owner) = (KeyRange { start: first.range.start.clone(), end: None }, first.owner.node);
-    let all: Vec<_> = map.tablets_in(first.table, &rest).take(world.rng.usize(2..5)).cloned().collect();
+/// Merges the tablet at `first`'s place with up to three that follow it. A merge waits for a lull, and the
+/// balancer parts them again meanwhile, so this insists.
+fn merge(first: &TabletInfo, via: NodeId, world: &mut World) {
+    let (table, rest) = (first.table, KeyRange { start: first.range.start.clone(), end: None });
+    let count = world.rng.usize(2..5);
     world.spawn(via, async move |services| {
-        for TabletInfo { table, id, epoch, .. } in
-            all.iter().filter(|it| it.owner.node != owner).map(|it| &**it)
-        {
-            let gather = Command::Reassign { table: *table, tablet: *id, epoch: *epoch, to: Some(owner) };
-            let _ = services.plane.propose(gather).await;
-        }
-        for _ in 0..80 {
+        for _ in 0..12 {
+            let all: Vec<_> = services.plane.map().tablets_in(table, &rest).take(count).cloned().collect();
+            let [first, _, ..] = &all[..] else { return };
+            let owner = first.owner.node;
+            for other in all.iter().filter(|tablet| tablet.owner.node != owner) {
+                let gather =
+                    Command::Reassign { table, tablet: other.id, epoch: other.epoch, to: Some(owner) };
+                let _ = services.plane.propose(gather).await;
+            }
             services.plane.wish(owner, Wish::Join(all.iter().map(|tablet| tablet.id).collect()));
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(400)).await;
         }
     });
 }
