@@ -24,13 +24,31 @@ zstd makes this shuffle three times smaller, which is the whole gain on a slow l
 | The same, and never within one machine | Off. 2.1 to 2.5 s, 17 processor-seconds |
 
 Our wrong guess, twice, was that a node can tell a full link from a full processor by watching its own queue. The last
-rule still compresses between separate machines whose processors are the limit. With 100 Mbit/s links it sends 161 MB of 529.
+rule still compressed between separate machines whose processors were the limit. Then the main job showed the other
+side: whatever is not compressed crosses the core thread, and updates beside joins got 27% slower.
 
-## Join filters without a merge
+So we dropped the question, and looked for a format cheap enough to use always (34f0747). Integers are bit-packed. For text,
+on the benchmark's manifests in pieces of 48 KB, best of 30 on one core of a busy machine:
 
-The usual design merges every worker's Bloom filter, so all must agree on its size before any has seen its keys. Here each
-worker sizes its own, and a scan picks the filter by the same hash that picks the worker. In TPC-H query 9 at scale 1, the
-scan of `lineitem` passes on 350,019 of 6 million rows, of which 319,404 match.
+| Coder | MB/s | Ratio |
+|---|--:|--:|
+| LZ4 | 700 | 2.0, and 1.0 on parcel numbers |
+| FSST, the library's plain loop | 310 | 2.5, and 2.0 on parcel numbers |
+| The library's loop on 4 or 8 stretches at once | 850 to 880 | The same |
+| Our loop, without branches, on 4 stretches | 1,170 | The same |
+| **On 8** | 1,540 | The same |
+| On 8, with escapes in a stream of their own | 1,770 | The same |
+
+The last needs its own decoder too, for 15% more. The join of 10 million shipments now sends 0.88 GB among 16 nodes. With
+zstd switching on and off it had sent 1.0 to 1.6 GB.
+
+## Join filters
+
+At first each worker sent a Bloom filter of its own keys, sized as it liked, and a scan picked the filter by the hash that
+picks the worker. Testing rows against those was 10% of a profile of eight TPC-H queries. Now workers send the keys themselves,
+bit-packed, and each node builds one filter. For close integers that is a bitmap, which a scan in key order reads in order.
+At scale 2 on a busy machine, the workers' processor time for query 3 fell from 976 to 583 ms, and for query 21 from 1,668 to
+1,036. Those runs also had cheaper date comparisons.
 
 ## Admission
 
@@ -38,13 +56,18 @@ Taking memory on several nodes at once can deadlock, and taking it in order cost
 asks all at once without waiting. Only if one refuses does it give everything back and queue at each in order.
 32 joins at once took 86 s, against 32 times 2.4 s, or 77 s, one after another.
 
+Every query used to get 16 MiB besides what it reserved, and scans' buffers were not counted. With 32 joins of 130 MB each, a
+node with a limit of 1,024 MiB grew to 1,526. Now only a query that expects to fit in 16 MiB goes free.
+
 ## Hot keys
 
 The optimiser finds hot keys in its sample, and leaves their probing rows in place. Our first test of that measured
 nothing: the skewed side was the smaller, so it was built, and the hot key fell on one worker (0.52 s against 0.40 s with
 even keys). A side with hot keys is now built only if it is 8 times smaller, and the two take 0.32 s and 0.30 s.
 
-## What did not help
+## Cache misses in the join
 
 `Probe::next` is 6% of the profile, all cache misses. An extra pass to fetch each chain's first link ahead of the walk gave
-2.6 s against 2.3 to 2.4 s without it, so we dropped it.
+2.6 s against 2.3 to 2.4 s without it, so we dropped it. What did help was not to hash at all. Scans deliver
+close keys together, so a table of dense integers keeps them in order among its buckets, and both passes walk memory.
+`Probe::next` fell from 1.1 to 0.55 processor-seconds.

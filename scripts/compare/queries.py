@@ -149,7 +149,7 @@ def start_trino(duck: duckdb.DuckDBPyConnection, tables: list[str], work: Path) 
             if server.poll() is not None:
                 raise SystemExit(f"Trino did not start:\n{logged[-4000:]}")
             time.sleep(1)
-        connection = trino.dbapi.connect("127.0.0.1", port, user="compare", catalog="hive", schema="compare")
+        connection = trino.dbapi.Connection("127.0.0.1", port, user="compare", catalog="hive", schema="compare")
 
         def run(query: str) -> Rows:
             rows: Rows = connection.cursor().execute(query).fetchall()

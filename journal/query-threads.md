@@ -1,0 +1,19 @@
+# Which threads a query runs on
+
+All query work used to run under `SCHED_IDLE`, so that a waking core thread takes its core back at once. On a full machine
+that starved everything, catalog and status queries included: a join that takes 1.5 s on a quiet machine took 35 s.
+
+| Option | Verdict |
+|---|---|
+| Nice 10 for all queries | Argued, not measured. The kernel would no longer count a core that runs a join as free when it places a waking thread |
+| One pool with a few threads of normal priority | Argued. A starved thread still takes tasks, and holds each until it next runs |
+| Raise the starved threads' priority | Leaving `SCHED_IDLE` needs a privilege or a raised limit |
+| Choose a pool from the plan's estimates | Estimates are missing for series, sorts and functions, and a long query could not change its mind |
+| **Move tasks between pools by what they have used** | Chosen (63a2754) |
+
+A task is a boxed future, so moving it is a matter of spawning it elsewhere between two polls. Each poll reads the thread's
+processor clock. That tells both when a query has stopped being small, and when a step has spent its time waiting for a core.
+A slow disk read looks the same as that wait, which only costs 5 s at nice 10.
+
+Each node also had a thread for every core of the machine, each with an allocator arena of its own. With 16 nodes on one machine,
+page faults were 4 of a join's 20 processor-seconds. Nodes that share a machine now start twice their share.
