@@ -66,7 +66,7 @@ struct Node {
     handlers: Handlers,
     /// How many sockets the last turn wrote to.
     writes: u32,
-    /// A turn's bounds have left bulk unread or unwritten.
+    /// The turn was full of bulk, so what waits for the next is waiting behind traffic.
     is_behind: bool,
     /// Since when the task has been working without a break.
     busy_since: u64,
@@ -150,9 +150,8 @@ impl Node {
             if !was_behind {
                 self.busy_since = self.shared.now;
             }
-            for peer in std::mem::take(&mut self.ready) {
-                self.read(peer);
-            }
+            let read: usize = std::mem::take(&mut self.ready).into_iter().map(|peer| self.read(peer)).sum();
+            self.is_behind |= read as u64 >= TURN_BULK_BYTES;
             self.handlers.hand_over(&mut self.shared.batch).await;
             if let Handlers::Apart(_) = self.handlers
                 && self.writes >= GATHER_FROM_WRITES
@@ -326,22 +325,23 @@ impl Node {
         self.peers.insert(id, Box::new(Peer { link, phase, dirty: false }));
     }
 
-    fn read(&mut self, id: NodeId) {
+    /// Returns how many bytes it read.
+    fn read(&mut self, id: NodeId) -> usize {
         self.read_clock();
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(peer) = self.peers.get_mut(&id) else { return 0 };
         // The same waker reports room to write.
         peer.mark(&mut self.dirty);
-        let connection = match &mut peer.phase {
-            Phase::Open { connection, .. } => connection,
-            Phase::Greeting { .. } => return self.read_greeting(id),
-            Phase::Dialling { .. } | Phase::Loopback => return,
+        let Phase::Open { connection, .. } = &mut peer.phase else {
+            self.read_greeting(id);
+            return 0;
         };
-        let Poll::Ready(input) = connection.read(&mut self.read_buffer) else { return };
+        let Poll::Ready(input) = connection.read(&mut self.read_buffer) else { return 0 };
+        let size = input.as_ref().map_or(0, |input| input.len());
+        self.is_behind |= size >= TURN_BYTES;
         // Waiting behind other bytes is a queue like any other. Waiting for a processor is not.
         let idle = connection.waited().saturating_sub(self.shared.now - self.busy_since);
         self.shared.idle = idle.try_into().unwrap_or(u32::MAX);
         let result = input.and_then(|mut input| {
-            self.is_behind |= input.len() >= TURN_BYTES;
             peer.link.receive(&mut input, &mut self.shared).map_err(io::Error::other)?;
             connection.keep(input);
             Ok(())
@@ -351,6 +351,7 @@ impl Node {
             Ok(()) => self.disconnect(id, io::ErrorKind::UnexpectedEof.into()),
             Err(error) => self.disconnect(id, error),
         }
+        size
     }
 
     fn write_all(&mut self) {

@@ -67,7 +67,7 @@ fn start(
     if let Some(listener) = &listener {
         // Room for every peer of a large cluster to dial at once.
         let _ = SockRef::from(listener).listen(4096);
-        use_cubic(SockRef::from(listener));
+        use_reno(SockRef::from(listener));
     }
     // The standard library keys this hasher from the operating system's entropy.
     let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
@@ -134,7 +134,7 @@ async fn attempt(address: &str) -> io::Result<TcpStream> {
     let mut result = Err(io::Error::other(format!("{address} has no IP address")));
     for address in lookup_host(address).await? {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        use_cubic(SockRef::from(&socket));
+        use_reno(SockRef::from(&socket));
         result = socket.connect(address).await;
         if result.is_ok() {
             break;
@@ -143,14 +143,12 @@ async fn attempt(address: &str) -> io::Result<TcpStream> {
     result
 }
 
-/// BBR's pacing holds bytes in the socket, where they look like a queue and delay renewals. It must be
-/// replaced before the socket connects, or the pacing stays.
-fn use_cubic(_socket: SockRef<'_>) {
+/// The budget does the congestion control, so TCP must not hold bytes in the socket, ahead of renewals.
+/// BBR's pacing does. So does cubic, which leaves slow start early and then grows only while bytes wait.
+/// Reno keeps its window at twice what is used, until a loss. It must be chosen before the socket connects.
+fn use_reno(_socket: SockRef<'_>) {
     #[cfg(target_os = "linux")]
-    if _socket.set_tcp_congestion(b"cubic").is_err() {
-        // Every process may use Reno.
-        let _ = _socket.set_tcp_congestion(b"reno");
-    }
+    let _ = _socket.set_tcp_congestion(b"reno");
 }
 
 type Halves = tokio::io::Join<BurstReader, OwnedWriteHalf>;
