@@ -32,6 +32,11 @@ impl Session {
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
         let (spans, mut cancel) = ([Span::Key(key)], pin!(cancel));
+        let _place = tokio::select! {
+            biased;
+            place = self.admit(table) => place?,
+            cause = &mut cancel => return Err(cause),
+        };
         if !self.attached.unsettled.is_empty() {
             tokio::select! {
                 biased;

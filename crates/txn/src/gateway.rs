@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::Table;
+use crate::admission::Admission;
 use crate::detour::Detours;
 use crate::holder::Holders;
 use crate::once::Unsettled;
@@ -26,6 +27,7 @@ pub struct Gateway {
     pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
     pub(crate) detours: Detours,
+    pub(crate) admission: Arc<Admission>,
     pub(crate) holders: Holders,
     pub(crate) snapshots: Snapshots,
     pub(crate) unsettled: Unsettled,
@@ -41,6 +43,7 @@ impl Gateway {
             net,
             control,
             detours: Detours::default(),
+            admission: Admission::new().into(),
             holders: Holders::default(),
             snapshots: Snapshots::default(),
             unsettled: Unsettled::default(),

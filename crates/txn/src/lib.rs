@@ -8,6 +8,7 @@
 //! [`Session::apply`] then leave the outcome unknown, and [`Session::acquire`] a lease to expire.
 
 mod acquire;
+mod admission;
 mod apply;
 mod attached;
 mod commit;

@@ -51,6 +51,7 @@ impl Session {
 
     /// `spans` may come in any order, and overlap.
     pub async fn scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
+        let _place = self.admit(table).await?;
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }

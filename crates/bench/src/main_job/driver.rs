@@ -270,7 +270,9 @@ impl Pool {
             self.count_error(error.state.as_str());
             let passing = saved_nothing(&error) || PASSING.contains(&error.state);
             self.job.ledger.check(passing, || format!("{order:?} failed with {error}"));
-            if !passing || unknown && !matches!(order, Order::Insert { .. }) {
+            // Asking an overloaded cluster again would only add to its load.
+            let is_final = unknown || error.state == SqlState::INSUFFICIENT_RESOURCES;
+            if !passing || is_final && !matches!(order, Order::Insert { .. }) {
                 return;
             }
             repeated |= unknown;
