@@ -80,7 +80,7 @@ Once sessions had several threads, each got its own copy of a plan, so that refe
 ## Reading a whole table
 
 `COPY table TO` and `SELECT * FROM table` were lookups, which page through each owner in turn: 110,000 to 150,000 rows a second for
-a million rows of 295 bytes, half of the CPU time on core threads. The query engine gave 340,000 to 420,000 on the same busy machine. We
+a million rows of 295 bytes, half of the CPU time on core threads. The query engine gave 310,000 to 420,000 on the same busy machine. We
 first sent only `COPY` there. Then a 100 MB export over 100 Mbit/s links took 47 s as a lookup, with 600 MB on the commit lane, and 9 s
 through the engine. So every unordered read of a whole table goes to the engine. The price is that a large result has no order, and
 fails with `58000` if a worker is lost after its first row.

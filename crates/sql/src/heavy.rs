@@ -177,7 +177,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_renewal_passes_a_crowd_of_other_connections() {
-        let (turns, order) = (Turns::start(), Arc::new(parking_lot::Mutex::new(Vec::new())));
+        let (turns, order) =
+            (Turns::start(&Handle::current()), Arc::new(parking_lot::Mutex::new(Vec::new())));
         let connect = |renews| {
             let (lane, order) = (Lane::default(), order.clone());
             if renews {
