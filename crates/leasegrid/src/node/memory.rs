@@ -9,9 +9,11 @@ use rustix::thread::disable_transparent_huge_pages;
 
 const LARGE_BYTES: usize = 24 << 20;
 
-/// jemalloc reads its options from this symbol.
+/// jemalloc reads its options from this symbol. Without a thread of its own, it would keep whatever a
+/// compaction or a query had freed until that same thread allocated again.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 31] = b"thp:always,metadata_thp:always\0";
+static ALLOCATOR_OPTIONS: &[u8; 79] =
+    b"thp:always,metadata_thp:always,background_thread:true,max_background_threads:1\0";
 
 /// Switches huge pages off now. The future switches them on again when the node has grown.
 pub fn use_huge_pages_once_large() -> std::io::Result<impl Future<Output = std::io::Result<()>>> {

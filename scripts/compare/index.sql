@@ -1,0 +1,1 @@
+SELECT id, version, manifest FROM parcels WHERE next_leg = :id;
