@@ -14,8 +14,7 @@ use std::time::{Duration, Instant};
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// Bounds how long reading can hold up the packets that are due.
 const PACKETS_A_ROUND: usize = 64;
-/// While it holds packets, the line works once in this time. Waking for each would cost a core for
-/// every 200 Mbit/s.
+/// A busy line works once in this time, since waking for each packet takes the cores that nodes need.
 const TICK: Duration = Duration::from_micros(100);
 
 /// Returns when the device is deleted.
@@ -35,16 +34,12 @@ pub fn run(device: &str, delay: Duration, jitter: Duration, is_fast: bool) -> io
             let _ = tun.write(&packet);
         }
         let arrived = Instant::now();
-        for _ in 0..PACKETS_A_ROUND {
+        for count in 0..PACKETS_A_ROUND {
             let size = match tun.read(&mut buffer) {
                 Ok(size) => size,
                 Err(error) if error.kind() != ErrorKind::WouldBlock => return Ok(()),
                 Err(_) => {
-                    if held.is_empty() {
-                        wait_for_packet(&tun)
-                    } else {
-                        std::thread::sleep(TICK)
-                    }
+                    wait(&tun, held.front().map(|(due, _)| *due), count > 1);
                     break;
                 }
             };
@@ -82,8 +77,14 @@ fn attach(device: &str) -> io::Result<File> {
     if attached { Ok(tun) } else { Err(io::Error::last_os_error()) }
 }
 
-fn wait_for_packet(tun: &File) {
+/// Sleeps until a packet arrives or `until`, to the microsecond; or for one tick if the line is busy.
+fn wait(tun: &File, until: Option<Instant>, is_busy: bool) {
+    if is_busy {
+        return std::thread::sleep(TICK);
+    }
+    let left = until.map_or(Duration::from_secs(1), |time| time.saturating_duration_since(Instant::now()));
+    let timeout = libc::timespec { tv_sec: left.as_secs() as _, tv_nsec: left.subsec_nanos().into() };
     let mut readable = libc::pollfd { fd: tun.as_raw_fd(), events: libc::POLLIN, revents: 0 };
-    // SAFETY: the pointer is to one live value.
-    unsafe { libc::poll(&mut readable, 1, 1000) };
+    // SAFETY: both pointers are to live values, and there is one descriptor.
+    unsafe { libc::ppoll(&mut readable, 1, &timeout, std::ptr::null()) };
 }
