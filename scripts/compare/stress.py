@@ -7,6 +7,7 @@ It restarts the cluster, offers it RATE updates a second for a while, and ends w
 Needs psycopg, duckdb, and `leasegrid` on the path. A wrong answer fails it.
 """
 
+import contextlib
 import os
 import re
 import signal
@@ -56,9 +57,20 @@ class Cluster:
             cursor = connection.execute(query)
             return cursor.fetchall() if cursor.description else []
 
-    def seconds(self, query: str) -> float:
-        """The median of five."""
-        return statistics.median(timed(lambda: self.run(query)) for _ in range(5))
+    def query_seconds(self) -> float:
+        """Processor time of the live nodes' query threads."""
+        total = 0
+        for thread in (thread for pid in self.pids() for thread in Path(f"/proc/{pid}/task").glob("*")):
+            with contextlib.suppress(OSError):
+                if (thread / "comm").read_text().strip() in ("prompt", "background", "reserve"):
+                    total += int((thread / "schedstat").read_text().split()[0])
+        return total / 1e9
+
+    def measure(self, query: str) -> str:
+        """The median time of three runs, and their mean processor time."""
+        before = self.query_seconds()
+        median = statistics.median(timed(lambda: self.run(query)) for _ in range(3))
+        return f"{median:.3f} s ({(self.query_seconds() - before) / 3:.1f} cpu)"
 
     def watch(self, work: Callable[[], object]) -> str:
         """Its time, and the greatest anonymous resident memory of any node before and during it."""
@@ -98,7 +110,7 @@ def skew(cluster: Cluster) -> None:
     for key in ("even", "hot"):
         query = f"SELECT count(*), sum(weight_grams) FROM skewed JOIN bench_shipments s ON s.id = {key}"
         assert cluster.run(query)[0][0] == SKEW_ROWS
-        print(f"{key} keys: {cluster.seconds(query):.3f} s")
+        print(f"{key} keys: {cluster.measure(query)}")
 
 
 def memory(cluster: Cluster) -> None:
@@ -119,11 +131,12 @@ def memory(cluster: Cluster) -> None:
 
 def scans(cluster: Cluster, when: str) -> None:
     assert cluster.run(SCAN)[0][1] == 0, "the balances add up to nothing in every snapshot"
-    print(f"{when}: scan {cluster.seconds(SCAN):.3f} s, join {cluster.seconds(main_job_join()):.2f} s")
+    print(f"{when}: scan {cluster.measure(SCAN)}, join {cluster.measure(main_job_join())}")
 
 
 def main(directory: str, rate: str) -> None:
     cluster = Cluster(directory)
+    cluster.run(main_job_join())
     scans(cluster, "quiet")
     small_queries(cluster, "quiet")
     hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in 2 * [*os.sched_getaffinity(0)]]
@@ -136,7 +149,6 @@ def main(directory: str, rate: str) -> None:
     skew(cluster)
     memory(cluster)
 
-    scans(cluster, "before updates")
     flags = ["--reuse", "--analysts", "0", "--seconds", "40", "--rate", rate, "--url", ",".join(cluster.urls)]
     with subprocess.Popen(["leasegrid", "bench", "main-job", *flags], stdout=subprocess.PIPE, text=True) as updates:
         time.sleep(25)

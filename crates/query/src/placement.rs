@@ -20,6 +20,9 @@ const ROWS_PER_WORKER: u64 = 400_000;
 /// The gateway fetches and processes this much sooner than workers could start.
 const GATEWAY_BYTES: u64 = 1 << 20;
 
+/// Fewer newer rows than this are cheaper to fetch than to scan as a part of their own.
+const SCATTER_BYTES: u64 = 128 << 10;
+
 /// A scan, and the parts that it must read.
 pub struct Located {
     pub options: ScanOptions,
@@ -71,7 +74,10 @@ pub fn roster(engine: &Engine, plan: &Plan, scans: &[Located], setting: Option<u
 pub fn share_out(scans: Vec<Located>, roster: &Roster) -> Vec<Vec<ScanWork>> {
     let sites = if roster.workers == 0 { 0..1 } else { roster.worker_sites() };
     let mut shares: Vec<Vec<ScanWork>> = roster.nodes.iter().map(|_| Vec::new()).collect();
-    for Located { mut options, parts } in scans {
+    for Located { mut options, mut parts } in scans {
+        if roster.workers > 1 && options.overlay.is_empty() {
+            parts = parts.into_iter().flat_map(|part| part.scatter(SCATTER_BYTES)).collect();
+        }
         let home = |part: &ScanPart| sites.clone().find(|&site| roster.nodes[site] == part.node);
         let (mut dealt, mut loads) = (vec![Vec::new(); shares.len()], vec![0; shares.len()]);
         parts.iter().for_each(|part| home(part).into_iter().for_each(|site| loads[site] += part.bytes));

@@ -114,6 +114,8 @@ pub(crate) struct Recent {
     pub memtables: Vec<u64>,
     pub range: KeyRange,
     pub at: Timestamp,
+    /// Every key comes back as if it had been deleted.
+    pub keys_only: bool,
 }
 
 impl Call for Recent {
@@ -131,7 +133,8 @@ impl Memtables {
             let Some(memtables) = found else { return responder.reply(&Err(too_old())) };
             host.spawn_blocking(move || {
                 let versions = visible(&memtables, &recent.range, recent.at);
-                responder.reply(&Ok(versions.into_iter().map(|(key, _, row)| (key, row)).collect()));
+                let entry = |(key, _, row): Written| (key, row.filter(|_| !recent.keys_only));
+                responder.reply(&Ok(versions.into_iter().map(entry).collect()));
             });
         });
         all

@@ -1,7 +1,8 @@
 //! Scans: the owner plans small, self-contained parts, and any node runs one.
 //!
 //! A part names about one large file, and is best run where that file is. The newer runs' pages for its
-//! keys, and the owner's unflushed rows, are brought to it.
+//! keys, and the owner's unflushed rows, are brought to it. Where those are many, the part can be
+//! scattered: they are then read where they are, and only their keys travel, to hide the older versions.
 
 use std::sync::Arc;
 
@@ -41,6 +42,56 @@ pub struct ScanPart {
     /// Oldest first.
     sources: Vec<Source>,
     recent: Option<(NodeId, Recent)>,
+    /// For each source, and then for the recent rows.
+    shares: Vec<Share>,
+}
+
+/// What one layer adds to a part.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Share {
+    node: NodeId,
+    rows: u64,
+    bytes: u64,
+    /// Otherwise another part returns its rows, and here they only hide older ones.
+    is_shown: bool,
+}
+
+impl ScanPart {
+    /// Parts that together return the same rows. Each layer of `least_bytes` that is on another node gets
+    /// its own. They share a range, so they cannot be run in order, nor with an overlay.
+    pub fn scatter(self, least_bytes: u64) -> Vec<ScanPart> {
+        let is_apart = |share: &Share| share.node != self.node && share.bytes >= least_bytes;
+        let apart = self.shares.iter().enumerate().filter(|(_, share)| is_apart(share));
+        let mut parts: Vec<_> =
+            apart.map(|(own, share)| self.showing(share.node, |nth| nth == own)).collect();
+        if parts.is_empty() {
+            return vec![self];
+        }
+        parts.push(self.showing(self.node, |nth| !is_apart(&self.shares[nth])));
+        parts
+    }
+
+    fn showing(&self, node: NodeId, is_shown: impl Fn(usize) -> bool) -> ScanPart {
+        let mut part = ScanPart { node, ..self.clone() };
+        part.shares.iter_mut().enumerate().for_each(|(nth, share)| share.is_shown = is_shown(nth));
+        let needless =
+            part.shares.iter().take(part.sources.len()).take_while(|share| !share.is_shown).count();
+        part.sources.drain(..needless);
+        part.shares.drain(..needless);
+        if let Some((_, recent)) = &mut part.recent {
+            recent.keys_only = !is_shown(self.sources.len());
+        }
+        part.totalled()
+    }
+
+    fn totalled(self) -> ScanPart {
+        let shown = || self.shares.iter().filter(|share| share.is_shown);
+        ScanPart {
+            rows: shown().map(|share| share.rows).sum(),
+            bytes: shown().map(|share| share.bytes).sum(),
+            ..self
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,38 +122,34 @@ impl Rows {
         }
 
         let (owner, map, parts) = (self.storage.host.node, self.storage.control.map(), pieces.len() as u64);
+        let stored = |source: &Source| {
+            let (file, sharers) = (source.file(), sharers[&source.segment.shard(source.position)]);
+            // Should its store be down, another of the segment's has a quarter of what a rebuild needs.
+            let mut stores = source.segment.stores.into_iter().cycle().skip(source.position).take(3);
+            let live = stores.find(|store| map.nodes.get(store).is_some_and(|node| node.state.is_live()));
+            let (rows, bytes) = (u64::from(file.rows) / sharers, u64::from(file.bytes) / sharers);
+            Share { node: live.unwrap_or(owner), rows, bytes, is_shown: true }
+        };
         let plan = |Piece { range, sources }| {
-            let mut part = ScanPart { range, node: owner, rows: 0, bytes: 0, sources, recent: None };
-            let mut memtables = Vec::new();
+            let (mut unflushed, mut memtables) =
+                (Share { node: owner, rows: 0, bytes: 0, is_shown: true }, Vec::new());
             for generation in self.memtables_from(state.unflushed) {
                 let keys = generation.memtable.keys.read();
-                let rows = match keys.range(&part.range).take(COUNTED_KEYS).count() {
+                let rows = match keys.range(&range).take(COUNTED_KEYS).count() {
                     0 => continue,
                     COUNTED_KEYS => (keys.len() as u64 / parts).max(COUNTED_KEYS as u64),
                     counted => counted as u64,
                 };
-                part.rows += rows;
-                part.bytes += rows * generation.bytes / generation.writes.max(1);
+                unflushed.rows += rows;
+                unflushed.bytes += rows * generation.bytes / generation.writes.max(1);
                 memtables.push(generation.memtable.id);
             }
-            part.recent =
-                (!memtables.is_empty()).then(|| (owner, Recent { memtables, range: part.range.clone(), at }));
-
-            let mut most = part.bytes;
-            for source in &part.sources {
-                let sharers = sharers[&source.segment.shard(source.position)];
-                let bytes = u64::from(source.file().bytes) / sharers;
-                part.rows += u64::from(source.file().rows) / sharers;
-                part.bytes += bytes;
-                // Should its store be down, another of the segment's has a quarter of what a rebuild needs.
-                let stores = source.segment.stores.iter().cycle().skip(source.position).take(3);
-                let mut live =
-                    stores.filter(|store| map.nodes.get(*store).is_some_and(|node| node.state.is_live()));
-                if let Some(&store) = live.next().filter(|_| bytes > most) {
-                    (part.node, most) = (store, bytes);
-                }
-            }
-            part
+            let recent = (!memtables.is_empty())
+                .then(|| (owner, Recent { memtables, range: range.clone(), at, keys_only: false }));
+            let shares: Vec<_> =
+                sources.iter().map(stored).chain(recent.as_ref().map(|_| unflushed)).collect();
+            let node = shares.iter().max_by_key(|share| share.bytes).map_or(owner, |share| share.node);
+            ScanPart { range, node, rows: 0, bytes: 0, sources, recent, shares }.totalled()
         };
         Ok(pieces.into_iter().map(plan).collect())
     }
@@ -112,8 +159,8 @@ impl Rows {
 struct Layers<'a> {
     /// Usually far the largest, so it is decoded only as it is used.
     oldest: Option<Scan<'a>>,
-    /// Oldest first.
-    newer: Vec<Batch>,
+    /// Oldest first, each with whether its rows are wanted.
+    newer: Vec<(Batch, bool)>,
     /// They must be merged, and so they have their keys.
     overlap: bool,
 }
@@ -130,7 +177,7 @@ impl Storage {
         Box::pin(try_stream! {
             let Layers { oldest, newer, overlap } = storage.read_part(&part, &options).await?;
             if options.ordered && overlap {
-                let layers: Vec<_> = oldest.map(Scan::rest).transpose()?.into_iter().chain(newer).collect();
+                let layers: Vec<_> = oldest.map(Scan::rest).transpose()?.into_iter().chain(newer.into_iter().map(|(layer, _)| layer)).collect();
                 if !layers.is_empty() {
                     for batch in to_arrow(merge::ordered(&layers, false)?, &options.columns)? {
                         yield batch;
@@ -139,9 +186,11 @@ impl Storage {
                 return;
             }
             let mut hiding = merge::Newer::default();
-            for layer in newer.iter().rev() {
-                for batch in to_arrow(hiding.visible(layer)?, &options.columns)? {
-                    yield batch;
+            for (layer, is_shown) in newer.iter().rev() {
+                if *is_shown {
+                    for batch in to_arrow(hiding.visible(layer)?, &options.columns)? {
+                        yield batch;
+                    }
                 }
                 if overlap {
                     hiding.add(layer);
@@ -167,19 +216,26 @@ impl Storage {
             || !overlay.is_empty()
             || (1..files.len()).any(|nth| *ordered || hides_older(nth));
 
+        let columns_if = |is_shown: bool| if is_shown { &columns[..] } else { &[] };
         let stored = part.sources.iter().enumerate().map(|(nth, source)| {
             // A row that is passed over could not hide the older version of itself.
             let bounds = if hides_older(nth) { &[][..] } else { &options.bounds };
-            let wanted = Projection { layout, columns, keys: overlap, bounds };
+            let wanted =
+                Projection { layout, columns: columns_if(part.shares[nth].is_shown), keys: overlap, bounds };
             self.segments.open_scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
         });
         // The large, local file comes last, so that the other requests are under way while it is read.
         let stored = futures::future::try_join_all(stored.rev());
         let (recent, mut stored) = futures::future::try_join(self.recent(part), stored).await?;
-        let oldest = stored.pop();
-        let mut newer = stored.into_iter().rev().map(Scan::rest).collect::<Result<Vec<_>>>()?;
-        for entries in [&recent[..], overlay].into_iter().filter(|entries| !entries.is_empty()) {
-            newer.push(Batch::from_entries(layout, columns, entries)?);
+        let (oldest, mut newer) = (stored.pop(), Vec::new());
+        for (scan, share) in stored.into_iter().rev().zip(part.shares.iter().skip(1)) {
+            newer.push((scan.rest()?, share.is_shown));
+        }
+        let shows_recent = part.recent.as_ref().is_some_and(|(_, recent)| !recent.keys_only);
+        for (entries, is_shown) in [(&recent[..], shows_recent), (overlay, true)] {
+            if !entries.is_empty() {
+                newer.push((Batch::from_entries(layout, columns_if(is_shown), entries)?, is_shown));
+            }
         }
         Ok(Layers { oldest, newer, overlap })
     }

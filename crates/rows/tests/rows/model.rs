@@ -186,7 +186,17 @@ impl Run {
         options.bounds.push(ColumnBounds { column: 1, min: *wanted.start(), max: *wanted.end() });
         let is_wanted = |values: &Vec<Value>| matches!(values[1], Value::Int(n) if wanted.contains(&n));
 
-        let mut found = self.cluster.run(parts, &options).await.unwrap();
+        let mut found = self.cluster.run(parts.clone(), &options).await.unwrap();
+        if !options.ordered && options.overlay.is_empty() {
+            let scattered = parts.into_iter().flat_map(|part| part.scatter(at.0 % 3 * 300)).collect();
+            let mut both = [found.clone(), self.cluster.run(scattered, &options).await.unwrap()];
+            for rows in &mut both {
+                rows.iter_mut().for_each(|values| values.reverse());
+                rows.retain(is_wanted);
+                rows.sort_by_key(|values| self.cluster.layout.key_of(values));
+            }
+            assert_eq!(both[0], both[1]);
+        }
         found.iter_mut().for_each(|values| values.reverse());
         found.retain(is_wanted);
         if !options.ordered {
