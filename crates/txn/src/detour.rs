@@ -35,8 +35,9 @@ impl Gateway {
         // The owner keeps connections to its group anyway.
         let usable = |node: &&NodeId| ![self.host.node, owner, hop].contains(node) && is_live(&map, **node);
         let others: Vec<_> = tablet.group.iter().filter(usable).collect();
-        let Some(via) = others.get(self.host.random() as usize % others.len().max(1)) else { return };
-        if detours.insert(owner, **via).is_none() {
+        // With no other way left, it must still leave one that is down.
+        let via = others.get(self.host.random() as usize % others.len().max(1)).map_or(owner, |via| **via);
+        if detours.insert(owner, via).is_none() {
             let probe = self.request(tablet, None, KeepAlive { txns: Vec::new() });
             let (detours, net, control) = (self.detours.clone(), self.net.clone(), self.control.clone());
             self.runtime.spawn(detours.end_when_mended(owner, probe, net, control));

@@ -1,6 +1,7 @@
 //! A gateway that is cut off from an owner whom everyone else reaches.
 
 use lg_txn::{LeaseName, Table, Terms};
+use lg_types::cluster::NodeState;
 use lg_types::{Mode, NodeId};
 use tokio::time::{Instant, sleep};
 
@@ -41,4 +42,17 @@ async fn it_finds_the_one_node_that_reaches_both() {
     c.network.partition(&[c.gateway.host.node], &others);
     c.load(1..2, 7).await;
     assert_eq!(c.get(TABLE, 1).await, Some(7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_goes_straight_again_when_every_other_way_is_down() {
+    let c = Cluster::start().await;
+    c.network.partition(&[c.gateway.host.node], &[c.owner()]);
+    c.load(1..2, 7).await;
+    c.tablet(TABLE, 0).group[1..].iter().for_each(|&node| c.control.set_state(node, NodeState::Down));
+    let (row, ()) = tokio::join!(c.get(TABLE, 1), async {
+        sleep(SECOND).await;
+        c.network.heal();
+    });
+    assert_eq!(row, Some(7));
 }
