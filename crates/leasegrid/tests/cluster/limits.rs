@@ -10,6 +10,9 @@ use tokio_postgres::{Client, Config, NoTls};
 
 use crate::common::{Cluster, PROGRAM};
 
+/// Makes SQL that has so many of something.
+type Statement<'a> = &'a dyn Fn(usize) -> String;
+
 /// The SQLSTATE, and the message.
 async fn outcome(client: &Client, sql: &str) -> String {
     match client.batch_execute(sql).await {
@@ -30,7 +33,7 @@ async fn counts_are_refused_one_past_their_limits() {
     let cluster = Cluster::start();
     let columns = |count| list(count, ", ", |n| format!("c{n} int"));
     let names = |count| list(count, ", ", |n| format!("c{n}"));
-    let cases: [(usize, &str, &dyn Fn(usize) -> String); 10] = [
+    let cases: [(usize, &str, Statement); 10] = [
         (1600, "54011", &|n| format!("CREATE TABLE t ({})", columns(n - 1) + ", id int PRIMARY KEY")),
         (1664, "54011", &|n| format!("SELECT {}", list(n, ", ", |n| n.to_string()))),
         (32, "54011", &|n| format!("CREATE TABLE t ({}, PRIMARY KEY ({}))", columns(n), names(n))),
