@@ -63,6 +63,8 @@ pub struct Tablet {
     pub flush_after: u64,
     /// The last flush found too few disks with room, so rows that it took now would only fill the journals.
     pub cannot_flush: bool,
+    /// During the flush before a move or split: the [`Saving::appended`] from which writers wait.
+    pub write_limit: Option<u64>,
     /// Someone waits for a chore that would otherwise keep until a later tick.
     pub urgent: bool,
     /// Stores may refuse a new lease with a token below this.
@@ -111,6 +113,7 @@ impl Tablet {
             flushed_bytes: 0,
             flush_after,
             cannot_flush: false,
+            write_limit: None,
             urgent: false,
             budget: SLICE,
             expired: BTreeMap::new(),
@@ -244,7 +247,9 @@ impl Tablet {
     /// Whether writers may add to the log, or must wait for stores or for a flush.
     pub fn has_room(&self) -> bool {
         let limit = (4 * self.flush_after).max(16 << 20);
-        self.log_growth() < limit && (self.saving.log().unsaved_bytes() as u64) < limit / 4
+        self.write_limit.is_none_or(|limit| self.saving.appended() < limit)
+            && self.log_growth() < limit
+            && (self.saving.log().unsaved_bytes() as u64) < limit / 4
     }
 
     pub fn unwritten_for(&self) -> Duration {

@@ -28,10 +28,10 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     try_join_all(loaders).await?.into_iter().collect::<Result<()>>()?;
     report.figure("loaded_after_s", started.elapsed().as_secs_f64());
     let mut client = cluster.connect(GATEWAY).await?;
-    report.figure("tablets", settle(cluster, &mut client).await?);
+    let [tablets, segments] = settle(cluster, &mut client).await?;
+    report.figure("tablets", tablets);
+    report.figure("segments", segments);
     report.figure("settled_after_s", started.elapsed().as_secs_f64());
-    let files = |node| Ok(std::fs::read_dir(cluster.file(node, "").join("segments"))?.count());
-    report.figure("segments", cluster.all().map(files).sum::<Result<usize>>()? / 6);
     idle(cluster, options.phase(), report).await?;
 
     for (name, sql) in [
@@ -128,16 +128,18 @@ fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<
     Ok(())
 }
 
-/// Waits until splitting has stopped and quiet tablets have flushed, and counts the tablets.
-async fn settle(cluster: &Cluster, client: &mut Client) -> Result<u64> {
-    let mut before = 0;
+/// Waits until quiet tablets have flushed and splitting has stopped. Counts the tablets and the segments.
+async fn settle(cluster: &Cluster, client: &mut Client) -> Result<[usize; 2]> {
+    let files = |node| std::fs::read_dir(cluster.file(node, "").join("segments")).map_or(0, Iterator::count);
+    let mut before = [0; 2];
     loop {
-        let count: u64 = client.run("SELECT count(*) FROM leasegrid.tablets").await?.only_row()?.get(0)?;
-        if count.abs_diff(before) <= count / 100 {
+        let tablets = client.run("SELECT count(*) FROM leasegrid.tablets").await?.only_row()?.get(0)?;
+        let counts = [tablets, cluster.all().map(files).sum::<usize>() / 6];
+        if counts.iter().zip(before).all(|(count, before)| count.abs_diff(before) <= count / 50) {
             block_in_place(|| cluster.wait_until_healthy())?;
-            return Ok(count);
+            return Ok(counts);
         }
-        before = count;
+        before = counts;
         sleep(Duration::from_secs(12)).await;
     }
 }

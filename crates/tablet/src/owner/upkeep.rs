@@ -23,6 +23,9 @@ const IDLE_FLUSH: Duration = Duration::from_secs(10);
 
 /// A move or split copies the log while requests wait, so a longer one is flushed first.
 const SHORT_LOG: u64 = 256 << 10;
+/// What writers may add during that flush. On a slow link a load would otherwise refill the log, and
+/// copying it would stop reads and renewals for seconds.
+const LAST_GROWTH: u64 = 2 << 20;
 
 /// Bounds how many tablets load may cut a table into, for each node, and one tablet into at once.
 const MAX_LOAD_SPLITS: usize = 512;
@@ -53,6 +56,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             let enough = if is_ending { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };
             let is_due = idle || tablet.cannot_flush || tablet.log_growth() >= enough;
             let flush = is_due && !has_large_fresh_prepare(tablet);
+            tablet.write_limit = (flush && change.is_some()).then(|| tablet.saving.appended() + LAST_GROWTH);
             (flush, change)
         };
         let look = || {
