@@ -3,6 +3,7 @@
 A batch is spread over all the table's tablets, and the rewrites keep segments flushing, merging and splitting.
 """
 
+import hashlib
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -19,6 +20,7 @@ SCHEMA = [
 JOIN = "FROM cargo a JOIN cargo b ON a.label = b.label"
 SUMMARY = f"""SELECT a.batch, count(*), sum(a.id * b.id)::bigint,
     min(least(a.stamp, b.stamp)), max(greatest(a.stamp, b.stamp)) {JOIN} GROUP BY a.batch"""
+STREAM = f"SELECT a.batch, a.id * b.id, a.stamp, b.stamp {JOIN}"
 
 
 def restamper(client: Client) -> Iterator[None]:
@@ -30,10 +32,10 @@ def restamper(client: Client) -> Iterator[None]:
         yield
 
 
-def streamed_summary(client: Client) -> list[list[int]]:
-    """The same answer as SUMMARY, from rows that all travel to the client."""
+def summarize(joined: list[tuple[int, int, int, int]]) -> list[list[int]]:
+    """The same answer as SUMMARY, from rows that all travelled to the client."""
     batches = defaultdict(list)
-    for batch, *row in client.sql(f"SELECT a.batch, a.id * b.id, a.stamp, b.stamp {JOIN}"):
+    for batch, *row in joined:
         batches[batch].append(row)
     summary = []
     for batch, rows in batches.items():
@@ -46,6 +48,42 @@ def analyst(client: Client) -> Iterator[None]:
     while True:
         with client.op("join", workers=client.random.choice([0, 8, 8, 64])) as op:
             client.sql(f"SET leasegrid.workers = {op['workers']}")
-            op.data["rows"] = streamed_summary(client) if client.random.random() < 0.2 else client.sql(SUMMARY)
+            op.data["rows"] = summarize(client.sql(STREAM)) if client.random.random() < 0.2 else client.sql(SUMMARY)
         time.sleep(0.2)
+        yield
+
+
+def shuffler(client: Client) -> Iterator[None]:
+    """Joins without a break. A few of these fill the lab's links."""
+    while True:
+        with client.op("join", workers=client.random.choice([8, 64])) as op:
+            client.sql(f"SET leasegrid.workers = {op['workers']}")
+            op.data["rows"] = client.sql(SUMMARY)
+        yield
+
+
+def sorter(client: Client) -> Iterator[None]:
+    """Fetches the whole table: as it comes, by key, or in an order that takes sorted runs from every worker."""
+    orders: dict[str, list[int] | None] = {
+        "": None,
+        "ORDER BY id": list(range(ROWS)),
+        "ORDER BY batch DESC, id": sorted(range(ROWS), key=lambda key: -(key % BATCHES)),
+        "ORDER BY label": sorted(range(ROWS), key=lambda key: hashlib.md5(f"a{key}".encode()).hexdigest()),
+    }
+    while True:
+        with client.op("scan", order=client.random.choice(list(orders))) as op:
+            client.sql(f"SET leasegrid.workers = {client.random.choice([0, 8, 64])}")
+            rows = client.sql(f"SELECT batch, id, stamp FROM cargo {op['order']}")
+            op.data["rows"] = summarize([(batch, key * key, stamp, stamp) for batch, key, stamp in rows])
+            op.data["ordered"] = orders[op["order"]] in (None, [key for _, key, _ in rows])
+        time.sleep(0.3)
+        yield
+
+
+def peeker(client: Client) -> Iterator[None]:
+    """Reads by key, half the time among a few rows, which owners will have cached from before their last restamp."""
+    while True:
+        key = client.random.choice([client.random.randrange(ROWS), client.random.randrange(BATCHES) * 499])
+        with client.op("peek", key=key) as op:
+            op.data["stamp"] = client.value("SELECT stamp FROM cargo WHERE id = %s", key)
         yield

@@ -6,7 +6,7 @@ and checksum of the text, which names one place in the final text.
 
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from client import Client
@@ -14,45 +14,56 @@ from record import Op
 
 CONTENDED = 24
 KEPT = 4  # further keys, each leased by one client for as long as it can
-APPEND = "UPDATE chains SET marks = marks || %s WHERE id = %s RETURNING id"
-READ = "SELECT marks FROM chains WHERE id = %s"
+APPEND = "UPDATE {} SET marks = marks || %s WHERE id = %s RETURNING id"
+READ = "SELECT marks FROM {} WHERE id = %s"
 SCHEMA = [
     "CREATE TABLE chains (id bigint PRIMARY KEY, marks text NOT NULL)",
     f"INSERT INTO chains SELECT id, '' FROM generate_series(0, {CONTENDED + KEPT - 1}) AS id",
 ]
 FINAL = {"chains": "SELECT id, marks FROM chains"}
+Keys = Callable[[Client], list[int]]  # the rows to contend for next, in order
+
+
+def contended(client: Client) -> list[int]:
+    return list(range(CONTENDED))
+
+
+def table(key: int) -> str:
+    """The same clients also work on rows of `tide`, whose keys are far higher."""
+    return "chains" if key < CONTENDED + KEPT else "tide"
 
 
 def place(marks: str) -> list[int]:
     return [len(marks), zlib.crc32(marks.encode())]
 
 
-def acquire(client: Client, low: int, high: int, mode: str, ttl: float, attach: bool) -> Op:
+def acquire(client: Client, keys: list[int], mode: str, ttl: float, attach: bool) -> Op:
+    low, high = keys[0], keys[-1] + 1
     terms = f"mode => '{mode}', ttl => '{int(ttl * 1000)}ms', wait => '2s', attach => {attach}"
-    with client.op("acquire", keys=list(range(low, high)), mode=mode, ttl=ttl) as op:
+    with client.op("acquire", keys=keys, mode=mode, ttl=ttl) as op:
         if high == low + 1:
-            op.data["token"] = client.value(f"SELECT lease_acquire('chains', %s, {terms})", low)
+            op.data["token"] = client.value(f"SELECT lease_acquire('{table(low)}', %s, {terms})", low)
         else:
-            op.data["token"] = client.value(f"SELECT lease_acquire_range('chains', %s, %s, {terms})", low, high)
+            op.data["token"] = client.value(f"SELECT lease_acquire_range('{table(low)}', %s, %s, {terms})", low, high)
     return op
 
 
 def renew(client: Client, key: int, token: int) -> Op:
     with client.op("renew", key=key, token=token) as op:
-        assert client.value("SELECT lease_renew('chains', %s, %s)", key, token) is True
+        assert client.value(f"SELECT lease_renew('{table(key)}', %s, %s)", key, token) is True
     return op
 
 
 def use(client: Client, key: int, token: int) -> None:
     client.sql("BEGIN")
-    assert client.value("SELECT lease_use('chains', %s, %s)", key, token) is True
+    assert client.value(f"SELECT lease_use('{table(key)}', %s, %s)", key, token) is True
 
 
 def read(client: Client, key: int, token: int | None, pooled: bool = False) -> Op:
     with client.op("read", key=key, token=token) as op:
         if pooled and token:
             use(client, key, token)
-        op.data["place"] = place(client.value(READ, key))
+        op.data["place"] = place(client.value(READ.format(table(key)), key))
         if pooled:
             client.sql("COMMIT")
     return op
@@ -67,7 +78,7 @@ def append(client: Client, key: int, token: int | None, pooled: bool = False, st
             client.sql("BEGIN")
         else:
             op.committing()
-        assert client.sql(APPEND, op["mark"] + ",", key) == [(key,)]
+        assert client.sql(APPEND.format(table(key)), op["mark"] + ",", key) == [(key,)]
         if pooled or stall:
             time.sleep(stall)
             client.commit(op)
@@ -92,22 +103,23 @@ def hold(client: Client, user: Client, lease: Op) -> None:
             return
 
 
-def holder(client: Client) -> Iterator[None]:
+def holder(client: Client, keys: Keys = contended) -> Iterator[None]:
     """Takes row and range leases in both modes, and uses them attached or through another node."""
     pool, random = client.sibling("p"), client.random
     while True:
         pool.roam()
-        width = random.choice([1, 1, 1, 3])
-        low, attach = random.randrange(CONTENDED - width + 1), random.random() < 0.5
+        rows, width = keys(client), random.choice([1, 1, 1, 3])
+        first, attach = random.randrange(len(rows) - width + 1), random.random() < 0.5
+        low = rows[first]
         mode = "shared" if random.random() < 0.2 else "exclusive"
-        lease = acquire(client, low, low + width, mode, random.choice([0.15, 0.4, 3]), attach)
+        lease = acquire(client, rows[first : first + width], mode, random.choice([0.15, 0.4, 3]), attach)
         if lease.ok:
             hold(client, client if attach else pool, lease)
             with client.op("release", key=low, token=lease["token"]) as release:
                 if attach:
                     client.sql("SELECT lease_release()")
                 else:
-                    client.sql("SELECT lease_release('chains', %s, %s)", low, lease["token"])
+                    client.sql(f"SELECT lease_release('{table(low)}', %s, %s)", low, lease["token"])
             if not release.ok:
                 client.close()
         yield
@@ -119,12 +131,12 @@ def usurper(client: Client) -> Iterator[None]:
     while True:
         second.roam()
         key = client.random.randrange(CONTENDED)
-        lease = acquire(client, key, key + 1, "exclusive", 1, attach=False)
+        lease = acquire(client, [key], "exclusive", 1, attach=False)
         if lease.ok:
             token = lease["token"]
             with client.op("append", key=key, token=token, mark=client.new_id(), contested=True) as op:
                 use(client, key, token)
-                client.sql(APPEND, op["mark"] + ",", key)
+                client.sql(APPEND.format(table(key)), op["mark"] + ",", key)
                 op.data["superseded"] = append(second, key, token, pooled=True).ok
                 client.commit(op)
             with client.op("release", key=key, token=token):
@@ -133,18 +145,18 @@ def usurper(client: Client) -> Iterator[None]:
         yield
 
 
-def bystander(client: Client) -> Iterator[None]:
+def bystander(client: Client, keys: Keys = contended) -> Iterator[None]:
     """Reads and writes the same rows with no explicit lease."""
     while True:
-        key = client.random.randrange(CONTENDED)
+        key = client.random.choice(keys(client))
         read(client, key, None)
         append(client, key, None)
-        key = client.random.randrange(CONTENDED)
+        key = client.random.choice(keys(client))
         with client.op("append", key=key, token=None, mark=client.new_id()) as op:
             client.sql("BEGIN")
-            op.data["after"] = place(client.value(READ + " FOR UPDATE", key))
+            op.data["after"] = place(client.value(READ.format(table(key)) + " FOR UPDATE", key))
             time.sleep(client.random.choice([0, 0.02]))
-            client.sql(APPEND, op["mark"] + ",", key)
+            client.sql(APPEND.format(table(key)), op["mark"] + ",", key)
             client.commit(op)
         yield
 
@@ -153,7 +165,7 @@ def keeper(client: Client) -> Iterator[None]:
     """Renews one lease through whichever node answers, for as long as it lasts."""
     while True:
         key = CONTENDED + client.random.randrange(KEPT)
-        lease = acquire(client, key, key + 1, "exclusive", 5, attach=False)
+        lease = acquire(client, [key], "exclusive", 5, attach=False)
         while lease.ok and renew(client, key, lease["token"]).outcome != "55L01":
             time.sleep(0.05)
             yield

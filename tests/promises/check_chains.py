@@ -13,10 +13,10 @@ def check(record: Record) -> Violations:
     by_key = defaultdict(list)
     for op in record.of("append", "read"):
         by_key[op["key"]].append(op)
-    for key, text in record.final("chains"):
+    for key, text in record.final("chains") + record.final("tide"):
         yield from check_row(text, by_key.pop(key, []))
     if by_key:
-        yield "lost-write", f"rows {list(by_key)} of chains are gone"
+        yield "lost-write", f"rows {list(by_key)} are gone"
     yield from check_grants(record)
 
 

@@ -3,7 +3,6 @@
 from record import Op, Record, Violations
 
 DOCUMENTED = {"55L01", "55P03", "40001", "40P01", "40003", "58000", "72000"}
-WORK = ["acquire", "renew", "append", "transfer", "audit", "restamp", "join", "claim", "roll"]
 
 
 def documented(op: Op, faults: list[Op]) -> bool:
@@ -13,6 +12,7 @@ def documented(op: Op, faults: list[Op]) -> bool:
         op.outcome in DOCUMENTED
         or op.outcome[:2] in ("53", "54")
         or (op.outcome == "23505" and op.kind in ("claim", "rename"))
+        or (op.outcome == "23505" and op.data.get("duplicate", False))
         or (op.outcome == "55000" and op.data.get("shared", False))
     )
 
@@ -30,3 +30,5 @@ def check(record: Record) -> Violations:
             yield "no-progress", f"{op} was never answered"
         elif not op.ok and not documented(op, faults):
             yield "undocumented-error", str(op)
+        elif op.ok and not op.data.get("ordered", True):
+            yield "wrong-order", str(op)

@@ -3,32 +3,21 @@
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import cargo
 import chains
 import ledger
+import links
+import loads
 import names
-from check_service import WORK
+import tide
 from client import Client
 from cluster import Cluster, Lab
 from faults import Faults
+from mixes import Mix, Workload
 from record import Record
 
-Workload = Callable[[Client], Iterator[None]]
-CLIENTS: dict[Workload, int] = {
-    chains.holder: 8,
-    chains.usurper: 1,
-    chains.bystander: 2,
-    chains.keeper: 2,
-    ledger.teller: 5,
-    ledger.asker: 1,
-    ledger.auditor: 2,
-    cargo.restamper: 1,
-    cargo.analyst: 2,
-    names.claimant: 3,
-    names.registrar: 1,
-}
 PATIENCE = 90  # seconds to recover from a fault; the documented waits are 20 s each
 THINK = 0.01
 
@@ -44,13 +33,13 @@ def work(workload: Workload, client: Client, stop: threading.Event) -> None:
     client.close()
 
 
-def recover(cluster: Cluster) -> bool:
+def recover(cluster: Cluster, mix: Mix) -> bool:
     """Waits until the cluster is healthy, and every kind of work has succeeded afresh."""
     record = cluster.record
     mark, op = len(record.ops), record.begin("recovery")
     while True:
         status = cluster.status()
-        idle = set(WORK) - {done.kind for done in record.ops[mark:] if done.ok}
+        idle = set(mix.work) - {done.kind for done in record.ops[mark:] if done.ok}
         if not idle:
             op.data.setdefault("working_after", time.monotonic() - op.start)
         if status.returncode:
@@ -71,14 +60,17 @@ def read_final_state(client: Client) -> Iterator[None]:
     for xid in {*unsure, *asked[::10]}:
         while not ledger.ask_status(client, xid, final=True):
             yield
-    for table, query in (chains.FINAL | ledger.FINAL | names.FINAL).items():
+    for table, query in (chains.FINAL | ledger.FINAL | names.FINAL | tide.FINAL).items():
         yield from read_until_ok(client, "final", query, table=table)
     yield from read_until_ok(client, "audit", " UNION ALL ".join(ledger.PARTS))
     yield from read_until_ok(client, "join", cargo.SUMMARY)
+    yield from read_until_ok(client, "sweep", tide.SUMMARY, low=0)
+    while not loads.look(client, whole=True).ok:
+        yield
     yield from read_until_ok(client, "tablets", "SELECT table_name, epoch FROM leasegrid.tablets")
 
 
-def read_until_ok(client: Client, kind: str, query: str, **data: str) -> Iterator[None]:
+def read_until_ok(client: Client, kind: str, query: str, **data: object) -> Iterator[None]:
     while True:
         with client.op(kind, **data) as op:
             op.data["rows"] = client.sql(query)
@@ -93,29 +85,34 @@ def spawn(workload: Workload, client: Client, stop: threading.Event) -> threadin
     return thread
 
 
-def drive(cluster: Cluster, faults: Faults, record: Record, seconds: float, seed: int) -> None:
+def drive(cluster: Cluster, faults: Faults, record: Record, mix: Mix, seconds: float, seed: int) -> None:
     cluster.start()
     admin = Client("admin", cluster.urls(), record, seed)
     admin.connect()
-    for statement in chains.SCHEMA + ledger.SCHEMA + cargo.SCHEMA + names.SCHEMA:
+    for statement in chains.SCHEMA + ledger.SCHEMA + cargo.SCHEMA + names.SCHEMA + tide.SCHEMA:
         admin.sql(statement)
     admin.close()
 
     stop = threading.Event()
-    workloads = [workload for workload, count in CLIENTS.items() for _ in range(count)]
+    workloads = [workload for workload, count in mix.clients.items() for _ in range(count)]
     threads = [spawn(workload, Client(str(i), admin.urls, record, seed), stop) for i, workload in enumerate(workloads)]
-    plan, deadline = faults.plan(isinstance(cluster, Lab)), time.monotonic() + seconds
-    while recover(cluster) and time.monotonic() < deadline:
+    links.watch(record, cluster.pids, mix.calm)
+    plan, deadline = faults.plan(isinstance(cluster, Lab), mix.small_disk), time.monotonic() + seconds
+    while recover(cluster, mix) and time.monotonic() < deadline:
         faults.linger(0, 3)
         op = faults.strike(*plan.pop())
         print(f"{op.start:.1f} ({time.strftime('%T')} at its end): {op['name']} {op['nodes']}", flush=True)
         if not op.ok:
             break
-        plan = plan or faults.plan(isinstance(cluster, Lab))
+        plan = plan or faults.plan(isinstance(cluster, Lab), mix.small_disk)
 
     stop.set()
     deadline = time.monotonic() + PATIENCE
     for thread in threads:
         thread.join(max(0, deadline - time.monotonic()))
-    spawn(read_final_state, admin, threading.Event()).join(PATIENCE)
+    final = record.begin("ending")
+    reader = spawn(read_final_state, admin, threading.Event())
+    reader.join(PATIENCE)
+    if not reader.is_alive():
+        final.finish("ok")
     cluster.note_exits()

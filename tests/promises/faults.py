@@ -1,5 +1,7 @@
 """The faults. Each does its harm, lets it last, and undoes it; none costs more than two disks."""
 
+import contextlib
+import os
 import random
 import shutil
 import signal
@@ -18,15 +20,17 @@ class Faults:
     def __init__(self, cluster: Cluster, scratch: Path, seed: int) -> None:
         self.cluster, self.scratch, self.random = cluster, scratch, random.Random(seed)
 
-    def plan(self, lab: bool) -> list[tuple[Callable[[Op], None], int]]:
+    def plan(self, lab: bool, small_disk: bool) -> list[tuple[Callable[[Op], None], int]]:
         """Every fault once, with the number of nodes that it strikes, in the seed's order."""
+        plan: list[tuple[Callable[[Op], None], int]]
         plan = [(self.kill, 2), (self.pause, 1), (self.wipe, 2), (self.roll_back, 2), (self.kill, 8), (self.storm, 8)]
         if lab:
             plan += [(self.isolate, 1), (self.isolate, 2), (self.isolate, 4), (self.mute, 2), (self.mute, 1)]
             plan += [(self.cut_some, 3), (self.degrade, 2)]
         else:
             plan += [(self.kill, 1), (self.pause, 2), (self.pause, 3), (self.blackout, 2), (self.restart, 1)]
-        return self.random.sample(list(plan), len(plan))
+        plan = self.random.sample(list(plan), len(plan))
+        return [step for fault in plan for step in (fault, (self.fill, 8))] if small_disk else plan
 
     def strike(self, fault: Callable[[Op], None], count: int) -> Op:
         nodes = self.random.sample(NODES, count)
@@ -95,6 +99,18 @@ class Faults:
             self.linger(0, 0.8)
             self.cluster.send([paused], signal.SIGCONT)
             self.cluster.start()
+
+    def fill(self, op: Op) -> None:
+        """The nodes' shared disk is left with a twentieth of its space, or with none."""
+        disk, ballast = self.cluster.directory, self.cluster.directory / "ballast"
+        assert disk.is_mount()
+        op.data["left"] = self.random.choice([0, shutil.disk_usage(disk).total // 20])
+        with ballast.open("wb") as file:
+            while (excess := shutil.disk_usage(disk).free - op["left"]) > 0:
+                with contextlib.suppress(OSError):  # the nodes took some of the space first
+                    os.posix_fallocate(file.fileno(), ballast.stat().st_size, min(excess, 2**24))
+        self.linger(8, 14)
+        ballast.unlink()
 
     def partition(self, machines: list[int], *flags: str) -> None:
         self.cluster.command("partition", listed(machines), *flags)

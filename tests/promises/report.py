@@ -1,32 +1,55 @@
 """Runs every check on a record, and prints the figures and the violations."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
 
 import check_cargo
 import check_chains
 import check_ledger
+import check_loads
 import check_names
 import check_service
+import check_tide
+import links
+from feeder import key_at
 from record import Op, Record, Violations
 
-FINAL_TABLES = {"chains", "entries", "names"}
+FINAL_TABLES = {"chains", "entries", "names", "tide"}
 
 
 def violations(record: Record) -> Violations:
     yield from check_service.check(record)
     yield from check_cargo.check(record)
+    yield from check_loads.check(record)
+    yield from links.check(record)
     if {op["table"] for op in record.ok("final")} != FINAL_TABLES:
         yield "no-progress", "the final state could not be read, so most checks did not run"
         return
-    for checker in (check_chains, check_ledger, check_names):
+    for checker in (check_chains, check_ledger, check_names, check_tide):
         yield from checker.check(record)
 
 
 def latency(ops: list[Op]) -> str:
-    """A renewal that failed counts as infinitely slow."""
-    times = sorted((op.end - op.start) * 1000 if op.ok else math.inf for op in ops) or [math.nan]
-    return f"p50 {times[len(times) // 2]:.1f} ms, p99 {times[len(times) * 99 // 100]:.1f} ms, of {len(ops)}"
+    return f"p50 {links.milliseconds(ops, 50):.1f} ms, p99 {links.milliseconds(ops, 99):.1f} ms, of {len(ops)}"
+
+
+def print_reach(record: Record) -> None:
+    """Says whether the heavier mixes reached the paths that they are for."""
+    if acks := Counter(int(ack) for op in record.of("feed") for ack in op["acks"]):
+        fast = sum(count > 2000 for count in acks.values())
+        print(f"inserts: {acks.total()}, at most {max(acks.values())} a second, and over 2,000 in {fast} seconds")
+    if surveys := [(op, {int(start) for start in op["starts"] if start}) for op in record.ok("survey")]:
+        ahead = {start for op, starts in surveys for start in starts if start > key_at(op.end)}
+        cuts = set().union(*(starts for _, starts in surveys))
+        merged = set().union(*(before - after for (_, before), (_, after) in itertools.pairwise(surveys)))
+        print(f"tide: {len(cuts)} cuts seen, {len(ahead)} of them ahead of the keys; {len(merged)} undone by merges")
+    if large := Counter(op.outcome for op in record.of("load") if op["size"] > 100_000):
+        print("loads of over 100,000 rows:", dict(large))
+    if samples := [shares for _, _, shares in links.samples(record)]:
+        mean, full = sum(map(sum, samples)) / sum(map(len, samples)), sum(max(s) >= links.FULL for s in samples)
+        print(f"links: {mean:.0%} used on average, and one was full in {full} of {len(samples)} samples")
+        print("renewals meanwhile:", latency(links.saturated_renewals(record)))
 
 
 def report(record: Record) -> bool:
@@ -48,6 +71,8 @@ def report(record: Record) -> bool:
     troubled = [(fault.start, recovery.end) for fault, recovery in zip(faults, recoveries[1:], strict=False)]
     calm = [op for op in renewals if not any(op.start < end and start < op.end for start, end in troubled)]
     print(f"renewals between faults: {latency(calm)}; at all times: {latency(renewals)}")
+
+    print_reach(record)
 
     found = defaultdict(list)
     for name, evidence in violations(record):

@@ -1,16 +1,19 @@
 """Runs clients against a real cluster while its nodes fail, and checks what they were told. See README.md."""
 
 import argparse
+import contextlib
 import os
 import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from cluster import NODE_FLAGS, Cluster, Lab
 from drive import drive
 from faults import LINK, Faults
+from mixes import MIXES
 from record import Record
 from report import report
 
@@ -22,19 +25,38 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("program", type=lambda path: Path(path).resolve(), help="the leasegrid program")
     parser.add_argument("--seconds", type=float, default=120, help="how long to keep starting faults")
     parser.add_argument("--seed", type=int, default=1, help="fixes the faults and the clients' choices, not timing")
+    parser.add_argument("--mix", choices=MIXES, default="contended", help="which clients run")
     parser.add_argument("--port", type=int, default=14600, help="the first of eight SQL ports")
     parser.add_argument("--lab", action="store_true", help="use capped links and partitions too; needs root")
     parser.add_argument("--out", type=Path, help="a new directory for the record, logs and data")
     parser.add_argument("--inside-lab", action="store_true", help=argparse.SUPPRESS)
-    return parser.parse_args()
+    args = parser.parse_args()
+    if MIXES[args.mix].calm and not args.lab:
+        parser.error(f"--mix {args.mix} needs --lab")
+    if MIXES[args.mix].small_disk and args.lab:
+        parser.error(f"--mix {args.mix} runs only on loopback")
+    return args
 
 
 def run_and_check(cluster: Cluster, out: Path, args: argparse.Namespace) -> bool:
     try:
-        drive(cluster, Faults(cluster, out, args.seed), cluster.record, args.seconds, args.seed)
+        drive(cluster, Faults(cluster, out, args.seed), cluster.record, MIXES[args.mix], args.seconds, args.seed)
     finally:
         cluster.record.save(out / "record.jsonl")
     return report(Record.load(out / "record.jsonl"))
+
+
+@contextlib.contextmanager
+def small_disk(directory: Path) -> Iterator[None]:
+    """Mounts a disk in memory, and afterwards leaves its files in its place. Needs root."""
+    directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "promises", directory], check=True)
+    try:
+        yield
+    finally:
+        kept = shutil.copytree(directory, directory.with_suffix(".kept"), ignore=shutil.ignore_patterns("ballast"))
+        subprocess.run(["umount", directory], check=True)
+        Path(kept).replace(directory)
 
 
 def main() -> bool:
@@ -61,10 +83,11 @@ def main() -> bool:
             lab.command("down")
     else:
         cluster = Cluster(args.program, out / "cluster", args.port, Record())
-        try:
-            passed = run_and_check(cluster, out, args)
-        finally:
-            cluster.command("down")
+        with small_disk(cluster.directory) if MIXES[args.mix].small_disk else contextlib.nullcontext():
+            try:
+                passed = run_and_check(cluster, out, args)
+            finally:
+                cluster.command("down")
     if passed:
         for directory in (out / "cluster").glob("node-?"):
             shutil.rmtree(directory)

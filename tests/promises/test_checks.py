@@ -6,7 +6,10 @@ from typing import Any
 import pytest
 from chains import place
 from check_cargo import EXPECTED
+from feeder import key_at
 from ledger import ACCOUNTS
+from links import RATE
+from loads import ABSENT, EMPTY
 from record import Op, Record
 from report import violations
 
@@ -27,6 +30,29 @@ def audit(start: float, *series: str) -> Op:
 
 def join(start: float, stamp: int) -> Op:
     return op("join", start, rows=[[*row, *[stamp if row[0] == 0 else 0] * 2] for row in EXPECTED])
+
+
+def feed(series: int, outcome: str) -> Op:
+    """Sends rows at 1, 2 and 3 s. The outcome is that of the last."""
+    acks = [1.5, 2.5, 3.5] if outcome == "ok" else [1.5, 2.5]
+    return op("feed", 3, outcome, series=series, keys=[key_at(second) + series for second in (1, 2, 3)], acks=acks)
+
+
+def sweep(start: float, *seconds: list[int], low: int = 0) -> Op:
+    """Sees the rows that series 1, 2 and so on sent at these times."""
+    rows = [[series, len(sent), sum(key_at(s) + series for s in sent)] for series, sent in enumerate(seconds, 1)]
+    return op("sweep", start, low=low, rows=[row for row in rows if row[1]], ordered=True)
+
+
+def flood(renewal_seconds: float, share: float = 1) -> Callable[[Ops], object]:
+    """Four seconds in which one link is this full, and 2% of the renewals take this long."""
+    extra = [op("gauge", 20 + second, bytes=[0, second * RATE * share * 1.5]) for second in range(5)]
+    for index in range(400):
+        start = 20 + index / 100
+        seconds = 0.01 if index % 50 else renewal_seconds
+        extra.append(Op("renew", start, start + seconds, "ok", data={"key": 9, "token": 9}))
+    extra.append(op("acquire", 19, keys=[9], mode="exclusive", ttl=3, token=9))
+    return lambda ops: ops.update({f"flood {index}": added for index, added in enumerate(extra)})
 
 
 def honest() -> Ops:
@@ -65,6 +91,25 @@ def honest() -> Ops:
         "roll": op("roll", 2, rows=[["p", 1], ["r", 2]], indexed=[["p", 1], ["r", 2]]),
         "free r": op("free", 3, id="r", found=1),
         "names": op("final", 99, table="names", rows=[["p", 1]]),
+        "scan": op("scan", 3, rows=join(3, 1)["rows"], ordered=True),
+        "peek": op("peek", 3, key=60, stamp=1),
+        "plant": op("plant", 1, key=1000),
+        "refused plant": op("plant", 1, "53000", key=1002),
+        "tide write": op("append", 2, key=1000, token=None, mark="d"),
+        "tide": op("final", 99, table="tide", rows=[[1000, "d,"]]),
+        "feed": feed(1, "ok"),
+        "unsure feed": feed(2, "40003"),
+        "early sweep": sweep(2, [1, 2], [1]),
+        "newest": sweep(4, [2, 3], [2, 3], low=key_at(2)),
+        "last sweep": sweep(99, [1, 2, 3], [1, 2, 3]),
+        "no table": op("look", 0, state=ABSENT),
+        "create": op("load", 1, state=EMPTY, size=0),
+        "bad load": op("load", 2, "23505", state=1, size=3, duplicate=True),
+        "unsure load": op("load", 3, "40003", state=2, size=3),
+        "look": op("look", 4, state=2, rows=[[2, 3, 6]]),
+        "look again": op("look", 5, state=2),
+        "drop and create": op("load", 6, state=EMPTY, size=0),
+        "last look": op("look", 99, state=EMPTY, rows=[]),
         "recovery": op("recovery", 50),
     }
 
@@ -138,6 +183,40 @@ DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
     ("no-progress", change("recovery", outcome="stuck")),
     ("no-progress", change("transfer t", outcome="pending")),
     ("no-progress", change("names", outcome="58000")),
+    ("no-progress", add(op("ending", 99, "pending"))),
+    ("wrong-order", change("scan", ordered=False)),
+    ("wrong-order", change("newest", ordered=False)),
+    ("partial-or-duplicate-rows", lambda ops: ops["scan"]["rows"].pop()),
+    ("stale-read", change("peek", stamp=0)),
+    ("write-applied-twice", change("peek", stamp=3)),
+    ("lost-write", change("tide", rows=[[1000, ""]])),
+    ("lost-write", change("refused plant", outcome="ok")),
+    ("refused-write-saved", change("tide", rows=[[1000, "d,"], [1002, ""]])),
+    ("invented-data", change("tide", rows=[[1000, "d,"], [1004, ""]])),
+    ("stale-read", add(sweep(4, [1, 2], [1, 2]))),
+    ("stale-read", add(sweep(4, [], [2], low=key_at(2)))),
+    ("not-a-snapshot", add(sweep(3, [1, 3], [1, 2]))),
+    ("not-a-snapshot", add(sweep(4, [1, 2, 3, 3], [1, 2]))),
+    ("partial-or-duplicate-rows", lambda ops: ops["newest"]["rows"].append(ops["newest"]["rows"][0])),
+    ("refused-write-saved", change("unsure feed", outcome="53000")),
+    ("invented-data", add(sweep(4, [1, 2, 3], [1, 2], [1]))),
+    ("invented-data", add(sweep(1, [1, 2, 3]))),
+    ("read-of-unsaved", change("last sweep", rows=sweep(99, [1], [1])["rows"])),
+    ("read-of-unsaved", change("last sweep", rows=sweep(99, [1, 2, 3], [1, 2])["rows"])),
+    ("snapshots-fork", add(sweep(2, [1], [1, 2]))),
+    ("undocumented-error", change("unsure feed", outcome="23505")),
+    ("partial-or-duplicate-rows", change("look", rows=[[2, 2, 3]])),
+    ("partial-or-duplicate-rows", change("look", rows=[[2, 3, 6], [1, 1, 1]])),
+    ("refused-write-saved", change("look again", state=1)),
+    ("refused-write-saved", change("unsure load", outcome="ok", commit_sent=None)),
+    ("invented-data", change("look again", state=7)),
+    ("stale-read", change("look again", state=EMPTY)),
+    ("stale-read", change("last look", state=2)),
+    ("stale-read", change("last look", state=ABSENT)),
+    ("unique-index", change("bad load", outcome="ok")),
+    ("undocumented-error", change("bad load", duplicate=False)),
+    ("slow-renewals", flood(0.21)),
+    ("links-not-saturated", flood(0.01, share=0.5)),
 ]
 
 
@@ -146,7 +225,10 @@ def failed_checks(ops: Ops) -> set[str]:
 
 
 def test_an_honest_record_passes() -> None:
-    assert failed_checks(honest()) == set()
+    ops = honest()
+    assert failed_checks(ops) == set()
+    flood(0.19)(ops)
+    assert failed_checks(ops) == set()
 
 
 @pytest.mark.parametrize(("check", "doctor"), DOCTORED, ids=[check for check, _ in DOCTORED])

@@ -1,0 +1,97 @@
+"""Loads and definitions. One table is emptied, or dropped and made again under its name, and then filled at once.
+
+It is always absent, empty or holds one whole load. Every step goes through another node, whose cached plans and
+definitions must not reach the table's predecessor.
+"""
+
+import itertools
+import time
+from collections.abc import Iterator
+
+import psycopg
+from client import Client
+from record import Op
+
+ABSENT, EMPTY = -1, 0  # any other state is the number of a load
+SIZES = [1, 1, 2_000, 120_000, 120_000]  # past 100,000 rows, a COPY into an empty table fills new storage
+CREATE = "CREATE TABLE loads (id bigint PRIMARY KEY, load bigint NOT NULL, twin bigint NOT NULL UNIQUE)"
+CREATE_PLAIN = CREATE.replace(" UNIQUE", "")
+
+
+def change(client: Client, state: int, *statements: str) -> Op:
+    with client.op("load", state=state, size=0) as op:
+        if len(statements) == 1:
+            op.committing()
+            client.sql(statements[0])
+        else:
+            for statement in ("BEGIN", *statements):
+                client.sql(statement)
+            client.commit(op)
+    return op
+
+
+def fill(client: Client, number: int) -> None:
+    """Some loads are rolled back, and some repeat their first key in their last line."""
+    size = client.random.choice(SIZES)
+    ending = client.random.choice(["alone", "alone", "alone", "COMMIT", "COMMIT", "ROLLBACK", "duplicate"])
+    duplicate = ending == "duplicate" and size > 1
+    ids = [*range(1, size + 1), *[1] * duplicate]
+    lines = "".join(f"{key}\t{number}\t{-line}\n" for line, key in enumerate(ids, 1))
+    with client.op("load", state=number, size=size, duplicate=duplicate) as op:
+        if ending in ("COMMIT", "ROLLBACK"):
+            client.sql("BEGIN")
+        else:
+            op.committing()
+        if size == 1:
+            client.sql("INSERT INTO loads VALUES (1, %s, -1)", number)
+        else:
+            with client.connect().cursor().copy("COPY loads FROM STDIN") as copy:
+                copy.write(lines)
+        if ending == "COMMIT":
+            client.commit(op)
+        elif ending == "ROLLBACK":
+            client.sql("ROLLBACK")
+
+
+def look(client: Client, whole: bool) -> Op:
+    with client.op("look") as op:
+        try:
+            if whole:
+                rows = client.sql("SELECT load, count(*), sum(id)::bigint FROM loads GROUP BY load")
+                op.data["rows"] = rows
+            else:
+                rows = client.sql(f"SELECT load FROM loads WHERE {client.random.choice(['id = 1', 'twin = -1'])}")
+            op.data["state"] = rows[0][0] if rows else EMPTY
+        except psycopg.errors.UndefinedTable:
+            op.data["state"] = ABSENT
+    return op
+
+
+def loader(client: Client) -> Iterator[None]:
+    crew, random = [client.sibling(name) for name in "abcd"], client.random
+    for number in itertools.count(1):
+        create, how = random.choice([CREATE, CREATE_PLAIN]), random.choice(["apart", "together", "truncate"])
+        if how == "apart":
+            emptied = change(random.choice(crew), ABSENT, "DROP TABLE IF EXISTS loads").ok
+            look(random.choice(crew), whole=False)
+            emptied = emptied and change(random.choice(crew), EMPTY, create).ok
+        elif how == "together":
+            emptied = change(random.choice(crew), EMPTY, "DROP TABLE IF EXISTS loads", create).ok
+        else:
+            make = create.replace("TABLE", "TABLE IF NOT EXISTS")
+            emptied = change(random.choice(crew), EMPTY, make, "TRUNCATE loads").ok
+        if emptied:
+            look(random.choice(crew), whole=False)
+            fill(random.choice(crew), number)
+            look(random.choice(crew), whole=False)
+            look(random.choice(crew), whole=True)
+        random.choice(crew).close()
+        time.sleep(random.choice([0, 0, 1]))
+        yield
+
+
+def onlooker(client: Client) -> Iterator[None]:
+    while True:
+        look(client, whole=client.random.random() < 0.3)
+        time.sleep(0.05)
+        yield

@@ -1,0 +1,55 @@
+"""Which clients run. Every mix has all of the first one's workloads, so its checks apply to all."""
+
+import dataclasses
+from collections.abc import Callable, Iterator
+
+import cargo
+import chains
+import ledger
+import loads
+import names
+import tide
+from client import Client
+
+Workload = Callable[[Client], Iterator[None]]
+
+
+@dataclasses.dataclass
+class Mix:
+    clients: dict[Workload, int]
+    work: list[str]  # the operations that must succeed again after each fault
+    calm: float = 0  # seconds before the first fault, in which the lab's links are watched
+    small_disk: bool = False  # whether the nodes share a disk in memory, which is filled before every other fault
+
+
+WORK = ["acquire", "renew", "append", "transfer", "audit", "restamp", "join", "claim", "roll"]
+CONTENDED: dict[Workload, int] = {
+    chains.holder: 8,
+    chains.usurper: 1,
+    chains.bystander: 2,
+    chains.keeper: 2,
+    ledger.teller: 5,
+    ledger.asker: 1,
+    ledger.auditor: 2,
+    cargo.restamper: 1,
+    cargo.analyst: 2,
+    names.claimant: 3,
+    names.registrar: 1,
+}
+FEW = dict.fromkeys(CONTENDED, 1)
+RISING: dict[Workload, int] = {
+    tide.planter: 1,
+    tide.holder: 6,
+    tide.bystander: 2,
+    tide.sweeper: 2,
+    tide.surveyor: 1,
+}
+BULK: dict[Workload, int] = {loads.loader: 1, loads.onlooker: 2, cargo.sorter: 2, cargo.peeker: 2, cargo.restamper: 2}
+MIXES = {
+    "contended": Mix(CONTENDED, WORK),
+    "rising": Mix(FEW | RISING | {tide.flooder: 1}, [*WORK, "plant", "sweep"]),
+    "mob": Mix(FEW | RISING | {tide.mob: 1}, [*WORK, "plant", "sweep"]),
+    "full": Mix(FEW | RISING | BULK | {tide.flooder: 1}, [*WORK, "plant", "sweep", "load", "look"], small_disk=True),
+    "bulk": Mix(FEW | BULK, [*WORK, "load", "look", "scan", "peek"]),
+    "flood": Mix(FEW | {cargo.shuffler: 4, chains.keeper: 4}, WORK, calm=30),
+}
