@@ -23,6 +23,7 @@ pub(crate) enum Command {
     SetAddress { node: NodeId, address: String },
     Stats(oneshot::Sender<Vec<LinkStats>>),
     Totals(oneshot::Sender<[LaneStats; 4]>),
+    Chore(Chore),
     Shutdown,
 }
 
@@ -52,6 +53,8 @@ pub(crate) struct Caller {
     pub id: u64,
 }
 
+/// See [`crate::Net::before_write`].
+pub(crate) type Chore = Box<dyn FnOnce() + Send>;
 type CallHandler = dyn FnMut(NodeId, &[u8], Option<Caller>) + Send;
 type StreamHandler = dyn FnMut(NodeId, &[u8], Sender, Receiver) + Send;
 type Callback = dyn FnOnce(Result<&[u8], NetError>) + Send;

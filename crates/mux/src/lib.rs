@@ -5,9 +5,8 @@
 //! bulk bytes in flight, so no queue builds up in the network, where lanes cannot reach.
 //!
 //! A [`Net`] only queues commands. One task a node owns every link and socket, so there is no lock,
-//! and no task or timer per call or connection. It can have a thread of its own, since a second task
-//! runs the handlers. The same two run over TCP and over a [`MemoryNetwork`].
-//! `docs/transport.md` has the whole story.
+//! and no task or timer per call or connection. The same task runs over TCP and over a
+//! [`MemoryNetwork`]. `docs/transport.md` has the whole story.
 //!
 //! ```
 //! use lg_mux::{Call, Lane, MemoryNetwork};
@@ -35,7 +34,6 @@ mod command;
 mod connection;
 mod credit;
 mod delay;
-mod dispatch;
 mod error;
 mod frame;
 mod limit;

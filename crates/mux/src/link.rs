@@ -12,9 +12,8 @@ use lg_types::{HashMap, NodeId};
 use slab::Slab;
 use tokio::sync::mpsc;
 
-use crate::command::{Caller, Commands, Session, StreamCommand, Waiter, decode, encode};
+use crate::command::{Caller, Commands, Handler, Session, StreamCommand, Waiter, decode, encode};
 use crate::credit::{Pool, Window};
-use crate::dispatch::{Arrival, Batch};
 use crate::frame::{self, Header, Kind, Violation};
 use crate::outbox::Outbox;
 use crate::pacing::{Budgets, Pacing};
@@ -30,8 +29,7 @@ const IDLE_SECONDS: u32 = 60;
 /// What a node's links share.
 pub(crate) struct Shared {
     pub commands: Commands,
-    /// What this turn has brought for handlers and callers.
-    pub batch: Batch,
+    pub handlers: HashMap<u16, Handler>,
     pub pool: Pool,
     /// For peers on other machines, then for those on this one, whose bytes never cross its link.
     pub budgets: [Budgets; 2],
@@ -47,7 +45,7 @@ impl Shared {
     pub fn new(commands: Commands) -> Shared {
         Shared {
             commands,
-            batch: Batch::default(),
+            handlers: HashMap::default(),
             pool: Pool::default(),
             budgets: Default::default(),
             past_bytes: [(0, 0); 4],
@@ -138,7 +136,7 @@ impl Link {
             let _ = stream.deliveries.send(Err(error.clone()));
             stream.window.close(&mut shared.pool);
         }
-        self.calls.drain().for_each(|waiter| shared.batch.fail(waiter, error.clone()));
+        self.calls.drain().for_each(|waiter| waiter.complete(Err(error.clone())));
     }
 
     pub fn call(&mut self, lane: Lane, method: u16, body: Vec<u8>, waiter: Option<Waiter>, now: u64) {
@@ -305,31 +303,33 @@ impl Link {
         body: Cow<[u8]>,
         shared: &mut Shared,
     ) -> Result<(), Violation> {
-        let (from, batch) = (self.session.peer, &mut shared.batch);
+        let peer = self.session.peer;
         match kind {
-            Kind::Call { method, id } => {
-                let (body, caller) = (batch.keep(body), Caller { session: self.session.clone(), lane, id });
-                batch.arrivals.push(Arrival::Call { from, method, body, caller: Some(caller) });
-            }
+            Kind::Call { method, id } => match shared.handlers.get_mut(&method) {
+                Some(Handler::Call(handler)) => {
+                    handler(peer, &body, Some(Caller { session: self.session.clone(), lane, id }))
+                }
+                _ => self.reply(lane, id, Err(NetError::NotServed), shared.now),
+            },
             Kind::Notify { method } => {
-                let body = batch.keep(body);
-                batch.arrivals.push(Arrival::Call { from, method, body, caller: None });
+                if let Some(Handler::Call(handler)) = shared.handlers.get_mut(&method) {
+                    handler(peer, &body, None);
+                }
             }
-            Kind::Reply { id } => {
-                let (waiter, body) = (self.take_waiter(id)?, Ok(batch.keep(body)));
-                batch.arrivals.push(Arrival::Reply { waiter, body });
-            }
+            Kind::Reply { id } => self.take_waiter(id)?.complete(Ok(body)),
             Kind::Failure { id } => {
-                batch.fail(self.take_waiter(id)?, decode(&body).unwrap_or_else(|error| error))
+                self.take_waiter(id)?.complete(Err(decode(&body).unwrap_or_else(|error| error)))
             }
             Kind::Open { key, .. } if key % 2 == 1 || self.incoming.contains_key(&(key ^ 1)) => {
                 return Err(Violation::Frame("a stream key that is not its to use"));
             }
             Kind::Open { method, key } => {
-                let (ends, sender, receiver) = Ends::new(&shared.commands, from, key ^ 1);
+                let (ends, sender, receiver) = Ends::new(&shared.commands, peer, key ^ 1);
                 self.add_stream(lane, ends);
-                let (body, ends) = (batch.keep(body), Box::new((sender, receiver)));
-                batch.arrivals.push(Arrival::Stream { from, method, body, ends });
+                match shared.handlers.get_mut(&method) {
+                    Some(Handler::Stream(handler)) => handler(peer, &body, sender, receiver),
+                    _ => self.outbox.end_stream(key ^ 1, Err(NetError::NotServed), shared.now),
+                }
             }
             Kind::Data { key } => self.deliver(key ^ 1, Ok(Some(body.into_owned().into()))),
             Kind::End { key } => {

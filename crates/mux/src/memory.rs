@@ -18,7 +18,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use crate::node::Thread;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, UNACKNOWLEDGED_TIMEOUT, Wire};
 use crate::{Net, node};
 
@@ -82,9 +81,7 @@ impl MemoryNetwork {
         self.crash(node);
         let (incoming, accepted) = mpsc::unbounded_channel();
         let mut world = self.0.lock();
-        let port = Port { network: self.clone(), node, accepted };
-        let (net, transport) = node::start(node, world.rng.u64(..), port, Thread::Shared);
-        tokio::spawn(transport);
+        let net = node::start(node, world.rng.u64(..), Port { network: self.clone(), node, accepted });
         if node != Net::GUEST {
             world.nodes.insert(node, Running { net: net.clone(), incoming });
         }

@@ -5,10 +5,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use lg_types::NodeId;
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
-use crate::dispatch::Chore;
 use crate::mailbox::MAILBOX;
 use crate::stream::Ends;
 use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
@@ -25,7 +24,6 @@ pub struct Net(Arc<Inner>);
 struct Inner {
     id: NodeId,
     commands: Commands,
-    chores: mpsc::UnboundedSender<Chore>,
     events: broadcast::Sender<PeerEvent>,
     streams_opened: AtomicU64,
 }
@@ -58,11 +56,10 @@ impl Net {
         id: NodeId,
         boot: u64,
         commands: Commands,
-        chores: mpsc::UnboundedSender<Chore>,
         events: broadcast::Sender<PeerEvent>,
     ) -> Net {
         // Keys start at random, so a peer's leftover handle cannot name a stream of this run.
-        Net(Arc::new(Inner { id, commands, chores, events, streams_opened: AtomicU64::new(boot >> 16) }))
+        Net(Arc::new(Inner { id, commands, events, streams_opened: AtomicU64::new(boot >> 16) }))
     }
 
     pub fn id(&self) -> NodeId {
@@ -76,7 +73,7 @@ impl Net {
         Reply::new(receiver)
     }
 
-    /// Like [`Net::call`], but needs no task: `then` runs where handlers do, and must not block.
+    /// Like [`Net::call`], but needs no task: `then` runs on the transport's, and must not block.
     pub fn call_then<C: Call>(
         &self,
         to: NodeId,
@@ -98,7 +95,7 @@ impl Net {
     }
 
     /// Handles calls and notifications of type `C`, in place of any earlier handler. It runs on the
-    /// runtime that started the transport, and must not block.
+    /// transport's task, and must not block.
     pub fn serve<C: Call>(&self, mut handler: impl FnMut(NodeId, C, Responder<C::Reply>) + Send + 'static) {
         let handler = Handler::Call(Box::new(move |from, body, caller| {
             let mut responder = Responder::new(caller);
@@ -120,7 +117,7 @@ impl Net {
         (sender, receiver)
     }
 
-    /// Handles streams of type `O`. It runs where other handlers do, and must not block.
+    /// Handles streams of type `O`. It runs on the transport's task, and must not block.
     pub fn accept<O: Open>(&self, mut handler: impl FnMut(NodeId, O, Sender, Receiver) + Send + 'static) {
         let handler = Handler::Stream(Box::new(move |from, body, sender, receiver| match decode(body) {
             Ok(header) => handler(from, header, sender, receiver),
@@ -129,10 +126,10 @@ impl Net {
         self.send(Command::Serve { method: O::METHOD, handler });
     }
 
-    /// Runs `chore` where handlers run, once this turn's messages have been handled. What it sends
+    /// Runs `chore` on the transport's task, once this turn's messages have been handled. What it sends
     /// joins this turn's writes, so it suits work that gathers many requests into a batch.
     pub fn before_write(&self, chore: impl FnOnce() + Send + 'static) {
-        let _ = self.0.chores.send(Box::new(chore));
+        self.send(Command::Chore(Box::new(chore)));
     }
 
     /// Says where `node` listens, as `host:port`. Nothing is dialled until there is something to send.

@@ -1,6 +1,6 @@
 //! The task that owns a node's links and sockets.
 //!
-//! Each turn reads the sockets that are ready, hands what they brought to the handlers, writes once to
+//! Each turn reads the sockets that are ready, runs their handlers, writes once to
 //! each peer that has anything queued, and then lets the runtime's other tasks run.
 
 mod handshake;
@@ -18,8 +18,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use self::handshake::{Event, Phase};
 use crate::budget::Budget;
-use crate::command::{Command, check_size};
-use crate::dispatch::{Arrival, Dispatcher, Handlers};
+use crate::command::{Chore, Command, check_size};
 use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
 use crate::wire::Wire;
 use crate::{LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
@@ -31,20 +30,8 @@ const WRITE_OFF_CHECK: Duration = Duration::from_millis(10);
 const NEXT_TIMER_TICK: Duration = Duration::from_micros(1);
 /// The bulk that one turn may write from each budget, which bounds how long a small message waits.
 const TURN_BULK_BYTES: u64 = 256 << 10;
-/// A write costs 5 to 20 µs whether it carries one message or fifty. So once a turn has this many, the
-/// next waits for more to gather, and a busy transport spends about a third of its time writing.
-const GATHER_FROM_WRITES: u32 = 4;
-const GATHER_PER_WRITE: Duration = Duration::from_micros(25);
-const LONGEST_GATHER: Duration = Duration::from_micros(400);
 /// Enough for a request to oneself, the batch that it joins, and the answers to both.
 const ROUNDS_BEFORE_WRITE: usize = 4;
-
-/// Where the task runs.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Thread {
-    Shared,
-    Own,
-}
 
 struct Node {
     id: NodeId,
@@ -63,9 +50,8 @@ struct Node {
     /// Peers whose sockets have woken.
     ready: Vec<NodeId>,
     events: mpsc::UnboundedSender<Event>,
-    handlers: Handlers,
-    /// How many sockets the last turn wrote to.
-    writes: u32,
+    changes: broadcast::Sender<PeerEvent>,
+    chores: Vec<Chore>,
     /// The turn was full of bulk, so what waits for the next is waiting behind traffic.
     is_behind: bool,
     /// Since when the task has been working without a break.
@@ -90,19 +76,12 @@ struct Inputs {
     stopped: bool,
 }
 
-/// Returns the transport's task for the caller to run. Handlers run on the current runtime.
-pub(crate) fn start(
-    id: NodeId,
-    boot: u64,
-    wire: impl Wire,
-    thread: Thread,
-) -> (Net, impl Future<Output = ()>) {
+/// Starts the task on the current runtime.
+pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
     let (commands, command_queue) = mpsc::unbounded_channel();
     let (events, event_queue) = mpsc::unbounded_channel();
     let changes = broadcast::Sender::new(1024);
-    let (chores, chore_queue) = mpsc::unbounded_channel();
-    let net = Net::new(id, boot, commands.clone(), chores, changes.clone());
-    let dispatcher = Dispatcher::new(changes, chore_queue);
+    let net = Net::new(id, boot, commands.clone(), changes.clone());
     let node = Node {
         id,
         boot,
@@ -116,8 +95,8 @@ pub(crate) fn start(
         dirty: Vec::new(),
         ready: Vec::new(),
         events,
-        handlers: if thread == Thread::Own { dispatcher.spawn() } else { Handlers::Here(dispatcher) },
-        writes: 0,
+        changes,
+        chores: Vec::new(),
         is_behind: false,
         busy_since: 0,
         // Larger than any frame, so that a read always makes progress.
@@ -133,72 +112,58 @@ pub(crate) fn start(
         stopped: false,
     };
     // A turn bounds its own work, and tokio's budget would cut it short between read and write.
-    (net, unconstrained(node.run(inputs)))
+    tokio::spawn(unconstrained(node.run(inputs)));
+    net
 }
 
 impl Node {
     async fn run(mut self, mut inputs: Inputs) {
         while !inputs.stopped {
-            poll_fn(|cx| {
-                self.take_inputs(&mut inputs, cx);
-                let is_idle = self.dirty.is_empty() && self.ready.is_empty() && !self.is_behind;
-                let is_idle = is_idle && !self.take_local_work(cx) && !inputs.stopped;
-                if is_idle { Poll::Pending } else { Poll::Ready(()) }
-            })
-            .await;
-            let was_behind = std::mem::take(&mut self.is_behind);
-            if !was_behind {
-                self.busy_since = self.shared.now;
-            }
-            let read: usize = std::mem::take(&mut self.ready).into_iter().map(|peer| self.read(peer)).sum();
-            self.is_behind |= read as u64 >= TURN_BULK_BYTES;
-            self.handlers.hand_over(&mut self.shared.batch).await;
-            if let Handlers::Apart(_) = self.handlers
-                && self.writes >= GATHER_FROM_WRITES
-                && !(was_behind || self.is_behind)
-            {
-                std::thread::sleep(LONGEST_GATHER.min(GATHER_PER_WRITE * self.writes));
-            }
-            self.finish_local_work(&mut inputs).await;
-            if !inputs.stopped {
-                self.write_all();
-                self.handlers.hand_over(&mut self.shared.batch).await;
-                tokio::task::yield_now().await;
-            }
+            poll_fn(|cx| self.turn(&mut inputs, cx)).await;
+            tokio::task::yield_now().await;
         }
         for (_, peer) in self.peers.drain() {
             peer.link.fail(NetError::Broken, &mut self.shared);
         }
-        self.handlers.hand_over(&mut self.shared.batch).await;
+    }
+
+    /// Pending if there is nothing to do.
+    fn turn(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) -> Poll<()> {
+        self.take_inputs(inputs, cx);
+        if inputs.stopped {
+            return Poll::Ready(());
+        }
+        if !std::mem::take(&mut self.is_behind) {
+            if self.dirty.is_empty() && self.ready.is_empty() && self.chores.is_empty() {
+                return Poll::Pending;
+            }
+            self.busy_since = self.shared.now;
+        }
+        let read: usize = std::mem::take(&mut self.ready).into_iter().map(|peer| self.read(peer)).sum();
+        self.is_behind |= read as u64 >= TURN_BULK_BYTES;
+        self.finish_local_work(inputs, cx);
+        if !inputs.stopped {
+            self.write_all();
+        }
+        Poll::Ready(())
     }
 
     /// Delivers this node's messages to itself and runs chores, so that what follows from them leaves
     /// in this turn.
-    async fn finish_local_work(&mut self, inputs: &mut Inputs) {
-        for round in 0..=ROUNDS_BEFORE_WRITE {
-            let any = poll_fn(|cx| {
-                self.take_commands(inputs, cx);
-                if self.peers.get(&self.id).is_some_and(|own| own.dirty) {
-                    self.write(self.id);
-                }
-                Poll::Ready(self.take_local_work(cx))
-            });
-            if !any.await || inputs.stopped || round == ROUNDS_BEFORE_WRITE {
+    fn finish_local_work(&mut self, inputs: &mut Inputs, cx: &mut Context<'_>) {
+        self.take_commands(inputs, cx);
+        for _ in 0..ROUNDS_BEFORE_WRITE {
+            let has_own_mail = self.peers.get(&self.id).is_some_and(|own| own.dirty);
+            if inputs.stopped || (!has_own_mail && self.chores.is_empty()) {
                 return;
             }
-            self.handlers.hand_over(&mut self.shared.batch).await;
-            if let Handlers::Here(dispatcher) = &mut self.handlers {
-                dispatcher.run_chores();
+            if has_own_mail {
+                self.write(self.id);
+                self.take_commands(inputs, cx);
             }
+            self.chores.drain(..).for_each(|chore| chore());
+            self.take_commands(inputs, cx);
         }
-    }
-
-    fn take_local_work(&mut self, cx: &mut Context<'_>) -> bool {
-        let chores = match &mut self.handlers {
-            Handlers::Here(dispatcher) => dispatcher.take_chores(cx),
-            Handlers::Apart(_) => false,
-        };
-        chores || !self.shared.batch.arrivals.is_empty()
     }
 
     fn read_clock(&mut self) {
@@ -260,7 +225,7 @@ impl Node {
         match command {
             Command::Call { to, lane, method, body, waiter } => match (check_size(&body), waiter) {
                 (Ok(()), waiter) => self.link_to(to).call(lane, method, body, waiter, now),
-                (Err(error), Some(waiter)) => self.shared.batch.fail(waiter, error),
+                (Err(error), Some(waiter)) => waiter.complete(Err(error)),
                 (Err(error), None) => tracing::error!(method, "dropped a notification: {error}"),
             },
             Command::Open { to, lane, method, body, ends } => match check_size(&body) {
@@ -279,9 +244,8 @@ impl Node {
                     peer.mark(&mut self.dirty);
                 }
             }
-            Command::Serve { method, handler } => {
-                self.shared.batch.arrivals.push(Arrival::Serve { method, handler })
-            }
+            Command::Serve { method, handler } => drop(self.shared.handlers.insert(method, handler)),
+            Command::Chore(chore) => self.chores.push(chore),
             Command::SetAddress { node, address } => drop(self.addresses.insert(node, address)),
             Command::Stats(reply) => {
                 let open = self.peers.values().filter(|peer| matches!(peer.phase, Phase::Open { .. }));
@@ -361,7 +325,6 @@ impl Node {
             }
         }
         self.allot();
-        self.writes = 0;
         let mut dirty = std::mem::take(&mut self.dirty);
         dirty.drain(..).for_each(|id| self.write(id));
         dirty.append(&mut self.dirty);
@@ -415,7 +378,6 @@ impl Node {
                 if connection.flush()?.is_ready() {
                     peer.link.transmit(out, self.shared.now);
                 }
-                self.writes += u32::from(!out.is_empty());
                 !out.is_empty() && connection.write(out)?.is_ready() && out.len() >= TURN_BYTES
             }
             Phase::Loopback => {
@@ -448,9 +410,9 @@ impl Node {
         dead.into_iter().for_each(|id| self.disconnect(id, io::ErrorKind::TimedOut.into()));
     }
 
-    fn announce(&mut self, peer: NodeId, change: PeerChange) {
+    fn announce(&self, peer: NodeId, change: PeerChange) {
         if peer <= NodeId::MAX {
-            self.shared.batch.arrivals.push(Arrival::Change(PeerEvent { peer, change }));
+            let _ = self.changes.send(PeerEvent { peer, change });
         }
     }
 }

@@ -174,12 +174,8 @@ impl Sender {
     }
 
     /// Fails the stream with [`NetError::Aborted`]. Messages that have not left yet are discarded.
-    pub fn abort(self, error: lg_types::Error) {
-        self.fail(NetError::Aborted(Box::new(error)));
-    }
-
-    pub(crate) fn fail(mut self, error: NetError) {
-        self.end = Err(error);
+    pub fn abort(mut self, error: lg_types::Error) {
+        self.end = Err(NetError::Aborted(Box::new(error)));
     }
 }
 

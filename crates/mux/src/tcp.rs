@@ -16,7 +16,6 @@ use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Sleep, interval, sleep, timeout};
 
-use crate::node::Thread;
 use crate::reader::BurstReader;
 use crate::tls::NODE_NAME;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, Wire};
@@ -25,53 +24,23 @@ use crate::{Credentials, Net, node};
 impl Net {
     /// Starts a node's transport on the current runtime.
     pub fn listen(id: NodeId, listener: TcpListener, credentials: &Credentials) -> Net {
-        start_here(id, Some(listener), credentials)
-    }
-
-    /// Like [`Net::listen`], but sockets, encryption and streams get a thread of their own. Only
-    /// handlers and callbacks run on the current runtime.
-    pub fn listen_apart(id: NodeId, listener: TcpListener, credentials: &Credentials) -> io::Result<Net> {
-        let listener = listener.into_std()?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let listener = {
-            let _entered = runtime.enter();
-            TcpListener::from_std(listener)?
-        };
-        let (net, transport) = start(id, Some(listener), credentials, Thread::Own);
-        std::thread::Builder::new().name("transport".into()).spawn(move || {
-            lg_types::threads::use_all_cores();
-            runtime.block_on(transport)
-        })?;
-        Ok(net)
+        // Room for every peer of a large cluster to dial at once.
+        let _ = SockRef::from(&listener).listen(4096);
+        use_reno(SockRef::from(&listener));
+        start(id, Some(listener), credentials)
     }
 
     /// A transport for a process that has no id yet. It can only dial, and takes whichever node
     /// answers at an address: `set_address(NodeId(1), seed)`, then `call(NodeId(1), ..)`.
     pub fn guest(credentials: &Credentials) -> Net {
-        start_here(Net::GUEST, None, credentials)
+        start(Net::GUEST, None, credentials)
     }
 }
 
-fn start_here(id: NodeId, listener: Option<TcpListener>, credentials: &Credentials) -> Net {
-    let (net, transport) = start(id, listener, credentials, Thread::Shared);
-    tokio::spawn(transport);
-    net
-}
-
-fn start(
-    id: NodeId,
-    listener: Option<TcpListener>,
-    credentials: &Credentials,
-    thread: Thread,
-) -> (Net, impl Future<Output = ()> + use<>) {
-    if let Some(listener) = &listener {
-        // Room for every peer of a large cluster to dial at once.
-        let _ = SockRef::from(listener).listen(4096);
-        use_reno(SockRef::from(listener));
-    }
+fn start(id: NodeId, listener: Option<TcpListener>, credentials: &Credentials) -> Net {
     // The standard library keys this hasher from the operating system's entropy.
     let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
-    node::start(id, boot, Tcp { listener, credentials: credentials.clone(), pause: None }, thread)
+    node::start(id, boot, Tcp { listener, credentials: credentials.clone(), pause: None })
 }
 
 struct Tcp {

@@ -128,25 +128,6 @@ async fn tcp_carries_messages_admits_guests_and_reports_a_dead_peer() {
 }
 
 #[tokio::test]
-async fn a_transport_on_its_own_thread_runs_handlers_on_the_callers() {
-    let credentials = new_credentials();
-    let (one, address) = tcp_node(ONE, &credentials).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let two = echoing(Net::listen_apart(TWO, listener, &credentials).unwrap());
-    two.set_address(ONE, &address);
-    for (from, to) in [(&two, &one), (&one, &two), (&two, &two)] {
-        carries_every_size(from, to).await;
-    }
-    let (seen, mut threads) = mpsc::unbounded_channel();
-    two.serve::<Numbered>(move |_, _, _| seen.send(std::thread::current().id()).unwrap());
-    ping(&two, ONE).await.unwrap();
-    one.notify(TWO, Lane::Commit, &Numbered(0, noise(1)));
-    assert_eq!(threads.recv().await, Some(std::thread::current().id()));
-    two.shutdown();
-    assert_eq!(threads.recv().await, None);
-}
-
-#[tokio::test]
 async fn tcp_refuses_another_cluster_and_the_wrong_node() {
     let credentials = new_credentials();
     let (_two, address) = tcp_node(TWO, &credentials).await;

@@ -1,8 +1,6 @@
 //! Drives a link with bytes that may mean anything, for tests and fuzzing.
 
 use super::*;
-use crate::command::Handler;
-use crate::dispatch::Dispatcher;
 
 /// Feeds `input` in pieces of `step` bytes to a link that has a call and a stream open, turning the
 /// rest of the machinery after each. Returns the notifications that it delivered.
@@ -10,12 +8,10 @@ pub fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, String> {
     let (commands, _queue) = mpsc::unbounded_channel();
     let mut shared = Shared::new(commands.clone());
     let (delivered, bodies) = std::sync::mpsc::channel();
-    let mut dispatcher = Dispatcher::new(tokio::sync::broadcast::Sender::new(1), mpsc::unbounded_channel().1);
-    let handlers = [
-        (0, Handler::Call(Box::new(move |_, body, _| delivered.send(body.to_vec()).unwrap()))),
-        (1, Handler::Stream(Box::new(|_, _, _, _| {}))),
-    ];
-    shared.batch.arrivals.extend(handlers.map(|(method, handler)| Arrival::Serve { method, handler }));
+    shared
+        .handlers
+        .insert(0, Handler::Call(Box::new(move |_, body, _| delivered.send(body.to_vec()).unwrap())));
+    shared.handlers.insert(1, Handler::Stream(Box::new(|_, _, _, _| {})));
     let mut link = Link::new(NodeId(2), 1, commands.clone());
     link.connected(false);
     link.call(Lane::Commit, 0, vec![0; 100_000], Some(Waiter::Callback(Box::new(|_| {}))), 0);
@@ -30,7 +26,6 @@ pub fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, String> {
         let mut rest = &unread[..];
         link.receive(&mut rest, &mut shared).map_err(|violation| violation.to_string())?;
         unread = rest.to_vec();
-        dispatcher.dispatch(&mut shared.batch);
         link.account(&mut shared);
         while let Some((_, allowed)) = shared.budgets[0].outbound.allot(shared.now) {
             link.state.pacing.permitted = allowed;
