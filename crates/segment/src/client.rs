@@ -114,14 +114,8 @@ impl Segments {
         limit: Limit,
     ) -> Result<Found> {
         self.host.meters.cold_lookups.add(1);
-        if let [Span::Key(key)] = &spans[..] {
-            self.mirror(segment, file, key).await?;
-            if let Some(found) = self.cached(segment, file, key) {
-                return Ok(Found {
-                    entries: Vec::from_iter(found.map(|row| (key.clone(), row))),
-                    rest: None,
-                });
-            }
+        if let Some(found) = self.look_up_in_mirror(segment, file, &spans, limit).await? {
+            return Ok(found);
         }
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
         let direct = async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };

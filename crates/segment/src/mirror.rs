@@ -7,12 +7,13 @@
 
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use lg_mux::Lane;
-use lg_types::{Error, Key, Result};
+use lg_types::{Error, Key, Result, Span};
 use lg_value::Row;
 
-use crate::format::{Index, QUICK_BYTES, from_section};
-use crate::{Segment, Segments, Weighed};
+use crate::format::{Index, Search, from_section};
+use crate::{Found, Limit, Segment, Segments, Weighed};
 
 /// When the cache is full, a file enters it once for this many of its bytes' worth of lookups, so filling it
 /// adds about this much to each.
@@ -20,7 +21,7 @@ const BYTES_PER_LOOKUP: u64 = 1000;
 
 pub(crate) struct Mirror {
     index: Index,
-    blocks: Box<[OnceLock<Box<[u8]>>]>,
+    blocks: Box<[OnceLock<Bytes>]>,
     /// Once it has every block.
     bytes: usize,
 }
@@ -39,26 +40,32 @@ impl Segments {
         mirror.index.find(block, mirror.blocks[block].get()?, key).ok()
     }
 
-    /// Brings the block of `key` into memory if its file is mirrored, and otherwise may start on that.
-    pub(crate) async fn mirror(
+    /// Answers a lookup that needs one block of a mirrored file, and keeps that block. It may also start a
+    /// mirror, for later lookups.
+    pub(crate) async fn look_up_in_mirror(
         self: &Arc<Self>,
         segment: &Arc<Segment>,
         file: usize,
-        key: &Key,
-    ) -> Result<()> {
+        spans: &[Span],
+        limit: Limit,
+    ) -> Result<Option<Found>> {
         let Some(mirror) = self.mirrors.get(&segment.shard(file)) else {
-            if self.admits(segment.bodies[file].len.into()) {
+            if spans.len() == 1 && self.admits(segment.bodies[file].len.into()) {
                 tokio::spawn(self.clone().start_mirror(segment.clone(), file));
             }
-            return Ok(());
+            return Ok(None);
         };
-        let (index, block) = (&mirror.index, mirror.index.block_of(key));
-        if mirror.blocks[block].get().is_none() && index.block_bytes(block) <= QUICK_BYTES {
-            let extents = index.extents(&[block], &Vec::from_iter(0..index.columns()));
-            let pages = Box::pin(self.read(segment, file, &extents, Lane::Commit)).await?;
-            mirror.blocks[block].get_or_init(|| pages[..].into());
-        }
-        Ok(())
+        let (index, search) = (&mirror.index, Search::new(&mirror.index, spans, limit));
+        let Some(block) = search.first_block().filter(|_| search.is_quick(index)) else { return Ok(None) };
+        let pages = match mirror.blocks[block].get() {
+            Some(pages) => pages,
+            None => {
+                let pages = Box::pin(self.read(segment, file, &search.extents(index), Lane::Commit)).await?;
+                // Copied, since they may be part of a larger buffer.
+                mirror.blocks[block].get_or_init(|| Bytes::copy_from_slice(&pages))
+            }
+        };
+        search.finish(index, pages).map(Some)
     }
 
     /// Makes room for other files' blocks.

@@ -34,7 +34,8 @@ pub struct Scan {
     own_writes: VecDeque<(Key, Option<Row>)>,
     rows_left: usize,
     ready: Vec<(Key, Row)>,
-    pub(crate) newest: Timestamp,
+    /// At or above the last write of the keys that it has passed.
+    pub newest: Timestamp,
 }
 
 impl Spanned for Hold {

@@ -66,7 +66,7 @@ impl Index {
     }
 
     /// As stored.
-    pub fn block_bytes(&self, block: usize) -> usize {
+    pub(super) fn block_bytes(&self, block: usize) -> usize {
         self.page_lengths(block).sum()
     }
 

@@ -97,6 +97,10 @@ impl Search {
             && self.blocks.iter().map(bytes).sum::<usize>() <= QUICK_BYTES
     }
 
+    pub fn first_block(&self) -> Option<usize> {
+        self.blocks.first().copied()
+    }
+
     pub fn extents(&self, index: &Index) -> Vec<Extent> {
         index.extents(&self.blocks, &self.columns)
     }

@@ -6,7 +6,7 @@
 
 use lg_catalog::{Index, Table};
 use lg_txn::{Reading, Scan, Snapshot};
-use lg_types::{Error, Key, KeyRange, Result, Span};
+use lg_types::{Error, Key, KeyRange, Result, Span, Timestamp};
 use lg_value::{Layout, Row, Type, Value, key};
 
 use super::BATCH_ROWS;
@@ -15,6 +15,9 @@ use crate::session::Session;
 
 /// An index's layout never changes, until dropping it raises this.
 const VERSION: u32 = 1;
+
+/// A lookup that finds more asks all of the table's tablets for its snapshot.
+const FEW_ENTRIES: usize = 16;
 
 pub fn storage(index: &Index) -> lg_txn::Table {
     lg_txn::Table::new(index.id, VERSION)
@@ -76,20 +79,26 @@ impl Session {
         if self.transaction.isolation() == lg_txn::Isolation::ReadCommitted {
             // A first look shows which tablets the snapshot must ask: far fewer than all of the table's.
             let limit = Some(reading.limit.map_or(BATCH_ROWS, |limit| limit.min(BATCH_ROWS)));
+            let began = self.node.host.clock.now();
             let first = self
                 .txn
                 .scan(storage(index), spans.clone(), Reading { limit, ..reading.clone() })
                 .await?
                 .all()
                 .await?;
-            if let Some(rows) = self.without_snapshot(&lookup.stored, index, &spans, &first).await? {
+            let is_whole =
+                first.len() <= FEW_ENTRIES && (Some(first.len()) != limit || limit == reading.limit);
+            if is_whole
+                && let Some(rows) =
+                    self.without_snapshot(&lookup.stored, index, &spans, &first, began).await?
+            {
                 return Ok(Opened::All(rows));
             }
             let table = lookup.stored.storage();
             let mut ranges: Vec<_> = spans.iter().map(|span| (storage(index), span.to_range())).collect();
             match first.len() {
                 // A row that joins these later was written after this statement began.
-                few @ ..=16 if Some(few) != limit => {
+                few @ ..=FEW_ENTRIES if Some(few) != limit => {
                     for (_, entry) in &first {
                         ranges.push((table, Span::Key(row_key(entry)?).to_range()));
                     }
@@ -103,39 +112,48 @@ impl Session {
         Ok(Opened::Scan(Box::new(IndexScan { entries, table: lookup.stored.storage(), snapshot })))
     }
 
-    /// No entries are an answer in themselves. So is one row that still has the unique values asked for.
+    /// The rows of `entries`, if nothing has written them since the statement `began`. A change that the entries
+    /// lack reached their owner after this statement did, and so has a later time, also at the rows.
+    ///
+    /// One row that still has the unique values asked for is an answer however new it is.
     async fn without_snapshot(
         &mut self,
         stored: &Stored,
         index: &Index,
         spans: &[Span],
         entries: &[(Key, Row)],
+        began: Timestamp,
     ) -> Result<Option<Vec<(Key, Row)>>> {
-        let ([Span::Key(wanted)], [(_, entry)]) = (spans, entries) else {
-            return Ok(entries.is_empty().then(Vec::new));
+        let (rows, newest) = self.rows_of(stored.storage(), entries, None).await?;
+        let is_answer = match (spans, &rows[..]) {
+            _ if newest <= began => true,
+            ([Span::Key(wanted)], [(_, row)]) => {
+                unique_key(index, &stored.layout.decode(row)?).as_ref() == Some(wanted)
+            }
+            _ => false,
         };
-        let key = row_key(entry)?;
-        let Some(row) = self.txn.get(stored.storage(), key.clone()).await? else { return Ok(None) };
-        Ok((unique_key(index, &stored.layout.decode(&row)?).as_ref() == Some(wanted))
-            .then(|| vec![(key, row)]))
+        Ok(is_answer.then_some(rows))
     }
 
     /// The next rows, in the order of the index.
     pub(super) async fn next_indexed(&mut self, scan: &mut IndexScan) -> Result<Option<Vec<(Key, Row)>>> {
         let Some(entries) = scan.entries.next(BATCH_ROWS).await? else { return Ok(None) };
         self.lane.heavy_if_rows(entries.len()).await;
+        Ok(Some(self.rows_of(scan.table, &entries, scan.snapshot.clone()).await?.0))
+    }
+
+    /// In the order of `entries`, with a time at or above their last write.
+    async fn rows_of(
+        &mut self,
+        table: lg_txn::Table,
+        entries: &[(Key, Row)],
+        snapshot: Option<Snapshot>,
+    ) -> Result<(Vec<(Key, Row)>, Timestamp)> {
         let keys = entries.iter().map(|(_, entry)| row_key(entry)).collect::<Result<Vec<_>>>()?;
-        let reading = Reading { snapshot: scan.snapshot.clone(), ..Reading::default() };
-        let rows = self
-            .txn
-            .scan(scan.table, keys.iter().cloned().map(Span::Key).collect(), reading)
-            .await?
-            .all()
-            .await?;
-        Ok(Some(
-            keys.iter()
-                .filter_map(|key| Some((key.clone(), super::read::find(&rows, key)?.clone())))
-                .collect(),
-        ))
+        let spans = keys.iter().cloned().map(Span::Key).collect();
+        let mut scan = self.txn.scan(table, spans, Reading { snapshot, ..Reading::default() }).await?;
+        let rows = scan.all().await?;
+        let found = |key: Key| super::read::find(&rows, &key).cloned().map(|row| (key, row));
+        Ok((keys.into_iter().filter_map(found).collect(), scan.newest))
     }
 }
