@@ -25,3 +25,19 @@ the core threads took 10, SQL 5, disk writes 4 and flushes 2. The last tablet sp
 We guessed that a deeper queue would hide those pauses. A build with 32 batches in flight instead of 6 took 6.2 to
 6.8 s, so we went back. That build had other changes too, and we did not time the return. Writing segments directly
 remains the way to a large gain.
+
+## Segments after all
+
+Private storage had removed most of the objections to the first option. Nobody reads it, it has no deletions, and adopting
+a segment twice changes no row. What was left was sparing files that no tablet names yet. A reservation at the owner would
+be lost at every split, so instead the layout of storage that is filling has version 0, which survives splits and
+takeovers, and while it does, tablets vouch for every segment whose id has its top bit set.
+
+| A million rows of `scripts/compare` | Through the log | Straight to segments |
+|---|--:|--:|
+| CPU of all nodes, on a busy machine | 14.9 s | 2.1 and 3.4 s |
+| On core threads | 8.3 s | 0.5 s |
+| Time on 12 quiet cores (PostgreSQL: 2.6 to 3.6 s) | 3.9 s | 1.3 to 1.5 s |
+
+Parsing on one thread is now the limit. Batches that are not above all earlier keys still take the log, since they must
+be checked for duplicates; so does most of an index whose order is not the table's.

@@ -115,3 +115,32 @@ async fn indexes_stay_true_under_load_changes_and_a_death() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_small_lookup_sees_both_rows_of_a_transaction_or_neither() {
+    let cluster = Cluster::start();
+    let (writer, stop) = (cluster.connect(1).await, AtomicBool::new(false));
+    let create = "CREATE TABLE accounts (id int PRIMARY KEY, balance int, branch int);
+        CREATE INDEX ON accounts (branch); INSERT INTO accounts VALUES (1, 0, 0), (2, 0, 1)";
+    writer.batch_execute(create).await.unwrap();
+    // The second account joins the first one's branch exactly when it is owed something.
+    let writes = async {
+        for owed in (1..=400).map(|round| round % 2) {
+            let change = format!(
+                "BEGIN; UPDATE accounts SET balance = -{owed} WHERE id = 1;
+                 UPDATE accounts SET balance = {owed}, branch = 1 - {owed} WHERE id = 2; COMMIT"
+            );
+            writer.batch_execute(&change).await.unwrap();
+        }
+        stop.store(true, Relaxed);
+    };
+    let reads = join_all((2..=5).map(async |node| {
+        let reader = cluster.connect(node).await;
+        while !stop.load(Relaxed) {
+            let rows = reader.query("SELECT balance FROM accounts WHERE branch = 0", &[]).await.unwrap();
+            let balances = Vec::from_iter(rows.iter().map(|row| row.get::<_, i32>(0)));
+            assert!(balances == [0] || balances == [-1, 1], "{balances:?}");
+        }
+    }));
+    tokio::join!(writes, reads);
+}

@@ -80,17 +80,15 @@ impl Session {
             // A first look shows which tablets the snapshot must ask: far fewer than all of the table's.
             let limit = Some(reading.limit.map_or(BATCH_ROWS, |limit| limit.min(BATCH_ROWS)));
             let began = self.node.host.clock.now();
-            let first = self
-                .txn
-                .scan(storage(index), spans.clone(), Reading { limit, ..reading.clone() })
-                .await?
-                .all()
-                .await?;
+            let mut look =
+                self.txn.scan(storage(index), spans.clone(), Reading { limit, ..reading.clone() }).await?;
+            let first = look.all().await?;
             let is_whole =
                 first.len() <= FEW_ENTRIES && (Some(first.len()) != limit || limit == reading.limit);
-            if is_whole
-                && let Some(rows) =
-                    self.without_snapshot(&lookup.stored, index, &spans, &first, began).await?
+            let are_ranges = spans.iter().all(|span| matches!(span, Span::Range(_)));
+            let still_since = (is_whole && are_ranges && look.newest <= began).then_some(began);
+            if let Some(rows) =
+                self.without_snapshot(&lookup.stored, index, &spans, &first, still_since).await?
             {
                 return Ok(Opened::All(rows));
             }
@@ -112,27 +110,29 @@ impl Session {
         Ok(Opened::Scan(Box::new(IndexScan { entries, table: lookup.stored.storage(), snapshot })))
     }
 
-    /// The rows of `entries`, if nothing has written them since the statement `began`. A change that the entries
-    /// lack reached their owner after this statement did, and so has a later time, also at the rows.
+    /// No entries are an answer in themselves. So is one row that still has the unique values asked for.
     ///
-    /// One row that still has the unique values asked for is an answer however new it is.
+    /// So are the rows of entries that have been still since the statement began, if the rows have too. A change
+    /// that the entries lack reached their owner later, and so has a later time, also at the rows.
     async fn without_snapshot(
         &mut self,
         stored: &Stored,
         index: &Index,
         spans: &[Span],
         entries: &[(Key, Row)],
-        began: Timestamp,
+        still_since: Option<Timestamp>,
     ) -> Result<Option<Vec<(Key, Row)>>> {
-        let (rows, newest) = self.rows_of(stored.storage(), entries, None).await?;
-        let is_answer = match (spans, &rows[..]) {
-            _ if newest <= began => true,
-            ([Span::Key(wanted)], [(_, row)]) => {
-                unique_key(index, &stored.layout.decode(row)?).as_ref() == Some(wanted)
-            }
-            _ => false,
+        if let Some(began) = still_since.filter(|_| !entries.is_empty()) {
+            let (rows, newest) = self.rows_of(stored.storage(), entries, None).await?;
+            return Ok((newest <= began).then_some(rows));
+        }
+        let ([Span::Key(wanted)], [(_, entry)]) = (spans, entries) else {
+            return Ok(entries.is_empty().then(Vec::new));
         };
-        Ok(is_answer.then_some(rows))
+        let key = row_key(entry)?;
+        let Some(row) = self.txn.get(stored.storage(), key.clone()).await? else { return Ok(None) };
+        Ok((unique_key(index, &stored.layout.decode(&row)?).as_ref() == Some(wanted))
+            .then(|| vec![(key, row)]))
     }
 
     /// The next rows, in the order of the index.

@@ -69,7 +69,14 @@ impl Serve for Read {
                 tablet.await_writes(span, |at, prepared| at <= arrived && (prepared || leased))?;
             }
         }
-        Ok((tablet.page(&self.spans, self.at, self.window, progress)?, After::Confirmed))
+        let mut page = tablet.page(&self.spans, self.at, self.window, progress)?;
+        // A reader of ranges may count on later writes having later times. Until a ceiling is saved, a
+        // successor's might not, so the page must not look old.
+        let has_range = self.spans.iter().any(|span| matches!(span, Span::Range(_)));
+        if has_range && self.at.is_none() && !leased && tablet.issue().is_err() {
+            page.newest = tablet.host.clock.now();
+        }
+        Ok((page, After::Confirmed))
     }
 
     fn key(&self) -> Option<&Key> {
