@@ -59,6 +59,13 @@ async fn transfer(c: &Cluster, from: i64, to: i64) -> Result<()> {
     session.commit().await
 }
 
+async fn try_transfer(c: &Cluster, rng: &mut fastrand::Rng, moved: &Cell<i64>) {
+    match transfer(c, rng.i64(0..100), rng.i64(100..200)).await {
+        Ok(()) => moved.set(moved.get() + 1),
+        Err(error) => assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "{error}"),
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn transfers_keep_their_total_through_splits_moves_and_failovers() {
     let config =
@@ -69,10 +76,7 @@ async fn transfers_keep_their_total_through_splits_moves_and_failovers() {
     let client = async |seed| {
         let mut rng = fastrand::Rng::with_seed(seed);
         while !done.get() {
-            match transfer(&c, rng.i64(0..100), rng.i64(100..200)).await {
-                Ok(()) => moved.set(moved.get() + 1),
-                Err(error) => assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "{error}"),
-            }
+            try_transfer(&c, &mut rng, &moved).await;
         }
     };
     let auditor = async {
@@ -239,10 +243,7 @@ async fn transfers_keep_their_total_through_merges_and_failovers() {
     let client = async |seed| {
         let mut rng = fastrand::Rng::with_seed(seed);
         while !done.get() {
-            match transfer(&c, rng.i64(0..100), rng.i64(100..200)).await {
-                Ok(()) => moved.set(moved.get() + 1),
-                Err(error) => assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "{error}"),
-            }
+            try_transfer(&c, &mut rng, &moved).await;
             match total(&c).await {
                 Ok(total) => assert_eq!(total, 0),
                 Err(error) => assert_eq!(error.state, SqlState::SNAPSHOT_TOO_OLD, "{error}"),
