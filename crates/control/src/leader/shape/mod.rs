@@ -36,12 +36,15 @@ const JOINED_FULLNESS: f32 = 0.25;
 /// A join pauses its tablets, so half a batch may go after the first wait, and fewer after the second.
 const QUIET_FOR: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(20)];
 const JOIN_PATIENCE: Duration = Duration::from_secs(30);
+/// A busy table that falls quiet all over keeps its shape for this long, since its traffic may well return.
+const LULL: Duration = Duration::from_secs(60);
 /// A table keeps this many tablets for each node, ready for when it is busy again.
 const KEPT_PER_NODE: usize = 2;
 
 #[derive(Default)]
 pub struct Shaper {
     fronts: HashMap<TableId, Front>,
+    last_busy: HashMap<TableId, Instant>,
     quiet_since: HashMap<TabletId, Instant>,
     joins: Vec<Join>,
     /// Tablets that are where they are for a reason, which balancing must leave alone.
@@ -80,7 +83,8 @@ impl Shaper {
         if up.len() < MIN_NODES {
             return;
         }
-        self.pursue_joins(map, &up, now, moves);
+        self.pursue_joins(map, accounts, &up, now, moves);
+        self.last_busy.retain(|_, busy| now - *busy < LULL);
 
         for (&table, tablets) in &map.tables {
             let report = |tablet: &TabletInfo| accounts.get(&tablet.owner.node)?.get(&tablet.id);
@@ -103,21 +107,34 @@ impl Shaper {
                 self.wishes.extend(kept.into_iter().map(|(owner, tablets)| (owner, Wish::Keep(tablets))));
                 self.wishes.extend(cut);
                 self.fronts.insert(table, front);
+                self.last_busy.insert(table, now);
+            } else if self.last_busy.contains_key(&table) {
+                continue;
             }
             let surplus = cold.len().saturating_sub(KEPT_PER_NODE * up.len());
             self.find_joins(cold, surplus, &quiet_since, now);
         }
     }
 
-    fn pursue_joins(&mut self, map: &ClusterMap, up: &[NodeId], now: Instant, moves: &mut Vec<Move>) {
+    fn pursue_joins(
+        &mut self,
+        map: &ClusterMap,
+        accounts: &Accounts,
+        up: &[NodeId],
+        now: Instant,
+        moves: &mut Vec<Move>,
+    ) {
         if self.joins.is_empty() {
             return;
         }
         let by_id: HashMap<_, _> = map.tablets().map(|tablet| (tablet.id, tablet)).collect();
+        let fullness = |id: &TabletId| accounts.get(&by_id.get(id)?.owner.node)?.get(id)?.fullness;
         self.joins.retain(|join| {
             now - join.since < JOIN_PATIENCE
                 && up.contains(&join.at)
                 && join.tablets.iter().all(|id| by_id.contains_key(id))
+                // Tablets that are busy again must be free to leave the node that they were gathered on.
+                && join.tablets.iter().filter_map(fullness).sum::<f32>() <= 2.0 * JOINED_FULLNESS
         });
         for join in &self.joins {
             let tablets = join.tablets.iter().map(|id| by_id[id]);

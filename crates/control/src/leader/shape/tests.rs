@@ -45,15 +45,20 @@ fn report(tablet: &TabletInfo, highest: u64) -> TabletReport {
     }
 }
 
-#[test]
-fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() {
-    let (mut planner, mut rng) = (Planner::new(ClusterMap::default(), 0), fastrand::Rng::with_seed(1));
+fn cluster_with_a_table() -> Planner {
+    let mut planner = Planner::new(ClusterMap::default(), 0);
     for id in 1..=NODES {
         let (machine, [peer_addr, sql_addr, http_addr]) = (id.to_string(), Default::default());
         let (id, boot, state) = (NodeId(id), BootId(1), NodeState::Up);
         planner.join(NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, drain: false });
     }
     planner.command(Command::CreateTable { table: TABLE, seen: u64::MAX });
+    planner
+}
+
+#[test]
+fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() {
+    let (mut planner, mut rng) = (cluster_with_a_table(), fastrand::Rng::with_seed(1));
     let (mut shaper, start) = (Shaper::default(), Instant::now());
     for round in 0..1000 {
         for tablet in planner.map().clone().tablets() {
@@ -97,4 +102,32 @@ fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() 
             }
         }
     }
+}
+
+#[test]
+fn a_pause_in_the_traffic_does_not_gather_the_busy_tablets_on_one_node() {
+    let (mut planner, mut rng) = (cluster_with_a_table(), fastrand::Rng::with_seed(1));
+    let open_all = |planner: &mut Planner| {
+        for tablet in planner.map().clone().tablets() {
+            planner.command(Command::Open { table: TABLE, tablet: tablet.id, log: log(tablet.epoch) });
+        }
+    };
+    open_all(&mut planner);
+    let whole = planner.map().tablets().next().unwrap().id;
+    recut(&mut planner, &mut rng, &[whole], (1..60).map(key).collect());
+    let (map, mut shaper, start) = (planner.map().clone(), Shaper::default(), Instant::now());
+    let mut held_at = |second: u64, requests_per_second: f32| {
+        let fullness = Some(requests_per_second / 1000.0);
+        let mut accounts = Accounts::new();
+        for tablet in map.tablets() {
+            let report = TabletReport { requests_per_second, fullness, ..TabletReport::default() };
+            Arc::make_mut(accounts.entry(tablet.owner.node).or_default()).insert(tablet.id, report);
+        }
+        shaper.plan(&map, &accounts, start + Duration::from_secs(second), &mut Vec::new());
+        shaper.placed.len()
+    };
+    assert_eq!(held_at(0, 1000.0), 0);
+    assert!((1..60).all(|second| held_at(second, 0.0) == 0));
+    assert!((60..65).filter(|&second| held_at(second, 0.0) > 0).count() > 0);
+    assert_eq!(held_at(65, 1000.0), 0);
 }
