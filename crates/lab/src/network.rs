@@ -140,6 +140,9 @@ impl Network {
         let rule = format!("iif m{m} table {}", table(m));
         let _ = self.batch(ROUTER, "ip", &format!("link delete d{m}\nrule delete {rule}\n"));
         if !(shape.rtt + shape.jitter).is_zero() {
+            // A link to many machines carries many small packets.
+            let busy_from = if self.machines > 16 { 500_000_000 } else { 2_000_000_000 };
+            let is_fast = shape.rate.0.is_none_or(|bits| bits > busy_from);
             let times = [shape.rtt / 2, shape.jitter].map(|time| format!("{}us", time.as_micros()));
             self.batch(
                 ROUTER,
@@ -150,7 +153,7 @@ impl Network {
                 self.lab_command(ROUTER, "delay-line")?
                     .arg(format!("d{m}"))
                     .args(times)
-                    .args(shape.rate.0.is_none_or(|bits| bits > 2_000_000_000).then_some("--fast"))
+                    .args(is_fast.then_some("--fast"))
                     .stdin(Stdio::null())
                     .stdout(Stdio::null())
                     .stderr(Stdio::null()),

@@ -102,9 +102,10 @@ impl Limit {
         }
     }
 
-    /// The most that one peer should get at a time, so that its burst is short.
+    /// The most that one peer should get at a time, so that its burst is short. One of many senders
+    /// sees only a trickle, and without a floor would swamp their receiver with tiny writes.
     pub fn burst(&self) -> u64 {
-        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH)) as u64
+        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH)).max(FLOOR) as u64
     }
 
     fn adjust(&mut self, now: u64) {
