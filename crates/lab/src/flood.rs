@@ -33,9 +33,6 @@ pub struct Options {
     outside_flow: bool,
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=3600))]
     seconds: u64,
-    /// Run this program as each peer, such as the one in experiments/quic
-    #[arg(long)]
-    program: Option<std::path::PathBuf>,
     #[command(flatten)]
     pub shape: Shape,
 }
@@ -138,10 +135,7 @@ fn start_peers(options: &Options, network: &Network, start: SystemTime) -> Resul
         format!("--seconds={}", options.seconds),
     ];
     let start = |(id, machine): (u16, Machine)| {
-        let mut command = match &options.program {
-            Some(program) => network.command(machine, program),
-            None => network.lab_command(machine, "peer")?,
-        };
+        let mut command = network.lab_command(machine, "peer")?;
         command.arg(format!("--id={id}")).args(&shared).arg("--credentials").arg(&credentials);
         tool::detach(command.stdin(Stdio::null()).stdout(Stdio::piped()))
     };
