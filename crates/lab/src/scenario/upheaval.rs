@@ -58,9 +58,10 @@ pub async fn restart(options: &Options, cluster: &Cluster, report: &mut Report) 
     let trial = under_way(&job, options).await?;
     sleep(options.phase() / 2).await;
     block_in_place(|| kill(cluster, cluster.all()))?;
-    // Requests dial for their own ends, so the clients are left to give up first.
-    let trial = trial.await??;
+    // Requests dial for their own ends, so most are left to expire first. Inserts wait for the restart.
+    sleep(options.phase() / 2 + Duration::from_secs(10)).await;
     start_again(options, cluster, report).await?;
+    let trial = trial.await??;
     describe(&trial, report);
     check(&job, trial, report).await
 }

@@ -1,0 +1,66 @@
+# What hundreds of nodes broke
+
+Until these runs, 1,000 nodes had only started and idled. We expected false takeovers, dial storms and a hot range on few
+owners. All runs were on one machine with 32 cores: separate machines could not be had. Where a load average is given, the
+machine was shared, and only counts and CPU times mean anything.
+
+## Work that grew with the data
+
+Reading the owner's code with 200 GB in mind, about 100 tablets and 6,000 segments a node, showed three such loops.
+
+| Loop | Change |
+|---|---|
+| Every change of the map woke every tablet's chores and every log | Only the tablets that it names wake, or all if a node changed |
+| Each report, four a second, walked every segment three times | Totals are kept until a manifest changes |
+| A store read the label of every file, every 20 s | It keeps their ranges, and rests 10 ms for each file |
+
+We expected the second to be most of an idle node's 2.3 to 2.7% of a core at 2,570 segments a node. With it gone, the same
+data still took 2.5%. A profile then showed the third, which we had read past. With the first two fixed, 200 tablets and 500
+segments a node idled at 2.3%. Earlier, 250 and 2,000 had taken 13.6%, but may still have been compacting.
+
+## Idle nodes
+
+An idle node woke 77 times a second for eight beats: for its own, for three witnesses' next calls, for three neighbours' answers,
+and for timers. Fewer witnesses or slower beats would slow takeovers. Instead all nodes beat at the same instants of the wall
+clock. With a slower Raft heartbeat and a slower check for a busy thread, the median of 60 nodes fell from 0.54% of a core to
+0.31%, and the leader from 1.8% to 1.2%. The leader still misses 0.5%.
+
+## Overload feeds itself
+
+At a load average of 60, one stall made 200 nodes take 12 healthy ones for dead. All were back within about a second. At 600,
+1,000 nodes took 90 s to join and changed leader 22 times. Our reading is that each unanswered joiner tried another seed every second, so that all
+eight seeds, five of them voters, shook hands with everyone.
+
+Longer timeouts everywhere would cost every real failure its sub-second takeover. So waits lengthen only on evidence: a node's
+own lateness for its beats, or three verdicts that proved false. Newcomers keep to one seed. We did not repeat the run at 600, so
+these are not measured against it. On a quiet machine, 1,000 nodes then started in 8 s with no verdict.
+
+## Twenty nodes behind one link
+
+With 200 Mbit/s for each twenty nodes, a tablet with a 25 MB log was evicted from six owners in turn. Each was fetching the
+log, was called stalled after a second, and its successor began again. A takeover whose pages keep coming is no longer stalled.
+
+The long log was the deeper cause. A tablet flushes before it moves or splits, but a load refilled the log meanwhile, and the
+copy then paused reads and renewals for up to 9 s. Writers now wait after 2 MB.
+
+## Rising keys
+
+At 350,000 updates a second, 70,000 inserts a second go to the highest key, and the hot range of ten million rows is replaced every
+1.4 s. No loop of splitting and moving can follow that. We considered striping keys over buckets, which would spread both
+perfectly. It would turn every range into many, and a lease, a scan's order and a fence are each one range throughout the code. We
+did not build it. Tablets are cut ahead of the highest key instead ([control.md](../docs/control.md)). That makes at most 80 a
+second, and has not been run at such rates.
+
+## What batches at 200 nodes
+
+Messages from an owner to its stores batch as in a small cluster, since it has seven whatever the size. Those from a gateway to an
+owner do not: at 1,750 updates a second a node, each of 199 connections carries a request every 30 ms or so.
+
+| Option | Argued, not measured |
+|---|---|
+| Relay through a 14 by 14 grid | 26 connections, but twice the messages, and still under one a connection in each 0.3 ms turn |
+| Clients go straight to the owner | Saves the hop. `leasegrid.tablets` allows it, but the main job's keys must ignore owners |
+| Fewer, larger nodes | Fewer connections for the same cores. This is the sizing advice |
+
+Renewals fan out too. A holder of 100 keys in 100 tablets waits for the slowest of 100 owners, each of which asks for
+confirmations. So their p99 is about each owner's p99.99.
