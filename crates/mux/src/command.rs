@@ -10,7 +10,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::mailbox::{Answer, Mailbox};
 use crate::stream::Ends;
 use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Sender};
 
@@ -65,17 +64,14 @@ pub(crate) enum Handler {
 }
 
 pub(crate) enum Waiter {
-    Future(oneshot::Sender<Answer>, Option<Mailbox>),
+    Future(oneshot::Sender<Result<Vec<u8>, NetError>>),
     Callback(Box<Callback>),
 }
 
 impl Waiter {
     pub fn complete(self, reply: Result<Cow<[u8]>, NetError>) {
         match (self, reply) {
-            (Waiter::Future(future, None), reply) => drop(future.send(reply.map(Cow::into_owned))),
-            (Waiter::Future(future, Some(mailbox)), reply) => {
-                drop(mailbox.send((future, reply.map(Cow::into_owned))))
-            }
+            (Waiter::Future(future), reply) => drop(future.send(reply.map(Cow::into_owned))),
             (Waiter::Callback(callback), Ok(body)) => callback(Ok(&body)),
             (Waiter::Callback(callback), Err(error)) => callback(Err(error)),
         }

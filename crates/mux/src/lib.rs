@@ -38,7 +38,6 @@ mod error;
 mod frame;
 mod limit;
 mod link;
-mod mailbox;
 mod memory;
 mod net;
 mod node;
@@ -56,7 +55,6 @@ pub use call::{Call, Reply, Responder};
 pub use error::NetError;
 #[cfg(feature = "fuzz")]
 pub use link::feed::feed;
-pub use mailbox::take_replies_in_batches;
 pub use memory::MemoryNetwork;
 pub use net::{Net, PeerChange, PeerEvent};
 pub use stats::{LaneStats, LinkStats};

@@ -8,7 +8,6 @@ use lg_types::NodeId;
 use tokio::sync::{broadcast, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
-use crate::mailbox::MAILBOX;
 use crate::stream::Ends;
 use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
 
@@ -69,7 +68,7 @@ impl Net {
     /// Queues the request at once, before the result is awaited.
     pub fn call<C: Call>(&self, to: NodeId, lane: Lane, request: &C) -> Reply<C::Reply> {
         let (sender, receiver) = oneshot::channel();
-        self.request(to, lane, request, Some(Waiter::Future(sender, MAILBOX.get())));
+        self.request(to, lane, request, Some(Waiter::Future(sender)));
         Reply::new(receiver)
     }
 

@@ -228,7 +228,6 @@ impl Gateway {
         let reply = self.net.call(hop, route.lane, &request);
         drop(request);
         let is_only_copy = !std::mem::replace(&mut retry.sent, true);
-        let _in_flight = self.host.meters.requests_in_flight.enter();
         let response = tokio::select! {
             biased;
             response = reply => response,

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 #[derive(Default)]
 pub struct Meters {
-    /// Requests of this node's gateway that await an owner's answer.
-    pub requests_in_flight: Gauge,
     /// Transactions and single statements whose writes this node's gateway saw saved.
     pub commits: Counter,
     /// Calls that renew explicit leases, as this node's gateway timed them.
@@ -25,30 +23,6 @@ pub struct Meters {
     pub segment_bytes_repaired: Counter,
     /// Files that this node's store found damaged.
     pub shards_damaged: Counter,
-}
-
-/// Counts what is under way.
-#[derive(Default)]
-pub struct Gauge(AtomicU64);
-
-impl Gauge {
-    /// Counts one more until the result is dropped.
-    pub fn enter(&self) -> Entered<'_> {
-        self.0.fetch_add(1, Relaxed);
-        Entered(self)
-    }
-
-    pub fn get(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-}
-
-pub struct Entered<'a>(&'a Gauge);
-
-impl Drop for Entered<'_> {
-    fn drop(&mut self) {
-        self.0.0.fetch_sub(1, Relaxed);
-    }
 }
 
 #[derive(Default)]

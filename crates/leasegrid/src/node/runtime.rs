@@ -7,10 +7,11 @@
 //! for each peer, and an fsync. So a busy thread that shares its machine naps before it waits for more.
 //! Whatever arrives meanwhile shares the next turn, and its senders have no sleeping thread to wake.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lg_types::{Host, seat, threads};
 use rustix::process::Pid;
@@ -26,9 +27,8 @@ const BLOCKING_THREADS: usize = 64;
 const TASKS_PER_TURN: u32 = 400;
 /// With this many cores a node has some to spare, and a nap would only add delay.
 const AMPLE_CORES: usize = 8;
-/// With fewer requests in flight there is nothing to gather.
-const NAP_FROM_REQUESTS: u64 = 6;
-const NAP_PER_REQUEST: Duration = Duration::from_micros(15);
+/// After a shorter turn there is little to gather.
+const NAP_AFTER: Duration = Duration::from_micros(100);
 const LONGEST_NAP: Duration = Duration::from_micros(200);
 
 /// Two threads of sessions are as many as the core thread can feed.
@@ -43,10 +43,9 @@ pub fn run<F: Future<Output: Send + 'static>>(
     serve: impl FnOnce(Config, Arc<Host>, Vec<Handle>) -> F + Send + 'static,
 ) -> io::Result<F::Output> {
     threads::share_cores_among(config.local_nodes);
-    let (core, mut homes, mut sessions) = (build(&config, host.clone())?, Vec::new(), Vec::new());
+    let (core, mut homes, mut sessions) = (build(&config)?, Vec::new(), Vec::new());
     for _ in 1..config.threads {
-        let runtime = build(&config, host.clone())?;
-        runtime.spawn(lg_mux::take_replies_in_batches());
+        let runtime = build(&config)?;
         homes.push(runtime.handle().clone());
         sessions.push(start("sessions", runtime, std::future::pending::<()>)?.0);
     }
@@ -63,13 +62,14 @@ pub fn run<F: Future<Output: Send + 'static>>(
     Ok(ended.join().expect("a panic aborts"))
 }
 
-fn build(config: &Config, host: Arc<Host>) -> io::Result<Runtime> {
+fn build(config: &Config) -> io::Result<Runtime> {
     let mut builder = Builder::new_current_thread();
     if threads::cores() / config.local_nodes < AMPLE_CORES {
-        builder.on_thread_park(move || {
-            let requests = host.meters.requests_in_flight.get();
-            if requests >= NAP_FROM_REQUESTS {
-                std::thread::sleep(LONGEST_NAP.min(NAP_PER_REQUEST * requests as u32));
+        thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
+        builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(|| {
+            let worked = WOKE.get().elapsed();
+            if worked > NAP_AFTER {
+                std::thread::sleep(LONGEST_NAP.min(worked));
             }
         });
     }
