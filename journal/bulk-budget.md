@@ -31,7 +31,18 @@ The whole database, 8 nodes on the same machine, shows the same:
 | `shuffle-flood`, 100 Mbit/s: renewal p99 during joins | 38 ms | Budget: 404 ms. Lanes: the load failed with `40003`. Both: a healthy node was declared down, and the join failed |
 | `slow-coordinator`, a 500 MB result: most growth of a node | 103 MiB | Credits: 458 MiB |
 
-QUIC was not built; [transport-task.md](transport-task.md) has the earlier figures that ruled it out.
+We repeated the comparison after the changes below, on a busy 32-core host. The floods ran under `chrt -r 1`.
+
+| Renewal p99 in ms, 64 to 1 | 100 Mbit/s, 5 ms queue | 1 Gbit/s, 5 ms queue | 1 Gbit/s, 500 ms queue |
+|---|--:|--:|--:|
+| Default | 5 | 5 | 4 |
+| No budget | unanswered | 261 | 128 |
+| No lanes | unanswered | 621 | 755 |
+| No credits | 6 | 4 | 8 |
+
+SQLSWITCH
+
+[transport-task.md](transport-task.md) compares QUIC.
 
 ## What failed on the way
 
@@ -42,38 +53,41 @@ QUIC was not built; [transport-task.md](transport-task.md) has the earlier figur
 | All to all at 100 Mbit/s and 20 ms: 63% use | Shares left in clumps, so the queue reached its target while the link had gaps | Spread them over the round trip; 90%. We first blamed the ceiling on growth, and raising it changed nothing |
 | 64 to 1 at 100 Mbit/s overflowed a 5 ms queue | The first round trip was timed amid 64 TLS handshakes, so 2.5 ms of queue passed for path | Keep timing the path, along with other messages. Drops fell but did not end |
 | 64 to 1 at 1 Gbit/s on a busy host: 25 to 47% use | Even shares were so small that the receiver spent its time on system calls. Its own lateness looked like a queue, and shrank them further | Few, large shares on short paths; 78 to 100% |
+| All to all at 20 ms: p50 at idle, but p99 11 to 20 ms above it | Cubic leaves slow start early, and then grows only while bytes wait in the socket, with renewals behind them | Reno; p99 34 → 27 ms at 1 Gbit/s. We first blamed the budget's growth, and slowing it changed nothing |
+| Uncapped, 1 to 64: p99 of 58 ms | One turn wrote 128 KiB to each of 64 peers | At most 256 KiB of bulk a turn; 9 ms |
+| 64 to 1 at 1 Gbit/s and 20 ms: p99 of 45 ms, on a link 79% used | Each sender saw only a trickle, and cut its grant into 2.7 kB writes. And one thread of the lab delayed all the hub's replies | Bursts of at least 8.4 kB gave 39 ms, and spreading that delay line gave 25 |
 | Uncapped at 20 ms: p50 of 48 ms with no forward queue | The lab's delay line, which ran every receiver's TCP stack on its one thread | Spread that work with RPS |
 
 Each flow also has a window of its own, which shrinks when its delay is far above the median. That was argued from the
 case of one lossy path among healthy ones, and not measured alone.
 
+## Waiting for a processor is not a queue
+
+The delay first included the time that a receiver waited for a core, and on an oversubscribed host all to all fell to 38% of
+1 Gbit/s. Now the kernel stamps each arrival, and the wait after that is taken off. Taking all of it off would leave nothing to
+slow bulk on a link faster than the node's thread, so time spent behind other bytes still counts. Nodes that wait also send in
+bursts, so their usual wait is added to the target.
+
+## Tuning on a model
+
+A sweep of 18 settings in the lab told us almost nothing. We had given each lab 4 to 12 cores, its delay lines used them up, and
+every setting left links half empty. That also explains most of the first grid's misses, when 30 of 45 cases met the goal.
+So we ran the real budgets over modelled links (`pacing/tests.rs`), and kept the model as a test. Cells are all-to-all
+renewal p99 above the round trip in ms, and link use.
+
+| | 100 Mbit/s, 2 ms | 1 Gbit/s, 2 ms | 1 Gbit/s, 20 ms | 1 Gbit/s, nodes run every 4 ms |
+|---|---|---|---|---|
+| Median delay, a ceiling of 2 round trips | 9.6, 95% | 6.2, 88% | 7.5, 80% | 12, 84% |
+| Upper quartile, a ceiling of 1.2, half the fairness term | 5.7, 83%* | 3.6, 95%* | 5.0, 81%* | 4, 32%* |
+| **The same, with the wait added to the target** | 6.1, 97% | 3.8, 97% | 5.2, 83% | 12, 84% |
+
+\* Bulk bytes only, which reads about 14 points lower at 100 Mbit/s and 1 lower at 1 Gbit/s. That row also had a lower gain near the
+target, which made no clear difference and was dropped.
+
+The lab's delay lines then went wrong the other way. Ticking every 100 µs made eight busy lines cheap, but four labs of 65 nearly
+idle ones took every core, and idle renewals took 100 ms. Now only a busy line ticks.
+
 ## What is still wrong
 
-The delay that we measure includes the time a receiver waits for a core. With the host's 32 cores oversubscribed and
-no real-time priority, all to all fell to 38% of 1 Gbit/s. Kernel receive time stamps would separate the two, but then
-nothing would slow bulk on a link fast enough to saturate the node's thread. We have not tried it.
-
-## The full grid on an overloaded host
-
-`docs/transport.md` has the grid from an idle 8-core machine. This one is from the 32-core host, under `chrt -r 1`, up to
-three cases at a time, while other work kept its load between 100 and 400. Cells are p99 in ms, idle → saturated, and link
-use; bold ones miss the goal. Stalls of 300 to 500 ms came only with added delay, and not on the idle machine. We suspect
-the host's kernel threads, which carry the delay line's packets at normal priority, but did not confirm it.
-
-| | Link, queue | 0 ms | 2 ms | 20 ms |
-|---|---|---|---|---|
-| 64 to 1 | 100 Mbit/s, 5 ms | 5 → 9, 100% | 5 → 8, 100% | 23 → 27, 97% |
-|  | 100 Mbit/s, 500 ms | 4 → 7, 100% | 5 → 8, 100% | 23 → 27, 97% |
-|  | 1 Gbit/s, 5 ms | **2 → 9, 78%** | 6 → 10, 99% | **24 → 45, 96%** |
-|  | 1 Gbit/s, 500 ms | **2 → 9, 79%** | 5 → 10, 99% | 23 → 29, 98% |
-|  | Uncapped | 2 → 6, 5 Gbit/s | 5 → 14, 7 Gbit/s | **23 → 42, 7 Gbit/s** |
-| 1 to 64 | 100 Mbit/s, 5 ms | 2 → 6, 100% | 5 → 8, 100% | 23 → 27, 97% |
-|  | 100 Mbit/s, 500 ms | 2 → 6, 100% | 5 → 8, 99% | **23 → 401, 91%** |
-|  | 1 Gbit/s, 5 ms | 2 → 7, 99% | 5 → 9, 100% | 23 → 28, 98% |
-|  | 1 Gbit/s, 500 ms | 2 → 8, 98% | 6 → 9, 99% | 24 → 31, 97% |
-|  | Uncapped | **2 → 17, 9 Gbit/s** | **5 → 65, 5 Gbit/s** | **23 → 46, 5 Gbit/s** |
-| All to all | 100 Mbit/s, 5 ms | **2 → 14, 92%** | **5 → 20, 94%** | **23 → 55, 92%** |
-|  | 100 Mbit/s, 500 ms | **3 → 24, 91%** | **5 → 19, 95%** | **23 → 45, 92%** |
-|  | 1 Gbit/s, 5 ms | 2 → 8, 94% | 5 → 11, 94% | **23 → 40, 90%** |
-|  | 1 Gbit/s, 500 ms | 2 → 8, 93% | 5 → 13, 94% | **23 → 35, 91%** |
-|  | Uncapped | **2 → 22, 41 Gbit/s** | **5 → 17, 34 Gbit/s** | **23 → 53, 35 Gbit/s** |
+Reno recovers slowly from a loss on a long, fast path. With 1% loss at 20 ms, all to all uses about a fifth of 100 Mbit/s, as it
+did with cubic.
