@@ -97,14 +97,14 @@ def drive(cluster: Cluster, faults: Faults, record: Record, mix: Mix, seconds: f
     workloads = [workload for workload, count in mix.clients.items() for _ in range(count)]
     threads = [spawn(workload, Client(str(i), admin.urls, record, seed), stop) for i, workload in enumerate(workloads)]
     links.watch(record, cluster.pids, mix.calm)
-    plan, deadline = faults.plan(isinstance(cluster, Lab), mix.small_disk), time.monotonic() + seconds
+    plan, deadline = faults.plan(isinstance(cluster, Lab), mix.often), time.monotonic() + seconds
     while recover(cluster, mix) and time.monotonic() < deadline:
         faults.linger(0, 3)
         op = faults.strike(*plan.pop())
         print(f"{op.start:.1f} ({time.strftime('%T')} at its end): {op['name']} {op['nodes']}", flush=True)
         if not op.ok:
             break
-        plan = plan or faults.plan(isinstance(cluster, Lab), mix.small_disk)
+        plan = plan or faults.plan(isinstance(cluster, Lab), mix.often)
 
     stop.set()
     deadline = time.monotonic() + PATIENCE

@@ -20,7 +20,7 @@ class Faults:
     def __init__(self, cluster: Cluster, scratch: Path, seed: int) -> None:
         self.cluster, self.scratch, self.random = cluster, scratch, random.Random(seed)
 
-    def plan(self, lab: bool, small_disk: bool) -> list[tuple[Callable[[Op], None], int]]:
+    def plan(self, lab: bool, often: str | None) -> list[tuple[Callable[[Op], None], int]]:
         """Every fault once, with the number of nodes that it strikes, in the seed's order."""
         plan: list[tuple[Callable[[Op], None], int]]
         plan = [(self.kill, 2), (self.pause, 1), (self.wipe, 2), (self.roll_back, 2), (self.kill, 8), (self.storm, 8)]
@@ -30,7 +30,7 @@ class Faults:
         else:
             plan += [(self.kill, 1), (self.pause, 2), (self.pause, 3), (self.blackout, 2), (self.restart, 1)]
         plan = self.random.sample(list(plan), len(plan))
-        return [step for fault in plan for step in (fault, (self.fill, 8))] if small_disk else plan
+        return [step for fault in plan for step in (fault, (getattr(self, often), 8))] if often else plan
 
     def strike(self, fault: Callable[[Op], None], count: int) -> Op:
         nodes = self.random.sample(NODES, count)

@@ -25,10 +25,13 @@ def key_at(seconds: float) -> int:
 
 
 class Feeder:
-    def __init__(self, urls: list[str], nodes: list[int], seconds: float, burst: int) -> None:
-        self.urls, self.deadline, self.random = urls, time.monotonic() + seconds, random.Random(burst)
+    def __init__(self, urls: list[str], nodes: list[int], muster: float, seconds: float, burst: int) -> None:
+        """The first `muster` seconds are for logging in, which the inserts would crowd out."""
+        self.start = time.monotonic() + muster
+        self.urls, self.deadline, self.random = urls, self.start + seconds, random.Random(burst)
         self.record, self.series, self.last_key = Record(), itertools.count(burst * 10**6), 0
         self.nodes, self.logins = nodes, asyncio.Semaphore(LOGINS)
+        self.tls = "allow" if muster else "prefer"  # thousands of handshakes would take too long
 
     async def insert_series(self, connection: psycopg.AsyncConnection, op: Op) -> None:
         """libpq is called directly, as the driver's cursors would cost more than the database does."""
@@ -59,13 +62,16 @@ class Feeder:
         async with self.logins:
             if time.monotonic() < self.deadline:
                 with contextlib.suppress(psycopg.OperationalError):
-                    return await psycopg.AsyncConnection.connect(self.urls[node - 1], connect_timeout=2)
+                    return await psycopg.AsyncConnection.connect(
+                        self.urls[node - 1], connect_timeout=2, sslmode=self.tls
+                    )
         return None
 
     async def feed(self) -> None:
         while time.monotonic() < self.deadline:
             node = self.random.choice(self.nodes)
             if connection := await self.connect(node):
+                await asyncio.sleep(self.start - time.monotonic())
                 while not connection.closed and time.monotonic() < self.deadline:
                     op = self.record.begin("feed", node, series=next(self.series), keys=[], acks=[])
                     op.committing()

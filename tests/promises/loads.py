@@ -53,8 +53,10 @@ def fill(client: Client, number: int) -> None:
             client.sql("ROLLBACK")
 
 
-def look(client: Client, whole: bool) -> Op:
+def look(client: Client, whole: bool, opening: tuple[str, ...] = ()) -> Op:
     with client.op("look") as op:
+        for statement in opening:
+            client.sql(statement)
         try:
             if whole:
                 rows = client.sql("SELECT load, count(*), sum(id)::bigint FROM loads GROUP BY load")
@@ -64,6 +66,8 @@ def look(client: Client, whole: bool) -> Op:
             op.data["state"] = rows[0][0] if rows else EMPTY
         except psycopg.errors.UndefinedTable:
             op.data["state"] = ABSENT
+        if opening:
+            client.sql("ROLLBACK")
     return op
 
 
@@ -94,4 +98,14 @@ def onlooker(client: Client) -> Iterator[None]:
     while True:
         look(client, whole=client.random.random() < 0.3)
         time.sleep(0.05)
+        yield
+
+
+def latecomer(client: Client) -> Iterator[None]:
+    """Looks from a transaction that began with no table, often as its node has only just started."""
+    while True:
+        level = client.random.choice(["READ COMMITTED", "REPEATABLE READ", "REPEATABLE READ", "SERIALIZABLE"])
+        first = client.random.choice(["SELECT 1", "SELECT pg_current_xact_id()"])
+        look(client, whole=client.random.random() < 0.2, opening=(f"BEGIN ISOLATION LEVEL {level}", first))
+        time.sleep(0.1)
         yield

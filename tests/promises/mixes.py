@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections.abc import Callable, Iterator
+from typing import Literal
 
 import cargo
 import chains
@@ -19,7 +20,11 @@ class Mix:
     clients: dict[Workload, int]
     work: list[str]  # the operations that must succeed again after each fault
     calm: float = 0  # seconds before the first fault, in which the lab's links are watched
-    small_disk: bool = False  # whether the nodes share a disk in memory, which is filled before every other fault
+    often: Literal["fill", "kill"] | None = None  # a fault that strikes all nodes before each of the others
+
+    @property
+    def small_disk(self) -> bool:
+        return self.often == "fill"
 
 
 WORK = ["acquire", "renew", "append", "transfer", "audit", "restamp", "join", "claim", "roll"]
@@ -49,7 +54,8 @@ MIXES = {
     "contended": Mix(CONTENDED, WORK),
     "rising": Mix(FEW | RISING | {tide.flooder: 1}, [*WORK, "plant", "sweep"]),
     "mob": Mix(FEW | RISING | {tide.mob: 1}, [*WORK, "plant", "sweep"]),
-    "full": Mix(FEW | RISING | BULK | {tide.flooder: 1}, [*WORK, "plant", "sweep", "load", "look"], small_disk=True),
+    "full": Mix(FEW | RISING | BULK | {tide.flooder: 1}, [*WORK, "plant", "sweep", "load", "look"], often="fill"),
     "bulk": Mix(FEW | BULK, [*WORK, "load", "look", "scan", "peek"]),
+    "cold": Mix(FEW | {loads.loader: 1, loads.latecomer: 12}, [*WORK, "load", "look"], often="kill"),
     "flood": Mix(FEW | {cargo.shuffler: 4, chains.keeper: 4}, WORK, calm=30),
 }

@@ -26,11 +26,11 @@ SUMMARY = "SELECT series, count(*), sum(id)::text FROM tide WHERE series > 0 GRO
 planted: list[int] = []
 
 
-def flooder(client: Client, connections: int = 160, gateways: int = 8) -> Iterator[None]:
+def flooder(client: Client, connections: int = 160, gateways: int = 8, muster: float = 0) -> Iterator[None]:
     for burst in itertools.count(1):
         op = client.record.begin("burst")
         nodes = client.random.sample(NODES, gateways)
-        task = json.dumps({"urls": client.urls, "nodes": nodes, "seconds": BURST, "burst": burst})
+        task = json.dumps({"urls": client.urls, "nodes": nodes, "muster": muster, "seconds": BURST, "burst": burst})
         command = [sys.executable, feeder.__file__, str(connections)]
         told = subprocess.run(command, input=task, stdout=subprocess.PIPE, text=True)
         client.record.ops.extend(Op(**fields) for fields in json.loads(told.stdout))
@@ -42,7 +42,7 @@ def flooder(client: Client, connections: int = 160, gateways: int = 8) -> Iterat
 
 def mob(client: Client) -> Iterator[None]:
     """More statements at one node than its line holds."""
-    return flooder(client, connections=3000, gateways=1)
+    return flooder(client, connections=3000, gateways=1, muster=15)
 
 
 def planter(client: Client) -> Iterator[None]:
