@@ -42,7 +42,14 @@ Most of these came only once the workload went beyond transfers and single lease
 | A node never rejoined | It was marked down, and all three nodes that it watched had restarted, so it ignored their news of the map. |
 | No leader was ever elected | The leader's disk was rolled back in the middle of a change of voters. |
 | A cold start waited for ever | It waited for a voter that had already been removed. |
+| A gateway spun for ever (4 in 7,000) | Its detour round a cut link led through a node that was down, and with no other node left it kept that one. The four seeds hung before the fix and passed after it. |
 | A drain could not be undone | The check for too few nodes applied in both directions. |
 
 Twice the checker was wrong. It first called any `72000` without a fault a failure, but a move may end a snapshot.
 It also called any `40003` without a fault a failure, and now accepts one that overlaps the dropping of a table.
+
+Accepting every `72000` then went too far. It is now accepted only if a tablet changed owner during that read, and a planted
+bug shows that this check can fail. Another was planted because none had simply lost an acknowledged write.
+
+The first fault for merges made about 8 in 1,000 seeds. Longer runs with slower clients made 30. The balancer had been
+parting the tablets before they could merge; gathering them again and again made about 250.
