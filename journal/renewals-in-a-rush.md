@@ -36,6 +36,10 @@ and one with 8 sessions a pass, at 305 ms.
 
 The second row is why the earlier try failed: it cured the smaller cause, and the larger hid the gain.
 
+On a quiet machine at `08ecd2e`, which also had other work on the hot path, p99 was 51 to 83 ms on four cores, 19 to 27
+on eight and 9 on 32. Grants met their 250 ms on eight cores and more. On four they took 363 to 736 ms: every core is busy
+for the whole rush, since each waiter goes straight on to prepare, write and release.
+
 ## What remains
 
 - A split or a planned move still holds that tablet's renewals. One split of a tablet with 10,000 leases took 150 ms.

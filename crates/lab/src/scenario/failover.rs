@@ -16,7 +16,7 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Options;
-use super::main_job::{WARMUP_SECONDS, check, describe, prepare, rate};
+use super::main_job::{check, describe, prepare, rate};
 use crate::cluster::Cluster;
 use crate::figures::Report;
 
@@ -52,7 +52,8 @@ pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report)
         slowest.lock().unwrap().iter().map(|took| took.as_secs_f64() * 1e3).collect::<Vec<_>>()
     };
     let strike_in_turn = async {
-        sleep(Duration::from_secs(WARMUP_SECONDS.into()) + options.phase() * 3 / 5).await;
+        job.measuring().await;
+        sleep(options.phase() * 3 / 5).await;
         let calm = watch().await.into_iter().fold(0.0, f64::max);
         let (mut rounds, mut outages) = (Vec::new(), Vec::new());
         for (fault, leader) in FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
@@ -94,7 +95,8 @@ pub async fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) 
     let job = prepare(options, cluster, 3 * options.seconds).await?;
     let (victim, dir) = (cluster.nodes, cluster.file(cluster.nodes, ""));
     let lose_a_disk = async {
-        sleep(Duration::from_secs(WARMUP_SECONDS.into()) + options.phase()).await;
+        job.measuring().await;
+        sleep(options.phase()).await;
         block_in_place(|| {
             let started = Instant::now();
             Fault::Killed.strike(cluster, victim)?;

@@ -1,7 +1,5 @@
 //! The main job in the lab, on healthy links and through partitions. Its own checker judges the answers.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use lg_bench::main_job::{self, MainJob, Trial};
 use tokio::task::block_in_place;
@@ -11,7 +9,7 @@ use super::Options;
 use crate::cluster::Cluster;
 use crate::figures::{LinkMeter, RENEWAL_LIMIT_MS, Report};
 
-pub const WARMUP_SECONDS: u32 = 3;
+const WARMUP_SECONDS: u32 = 3;
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
     let job = prepare(options, cluster, options.seconds).await?;
@@ -46,7 +44,7 @@ pub async fn partitions(options: &Options, cluster: &Cluster, report: &mut Repor
     // Each cut lasts half a phase, and the network is whole for the other half.
     let job = prepare(options, cluster, cuts.len() as u32 * options.seconds).await?;
     let cut_in_turn = async {
-        sleep(Duration::from_secs(WARMUP_SECONDS.into())).await;
+        job.measuring().await;
         for (from, to, one_way) in &cuts {
             block_in_place(|| network.partition(from, to, *one_way))?;
             sleep(options.phase() / 2).await;
