@@ -4,7 +4,7 @@ The project's own fault tests share their authors' idea of what can go wrong. So
 [tests/promises](../tests/promises/README.md) was written from the documents alone, with its own workloads, by someone
 who read none of the Rust. Its README lists each promise with its check, or says that there is none.
 
-Every run has 8 nodes, 28 clients and `--split-kib 512`. The clients are Python threads, and reach only 200 to 400
+Every run has 8 nodes and `--split-kib 512`. The default mix has 28 clients, which are Python threads and reach only 200 to 400
 operations a second: this looks for wrong answers, and says nothing about speed. The 32-core host was shared, at load
 averages of 20 to 100, so the latencies are upper bounds. A killed process keeps its unsynced writes, so no run here is a
 power cut.
@@ -78,3 +78,38 @@ Commit 3c01dc8, with that fix. The checker is unchanged, and each seed ran once,
 |---|---|---|---|---|---|
 | 11 | Loopback | 25 | 55,599 | 61 ms | Passed |
 | 6 | Lab | 11 | 52,029 | 30 ms | Passed |
+
+## Round 4
+
+Commit 78cf214. The earlier load never met a cut ahead of rising keys, a merge, a large `COPY` or a refusal, so the checker
+gained six mixes of clients. The default mix is unchanged. Up to three runs shared six cores, with other work at times, and
+the host's load average was 60 to 180. A series of inserts counts as one operation, so the inserts are listed beside them.
+
+| Seed | Mix | Where | Threads | Faults | Operations | Reached | Result |
+|---|---|---|---|--:|--:|---|---|
+| 21 | `contended` | Loopback | 3 | 13 | 34,201 | | Passed |
+| 22 | `contended` | Lab | 3 | 9 | 39,452 | | Passed |
+| 23 | `rising` | Loopback | 3 | 5 | 10,145 | 113,356 inserts; 48 cuts ahead; 19 cuts merged away | Passed |
+| 24 | `bulk` | Lab | 3 | 3 | 10,287 | 7 large loads | Passed |
+| 25 | `rising` | Loopback | 3 | 15 | 40,307 | 368,387 inserts, up to 9,676 a second; 97 ahead; 59 merged | Passed |
+| 26 | `bulk` | Loopback | Default | 14 | 25,310 | 32 large loads | **Failed**: one `42P01` |
+| 27 | `full` | Loopback | 3 | 4 | 16,498 | 342 of `53100`; 48 ahead; 34 merged | Passed |
+| 28 | `mob` | Loopback | 3 | 4 | 8,811 | No overload: only a third of the logins were made | Passed |
+| 29 | `rising` | Lab | 3 | 6 | 16,345 | 85,229 inserts, too slow for a cut ahead or a merge | Passed |
+| 30 | `mob`, logging in first | Loopback | 3 | 7 | 25,559 | 79 of `53000`; 48 ahead; 32 merged | Passed |
+| 31 | `cold` | Loopback | 3 | 11 | 14,748 | 8 cold starts | Passed |
+| 32 | `flood`, 50 Mbit/s | Lab | 3 | 1 | 8,039 | Links 8% full | **Failed**: `links-not-saturated` |
+| 33 | `bulk` | Lab | 3 | 7 | 26,539 | 16 large loads | Passed |
+| 34 | `full` | Loopback | Default | 7 | 29,701 | 2,854 of `53100`; 108 ahead; 84 merged | Passed |
+| 35 | `flood`, 10 Mbit/s | Lab | 3 | 0 | 25,406 | A link full in 58 of 59 samples; renewal p99 14 ms | Passed |
+
+**A table that existed was reported missing.** In seed 26 all nodes were killed while another table was being dropped and
+made. A transaction that began as its node came back was told that `payers` did not exist. A small program then did only
+that, and met it in 4 of 44 cold starts. Each time all eight nodes gave that answer, and only to REPEATABLE READ transactions
+whose first statement had named no table. The first guess, that any session could keep the empty catalog of a node that had
+just started, was wrong. The `cold` mix was added for this, but the fault is rare enough that one pass of it proves little.
+
+**Full links.** In seed 32 other work held the cores, and the joins, which run at idle priority, could not fill the links.
+That says nothing of the database, and the check stands. `--mbit` was added so that few cores can fill slower links. In seed
+35 the joined table stayed one tablet for three minutes, though it was many times the size that splits. So only its owner's
+link was full, and joins took about a minute. Why it did not split is not known.

@@ -96,7 +96,7 @@ def drive(cluster: Cluster, faults: Faults, record: Record, mix: Mix, seconds: f
     stop = threading.Event()
     workloads = [workload for workload, count in mix.clients.items() for _ in range(count)]
     threads = [spawn(workload, Client(str(i), admin.urls, record, seed), stop) for i, workload in enumerate(workloads)]
-    links.watch(record, cluster.pids, mix.calm)
+    links.watch(record, cluster.pids, faults.mbit, mix.calm)
     plan, deadline = faults.plan(isinstance(cluster, Lab), mix.often), time.monotonic() + seconds
     while recover(cluster, mix) and time.monotonic() < deadline:
         faults.linger(0, 3)

@@ -13,11 +13,14 @@ from pathlib import Path
 from cluster import NODES, Cluster
 from record import Op
 
-LINK = ["--rate", "50mbit", "--rtt", "2ms"]
+
+def link(mbit: int) -> list[str]:
+    return ["--rate", f"{mbit}mbit", "--rtt", "2ms"]
 
 
 class Faults:
-    def __init__(self, cluster: Cluster, scratch: Path, seed: int) -> None:
+    def __init__(self, cluster: Cluster, scratch: Path, seed: int, mbit: int) -> None:
+        self.mbit = mbit
         self.cluster, self.scratch, self.random = cluster, scratch, random.Random(seed)
 
     def plan(self, lab: bool, often: str | None) -> list[tuple[Callable[[Op], None], int]]:
@@ -129,7 +132,7 @@ class Faults:
     def degrade(self, op: Op) -> None:
         self.cluster.command("shape", "--machines", listed(op["nodes"]), *"--rate 10mbit --rtt 40ms --loss 3".split())
         self.linger(4, 8)
-        self.cluster.command("shape", *LINK)
+        self.cluster.command("shape", *link(self.mbit))
 
 
 def listed(machines: list[int]) -> str:

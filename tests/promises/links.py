@@ -7,31 +7,30 @@ from pathlib import Path
 
 from record import Op, Record, Violations
 
-RATE = 50e6 / 8  # bytes a second, as in faults.LINK
 FULL = 0.8  # of the rate, on at least one link, for a whole sample
 ENOUGH = 300  # renewals, for a 99th percentile
 
 
-def gauge(record: Record, pids: dict[int, int]) -> None:
+def gauge(record: Record, pids: dict[int, int], mbit: int) -> None:
     """Records the bytes that each machine has received and sent. The nodes must all be running."""
-    op = record.begin("gauge", bytes=[])
+    op = record.begin("gauge", bytes=[], rate=mbit * 1e6 / 8)
     for _, pid in sorted(pids.items()):
         devices = [line.replace(":", " ").split() for line in Path(f"/proc/{pid}/net/dev").read_text().splitlines()[2:]]
         op["bytes"].extend(sum(int(row[column]) for row in devices if row[0] != "lo") for column in (1, 9))
     op.finish("ok")
 
 
-def watch(record: Record, pids: dict[int, int], seconds: float) -> None:
+def watch(record: Record, pids: dict[int, int], mbit: int, seconds: float) -> None:
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
-        gauge(record, pids)
+        gauge(record, pids, mbit)
         time.sleep(0.5)
 
 
 def samples(record: Record) -> list[tuple[float, float, list[float]]]:
     """When each sample began and ended, and the share of each link's rate that was used."""
     return [
-        (a.start, b.end, [(y - x) / (b.end - a.start) / RATE for x, y in zip(a["bytes"], b["bytes"], strict=True)])
+        (a.start, b.end, [(y - x) / (b.end - a.start) / a["rate"] for x, y in zip(a["bytes"], b["bytes"], strict=True)])
         for a, b in itertools.pairwise(record.ok("gauge"))
     ]
 

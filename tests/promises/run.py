@@ -12,7 +12,7 @@ from pathlib import Path
 
 from cluster import NODE_FLAGS, Cluster, Lab
 from drive import drive
-from faults import LINK, Faults
+from faults import Faults, link
 from mixes import MIXES
 from record import Record
 from report import report
@@ -28,6 +28,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--mix", choices=MIXES, default="contended", help="which clients run")
     parser.add_argument("--port", type=int, default=14600, help="the first of eight SQL ports")
     parser.add_argument("--lab", action="store_true", help="use capped links and partitions too; needs root")
+    parser.add_argument("--mbit", type=int, default=50, help="the lab's link rate; few cores fill only slower links")
     parser.add_argument("--out", type=Path, help="a new directory for the record, logs and data")
     parser.add_argument("--inside-lab", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -40,7 +41,14 @@ def arguments() -> argparse.Namespace:
 
 def run_and_check(cluster: Cluster, out: Path, args: argparse.Namespace) -> bool:
     try:
-        drive(cluster, Faults(cluster, out, args.seed), cluster.record, MIXES[args.mix], args.seconds, args.seed)
+        drive(
+            cluster,
+            Faults(cluster, out, args.seed, args.mbit),
+            cluster.record,
+            MIXES[args.mix],
+            args.seconds,
+            args.seed,
+        )
     finally:
         cluster.record.save(out / "record.jsonl")
     return report(Record.load(out / "record.jsonl"))
@@ -72,7 +80,7 @@ def main() -> bool:
         if lab.directory.exists():
             sys.exit(f"{lab.directory} is in use; set LEASEGRID_LAB to another name")
         try:
-            lab.command("up", *LINK, *NODE_FLAGS)
+            lab.command("up", *link(args.mbit), *NODE_FLAGS)
             inner = [sys.executable, *sys.argv, "--inside-lab", "--out", str(out)]
             passed = subprocess.run([args.program, "lab", "exec", "--", *inner]).returncode == 0
             kept = ["*.log"] if passed else ["*.log", "node-?", "secrets"]

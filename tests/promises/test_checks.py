@@ -8,7 +8,6 @@ from chains import place
 from check_cargo import EXPECTED
 from feeder import key_at
 from ledger import ACCOUNTS
-from links import RATE
 from loads import ABSENT, EMPTY
 from record import Op, Record
 from report import violations
@@ -46,7 +45,7 @@ def sweep(start: float, *seconds: list[int], low: int = 0) -> Op:
 
 def flood(renewal_seconds: float, share: float = 1) -> Callable[[Ops], object]:
     """Four seconds in which one link is this full, and 2% of the renewals take this long."""
-    extra = [op("gauge", 20 + second, bytes=[0, second * RATE * share * 1.5]) for second in range(5)]
+    extra = [op("gauge", 20 + second, bytes=[0, second * 1000 * share * 1.5], rate=1000) for second in range(5)]
     for index in range(400):
         start = 20 + index / 100
         seconds = 0.01 if index % 50 else renewal_seconds
