@@ -48,8 +48,45 @@ against `first-version`.
 - For over an hour we blamed builds for a slow 32-core machine. A `taskset` meant for one measurement had pinned the shell
   to 12 cores.
 
-## What is left
+## A second look: the machine has no cache to speak of
 
-One core thread for each node is the limit on a large machine: 8 nodes saturate with 12 of 32 cores busy. Untried: always compressing shuffles; a thread
-for each core with its own tablets; submitting the journal's writes from the core thread instead of waking another; sending
-clients straight to the owner, which would save two messages of each round; link-time and profile-guided optimization.
+Following random pointers takes 5 ns in 256 kB, 18 ns in 1 MB, and **120 to 130 ns in 4 MB** on these machines. The shared
+cache belongs to the neighbours. So whatever falls out of a core's own cache costs a trip to memory, code included, and that
+is why the profile is flat: a one-line function such as `LockTable::status` costs 350 ns a call.
+
+Call graphs of one core thread under the main job, with 8 nodes on loopback and sessions still on that thread:
+
+| Work | Share |
+|---|--:|
+| Writing to clients; the kernel runs the receiver's TCP inside our call | 15% |
+| Writing to peers, likewise | 14% |
+| Cold lookups | 11% |
+| Tablets | 10% |
+| SQL; the gateway | 8% each |
+| Reading from peers; from clients | 5%; 3% |
+| The store; waking its disk thread; the log's writer | 3% each |
+
+An update and its share of other traffic is 5.25 client round trips, 4.25 requests to owners and 2.25 records. At 22,000 a
+second each node made about 15,000 writes to clients, 15,000 to peers and 2,000 turns a second. The least possible is the
+writes to clients, so half of the writes are the design's, and they shrink only with longer turns or fewer peers.
+
+| Change | Result | Kept |
+|---|---|---|
+| Sessions on threads of their own | The one large gain: see [threads.md](threads.md) | Yes |
+| The transport writes in the turn that read, and drives the log's writer | A hop costs about one turn and not one and a half. Argued; lost in the noise when measured | Yes |
+| A store's next request leaves after 0.7 ms, not 2 | p50 and p99 of 12 and 43 ms against 14 and 55 at 20,000 a second on 12 cores; 8 and 20 against 10 and 32 at 16,000. With no wait at all, worse: 27 and 99 against 22 and 68 | Yes |
+| Fences checked against recent keys, with no tree | `Fences::allows` 1.0% of all samples → 0.4% | Yes |
+| Keys compared as three words; shards coded in whole vectors | `memcmp` and the coder's scalar tail left the profile: 1.2% together | Yes |
+| Turns forced to last 0.8 ms | A fifth less CPU, and p50 11 → 35 ms | No |
+| Profile-guided and thin link-time optimization | 10% less user time in five alternating runs, so about 6% overall. It needs a second build and a profile that goes stale | No |
+| Full link-time optimization | The link had not ended after nine minutes | No |
+| Confirmations asked for by the gateway, beside its request | Would save 2 of about 19 hops, but they would no longer batch by tablet. Argued, not built | No |
+
+Settings that can change at run time were alternated every 2 s inside one run, four or five times each, and the table has
+the medians. Separate runs on the shared machine differed by a factor of two, which hid every effect.
+
+## Why hot keys stay slow
+
+Under zipf 0.99 one key gets 6.5% of the transactions, so throughput is set by how long its lease is held: two client round
+trips, four hops between nodes and an fsync. PostgreSQL has two hops fewer. Handing the key on before the commit is saved
+would win, but would show a value that may yet be lost. One-statement updates avoid all this by sharing a record.
