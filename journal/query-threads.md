@@ -11,9 +11,13 @@ that starved everything, catalog and status queries included: a join that takes 
 | Choose a pool from the plan's estimates | Estimates are missing for series, sorts and functions, and a long query could not change its mind |
 | **Move tasks between pools by what they have used** | Chosen (63a2754) |
 
-A task is a boxed future, so moving it is a matter of spawning it elsewhere between two polls. Each poll reads the thread's
-processor clock. That tells both when a query has stopped being small, and when a step has spent its time waiting for a core.
-A slow disk read looks the same as that wait, which only costs 5 s at nice 10.
+A task is a boxed future, so moving it is a matter of spawning it elsewhere between two polls. The thread's
+processor clock tells when a query has stopped being small.
+
+We first took a stall to be one poll that lasted ten times its processor time. That often failed: at a load average of 100,
+a join of half a second took 7 to 14 s. Most polls are shorter than a time slice, so the waiting lies between them. The thread now
+reads its wait for a core from the kernel, at most five times a second. At the same load, 25 such joins then took 1.9 s for the
+first and 0.2 to 0.6 s after it.
 
 Each node also had a thread for every core of the machine, each with an allocator arena of its own. With 16 nodes on one machine,
 page faults were 4 of a join's 20 processor-seconds. Nodes that share a machine now start twice their share.

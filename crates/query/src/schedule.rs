@@ -4,6 +4,7 @@
 //! a few milliseconds, it moves to threads that get only what leases and writes leave over. If those find
 //! that nothing is left, it moves for a while to threads with a low but certain share.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,10 +19,17 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// The processor time that a query may take on one node at normal priority.
 const PROMPT_TIME: Duration = Duration::from_millis(30);
-/// A step that took this long, and was running for under a tenth of it, shows that the machine is full.
+/// A thread that has waited this long for a core, and run for under a twentieth of that, shows that the
+/// machine is full. Queries that only wait for each other do not come near it.
 const STALL: Duration = Duration::from_millis(200);
+const STALL_RATIO: u32 = 20;
 /// Finding out again costs one more stall.
-const STAYS_FULL: Duration = Duration::from_secs(5);
+const STAYS_FULL: Duration = Duration::from_secs(10);
+
+thread_local! {
+    /// When this thread last read its [`times_run_and_waited`], and what they were.
+    static LAST_READING: Cell<(Instant, [Duration; 2])> = Cell::new((Instant::now(), [Duration::ZERO; 2]));
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Tier {
@@ -50,6 +58,23 @@ impl Scheduler {
 
     pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
         Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into() })
+    }
+
+    /// Most of a starved thread's wait lies between its steps, where only the kernel can count it.
+    fn look_for_stall(&self, now: Instant) {
+        let (then, [ran_before, waited_before]) = LAST_READING.get();
+        if now.saturating_duration_since(then) > STALL
+            && let Some([ran, waited]) = times_run_and_waited()
+        {
+            LAST_READING.set((now, [ran, waited]));
+            self.judge(now, ran - ran_before, waited - waited_before);
+        }
+    }
+
+    fn judge(&self, now: Instant, ran: Duration, waited: Duration) {
+        if waited > STALL.max(STALL_RATIO * ran) {
+            self.full_until.store(self.micros(now + STAYS_FULL), Relaxed);
+        }
     }
 
     fn micros(&self, at: Instant) -> u64 {
@@ -82,12 +107,18 @@ impl Tasks {
             Tier::Reserve => host.reserve_runtime(),
         };
         runtime.spawn(poll_fn(move |cx| {
-            let (began, used) = (Instant::now(), thread_time());
-            if let Some(work) = work.take_if(|_| self.tier(began) != tier) {
+            let now = Instant::now();
+            if tier == Tier::Background {
+                self.scheduler.look_for_stall(now);
+            }
+            if let Some(work) = work.take_if(|_| self.tier(now) != tier) {
                 self.clone().place(work);
             }
+            let before = (tier == Tier::Prompt).then(thread_time);
             let step = work.as_mut().map_or(Poll::Ready(()), |work| work.poll_unpin(cx));
-            self.record(tier, began, began.elapsed(), thread_time() - used);
+            if let Some(before) = before {
+                self.spent_micros.fetch_add((thread_time() - before).as_micros() as u64, Relaxed);
+            }
             step
         }));
     }
@@ -101,20 +132,17 @@ impl Tasks {
             Tier::Background
         }
     }
-
-    fn record(&self, tier: Tier, began: Instant, elapsed: Duration, running: Duration) {
-        match tier {
-            Tier::Prompt => drop(self.spent_micros.fetch_add(running.as_micros() as u64, Relaxed)),
-            Tier::Background if elapsed > STALL.max(10 * running) => {
-                self.scheduler.full_until.store(self.scheduler.micros(began + elapsed + STAYS_FULL), Relaxed)
-            }
-            _ => {}
-        }
-    }
 }
 
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// How long this thread has been on a core, and how long it has been ready but without one.
+fn times_run_and_waited() -> Option<[Duration; 2]> {
+    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    let mut times = counts.split(' ').map(|nanos| nanos.parse().ok().map(Duration::from_nanos));
+    Some([times.next()??, times.next()??])
 }
 
 #[cfg(test)]
@@ -130,14 +158,20 @@ mod tests {
             std::thread::current().name().unwrap_or_default().to_owned()
         }
         let (done, names) = tokio::sync::oneshot::channel();
-        Scheduler::new(Host::real(NodeId(1))).tasks().spawn(async {
+        let scheduler = Scheduler::new(Host::real(NodeId(1)));
+        scheduler.tasks().spawn(async move {
             let first = thread_after_step().await;
             let start = thread_time();
             while thread_time() - start <= PROMPT_TIME {}
             let second = thread_after_step().await;
-            std::thread::sleep(2 * STALL);
+            scheduler.judge(Instant::now(), Duration::from_millis(1), 2 * STALL);
             done.send([first, second, thread_after_step().await]).unwrap();
         });
-        assert_eq!(names.await.unwrap(), ["prompt", "background", "reserve"]);
+        let names = names.await.unwrap();
+        // On a full machine the stall is real, and comes a step sooner.
+        assert!(
+            names == ["prompt", "background", "reserve"] || names == ["prompt", "reserve", "reserve"],
+            "{names:?}"
+        );
     }
 }
