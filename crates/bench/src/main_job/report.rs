@@ -186,7 +186,9 @@ impl Trial {
 
     /// A closed loop hides queueing, so it never counts.
     pub fn meets_limit(&self) -> bool {
-        self.offered_per_second.is_some() && self.updates.p99_ms < P99_LIMIT_MS
+        // The other traffic is not timed against the limit, but shedding it must earn nothing.
+        let is_whole = self.reads.p99_ms.is_finite() && self.other_writes.p99_ms.is_finite();
+        self.offered_per_second.is_some() && self.updates.p99_ms < P99_LIMIT_MS && is_whole
     }
 }
 

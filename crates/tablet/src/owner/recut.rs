@@ -146,6 +146,8 @@ impl Inheritance {
         let mut whole = shares.remove(0);
         let mut rows = vec![whole.rows];
         for next in shares {
+            // No transaction was told of a lease here, and none may seem to have been known all along.
+            whole.txns.clear();
             whole.range.end = next.range.end;
             whole.ledger.absorb(next.ledger);
             whole.terms.extend(next.terms);
