@@ -94,7 +94,7 @@ the host's load average was 60 to 180. A series of inserts counts as one operati
 | 25 | `rising` | Loopback | 3 | 15 | 40,307 | 368,387 inserts, up to 9,676 a second; 97 ahead; 59 merged | Passed |
 | 26 | `bulk` | Loopback | Default | 14 | 25,310 | 32 large loads | **Failed**: one `42P01` |
 | 27 | `full` | Loopback | 3 | 4 | 16,498 | 342 of `53100`; 48 ahead; 34 merged | Passed |
-| 28 | `mob` | Loopback | 3 | 4 | 8,811 | No overload: only a third of the logins were made | Passed |
+| 28 | `mob` | Loopback | 3 | 4 | 8,811 | No overload: 1,092 of 9,000 logins were made | Passed |
 | 29 | `rising` | Lab | 3 | 6 | 16,345 | 85,229 inserts, too slow for a cut ahead or a merge | Passed |
 | 30 | `mob`, logging in first | Loopback | 3 | 7 | 25,559 | 79 of `53000`; 48 ahead; 32 merged | Passed |
 | 31 | `cold` | Loopback | 3 | 11 | 14,748 | 8 cold starts | Passed |
@@ -102,6 +102,8 @@ the host's load average was 60 to 180. A series of inserts counts as one operati
 | 33 | `bulk` | Lab | 3 | 7 | 26,539 | 16 large loads | Passed |
 | 34 | `full` | Loopback | Default | 7 | 29,701 | 2,854 of `53100`; 108 ahead; 84 merged | Passed |
 | 35 | `flood`, 10 Mbit/s | Lab | 3 | 0 | 25,406 | A link full in 58 of 59 samples; renewal p99 14 ms | Passed |
+| 36 | `cold` | Loopback | Default | 14 | 21,915 | 7 cold starts | Passed |
+| 37 | `flood`, 25 Mbit/s | Lab | 3 | 0 | 13,358 | A link full in 47 of 59 samples, 16% on average; renewal p99 53 ms | Passed |
 
 **A table that existed was reported missing.** In seed 26 all nodes were killed while another table was being dropped and
 made. A transaction that began as its node came back was told that `payers` did not exist. A small program then did only
