@@ -35,12 +35,15 @@ We repeated the comparison after the changes below, on a busy 32-core host. The 
 
 | Renewal p99 in ms, 64 to 1 | 100 Mbit/s, 5 ms queue | 1 Gbit/s, 5 ms queue | 1 Gbit/s, 500 ms queue |
 |---|--:|--:|--:|
-| Default | 5 | 5 | 4 |
+| Default | 6 | 4 | 4 |
 | No budget | unanswered | 261 | 128 |
 | No lanes | unanswered | 621 | 755 |
 | No credits | 6 | 4 | 8 |
 
-SQLSWITCH
+In `shuffle-flood --size 40000 --rate 100mbit`, renewal p99 during joins was 13 ms by default and 5,070 ms with no budget. With no
+lanes, a healthy node was declared down and the join failed. In `slow-coordinator`, a node grew by 177 MiB, and by 524 with no credits.
+A first try of these ran beside our own real-time floods, where even the default broke the promise (3,365 ms, and 241 when idle;
+275 ms with 12 nodes on 4 machines), so we repeated them without the floods.
 
 [transport-task.md](transport-task.md) compares QUIC.
 
@@ -89,5 +92,5 @@ idle ones took every core, and idle renewals took 100 ms. Now only a busy line t
 
 ## What is still wrong
 
-Reno recovers slowly from a loss on a long, fast path. With 1% loss at 20 ms, all to all uses about a fifth of 100 Mbit/s, as it
-did with cubic.
+Reno recovers slowly from a loss on a long, fast path. With 1% loss at 20 ms, all to all uses 13 to 21% of 100 Mbit/s. With cubic, on
+another machine, it used 26%.

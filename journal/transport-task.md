@@ -47,8 +47,8 @@ Every case used at least 97% of its links.
 
 | Link, queue | Ours | QUIC, cubic | QUIC, BBR |
 |---|--:|--:|--:|
-| 64 to 1; 100 Mbit/s, 5 ms | 5 | 1,789 | 4,193 |
-| 64 to 1; 1 Gbit/s, 5 ms | 5 | 87 | 94 |
+| 64 to 1; 100 Mbit/s, 5 ms | 6 | 1,789 | 4,193 |
+| 64 to 1; 1 Gbit/s, 5 ms | 4 | 87 | 94 |
 | 64 to 1; 1 Gbit/s, 500 ms | 4 | 1,319 | 99 |
 | 1 to 64; 1 Gbit/s, 500 ms | 5 | 3,841 | 2,318 |
 | All to all; 1 Gbit/s, 500 ms | 5 | 353 | 26 |
