@@ -34,8 +34,14 @@ tablets to ask for a snapshot, asked them, and read the entries again and then t
 once, and takes a snapshot only if either is newer than the statement. That rests on an owner's later writes having later times, which
 a successor with a slow clock would break, so a range read reports itself as new until its owner has saved a ceiling above it.
 
-## Memory that only looked like a leak
+On a busy machine a lookup went from 1,070 to 340 µs of CPU over all nodes, where a read by key took 140 to 180.
+
+## Memory that grew
 
 In a first long run six nodes grew from 1.8 to 2.7 GB in 27 minutes, with caches of 16 MiB. jemalloc purges an arena only when one of
 its threads allocates, and flushes, compactions and disk calls leave many arenas idle. With its background thread they held 1.4 GB after
 ten minutes instead of 2.0. Both runs were on an overloaded machine, and the second did less work.
+
+That was not all of it. In the thirty-minute run the total still rose by 1 GB, one node at a time. `khugepaged` also works through one
+process at a time, was collapsing 80 MB a minute on that machine, and fills a huge page however little of it is in use. Without huge pages the nodes were half the size and
+grew by 10 MiB a minute, while inserts added 5. So we believe that the growth ends at the size of the mapped heap, but did not run long enough to see it.
