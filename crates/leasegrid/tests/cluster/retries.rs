@@ -61,3 +61,21 @@ async fn the_first_statement_of_a_block_waits_again() {
     assert_eq!(answer.unwrap(), ["1"]);
     waiter.batch_execute("COMMIT").await.unwrap();
 }
+
+/// Node 8 has had no client, so it has no copy of the catalog yet.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_waits_for_a_catalog_that_is_slow_to_read() {
+    let cluster = Cluster::start();
+    let setup = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
+    cluster.connect(1).await.batch_execute(setup).await.unwrap();
+    (1..=7).for_each(|node| cluster.pause(node));
+    let client = cluster.connect(8).await;
+    let outage = async {
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        (1..=7).for_each(|node| cluster.resume(node));
+    };
+    let (begun, ()) =
+        tokio::join!(client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), outage);
+    begun.unwrap();
+    assert_eq!(lines(&client, "SELECT id FROM t WHERE id = 1").await.unwrap(), ["1"]);
+}

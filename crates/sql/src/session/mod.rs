@@ -238,9 +238,10 @@ impl Session {
         let pins_catalog = first
             && !self.progress.alone
             && self.transaction.isolation() == lg_txn::Isolation::RepeatableRead;
-        if pins_catalog
-            || matches!(&bound.statement.kind, Kind::Planned(planning) if planning.needs_fresh_catalog)
-        {
+        if pins_catalog {
+            // The transaction keeps this copy, so an old one would hide tables from it for good.
+            watch.over(Box::pin(self.node.store.refresh())).await?;
+        } else if matches!(&bound.statement.kind, Kind::Planned(planning) if planning.needs_fresh_catalog) {
             Box::pin(self.node.store.try_refresh()).await;
         }
         self.begin_work();
