@@ -65,3 +65,11 @@ kept that route for the whole reign, and a request that gets no answer is sent a
 test with such a route through the paused node shows that delay, and the route is now dropped when the map shows the node
 down. Both slow takeovers came after other nodes had been killed, but their logs were not kept, so this cause is inferred. Our first
 test only changed the leader, and passed without the fix.
+
+## Evictions on a starved machine
+
+Two ten-minute runs of an overloaded main job, on cores shared with builds and with real-time processes, declared no node
+down. But control took tablets from their owners 24 and 10 times, because their saves had stalled for over a second. Renewals
+had a p99 of 2.6 and 1.3 s, and healthy holders lost leases. In the second run all ten fell in one minute, in which several
+other clusters started on the same disk. Six minutes at saturation on a quiet machine had none. An eviction cannot help when
+every owner stalls alike, and control does not yet tell that from one owner's broken links.

@@ -21,3 +21,7 @@ first: the halves of a split tablet may each hold a prepare that the gateway bel
 
 The first test of that case expected the very next write to be refused, and waited for ever. A write that is admitted
 before the stores have said no is in the log, and can only wait for room.
+
+We took that for the whole reason, and loosened the test. An independent review objected, and the strict test then hung in
+six of seven runs. A tablet whose flush had failed went on to split, which pauses it and copies its unflushed rows to new logs
+that cannot be saved. It now splits only after a flush that succeeded.

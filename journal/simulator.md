@@ -45,6 +45,8 @@ Most of these came only once the workload went beyond transfers and single lease
 | A gateway spun for ever (4 in 7,000) | Its detour round a cut link led through a node that was down, and with no other node left it kept that one. The four seeds hung before the fix and passed after it. |
 | A drain could not be undone | The check for too few nodes applied in both directions. |
 
+The first 100,000 seeds, at `57a75e5`, had the seven failures marked so above. Those fixes were not replayed on their seeds.
+
 Twice the checker was wrong. It first called any `72000` without a fault a failure, but a move may end a snapshot.
 It also called any `40003` without a fault a failure, and now accepts one that overlaps the dropping of a table.
 

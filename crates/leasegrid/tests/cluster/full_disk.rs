@@ -94,23 +94,39 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
         loader
     });
     cluster.wait_for("the cause", |status| status["problems"].to_string().contains("disk is full"));
-    for note in 0.. {
-        let mut other = Loader::connect(&cluster, 0).await.client;
-        let written =
-            timeout(Duration::from_secs(2), other.run(&format!("INSERT INTO notes VALUES ({note})"))).await;
-        if let Ok(Err(refusal)) = written {
-            assert_eq!(refusal.state, SqlState::DISK_FULL);
-            break;
+    let (mut noted, mut waiting) = (Vec::new(), None);
+    let refused = loop {
+        let (note, mut other) = (fastrand::u32(..), Loader::connect(&cluster, 0).await.client);
+        let insert = format!("INSERT INTO notes VALUES ({note})");
+        let mut write = tokio::spawn(async move { other.run(&insert).await.map(|_| note) });
+        match timeout(Duration::from_secs(5), &mut write).await.map(|joined| joined.unwrap()) {
+            Ok(Ok(note)) => noted.push(note),
+            Ok(Err(refusal)) => break refusal,
+            Err(_) => assert!(waiting.replace(write).is_none(), "a second write waits"),
         }
-        assert!(note < 20, "writes still wait");
-    }
+        assert!(noted.len() < 20, "writes still succeed");
+    };
+    assert_eq!(refused.state, SqlState::DISK_FULL);
+    let mut other = Loader::connect(&cluster, 0).await.client;
+    let refused = timeout(PATIENCE, other.run("INSERT INTO freight VALUES (1000000, '')")).await;
+    assert_eq!(refused.unwrap().unwrap_err().state, SqlState::DISK_FULL);
     stop.send_replace(true);
     fill(&ballast, 0);
+    if let Some(write) = waiting {
+        match write.await.unwrap() {
+            Ok(note) => noted.push(note),
+            Err(refusal) => assert_eq!(refusal.state, SqlState::DISK_FULL),
+        }
+    }
     let mut loader = writer.await.unwrap();
     loader.insert_until(Ok(())).await;
     cluster.wait_until_healthy();
 
     cluster.kill_all();
     cluster.up();
-    Loader::connect(&cluster, loader.rows).await.check().await;
+    let mut loader = Loader::connect(&cluster, loader.rows).await;
+    loader.check().await;
+    let notes = loader.client.run("SELECT id FROM notes ORDER BY id").await.unwrap().rows;
+    noted.sort_unstable();
+    assert_eq!(notes.iter().map(|row| row.get(0).unwrap()).collect::<Vec<u32>>(), noted);
 }

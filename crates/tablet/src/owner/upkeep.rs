@@ -75,6 +75,8 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
                 slot.on(|tablet| tablet.cannot_flush = true).await;
             }
         }
+        // A split would copy the unflushed rows to new logs. On full disks that never ends, and requests wait.
+        let change = change.filter(|change| !failed || matches!(change, Change::Move(_)));
         // A tablet that has stopped cannot start again without control, so it first checks that control is up.
         if let Some(change) = change {
             if node.control.refresh().await.is_ok() && is_possible(node, &change).await {
