@@ -41,7 +41,17 @@ With 200 Mbit/s for each twenty nodes, a tablet with a 25 MB log was evicted fro
 log, was called stalled after a second, and its successor began again. A takeover whose pages keep coming is no longer stalled.
 
 The long log was the deeper cause. A tablet flushes before it moves or splits, but a load refilled the log meanwhile, and the
-copy then paused reads and renewals for up to 9 s. Writers now wait after 2 MB.
+copy then paused reads and renewals for up to 9 s. Writers now wait after 2 MB. **That is not shown to help.** In the
+200-node main job, splits that took over a second went from 8 to 50, and such openings from at least 3 to 11. Renewal p99 fell from 238 to
+87 ms and update p99 from 3,375 to 250 ms, but the first run's host was far noisier, and other changes came between.
+
+## 1,000 nodes under load
+
+We guessed that 300 updates a second would leave 32 cores room. The lab's 1,000 nodes took 13 to 19 cores with little or no load, where
+on loopback they take about 4; the lab also carries each packet through a delay line in user space. Under load 26 to 30 were busy, and the longer
+waits above did not prevent 29 false verdicts in the main job and 179 in the paused holder. No answer was wrong in the runs that
+finished, but leases were lost. We did not profile these runs. One suspect is connections: each of 1,000 gateways must shake hands
+with each owner that it meets.
 
 ## Rising keys
 
