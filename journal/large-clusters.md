@@ -1,7 +1,7 @@
 # What hundreds of nodes broke
 
 Until these runs, 1,000 nodes had only started and idled. We expected false takeovers, dial storms and a hot range on few
-owners. All runs were on one machine with 32 cores: separate machines could not be had. Where a load average is given, the
+owners. All runs were on one machine with 32 cores. Where a load average is given, the
 machine was shared, and only counts and CPU times mean anything.
 
 ## Work that grew with the data

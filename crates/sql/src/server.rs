@@ -226,7 +226,7 @@ async fn admit(node: &Arc<Node>, lane: Lane, login: &mut Login, address: SocketA
     let name = named("user").ok_or_else(|| error!(INVALID_AUTHORIZATION, "no user name was given"))?;
     node.store.mark_in_use();
     if name != ADMIN {
-        node.store.try_refresh().await;
+        node.store.try_refresh().await?;
     }
     let role = node.store.known().catalog.roles.get(name).cloned();
     let verifier = match role.as_ref().and_then(|role| role.verifier.clone()) {

@@ -152,9 +152,13 @@ impl Store {
         Ok(self.known().catalog.clone())
     }
 
-    /// While the catalog cannot be read, the copy stays as it was last known.
-    pub async fn try_refresh(&self) {
-        let _ = tokio::time::timeout(2 * RECHECK, self.refresh()).await;
+    /// While the catalog cannot be read, the copy stays as it was last known. Fails if there is none yet.
+    pub async fn try_refresh(&self) -> Result<()> {
+        let is_fresh = matches!(tokio::time::timeout(2 * RECHECK, self.refresh()).await, Ok(Ok(_)));
+        if is_fresh || self.known().catalog.version > 0 {
+            return Ok(());
+        }
+        Err(error!(CANNOT_CONNECT_NOW, "this node has not been able to read the catalog since it started"))
     }
 
     /// A node that has had no client has no copy to keep up.

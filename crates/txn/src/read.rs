@@ -52,7 +52,9 @@ impl Session {
 
     /// `spans` may come in any order, and overlap.
     pub async fn scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
-        let _place = self.admit(table).await?;
+        // A serializable read takes its place when it locks.
+        let locks = self.isolation_for(table) == Isolation::Serializable;
+        let _place = if locks { None } else { self.admit(table).await? };
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }

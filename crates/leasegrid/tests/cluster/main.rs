@@ -16,7 +16,6 @@ mod main_job;
 mod operations;
 mod protocol;
 mod queries;
-#[cfg(target_os = "linux")]
 mod retries;
 mod sockets;
 mod sql_files;

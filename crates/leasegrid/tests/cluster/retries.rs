@@ -79,3 +79,16 @@ async fn a_snapshot_waits_for_a_catalog_that_is_slow_to_read() {
     begun.unwrap();
     assert_eq!(lines(&client, "SELECT id FROM t WHERE id = 1").await.unwrap(), ["1"]);
 }
+
+#[tokio::test]
+async fn a_catalog_that_was_never_read_is_not_shown_as_empty() {
+    let cluster = Cluster::start();
+    cluster.connect(1).await.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    (1..=7).for_each(|node| cluster.pause(node));
+    let (client, sql) = (cluster.connect(8).await, "SELECT relname FROM pg_class WHERE relname = 't'");
+    let refusal = client.batch_execute(sql).await.unwrap_err();
+    assert_eq!(refusal.code().map(|state| state.code()), Some("57P03"));
+    (1..=7).for_each(|node| cluster.resume(node));
+    client.batch_execute("SELECT * FROM t").await.unwrap();
+    assert_eq!(lines(&client, sql).await.unwrap(), ["t"]);
+}

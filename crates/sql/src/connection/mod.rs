@@ -178,7 +178,7 @@ impl Connection {
     async fn fail(&mut self, mut error: Error) -> Result<()> {
         if error.state == SqlState::STALE_PLAN {
             // So that the client's next try is planned afresh.
-            self.session.node.store.try_refresh().await;
+            let _ = self.session.node.store.try_refresh().await;
             error = error!(
                 SERIALIZATION_FAILURE,
                 "could not serialize access due to a concurrent change of a table's definition"

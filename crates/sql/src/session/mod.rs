@@ -242,7 +242,7 @@ impl Session {
             // The transaction keeps this copy, so an old one would hide tables from it for good.
             watch.over(Box::pin(self.node.store.refresh())).await?;
         } else if matches!(&bound.statement.kind, Kind::Planned(planning) if planning.needs_fresh_catalog) {
-            Box::pin(self.node.store.try_refresh()).await;
+            Box::pin(self.node.store.try_refresh()).await?;
         }
         self.begin_work();
         while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog))
