@@ -21,3 +21,9 @@ first and 0.2 to 0.6 s after it.
 
 Each node also had a thread for every core of the machine, each with an allocator arena of its own. With 16 nodes on one machine,
 page faults were 4 of a join's 20 processor-seconds. Nodes that share a machine now start twice their share.
+
+## Still open
+
+That was not enough for a large join. On 8 cores with 16 busy loops, the 5 GB join had not finished after about 4 minutes. We
+have not confirmed why. We think that a step of 10 to 100 ms takes a starved thread many seconds, and that every task risks one
+each time the 10 s run out. The next thing to try is to stay on the reserve until an empty probe runs promptly on an idle thread.
