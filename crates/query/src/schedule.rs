@@ -43,6 +43,7 @@ pub struct Scheduler {
     epoch: Instant,
     /// In microseconds from the epoch.
     full_until: AtomicU64,
+    read_times: fn() -> Option<[Duration; 2]>,
 }
 
 /// The tasks of one query on one node, which change threads together.
@@ -53,7 +54,12 @@ pub struct Tasks {
 
 impl Scheduler {
     pub fn new(host: Arc<Host>) -> Arc<Scheduler> {
-        Arc::new(Scheduler { host, epoch: Instant::now(), full_until: 0.into() })
+        Arc::new(Scheduler {
+            host,
+            epoch: Instant::now(),
+            full_until: 0.into(),
+            read_times: times_run_and_waited,
+        })
     }
 
     pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
@@ -64,7 +70,7 @@ impl Scheduler {
     fn look_for_stall(&self, now: Instant) {
         let (then, [ran_before, waited_before]) = LAST_READING.get();
         if now.saturating_duration_since(then) > STALL
-            && let Some([ran, waited]) = times_run_and_waited()
+            && let Some([ran, waited]) = (self.read_times)()
         {
             LAST_READING.set((now, [ran, waited]));
             self.judge(now, ran - ran_before, waited - waited_before);
@@ -158,20 +164,19 @@ mod tests {
             std::thread::current().name().unwrap_or_default().to_owned()
         }
         let (done, names) = tokio::sync::oneshot::channel();
-        let scheduler = Scheduler::new(Host::real(NodeId(1)));
+        // The machine's own stalls are kept out, so only the verdicts below count.
+        let real = Arc::into_inner(Scheduler::new(Host::real(NodeId(1)))).unwrap();
+        let scheduler = Arc::new(Scheduler { read_times: || None, ..real });
         scheduler.tasks().spawn(async move {
             let first = thread_after_step().await;
             let start = thread_time();
             while thread_time() - start <= PROMPT_TIME {}
             let second = thread_after_step().await;
+            scheduler.judge(Instant::now(), STALL, 2 * STALL);
+            let third = thread_after_step().await;
             scheduler.judge(Instant::now(), Duration::from_millis(1), 2 * STALL);
-            done.send([first, second, thread_after_step().await]).unwrap();
+            done.send([first, second, third, thread_after_step().await]).unwrap();
         });
-        let names = names.await.unwrap();
-        // On a full machine the stall is real, and comes a step sooner.
-        assert!(
-            names == ["prompt", "background", "reserve"] || names == ["prompt", "reserve", "reserve"],
-            "{names:?}"
-        );
+        assert_eq!(names.await.unwrap(), ["prompt", "background", "background", "reserve"]);
     }
 }
