@@ -115,3 +115,19 @@ just started, was wrong. The `cold` mix was added for this, but the fault is rar
 That says nothing of the database, and the check stands. `--mbit` was added so that few cores can fill slower links. In seed
 35 the joined table stayed one tablet for three minutes, though it was many times the size that splits. So only its owner's
 link was full, and joins took about a minute. Why it did not split is not known.
+
+## Round 5
+
+Commit 0d04ae9. A REPEATABLE READ transaction had kept a catalog whose refresh had timed out, which was round 4's missing
+table. The checker is unchanged, and each seed ran once, four at a time, while the test suite ran on the same machine.
+
+| Seed | Mix | Where | Result |
+|---|---|---|---|
+| 21, 22 | `contended` | Loopback, lab | Passed |
+| 26, 33 | `bulk` | Loopback, lab | Passed |
+| 25 | `rising` | Loopback | Passed |
+| 30 | `mob` | Loopback | Passed |
+| 31 | `cold` | Loopback | Passed |
+| 34 | `full` | Loopback | Passed |
+
+That is 220,000 operations. The missing table, seen in 4 of 44 cold starts before the fix, was seen in none of 40.
