@@ -20,6 +20,7 @@ use tokio_postgres::config::{Config, Host, SslMode};
 
 use crate::{Client, Socket, broken, server_error};
 
+const KEEPALIVE: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A `postgresql://` URL. It prints as `host:port`, without its password.
@@ -105,6 +106,9 @@ impl Client {
 async fn open(url: &Url) -> Result<Box<dyn Socket>> {
     let mut socket = TcpStream::connect((url.host.as_str(), url.port)).await.map_err(broken)?;
     socket.set_nodelay(true).map_err(broken)?;
+    // A machine that loses power closes nothing, and an answer from it would be awaited for ever.
+    let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+    socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive).map_err(broken)?;
     let mode = url.config.get_ssl_mode();
     if mode == SslMode::Disable {
         return Ok(Box::new(socket));
