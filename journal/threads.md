@@ -20,7 +20,9 @@ The main job without joins, saturated, in the lab at 1 Gbit/s on a quiet 32-core
 | 8 | **Core, and two for sessions** | **47,300** | 26 | 37,200 and 38,800 |
 | 8 | The same, and one for the transport (`0b4098b`) | | | 32,500 |
 
-SHARED
+One tokio runtime with three shared threads for everything was measured on loopback with 1 million rows, once. It took
+`first-version` from 21,800 to 25,800, for 23 cores in place of 12. Threads for sessions took `0d04ae9` from 24,800 to 41,100,
+for 22 cores in place of 13. `2717d0d` removed the shared runtime.
 
 A thread for each core with its own tablets was not built. With a connection for each pair of threads it is the 16-node
 row. With one for each pair of nodes, every message crosses threads, which is the last row.
