@@ -143,7 +143,10 @@ impl Shelf {
         }
         let held = self.tablets.get(&id.tablet).map_or(0, Tablet::bytes);
         let tablet = self.tablets.entry(id.tablet).or_insert_with(|| Tablet::new(origin.clone()));
-        tablet.log_or_new(id.epoch);
+        // Their seals may never have reached this store, but a later epoch begins only once they are sealed.
+        let is_overtaken = tablet.logs.iter().any(|log| log.epoch > id.epoch);
+        tablet.log_or_new(id.epoch).sealed |= is_overtaken;
+        tablet.logs.iter_mut().for_each(|log| log.sealed |= log.epoch < id.epoch);
         self.bytes += tablet.bytes() - held;
         Some(tablet.log_or_new(id.epoch))
     }
