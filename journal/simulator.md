@@ -55,3 +55,9 @@ bug shows that this check can fail. Another was planted because none had simply 
 
 The first fault for merges made about 8 in 1,000 seeds. Longer runs with slower clients made 30. The balancer had been
 parting the tablets before they could merge; gathering them again and again made about 250.
+
+## A second 100,000 seeds
+
+At `0d04ae9`, only seed 84,772 failed: a store refused a token, which no owner should cause. The owner had been deposed, and
+its own store had missed the seal but taken the successor's appends, we infer. So the write was rightly refused, by the last
+line of defence. A store now seals a tablet's earlier logs when it sees a later one, and the seed passes with the checker unchanged.
