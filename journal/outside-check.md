@@ -131,3 +131,5 @@ table. The checker is unchanged, and each seed ran once, four at a time, while t
 | 34 | `full` | Loopback | Passed |
 
 That is 220,000 operations. The missing table, seen in 4 of 44 cold starts before the fix, was seen in none of 40.
+
+After the last fix, the same eight runs passed on a74de30, with 228,000 operations. The `flood` mix was not repeated on either commit.
