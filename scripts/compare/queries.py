@@ -32,6 +32,7 @@ ROOT = Path(__file__).resolve().parents[2]
 TPCH = ROOT / "crates/leasegrid/tests/tpch"
 MEMORY = os.environ.get("MEMORY", "10g")
 RUNS = int(os.environ.get("RUNS", "3"))
+EXPORTS = 16
 MAIN_JOB_TABLES = {
     "bench_shipments": "id, customer_id, manifest, version, balance_cents",
     "bench_events": "shipment_id, seq, parcel",
@@ -39,48 +40,36 @@ MAIN_JOB_TABLES = {
 }
 
 
-def load_tpch(url: str, duck: duckdb.DuckDBPyConnection, scale: str, work: Path) -> list[str]:
+def generate_tpch(duck: duckdb.DuckDBPyConnection, scale: str, work: Path) -> list[str]:
     schema = (TPCH / "schema.sql").read_text()
-    tables = re.findall(r"CREATE TABLE (\w+)", schema)
-    with psycopg.connect(url) as ours:
-        is_loaded = ours.execute("SELECT FROM pg_class WHERE relname = 'lineitem'").rowcount > 0
-        if not is_loaded:
-            ours.execute(schema)
+    tables: list[str] = re.findall(r"CREATE TABLE (\w+)", schema)
     duck.execute(re.sub(r",\s*PRIMARY KEY \(.*?\)| PRIMARY KEY", "", schema))
-
-    def generate(table: str, part: int, parts: int) -> Path:
-        path = work / f"{table}-{part}.csv"
-        command = [
-            "tpchgen-cli",
-            "csv",
-            "-s",
-            scale,
-            "-T",
-            table,
-            "--parts",
-            str(parts),
-            "--part",
-            str(part),
-            "--stdout",
-        ]
-        with path.open("w") as file:
-            subprocess.run(command, check=True, stdout=file, stderr=subprocess.DEVNULL)
-        if not is_loaded:
-            psql(url, f"\\copy {table} FROM '{path}' (FORMAT csv, HEADER)")
-        return path
-
+    run_program("tpchgen-cli", "csv", "-s", scale, "--output-dir", str(work))
     for table in tables:
-        parts = 1 if table in ("nation", "region") else 8
-        with ThreadPoolExecutor(parts) as pool:
-            paths = list(pool.map(generate, [table] * parts, range(1, parts + 1), [parts] * parts))
-        for path in paths:
-            duck.execute(f"COPY {table} FROM '{path}' (HEADER)")
-            path.unlink()
+        duck.execute(f"COPY {table} FROM '{work}/{table}.csv' (HEADER)")
     return tables
 
 
+def load_tpch(url: str, tables: list[str], work: Path) -> None:
+    """One COPY for each table, since only the first into an empty table may be of any size."""
+    with psycopg.connect(url) as ours:
+        if ours.execute("SELECT FROM pg_class WHERE relname = 'lineitem'").rowcount > 0:
+            return
+        ours.execute((TPCH / "schema.sql").read_text())
+    for table in tables:
+        psql(url, f"\\copy {table} FROM '{work}/{table}.csv' (FORMAT csv, HEADER)")
+
+
+def run_program(*command: str) -> str:
+    """Returns its output, or raises with what it wrote to standard error."""
+    done = subprocess.run(command, check=False, capture_output=True, text=True)
+    if done.returncode:
+        raise RuntimeError(f"{' '.join(command)} exited with {done.returncode}: {done.stderr}")
+    return done.stdout
+
+
 def psql(url: str, command: str) -> None:
-    subprocess.run(["psql", "-Xq", url, "-c", command], check=True)
+    run_program("psql", "-Xq", "-v", "VERBOSITY=verbose", url, "-c", command)
 
 
 def main_job_join() -> str:
@@ -90,11 +79,18 @@ def main_job_join() -> str:
 
 
 def export_main_job(url: str, duck: duckdb.DuckDBPyConnection, work: Path) -> list[str]:
-    for table, columns in MAIN_JOB_TABLES.items():
-        path = work / f"{table}.csv"
-        psql(url, f"\\copy (SELECT {columns} FROM {table}) TO '{path}' (FORMAT csv, HEADER)")
-        duck.execute(f"CREATE TABLE {table} AS FROM read_csv('{path}')")
-        path.unlink()
+    """In stretches of the key, all at once, since one connection formats its rows on one thread."""
+    with psycopg.connect(url) as ours, ThreadPoolExecutor(EXPORTS) as pool:
+        for table, columns in MAIN_JOB_TABLES.items():
+            key = columns.split(",")[0]
+            step = ours.execute(f"SELECT max({key}) FROM {table}").fetchall()[0][0] // EXPORTS + 1
+            copies = (
+                f"\\copy (SELECT {columns} FROM {table} WHERE {key} >= {nth * step} AND {key} < {(nth + 1) * step})"
+                f" TO '{work}/{table}-{nth:02}.csv' (FORMAT csv, HEADER)"
+                for nth in range(EXPORTS)
+            )
+            list(pool.map(psql, [url] * EXPORTS, copies))
+            duck.execute(f"CREATE TABLE {table} AS FROM read_csv('{work}/{table}-*.csv') ORDER BY {key}")
     return list(MAIN_JOB_TABLES)
 
 
@@ -210,10 +206,11 @@ def compare(engines: dict[str, Engine], queries: list[str]) -> bool:
 def main(url: str, workload: str, *rest: str) -> int:
     ours = psycopg.connect(url, autocommit=True)
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as servers:
-        work = Path(directory)
+        work, loading = Path(directory), []
         duck = duckdb.connect(work / "duck.db", config={"memory_limit": MEMORY + "b"})
         if workload == "tpch":
-            tables = load_tpch(url, duck, rest[0], work)
+            tables = generate_tpch(duck, rest[0], work)
+            loading.append(servers.enter_context(ThreadPoolExecutor()).submit(load_tpch, url, tables, work))
             queries = (TPCH / "queries.sql").read_text().split(";\n")[:-1]
         else:
             tables = export_main_job(url, duck, work)
@@ -227,6 +224,10 @@ def main(url: str, workload: str, *rest: str) -> int:
             engines["spark"] = start_spark(duck, tables, work)
         if "trino" in rest:
             engines["trino"] = servers.enter_context(start_trino(duck, tables, work))
+        for load in loading:
+            load.result()
+        for text in work.glob("*.csv"):
+            text.unlink()
         return int(not compare(engines, queries))
 
 

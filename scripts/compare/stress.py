@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Runs the main job's join, and other queries, with little memory, many at once, beside updates and with nodes down.
 
-Usage: stress.py DIR RATE    DIR is a local cluster of 8 that `leasegrid bench main-job` has loaded
+Usage: stress.py DIR [CASE ...]    DIR is a local cluster of 8 that `leasegrid bench main-job` has loaded
 
-It restarts the cluster, offers it RATE updates a second for a while, and ends with two nodes killed.
+The cases are quiet, cancel, skew, memory (which restarts the cluster), full_machine, updates (RATE a second, from
+the environment) and nodes_down (which leaves two killed).
 Needs psycopg, duckdb, and `leasegrid` on the path. A wrong answer fails it.
 """
 
@@ -20,7 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
-from queries import Rows, main_job_join
+from queries import Rows, main_job_join, run_program
 
 SCAN = "SELECT count(*), sum(balance_cents), sum(weight_grams), bool_or(manifest < 'A') FROM bench_shipments"
 SMALL = {
@@ -31,7 +32,13 @@ SMALL = {
     "every customer grouped": "SELECT region, count(*) FROM bench_customers GROUP BY 1",
     "the catalog": "SELECT relname FROM pg_class ORDER BY 1",
 }
+ENDLESS = {
+    "a keyless join": "SELECT count(*) FROM bench_shipments s, bench_customers c WHERE s.weight_grams + c.id < 0",
+    "a sort": "SELECT id FROM bench_shipments ORDER BY manifest OFFSET 1000000000",
+}
 SKEW_ROWS = 10_000_000
+RATE = os.environ.get("RATE", "15000")
+MIDWAY = 0.2
 
 
 class Cluster:
@@ -40,8 +47,7 @@ class Cluster:
         self.urls = self.command("urls").split()
 
     def command(self, name: str, *flags: str) -> str:
-        command = ["leasegrid", name, "--dir", self.directory, *flags]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+        return run_program("leasegrid", name, "--dir", self.directory, *flags)
 
     def restart(self, memory_mib: int) -> None:
         self.command("down")
@@ -134,30 +140,70 @@ def scans(cluster: Cluster, when: str) -> None:
     print(f"{when}: scan {cluster.measure(SCAN)}, join {cluster.measure(main_job_join())}")
 
 
-def main(directory: str, rate: str) -> None:
-    cluster = Cluster(directory)
-    cluster.run(main_job_join())
-    scans(cluster, "quiet")
-    small_queries(cluster, "quiet")
+def cancel(cluster: Cluster) -> None:
+    """Each is cancelled while it is busy. A node is idle once its query threads use under a tenth of a core."""
+    for name, query in {"the join": main_job_join(), **ENDLESS}.items():
+        with psycopg.connect(cluster.urls[0], autocommit=True) as connection, ThreadPoolExecutor() as pool:
+            connection.execute("SET leasegrid.workers = 64")
+            running = pool.submit(connection.execute, query)
+            time.sleep(MIDWAY if name == "the join" else 1)
+            cancelled = time.perf_counter()
+            connection.cancel()
+            assert isinstance(running.exception(), psycopg.errors.QueryCanceled), name
+            answered, before = time.perf_counter() - cancelled, -1.0
+            while (spent := cluster.query_seconds()) - before > 0.002:
+                before = spent
+                time.sleep(0.02)
+            print(f"cancel {name}: error in {answered:.3f} s, idle in {time.perf_counter() - cancelled:.3f} s")
+
+
+def full_machine(cluster: Cluster) -> None:
     hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in 2 * [*os.sched_getaffinity(0)]]
     try:
-        small_queries(cluster, "machine full")
-        print(f"machine full: join {timed(lambda: cluster.run(main_job_join())):.1f} s")
+        small_queries(cluster, "full")
+        times = (timed(lambda: cluster.run(main_job_join())) for _ in range(2))
+        print("full: joins", *(f"{seconds:.1f} s" for seconds in times))
     finally:
         for hog in hogs:
             hog.kill()
-    skew(cluster)
-    memory(cluster)
 
-    flags = ["--reuse", "--analysts", "0", "--seconds", "40", "--rate", rate, "--url", ",".join(cluster.urls)]
-    with subprocess.Popen(["leasegrid", "bench", "main-job", *flags], stdout=subprocess.PIPE, text=True) as updates:
+
+def updates(cluster: Cluster) -> None:
+    flags = ["--reuse", "--analysts", "0", "--seconds", "40", "--rate", RATE, "--url", ",".join(cluster.urls)]
+    with subprocess.Popen(["leasegrid", "bench", "main-job", *flags], stdout=subprocess.PIPE, text=True) as load:
         time.sleep(25)
         scans(cluster, "beside updates")
-        print(*re.findall("Offered.*", updates.communicate()[0]))
+        print(*re.findall("Offered.*", load.communicate()[0]))
+    assert load.returncode == 0, "the main job's checks failed"
     scans(cluster, "after updates")
-    for pid in cluster.pids()[-2:]:
-        os.kill(pid, signal.SIGKILL)
+
+
+def nodes_down(cluster: Cluster) -> None:
+    answer = cluster.run(main_job_join())
+    with ThreadPoolExecutor() as pool:
+        started, running = time.perf_counter(), pool.submit(cluster.run, main_job_join())
+        time.sleep(MIDWAY)
+        assert not running.done()
+        for pid in cluster.pids()[-2:]:
+            os.kill(pid, signal.SIGKILL)
+        assert running.result() == answer
+        print(f"two nodes killed midway: the same answer in {time.perf_counter() - started:.2f} s")
     scans(cluster, "two nodes down")
+    assert cluster.run(main_job_join()) == answer
+
+
+def quiet(cluster: Cluster) -> None:
+    scans(cluster, "quiet")
+    small_queries(cluster, "quiet")
+
+
+def main(directory: str, *chosen: str) -> None:
+    cases = {case.__name__: case for case in (quiet, cancel, skew, memory, full_machine, updates, nodes_down)}
+    cluster = Cluster(directory)
+    cluster.run(main_job_join())
+    for name in chosen or cases:
+        cases[name](cluster)
+        sys.stdout.flush()
 
 
 if __name__ == "__main__":
