@@ -3,6 +3,7 @@
 pub mod main_job;
 
 use clap::Subcommand;
+use lg_types::say;
 
 #[derive(Debug, Subcommand)]
 pub enum Workload {
@@ -19,8 +20,8 @@ impl Workload {
         }
         let report = main_job::run(&options).await?;
         match options.json {
-            true => println!("{}", serde_json::to_string(&report)?),
-            false => print!("{report}"),
+            true => say(serde_json::to_string(&report)?)?,
+            false => say(report.to_string().trim_end())?,
         }
         report.verdict()
     }

@@ -5,8 +5,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use lg_types::NodeId;
 use lg_types::cluster::Health;
+use lg_types::{NodeId, say};
 
 use crate::http::client;
 use crate::local::{ClusterDir, LocalCluster};
@@ -83,17 +83,18 @@ impl Contact {
 pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &DrainArgs) -> Result<()> {
     let contact = Contact::find(&at.dir, Some(*id))?;
     if *cancel {
-        return contact.act(*id, "undrain").map(|()| println!("Node {id} takes work again."));
+        contact.act(*id, "undrain")?;
+        return Ok(say(format!("Node {id} takes work again."))?);
     }
     contact.act(*id, "drain")?;
-    println!("Node {id} is draining. The drain goes on if this command is interrupted.");
+    say(format!("Node {id} is draining. The drain goes on if this command is interrupted."))?;
     if *no_wait {
         return Ok(());
     }
     loop {
         let status = contact.status()?;
         if status.notes.contains(&Health::drained(NodeId(*id))) {
-            println!("Node {id} is drained. `leasegrid remove {id}` takes it out of the cluster.");
+            say(format!("Node {id} is drained. `leasegrid remove {id}` takes it out of the cluster."))?;
             return Ok(());
         }
         if let Some(node) = status.nodes.iter().find(|node| node.id == *id && node.state != "draining") {
@@ -108,6 +109,6 @@ pub fn remove(NodeTarget { id, at }: &NodeTarget) -> Result<()> {
     if Identity::read(&at.dir)?.is_none() {
         LocalCluster::open_to_change(&at.dir)?.forget(*id)?;
     }
-    println!("Node {id} is removed. Any shards that it held are being rebuilt on other nodes.");
+    say(format!("Node {id} is removed. Any shards that it held are being rebuilt on other nodes."))?;
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use lg_client::Url;
+use lg_types::say;
 
 use crate::local::{ClusterDir, LocalCluster};
 
@@ -36,11 +37,11 @@ impl BackupArgs {
 
 pub async fn backup(args: BackupArgs) -> Result<()> {
     let summary = lg_backup::backup(&args.url().await?, &args.path).await?;
-    println!("Backed up {summary} to {}.", args.path.display());
+    say(format!("Backed up {summary} to {}.", args.path.display()))?;
     Ok(())
 }
 
 pub async fn restore(args: BackupArgs) -> Result<()> {
-    println!("Restored {}.", lg_backup::restore(&args.url().await?, &args.path).await?);
+    say(format!("Restored {}.", lg_backup::restore(&args.url().await?, &args.path).await?))?;
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use lg_bench::main_job::{MainJob, Options};
 use lg_client::{Client, Url};
-use lg_types::SqlState;
+use lg_types::{SqlState, say};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
@@ -35,7 +35,7 @@ pub async fn demo(args: DemoArgs) -> Result<()> {
         machines: None,
         node_flags: Vec::new(),
     };
-    println!("Starting {NODES} nodes, one process each.");
+    say(format!("Starting {NODES} nodes, one process each."))?;
     let result = async {
         let (cluster, _processes) = LocalCluster::start(&up)?;
         tokio::select! {
@@ -53,7 +53,7 @@ pub async fn demo(args: DemoArgs) -> Result<()> {
 async fn show(cluster: &LocalCluster) -> Result<()> {
     let urls: Vec<Url> = cluster.urls().iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
     let cores = std::thread::available_parallelism()?.get().min(32) as u32;
-    // Each node has one core thread, so past a core each, more cores add little to the rate.
+    // A gentle rate that any machine sustains beside the joins. `bench` finds the highest.
     let (shipments, rate) = (u64::from(cores) * 30_000, cores.min(NODES.into()) * 400);
     let options = Options {
         shipments,
@@ -64,18 +64,18 @@ async fn show(cluster: &LocalCluster) -> Result<()> {
         long_leases: cores * 300,
         ..Options::new(urls.clone())
     };
-    println!("Loading {shipments} shipments with their scan events and customers.");
+    say(format!("Loading {shipments} shipments with their scan events and customers."))?;
     let job = MainJob::prepare(&options).await?;
     let joins_alone = job.joins_alone().await?;
-    println!("Offering {rate} leased updates a second, while an analyst runs joins back to back.");
+    say(format!("Offering {rate} leased updates a second, while an analyst runs joins back to back."))?;
     let calm = job.trial(Some(rate)).await?;
-    println!("Again, with node {NODES} frozen on the way while a client holds a lease through it.");
+    say(format!("Again, with node {NODES} frozen on the way while a client holds a lease through it."))?;
     let Some(frozen) = cluster.pid(NODES) else { bail!("node {NODES} is not running") };
     let (troubled, story) = tokio::try_join!(job.trial(Some(rate)), freeze_a_holder(frozen, &urls))?;
     let report = job.finish(joins_alone, vec![calm, troubled]).await?;
-    println!(
+    say(format!(
         "\n{report}\nThe second trial includes the requests that were stuck inside the frozen node.\n{story}"
-    );
+    ))?;
     report.verdict()
 }
 

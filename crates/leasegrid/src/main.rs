@@ -9,12 +9,13 @@ mod node;
 mod secrets;
 mod status;
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use lg_types::say;
 
 use crate::local::{ClusterDir, LocalCluster};
 
@@ -72,11 +73,7 @@ enum Command {
 
 fn main() -> ExitCode {
     run(Cli::parse().command).unwrap_or_else(|error| {
-        // A reader such as `head` that has seen enough is no failure.
         let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
-        if kind == Some(ErrorKind::BrokenPipe) {
-            return ExitCode::SUCCESS;
-        }
         eprintln!("error: {error:#}");
         if kind == Some(ErrorKind::AddrInUse) { node::PORT_TAKEN.into() } else { ExitCode::FAILURE }
     })
@@ -90,17 +87,15 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Restore(args) => block_on(backup::restore(args))?,
         Command::Bench(workload) => block_on(workload.run())?,
         Command::Up(args) => local::up(&args)?,
-        Command::Down(at) => println!("Stopped {} nodes.", LocalCluster::open(&at.dir)?.stop()?),
-        Command::Urls(at) => {
-            writeln!(std::io::stdout(), "{}", LocalCluster::open(&at.dir)?.urls().join("\n"))?
-        }
+        Command::Down(at) => say(format!("Stopped {} nodes.", LocalCluster::open(&at.dir)?.stop()?))?,
+        Command::Urls(at) => say(LocalCluster::open(&at.dir)?.urls().join("\n"))?,
         Command::Status(args) => return status::show(&args),
         Command::Init { dir, hosts } => {
             secrets::Secrets::create(&dir, hosts)?;
-            println!(
+            say(format!(
                 "Wrote the cluster's secrets to {}. Copy them to each machine, and keep them private.",
                 dir.display()
-            );
+            ))?;
         }
         Command::Node(args) => return node::run(*args),
         Command::Drain(args) => admin::drain(&args)?,
@@ -110,7 +105,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "leasegrid", &mut script);
-            std::io::stdout().write_all(&script)?;
+            say(String::from_utf8(script)?.trim_end())?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -1,8 +1,7 @@
 //! The cluster's health, for people and for scripts.
 
 use std::collections::BTreeMap;
-use std::fmt::Write as _;
-use std::io::Write as _;
+use std::fmt::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -10,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lg_control::Plane;
 use lg_types::cluster::Control;
+use lg_types::say;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Contact;
@@ -103,7 +103,8 @@ impl Status {
             list.push(row.get(1)?);
         }
         status.healthy = status.problems.is_empty();
-        let nodes = "SELECT id, state, machine, sql_addr, peer_addr, http_addr, voter FROM leasegrid.nodes ORDER BY id";
+        let nodes = "SELECT id, state, machine, sql_addr, peer_addr, http_addr, voter, tablets
+            FROM leasegrid.nodes ORDER BY id";
         for row in client.run(nodes).await?.rows {
             status.nodes.push(NodeStatus {
                 id: row.get(0)?,
@@ -113,6 +114,7 @@ impl Status {
                 peer_addr: row.get(4)?,
                 http_addr: row.get(5)?,
                 voter: row.text(6) == Some("t"),
+                tablets: Some(row.get(7)?),
                 ..NodeStatus::default()
             });
         }
@@ -171,8 +173,7 @@ pub fn show(args: &StatusArgs) -> Result<ExitCode> {
     } else {
         LocalCluster::open(dir)?.status()?
     };
-    let text = if args.json { serde_json::to_string_pretty(&status)? + "\n" } else { status.in_words()? };
-    // The exit code is the answer, whether or not anybody reads the text.
-    let _ = std::io::stdout().write_all(text.as_bytes());
+    let text = if args.json { serde_json::to_string_pretty(&status)? } else { status.in_words()? };
+    say(text.trim_end())?;
     Ok(if status.healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -7,6 +7,7 @@ mod host;
 mod id;
 mod key;
 mod meters;
+mod say;
 pub mod seat;
 pub mod threads;
 
@@ -16,6 +17,7 @@ pub use host::Host;
 pub use id::{BootId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
 pub use key::{Key, KeyRange, Mode, Span};
 pub use meters::{Latencies, Meters};
+pub use say::say;
 
 /// Iterates in the same order on every run, so that a simulator's seed replays exactly.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

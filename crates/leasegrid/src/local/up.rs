@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use lg_control::{GROUP_SIZE, MIN_NODES};
-use lg_types::NodeId;
+use lg_types::{NodeId, say};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{ClusterDir, FILE, FORMAT, Layout, LocalCluster, LocalNode, loopback};
@@ -61,7 +61,7 @@ pub fn up(args: &UpArgs) -> Result<()> {
         if started.len() < cluster.nodes().count() {
             return Ok(());
         }
-        println!("Press Ctrl-C to stop it.");
+        say("Press Ctrl-C to stop it.")?;
         while cluster.nodes().any(|node| cluster.pid(node.id).is_some()) {
             tokio::select! {
                 _ = interrupt.recv() => break,
@@ -268,10 +268,9 @@ impl LocalCluster {
     fn greet(&self, started: usize) -> Result<()> {
         let (nodes, dir) = (self.nodes().count(), self.dir.display());
         let console = loopback(self.nodes().next().context("every node has been removed")?.http_port);
-        let mut out = std::io::stdout();
-        writeln!(out, "The cluster takes writes: {nodes} nodes, {started} of them just started.")?;
-        writeln!(out, "  SQL:      psql \"$(leasegrid urls --dir {dir} | head -1)\"")?;
-        Ok(writeln!(out, "  Console:  http://{console} (the password is in {dir}/secrets/password)")?)
+        say(format!("The cluster takes writes: {nodes} nodes, {started} of them just started."))?;
+        say(format!("  SQL:      psql \"$(leasegrid urls --dir {dir} | head -1)\""))?;
+        Ok(say(format!("  Console:  http://{console} (the password is in {dir}/secrets/password)"))?)
     }
 }
 
