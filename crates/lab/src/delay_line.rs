@@ -18,11 +18,8 @@ const PACKETS_A_ROUND: usize = 64;
 const TICK: Duration = Duration::from_micros(100);
 
 /// Returns when the device is deleted.
-pub fn run(device: &str, delay: Duration, jitter: Duration, is_fast: bool) -> io::Result<()> {
+pub fn run(device: &str, delay: Duration, jitter: Duration) -> io::Result<()> {
     let mut tun = attach(device)?;
-    if is_fast {
-        let _ = spread(device);
-    }
     // A wire does not wait for a busy processor.
     let _ = rustix::process::setpriority_process(None, -20);
     let (mut held, mut held_bytes) = (VecDeque::<(Instant, Vec<u8>)>::new(), 0);
@@ -49,14 +46,6 @@ pub fn run(device: &str, delay: Duration, jitter: Duration, is_fast: bool) -> io
             }
         }
     }
-}
-
-/// Has every allowed core handle what comes out of the line. Otherwise its one thread runs each
-/// receiver's TCP stack too, which is cheaper but stops at a few Gbit/s.
-fn spread(device: &str) -> io::Result<()> {
-    let allowed = rustix::thread::sched_getaffinity(None)?;
-    let mask = (0..32).filter(|core| allowed.is_set(*core)).fold(0u32, |mask, core| mask | 1 << core);
-    std::fs::write(format!("/sys/class/net/{device}/queues/rx-0/rps_cpus"), format!("{mask:x}"))
 }
 
 fn attach(device: &str) -> io::Result<File> {

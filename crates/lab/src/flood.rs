@@ -57,6 +57,10 @@ impl Options {
 pub fn run(options: &Options, network: &Network) -> Result<Report> {
     ensure!(options.paused == 0 || options.pattern != Pattern::AllToAll, "--paused needs incast or fan-out");
     ensure!(options.paused < options.workers.into(), "--paused must leave a worker running");
+    // A link that is full of bytes for many machines carries many small packets.
+    if network.machines > 16 && options.shape.delays() && options.shape.is_faster_than(500_000_000) {
+        network.all().try_for_each(|machine| network.spread(machine))?;
+    }
     if options.outside_flow {
         // From a faster link, so that its queue builds up at the first machine's.
         network.shape(network.machines, &Shape { rate: Rate(None), ..options.shape })?;

@@ -93,8 +93,6 @@ enum Command {
         delay: Duration,
         #[arg(value_parser = parse_duration)]
         jitter: Duration,
-        #[arg(long)]
-        fast: bool,
     },
 }
 
@@ -146,9 +144,7 @@ impl Lab {
             Command::Peer(options) => {
                 println!("{}", serde_json::to_string(&runtime()?.block_on(peer::run(options))?)?)
             }
-            Command::DelayLine { device, delay, jitter, fast } => {
-                delay_line::run(&device, delay, jitter, fast)?
-            }
+            Command::DelayLine { device, delay, jitter } => delay_line::run(&device, delay, jitter)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -139,10 +139,7 @@ impl Network {
         // Every packet is checked against every rule, so only a delayed machine has one.
         let rule = format!("iif m{m} table {}", table(m));
         let _ = self.batch(ROUTER, "ip", &format!("link delete d{m}\nrule delete {rule}\n"));
-        if !(shape.rtt + shape.jitter).is_zero() {
-            // A link to many machines carries many small packets.
-            let busy_from = if self.machines > 16 { 500_000_000 } else { 2_000_000_000 };
-            let is_fast = shape.rate.0.is_none_or(|bits| bits > busy_from);
+        if shape.delays() {
             let times = [shape.rtt / 2, shape.jitter].map(|time| format!("{}us", time.as_micros()));
             self.batch(
                 ROUTER,
@@ -153,7 +150,6 @@ impl Network {
                 self.lab_command(ROUTER, "delay-line")?
                     .arg(format!("d{m}"))
                     .args(times)
-                    .args(is_fast.then_some("--fast"))
                     .stdin(Stdio::null())
                     .stdout(Stdio::null())
                     .stderr(Stdio::null()),
@@ -163,8 +159,20 @@ impl Network {
                 "ip",
                 &format!("route add default dev d{m} table {}\nrule add {rule}\n", table(m)),
             )?;
+            if shape.is_faster_than(2_000_000_000) {
+                self.spread(m)?;
+            }
         }
         Ok(())
+    }
+
+    /// Has every allowed core handle what comes out of a machine's delay line. Otherwise its one thread runs
+    /// each receiver's TCP stack too, which stops at a few Gbit/s, but spares an interrupt for every packet.
+    pub fn spread(&self, m: Machine) -> Result<()> {
+        let allowed = rustix::thread::sched_getaffinity(None)?;
+        let mask = (0..32).filter(|core| allowed.is_set(*core)).fold(0u32, |mask, core| mask | 1 << core);
+        let setting = format!("/sys/class/net/d{m}/queues/rx-0/rps_cpus");
+        tool::run(self.command(ROUTER, "tee").arg(setting), &format!("{mask:x}")).map(drop)
     }
 
     /// Drops what `from` sends to `to`, and the reverse unless `one_way`. It replaces the last partition.

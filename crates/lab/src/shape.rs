@@ -29,6 +29,14 @@ pub struct Shape {
 pub struct Rate(pub Option<u64>);
 
 impl Shape {
+    pub fn delays(&self) -> bool {
+        !(self.rtt + self.jitter).is_zero()
+    }
+
+    pub fn is_faster_than(&self, bits: u64) -> bool {
+        self.rate.0.is_none_or(|rate| rate > bits)
+    }
+
     /// The `tc` queue for either direction.
     pub fn qdisc(&self) -> String {
         let Some(bits) = self.rate.0 else { return "pfifo limit 10000".into() };

@@ -1,15 +1,17 @@
 //! Renews, uses and ends explicit leases. None of this is undone by a rollback.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 
 use futures::future::join_all;
 use lg_mux::Lane;
 use lg_tablet::protocol::{LeaseRef, Op, Read, Release, Renew, Revoke, Use, Window};
-use lg_types::{Error, Key, Result, Span, SqlState, TableId, Token, error};
-use tokio::time::Instant;
+use lg_types::{Error, Key, KeyRange, Result, Span, SqlState, TableId, Token, error};
+use tokio::time::{Instant, sleep};
 
 use crate::attached::Lease;
 use crate::footprint::{clip, normalize};
+use crate::gateway::TICK;
 use crate::once::Identity;
 use crate::route::{Leg, Route};
 use crate::{Session, Table};
@@ -55,7 +57,11 @@ impl Session {
     /// Renews all attached leases and counts them; then fails with `LEASE_LOST` if any had ended.
     pub async fn renew_all(&mut self) -> Result<u64> {
         let all = self.all_attached();
-        let answers = join_all(all.iter().map(|(table, leases)| self.renew_in(*table, leases))).await;
+        let answers = tokio::select! {
+            biased;
+            answers = join_all(all.iter().map(|(table, leases)| self.renew_in(*table, leases))) => answers,
+            never = self.repeat_renewals(&all) => match never {},
+        };
         let (mut renewed, mut ended) = (0, Vec::new());
         for (leases, live) in all.values().zip(answers) {
             let live = live?;
@@ -63,6 +69,24 @@ impl Session {
             ended.extend(leases.iter().map(|&(_, token)| token).filter(|token| !live.contains_key(token)));
         }
         if ended.is_empty() { Ok(renewed) } else { Err(lost(&ended)) }
+    }
+
+    /// The holder cannot renew again until its slowest owner has answered. Its leases at all the others
+    /// would meanwhile run out, so the gateway renews those for it.
+    async fn repeat_renewals(&self, all: &ByTable) -> Infallible {
+        loop {
+            sleep(2 * TICK).await;
+            for (&table, leases) in all {
+                let (route, mut rest) = (Route::reading(Table::system(table)), Some(KeyRange::default()));
+                while let Some(within) = rest
+                    && let Some(leg) = self.gateway.leg(route, leases, &within)
+                {
+                    let renew = Renew { leases: references(&leg), role: self.role.clone() };
+                    self.gateway.tell(&leg.tablet, Lane::Lease, &renew);
+                    rest = leg.rest(&within, false);
+                }
+            }
+        }
     }
 
     /// Whether the lease was live. If the transaction acted under it, it ends when that does.

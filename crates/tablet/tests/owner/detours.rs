@@ -2,7 +2,7 @@
 
 use lg_txn::{LeaseName, Table, Terms};
 use lg_types::cluster::NodeState;
-use lg_types::{Mode, NodeId};
+use lg_types::{Mode, NodeId, SqlState};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
@@ -55,4 +55,27 @@ async fn it_goes_straight_again_when_every_other_way_is_down() {
         c.network.heal();
     });
     assert_eq!(row, Some(7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_owner_does_not_cost_a_holder_its_leases_at_the_others() {
+    let c = Cluster::start().await;
+    let (slow, mut session) = (c.tablet(OTHER, 0).owner.node, c.gateway.session("test"));
+    assert_ne!(slow, c.owner());
+    let terms = Terms { mode: Mode::Exclusive, ttl: 3 * SECOND, wait: SECOND, attach: true, name: None };
+    for table in [TABLE, OTHER] {
+        session.acquire(Table::new(table, 1), vec![at(9)], &terms).await.unwrap();
+    }
+
+    let others: Vec<_> = (1..=8).map(NodeId).filter(|node| *node != slow).collect();
+    c.network.partition(&[slow], &[others, vec![c.gateway.host.node]].concat());
+    let (renewed, ()) = tokio::join!(session.renew_all(), async {
+        sleep(8 * SECOND).await;
+        c.kill(slow);
+    });
+    assert_eq!(renewed.unwrap(), 2);
+
+    // Nothing renews for it once it has its answer.
+    sleep(4 * SECOND).await;
+    assert_eq!(state(session.renew_all().await), SqlState::LEASE_LOST);
 }
