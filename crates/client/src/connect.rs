@@ -107,7 +107,8 @@ async fn open(url: &Url) -> Result<Box<dyn Socket>> {
     let mut socket = TcpStream::connect((url.host.as_str(), url.port)).await.map_err(broken)?;
     socket.set_nodelay(true).map_err(broken)?;
     // A machine that loses power closes nothing, and an answer from it would be awaited for ever.
-    let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+    let keepalive =
+        socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE).with_retries(3);
     socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive).map_err(broken)?;
     let mode = url.config.get_ssl_mode();
     if mode == SslMode::Disable {

@@ -38,6 +38,11 @@ impl Report {
         }
     }
 
+    pub fn extend(&mut self, other: Report) {
+        self.figures.extend(other.figures);
+        self.promises.extend(other.promises);
+    }
+
     pub fn promise(&mut self, promise: impl Display, held: bool) {
         self.promises.push((promise.to_string(), held));
     }
@@ -84,6 +89,10 @@ impl Latencies {
 
     pub fn merge(&mut self, other: &Latencies) {
         self.0.extend(&other.0);
+    }
+
+    pub fn merged(all: &[Latencies]) -> Latencies {
+        Latencies(all.iter().flat_map(|each| &each.0).copied().collect())
     }
 
     /// Infinite for an unanswered request, and when there were none at all.

@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use lg_mux::NetError;
+use lg_shard::protocol::Unable;
 use tokio::time::Instant;
 
 use crate::tail::Sent;
@@ -49,13 +51,26 @@ impl Patience {
     }
 }
 
+/// Why a store is not prompt.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Trouble {
+    #[error("it is not answering")]
+    Late,
+    #[error("it lost a request")]
+    LostRequest,
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error(transparent)]
+    Unable(#[from] Unable),
+}
+
 #[derive(Debug, PartialEq)]
 enum Condition {
     Prompt,
     Late,
     /// Only probes are sent, until one succeeds.
     Failed {
-        why: String,
+        why: Trouble,
         pause: Duration,
         probe_at: Instant,
     },
@@ -105,10 +120,10 @@ impl Channel {
         (!self.is_prompt(), self.troubled_at)
     }
 
-    pub fn trouble(&self) -> Option<&str> {
+    pub fn trouble(&self) -> Option<&Trouble> {
         match &self.condition {
             Condition::Prompt => None,
-            Condition::Late => Some("it is not answering"),
+            Condition::Late => Some(&Trouble::Late),
             Condition::Failed { why, .. } => Some(why),
         }
     }
@@ -163,7 +178,7 @@ impl Channel {
     }
 
     /// Gives up on every request in flight, and returns their parts.
-    pub fn fail(&mut self, why: String, now: Instant) -> Vec<Part> {
+    pub fn fail(&mut self, why: Trouble, now: Instant) -> Vec<Part> {
         let pause = match self.condition {
             Condition::Failed { pause, .. } => (pause * 2).clamp(FIRST_RETRY, LAST_RETRY),
             _ => Duration::ZERO,

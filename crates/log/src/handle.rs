@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use crate::channel::Trouble;
 use crate::tail::Tail;
 use crate::writer::{Actions, RequestId, Writer};
 use crate::{Delay, Lsn, Progress, Recovered, Superseded, Ticket};
@@ -124,8 +125,7 @@ impl Shared {
     fn send(self: &Arc<Self>, to: NodeId, lane: Lane, id: RequestId, request: &impl Call<Reply = Verdict>) {
         let shared = self.clone();
         self.net.call_then(to, lane, request, move |reply| {
-            let answer = reply.map_err(|error| error.to_string());
-            let answer = answer.and_then(|verdict| verdict.map_err(|unable| unable.to_string()));
+            let answer = reply.map_err(Trouble::Net).and_then(|verdict| Ok(verdict?));
             shared.writer.lock().on_answer(id, answer, Instant::now());
             shared.poll_soon();
         });

@@ -13,7 +13,7 @@ use lg_types::{HashMap, NodeId};
 use slab::Slab;
 use tokio::time::Instant;
 
-use crate::channel::{Channel, Kind, Part, Patience, Rank};
+use crate::channel::{Channel, Kind, Part, Patience, Rank, Trouble};
 use crate::health::Monitor;
 use crate::tail::{Scratch, Seat, Tail};
 use crate::{Health, Progress};
@@ -26,7 +26,7 @@ const SCAN_EVERY: Duration = Duration::from_millis(100);
 pub(crate) type Observer = Arc<dyn Fn(&Progress) + Send + Sync>;
 
 /// A store's refusals, or why it did nothing.
-pub(crate) type Answer = Result<Vec<(u32, Refusal)>, String>;
+pub(crate) type Answer = Result<Vec<(u32, Refusal)>, Trouble>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct RequestId {
@@ -181,7 +181,7 @@ impl Writer {
         let was_prompt = channel.is_prompt();
         let answered = answer.and_then(|refusals| {
             let parts = channel.answered(serial, now, &mut self.patience[kind as usize]);
-            Ok((parts.ok_or("it lost a request")?, refusals))
+            Ok((parts.ok_or(Trouble::LostRequest)?, refusals))
         });
         let (parts, refusals) = match answered {
             Ok((parts, refusals)) => (parts, Some(refusals)),
@@ -366,7 +366,7 @@ impl OwnedLog {
             }
         }
         let has_room = |seat: &&Seat| {
-            links[seat.link].channels[Kind::Append as usize].trouble() != Some(&Unable::DiskFull.to_string())
+            links[seat.link].channels[Kind::Append as usize].trouble() != Some(&Unable::DiskFull.into())
         };
         let is_full = || self.tail.seats.iter().filter(has_room).count() < SHARDS;
         self.monitor

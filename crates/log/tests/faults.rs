@@ -11,8 +11,8 @@ use lg_log::{Delay, Floor, Health, Superseded};
 use lg_mux::MemoryNetwork;
 use lg_shard::disk::Image;
 use lg_shard::{Config, Disk, MemoryDisk};
-use lg_types::cluster::NodeState;
-use lg_types::{Host, NodeId, TableId, TabletId, Token};
+use lg_types::cluster::{NodeState, TabletInfo};
+use lg_types::{Epoch, Host, NodeId, TableId, TabletId, Token};
 use tokio::time::{Instant, sleep, timeout};
 
 const CONFIG: Config = Config { file_bytes: 64 << 10, max_held_bytes: 8 << 20 };
@@ -136,6 +136,26 @@ async fn a_sealed_owner_can_neither_save_nor_confirm_through_the_stores_it_still
     assert!(timeout(10 * SECOND, old.save("stale".into(), &[])).await.is_err());
     cluster.network.heal();
     assert!(old.confirm().await.unwrap_err().contains("sealed"));
+}
+
+/// No store is sent a seal here, as if each were one of the two that a takeover may miss.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_has_seen_a_later_epoch_treats_the_earlier_as_sealed() {
+    for later_comes_first in [false, true] {
+        let cluster = Cluster::start(3, 8).await;
+        // The stores' maps still show the earlier epoch.
+        let info = cluster.map.assign(1, cluster.node(1));
+        let mut old = None;
+        if !later_comes_first {
+            old.insert(cluster.node(1).create(&info)).save("first".into(), &[]).await.unwrap();
+        }
+        let mut new = cluster.node(2).create(&TabletInfo { epoch: Epoch(2), ..info.clone() });
+        new.save("new".into(), &[fence(b"k", 34)]).await.unwrap();
+
+        let mut old = old.unwrap_or_else(|| cluster.node(1).create(&info));
+        let refusal = old.save("stale".into(), &[fence(b"k", 33)]).await.unwrap_err();
+        assert!(refusal.contains("sealed"), "{refusal}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -124,7 +124,8 @@ impl View<'_> {
                 None => return Some(version(None)),
             },
         };
-        if newest.is_none() {
+        // The cache holds latest versions, and a snapshot from before a load may lack one.
+        if newest.is_none() && self.at >= self.rows.adopted_at {
             storage.rows.insert(slot, version(row.clone()));
         }
         Some(version(row))

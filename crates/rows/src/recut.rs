@@ -54,11 +54,6 @@ impl Rows {
         self.states.iter().all(is_own)
     }
 
-    /// The oldest snapshot that it can answer.
-    pub fn oldest_snapshot(&self) -> Timestamp {
-        self.newest_forgotten()
-    }
-
     /// Joins [`Rows::part`]s that follow one another, if there are several, each prepared to.
     pub fn join(mut parts: Vec<Rows>) -> Rows {
         if parts.len() == 1 {
@@ -100,6 +95,7 @@ impl Rows {
             }
             whole.redundancy.absorb(&part.redundancy);
             whole.inherited_at = whole.inherited_at.max(part.inherited_at);
+            whole.adopted_at = whole.adopted_at.max(part.adopted_at);
         }
         memtables.sort_by_key(|generation| generation.number);
         memtables.push(whole.new_generation(timeline.len() as u64));

@@ -39,6 +39,8 @@ pub struct Rows {
     /// When it was opened, until the horizon passes that. Scans that an earlier owner planned may need
     /// segments that this one has never heard of.
     pub(crate) inherited_at: Option<Timestamp>,
+    /// When it last adopted a load, whose rows are in no memtable and in no earlier state.
+    pub(crate) adopted_at: Timestamp,
     /// The last timestamp that was put, and how many rows in a row had it.
     pub(crate) streak: (Timestamp, u64),
     pub(crate) flushing: Weak<Claim>,
@@ -86,6 +88,7 @@ impl Rows {
             memtables: VecDeque::new(),
             saved_revision: manifest.revision,
             inherited_at: (manifest.revision > 0).then(|| storage.host.clock.now()),
+            adopted_at: Timestamp::MIN,
             streak: Default::default(),
             flushing: Weak::new(),
             maintaining: Weak::new(),
@@ -157,6 +160,11 @@ impl Rows {
 
     /// At or above the last write of every key that is in none of the memtables.
     pub(crate) fn newest_forgotten(&self) -> Timestamp {
+        self.oldest_snapshot().max(self.adopted_at)
+    }
+
+    /// The oldest snapshot that it can answer.
+    pub fn oldest_snapshot(&self) -> Timestamp {
         self.readable_states().next().unwrap_or(self.current()).manifest.newest
     }
 

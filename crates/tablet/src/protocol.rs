@@ -92,7 +92,7 @@ ops! {
     0x40a Renew => Vec<(Token, Span)>,
     0x40b Release => Vec<(Token, Span)>,
     0x40c Use => Used,
-    0x40d Revoke => u32,
+    0x40d Revoke => (),
     0x40e Now => Timestamp,
     0x40f Pin => (),
     0x410 PlanScan => Vec<ScanPart>,
@@ -100,6 +100,7 @@ ops! {
     0x412 Inquire => Option<Vote>,
     0x413 OpenPrepares => Vec<RequestId>,
     0x414 Retire => (),
+    0x415 FindLeases => Vec<(Token, Span)>,
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -329,10 +330,16 @@ pub struct Used {
     pub mode: Mode,
 }
 
-/// Ends every explicit lease that overlaps `span`, durably, and counts them.
+/// The live explicit leases that overlap `span`, with their whole spans.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLeases {
+    pub span: Span,
+}
+
+/// Ends these leases, durably, whoever holds them. It names no keys, so a late copy cannot end a later lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revoke {
-    pub span: Span,
+    pub tokens: Vec<Token>,
 }
 
 /// A timestamp at or above every write here that was acknowledged before this request was sent.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use lg_mux::Lane;
-use lg_tablet::protocol::{LeaseRef, Op, Read, Release, Renew, Revoke, Use, Window};
+use lg_tablet::protocol::{FindLeases, LeaseRef, Op, Read, Release, Renew, Revoke, Use, Window};
 use lg_types::{Error, Key, KeyRange, Result, Span, SqlState, TableId, Token, error};
 use tokio::time::{Instant, sleep};
 
@@ -182,10 +182,17 @@ impl Session {
 
     /// Ends every explicit lease that overlaps `span`, whoever holds it. `false` if there was none.
     pub async fn revoke(&mut self, table: TableId, span: Span) -> Result<bool> {
-        let revoke = |leg: &Leg<Span>| Revoke { span: leg.spans().remove(0) };
-        let spans = normalize(vec![span]);
-        let ended = self.gateway.each(Route::reading(Table::system(table)), &spans, revoke).await?;
-        Ok(ended.iter().any(|&(_, count)| count > 0))
+        let (route, spans) = (Route::reading(Table::system(table)), normalize(vec![span]));
+        let find = |leg: &Leg<Span>| FindLeases { span: leg.spans().remove(0) };
+        let found = self.gateway.each(route, &spans, find).await?;
+        let revoke = async |leases: &[(Token, Span)]| {
+            let spans = normalize(leases.iter().map(|(_, span)| span.clone()).collect());
+            let revoke = Revoke { tokens: leases.iter().map(|(token, _)| *token).collect() };
+            let route = Route { max_items: usize::MAX, ..route };
+            self.gateway.each(route, &spans, |_| revoke.clone()).await.map(drop)
+        };
+        try_join_all(found.iter().map(|(_, leases)| revoke(leases))).await?;
+        Ok(found.iter().any(|(_, leases)| !leases.is_empty()))
     }
 
     /// The transaction is over whatever comes of this, and a lease that stays behind expires.

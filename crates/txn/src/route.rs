@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
 use lg_tablet::protocol::{Op, Refusal, Request};
 use lg_types::cluster::TabletInfo;
-use lg_types::{Error, KeyRange, NodeId, Result, Span, TableId, Token, error};
+use lg_types::{Error, KeyRange, NodeId, Result, Span, SqlState, TableId, Token, error};
 use tokio::time::{Instant, sleep};
 
 use crate::Gateway;
@@ -258,6 +258,10 @@ impl Gateway {
         match response.result {
             Ok(answer) => Ok(Some(answer)),
             Err(Refusal::Moved) => Ok(None),
+            // Only a write outwaits its own cancellation. This one was for an earlier wait, and came a slower way.
+            Err(Refusal::Failed(error)) if error.state == SqlState::QUERY_CANCELED && !route.saves => {
+                Ok(None)
+            }
             Err(Refusal::Failed(error)) => Err(error),
             Err(Refusal::Unable(error)) if is_only_copy => Err(error),
             Err(Refusal::Unable(error)) => Err(retry.unless_saved(error)),

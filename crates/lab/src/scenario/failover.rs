@@ -2,13 +2,14 @@
 //!
 //! Small tables with known owners are each written in a tight loop, through a node that never fails. When a
 //! node fails, the slowest write to its own tables is the takeover, and to the others, the loss of a store.
+//! Bystanders time the same for the main job's own rows, whose tablets have long logs and cold segments.
 
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lg_bench::main_job::{Loss, MainJob, Trial};
 use lg_client::Client;
 use rustix::process::Signal;
@@ -16,9 +17,10 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Options;
+use super::bystanders::{Bystanders, Owners};
 use super::main_job::{check, describe, prepare, rate};
 use crate::cluster::Cluster;
-use crate::figures::Report;
+use crate::figures::{Latencies, Report};
 
 /// The first node that does not vote, and so never leads.
 const GATEWAY: u16 = 6;
@@ -36,59 +38,123 @@ const FAULTS: [Fault; 3] = [Fault::Killed, Fault::Paused, Fault::CutOff];
 /// The slowest write to each table since this was last emptied.
 type Slowest = Arc<Mutex<Vec<Duration>>>;
 
+/// Spares stand in for a failed store well within this time, and no takeover after a pause or cut has begun.
+const ONSET: Duration = Duration::from_millis(200);
+
 pub async fn failover(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
-    let rounds = 2 * FAULTS.len() as u32 + 1;
-    let job = prepare(options, cluster, rounds * options.seconds).await?;
-    let (mut admin, tables) = (cluster.connect(GATEWAY).await?, 2 * usize::from(cluster.nodes));
-    let (slowest, mut probes) = (Slowest::new(vec![Duration::ZERO; tables].into()), JoinSet::new());
-    for table in 0..tables {
-        admin.run(&format!("CREATE TABLE lab_probe_{table} (id int PRIMARY KEY, writes bigint)")).await?;
-        admin.run(&format!("INSERT INTO lab_probe_{table} VALUES (1, 0)")).await?;
-        probes.spawn(probe(cluster.connect(GATEWAY).await?, table, slowest.clone()));
-    }
-    let watch = async || {
-        slowest.lock().unwrap().fill(Duration::ZERO);
-        sleep(options.phase() * 2 / 5).await;
-        slowest.lock().unwrap().iter().map(|took| took.as_secs_f64() * 1e3).collect::<Vec<_>>()
-    };
+    let length = (2 * FAULTS.len() as u32 + 1) * options.seconds;
+    let job = prepare(options, cluster, length).await?;
+    let (mut watch, mut rounds) = (Watch::start(cluster, options.phase() * 2 / 5).await?, Report::default());
     let strike_in_turn = async {
         job.measuring().await;
-        sleep(options.phase() * 3 / 5).await;
-        let calm = watch().await.into_iter().fold(0.0, f64::max);
-        let (mut rounds, mut outages) = (Vec::new(), Vec::new());
-        for (fault, leader) in FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
-            let (end, owners) = (Instant::now() + options.phase(), owners(&mut admin, tables).await?);
-            let is_leader = block_in_place(|| leader_of(cluster))?;
+        let (began, mut outages) = (Instant::now(), Vec::new());
+        sleep(options.phase() * 2 / 5).await;
+        watch.round("no_fault", None, &mut rounds).await?;
+        let plan = FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]);
+        for (round, (fault, leader)) in (1..).zip(plan) {
+            sleep_until(began + round * options.phase()).await;
+            let (owners, is_leader) = (watch.owners().await?, block_in_place(|| leader_of(cluster))?);
             let wanted = |node: &&u16| **node != GATEWAY && (**node == is_leader) == leader;
             let any = owners.iter().find(|node| **node != GATEWAY);
             let victim = *owners.iter().find(wanted).or(any).context("the gateway owns every table")?;
-            let struck = Instant::now();
-            block_in_place(|| fault.strike(cluster, victim))?;
-            let times = watch().await;
+            let who = format!("{round}_{fault:?}_{}", if victim == is_leader { "leader" } else { "node" });
+            let struck = watch.round(&who.to_lowercase(), Some((fault, victim)), &mut rounds).await?;
+            ensure!(
+                struck + watch.window <= began + Duration::from_secs(length.into()),
+                "repairs took so long that the load ended before the faults did; give more --seconds"
+            );
             block_in_place(|| fault.mend(cluster, victim, options))?;
             outages.push((victim, struck..Instant::now()));
-            let slowest = |own: bool| {
-                let times = times.iter().zip(&owners).filter(|(_, owner)| (**owner == victim) == own);
-                times.map(|(ms, _)| *ms).fold(0.0, f64::max)
-            };
-            rounds.push((fault, victim == is_leader, slowest(true), slowest(false)));
-            sleep_until(end).await;
         }
-        Ok((calm, rounds, outages))
+        Ok(outages)
     };
-    let (trial, (calm, rounds, outages)) = beside(&job, options, strike_in_turn).await?;
+    let (trial, outages) = beside(&job, options, strike_in_turn).await?;
     describe(&trial, report);
-    report.figure("slowest_write_ms_with_no_fault", calm);
-    for (round, (fault, was_leader, own, others)) in (1..).zip(rounds) {
-        let who = format!("{round}_{fault:?}_{}", if was_leader { "leader" } else { "node" }).to_lowercase();
-        report.figure(format!("{who}_its_keys_ms"), own);
-        report.figure(format!("{who}_other_keys_ms"), others);
-    }
+    let by_second: Vec<_> = trial.updates_p99_ms_by_second.iter().map(|ms| ms.round()).collect();
+    report.figure("update_p99_ms_by_second", by_second);
+    report.extend(rounds);
     judge_losses(&trial, &outages, report);
-    let failure = probes.try_join_next().transpose()?;
+    let failure = watch.probes.try_join_next().transpose()?;
     report.figure("probe_error", failure.as_ref().map(ToString::to_string).unwrap_or_default());
     report.promise("a failover shows only as delay to a one-row statement", failure.is_none());
     check(&job, trial, report).await
+}
+
+/// The clients that time each fault, for `window` after it strikes.
+struct Watch<'a> {
+    cluster: &'a Cluster,
+    window: Duration,
+    admin: Client,
+    slowest: Slowest,
+    probes: JoinSet<lg_types::Error>,
+    healthy: Bystanders,
+    stricken: Bystanders,
+}
+
+impl<'a> Watch<'a> {
+    async fn start(cluster: &'a Cluster, window: Duration) -> Result<Watch<'a>> {
+        let (mut admin, tables) = (cluster.connect(GATEWAY).await?, 2 * usize::from(cluster.nodes));
+        let (slowest, mut probes) = (Slowest::new(vec![Duration::ZERO; tables].into()), JoinSet::new());
+        for table in 0..tables {
+            admin.run(&format!("CREATE TABLE lab_probe_{table} (id int PRIMARY KEY, writes bigint)")).await?;
+            admin.run(&format!("INSERT INTO lab_probe_{table} VALUES (1, 0)")).await?;
+            probes.spawn(probe(cluster.connect(GATEWAY).await?, table, slowest.clone()));
+        }
+        let (mut healthy, mut stricken) = (Bystanders::new(cluster, 500), Bystanders::new(cluster, 50));
+        tokio::try_join!(healthy.avoid(cluster, None), stricken.avoid(cluster, None))?;
+        Ok(Watch { cluster, window, admin, slowest, probes, healthy, stricken })
+    }
+
+    /// Of the probes' tables.
+    async fn owners(&mut self) -> Result<Vec<u16>> {
+        let rows = self.admin.run("SELECT table_name, owner FROM leasegrid.tablets").await?.rows;
+        let owner = |table| {
+            let row = rows.iter().find(|row| row.text(0) == Some(&format!("lab_probe_{table}")));
+            Ok(row.context("a probe's table has no tablet")?.get(1)?)
+        };
+        (0..self.slowest.lock().unwrap().len()).map(owner).collect()
+    }
+
+    /// Strikes, and reports what the clients saw. Returns when it struck.
+    async fn round(
+        &mut self,
+        who: &str,
+        fault: Option<(Fault, u16)>,
+        report: &mut Report,
+    ) -> Result<Instant> {
+        let (cluster, victim) = (self.cluster, fault.map(|(_, victim)| victim));
+        tokio::try_join!(self.healthy.avoid(cluster, victim), self.stricken.avoid(cluster, victim))?;
+        let (owners, shipments) = (self.owners().await?, Arc::new(Owners::look_up(&mut self.admin).await?));
+        let slowest = |own: bool| {
+            let times = self.slowest.lock().unwrap();
+            let times = times.iter().zip(&owners).filter(|(_, owner)| (Some(**owner) == victim) == own);
+            times.map(|(took, _)| took.as_secs_f64() * 1e3).fold(0.0, f64::max)
+        };
+        let during = Instant::now()..Instant::now() + self.window;
+        let strike = async {
+            self.slowest.lock().unwrap().fill(Duration::ZERO);
+            fault.map(|(fault, victim)| block_in_place(|| fault.strike(cluster, victim))).transpose()?;
+            sleep(ONSET).await;
+            let at_onset = slowest(false);
+            sleep_until(during.end).await;
+            Ok((at_onset, slowest(false), slowest(true)))
+        };
+        let (healthy, stricken, (at_onset, others, own)) = tokio::try_join!(
+            biased;
+            self.healthy.run(during.clone(), &shipments, move |owner| Some(owner) != victim),
+            self.stricken.run(during.clone(), &shipments, move |owner| Some(owner) == victim),
+            strike,
+        )?;
+        report.figure(format!("{who}_other_keys_at_onset_ms"), at_onset);
+        report.figure(format!("{who}_other_keys_ms"), others);
+        report.latencies(&format!("{who}_healthy_update"), &Latencies::merged(&healthy));
+        report.figure(format!("{who}_healthy_first_second_p99_ms"), healthy[0].quantile_ms(0.99));
+        if fault.is_some() {
+            report.figure(format!("{who}_its_keys_ms"), own);
+            report.figure(format!("{who}_its_shipments_ms"), Latencies::merged(&stricken).quantile_ms(1.0));
+        }
+        Ok(during.start)
+    }
 }
 
 pub async fn rebuild(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
@@ -188,15 +254,6 @@ async fn probe(mut client: Client, table: usize, slowest: Slowest) -> lg_types::
         }
         sleep(Duration::from_millis(5)).await;
     }
-}
-
-async fn owners(admin: &mut Client, tables: usize) -> Result<Vec<u16>> {
-    let rows = admin.run("SELECT table_name, owner FROM leasegrid.tablets").await?.rows;
-    let owner = |table| {
-        let row = rows.iter().find(|row| row.text(0) == Some(&format!("lab_probe_{table}")));
-        Ok(row.context("a probe's table has no tablet")?.get(1)?)
-    };
-    (0..tables).map(owner).collect()
 }
 
 fn leader_of(cluster: &Cluster) -> Result<u16> {

@@ -1,5 +1,6 @@
 //! Whole-cluster experiments, driven and judged through SQL as a client would see them.
 
+mod bystanders;
 mod failover;
 mod freight;
 mod growth;

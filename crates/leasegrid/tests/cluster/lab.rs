@@ -3,12 +3,17 @@
 //! These need root and nftables, so `scripts/check` runs them apart. A busy machine can break a timed
 //! promise, so they assert only what no load can change.
 
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use lg_client::Client;
+use lg_types::SqlState;
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::move_into_link_name_space;
 use serde_json::Value;
+use tokio::time::timeout;
 
 fn lab(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_leasegrid"));
@@ -91,6 +96,29 @@ fn a_lab_is_delayed_cut_healed_and_removed_by_hand() {
 
     lab.run("down");
     assert!(is_gone(&lab.0) && pids.into_iter().all(has_ended));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_waiting_client_notices_that_its_servers_machine_has_gone_silent() {
+    let lab = Named(format!("silent-{}", std::process::id()));
+    lab.run("up --machines 6");
+    let password = std::fs::read_to_string(format!("/var/lib/leasegrid-lab/{}/secrets/password", lab.0));
+    let url = format!("postgresql://leasegrid:{}@10.213.2.2:10002/leasegrid", password.unwrap().trim());
+    let wait_in_vain = async {
+        let url = url.parse().unwrap();
+        let (mut holder, mut waiter) = (Client::connect(&url).await?, Client::connect(&url).await?);
+        holder.run("CREATE TABLE parcels (id int PRIMARY KEY)").await?;
+        holder.run("BEGIN; INSERT INTO parcels VALUES (1)").await?;
+        let mut waiting = std::pin::pin!(waiter.run("INSERT INTO parcels VALUES (1)"));
+        assert!(timeout(Duration::from_secs(1), &mut waiting).await.is_err());
+        lab.run("partition 2");
+        timeout(Duration::from_secs(120), waiting).await.expect("it would wait for ever")
+    };
+    let machine = std::fs::File::open(format!("/run/netns/leasegrid.{}.1", lab.0)).unwrap();
+    move_into_link_name_space(machine.as_fd(), None).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    assert_eq!(runtime.block_on(wait_in_vain).err().unwrap().state, SqlState::CONNECTION_FAILURE);
 }
 
 #[test]

@@ -55,9 +55,10 @@ fn may_have_ended(record: &Record, lease: &Lease, at: Moment) -> bool {
     let renewed =
         before().filter(|op| op.kind == Kind::Renew && op.succeeded().is_some()).map(|op| op.invoked.time);
     let revokes = |op: &&Op| op.kind == Kind::Revoke && lease.acquire.registers.contains(&op.registers[0]);
-    // A revocation that has not been answered may still be on its way.
-    let could_hit =
-        |op: &Op| op.invoked < at && op.succeeded().is_none_or(|ended| ended > lease.acquire.invoked);
+    // Even one that failed, and is still on its way, ends only leases that it had found.
+    let could_hit = |op: &Op| {
+        op.invoked < at && op.ended.as_ref().is_none_or(|(ended, _)| *ended > lease.acquire.invoked)
+    };
     record.ops.iter().filter(revokes).any(could_hit)
         || before().any(|op| op.kind == Kind::Release)
         || renewed.fold(lease.acquire.invoked.time, Duration::max) + ttl <= at.time + TURN

@@ -9,7 +9,9 @@ use lg_types::{Error, HashMap, Key, Mode, Span, Token, TxnId, error};
 use super::{Want, check_count, lost_lease, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::ledger::{Lease, Outcome};
-use crate::protocol::{Acquire, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke, Use, Used, Wait};
+use crate::protocol::{
+    Acquire, FindLeases, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke, Use, Used, Wait,
+};
 use crate::record::Entry;
 use crate::saving::Effect;
 use crate::tablet::Tablet;
@@ -30,6 +32,14 @@ impl Tablet {
             }
         }
         Ok(live)
+    }
+
+    /// Adds to the request's outcome, since the part of it that was made for a merged neighbour has one too.
+    fn log_leases(&mut self, once: Once, leases: &mut Vec<(Token, Span)>) {
+        if let Some(Outcome::Leases(earlier)) = self.ledger.outcome(once.id) {
+            leases.extend(earlier);
+        }
+        self.log(Entry::Outcome(once.id, Outcome::Leases(leases.clone())));
     }
 
     /// The live explicit leases on any key of `span`.
@@ -158,8 +168,12 @@ impl Serve for Acquire {
         }
         tablet.free(Holder::Txn(self.txn), false);
         let tokens = leases.iter().map(|(token, _)| *token).collect();
-        tablet.log(Entry::Outcome(self.once.id, Outcome::Leases(leases)));
+        tablet.log_leases(self.once, &mut leases);
         Ok((tokens, After::Saved))
+    }
+
+    fn goes_beyond(&self, outcome: &Outcome, _: &Tablet) -> bool {
+        matches!(outcome, Outcome::Leases(_)) && self.recall(outcome.clone()).is_none()
     }
 
     fn once(&self) -> Option<Once> {
@@ -205,10 +219,7 @@ impl Serve for Release {
         live.sort_unstable_by_key(|(token, _)| *token);
         live.dedup_by_key(|(token, _)| *token);
         live.iter().for_each(|(token, _)| tablet.end_lease(*token));
-        if let Some(Outcome::Leases(earlier)) = tablet.ledger.outcome(self.once.id) {
-            live.extend(earlier);
-        }
-        tablet.log(Entry::Outcome(self.once.id, Outcome::Leases(live.clone())));
+        tablet.log_leases(self.once, &mut live);
         Ok((live, After::Saved))
     }
 
@@ -247,12 +258,24 @@ impl Serve for Use {
     }
 }
 
-impl Serve for Revoke {
-    type Answer = u32;
+impl Serve for FindLeases {
+    type Answer = Vec<(Token, Span)>;
 
-    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(u32, After)> {
-        let tokens = tablet.leases_in(&self.span);
-        tokens.iter().for_each(|token| tablet.end_lease(*token));
-        Ok((tokens.len() as u32, After::Settled))
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+        let tokens = tablet.leases_in(&self.span).into_iter();
+        Ok((tokens.map(|token| (token, tablet.ledger.leases[&token].span.clone())).collect(), After::Settled))
+    }
+}
+
+impl Serve for Revoke {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        for &token in &self.tokens {
+            if tablet.live_lease(token).is_some() {
+                tablet.end_lease(token);
+            }
+        }
+        Ok(((), After::Settled))
     }
 }

@@ -1,6 +1,6 @@
 //! A gateway that is cut off from an owner whom everyone else reaches.
 
-use lg_txn::{LeaseName, Table, Terms};
+use lg_txn::{LeaseName, Locking, Table, Terms};
 use lg_types::cluster::NodeState;
 use lg_types::{Mode, NodeId, SqlState};
 use tokio::time::{Instant, sleep};
@@ -78,4 +78,48 @@ async fn one_slow_owner_does_not_cost_a_holder_its_leases_at_the_others() {
     // Nothing renews for it once it has its answer.
     sleep(4 * SECOND).await;
     assert_eq!(state(session.renew_all().await), SqlState::LEASE_LOST);
+}
+
+/// Lets what the gateway has sent into a cut link arrive, although it has since gone another way.
+async fn deliver_strays(c: &Cluster) {
+    c.network.heal();
+    sleep(SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_revocation_spares_the_next_lease() {
+    let (c, table) = (Cluster::start().await, Table::new(TABLE, 1));
+    let (mut first, mut next) = (c.gateway.session("test"), c.gateway.session("test"));
+    let terms = Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: SECOND, attach: true, name: None };
+    // Whichever of the revocation's messages the cut catches.
+    for cut_after in 0..12 {
+        first.acquire(table, vec![at(9)], &terms).await.unwrap();
+        let (revoked, ()) = tokio::join!(first.revoke(TABLE, at(9)), async {
+            sleep(cut_after * SECOND / 1000).await;
+            c.network.partition(&[c.gateway.host.node], &[c.owner()]);
+        });
+        assert!(revoked.unwrap(), "a retry must still say that there was a lease");
+        next.acquire(table, vec![at(9)], &terms).await.unwrap();
+        deliver_strays(&c).await;
+        assert_eq!(next.release_all().await.unwrap(), 1, "cut after {cut_after} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_cancellation_does_not_fail_the_transactions_next_wait() {
+    let (c, table) = (Cluster::start().await, Table::new(TABLE, 1));
+    let (mut holder, mut waiter) = (c.gateway.session("test"), c.gateway.session("test"));
+    let locking = Locking::without_rows(Mode::Exclusive);
+    holder.lock(table, vec![at(1)], locking).await.unwrap();
+    let mut cancelled = Box::pin(waiter.lock(table, vec![at(1)], locking));
+    assert!(waits(SECOND / 10, &mut cancelled).await);
+    c.network.partition(&[c.gateway.host.node], &[c.owner()]);
+    drop(cancelled);
+
+    let (granted, ()) = tokio::join!(waiter.lock(table, vec![at(1)], locking), async {
+        sleep(5 * SECOND / 2).await;
+        deliver_strays(&c).await;
+        holder.rollback().await;
+    });
+    granted.unwrap();
 }

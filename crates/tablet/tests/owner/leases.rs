@@ -31,7 +31,7 @@ async fn a_write_in_flight_settles_before_the_next_holder_reads() {
     c.stall_disks(true);
     let (written, revoked, next, ()) = tokio::join!(
         c.write_under(&hold, 1, 33),
-        c.ask(TABLE, 1, Revoke { span: at(1) }),
+        c.ask(TABLE, 1, Revoke { tokens: vec![hold.token] }),
         c.lock(TABLE, c.txn(), 1),
         async {
             sleep(SECOND / 4).await;
@@ -39,7 +39,7 @@ async fn a_write_in_flight_settles_before_the_next_holder_reads() {
             c.stall_disks(false);
         }
     );
-    assert_eq!((written.is_ok(), revoked.unwrap(), next.unwrap().1), (true, 1, Some(33)));
+    assert_eq!((written.is_ok(), revoked.is_ok(), next.unwrap().1), (true, true, Some(33)));
     assert_eq!(state(c.write_under(&hold, 1, 0).await), SqlState::LEASE_LOST);
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lg_tablet::Config;
-use lg_tablet::protocol::Wait;
+use lg_tablet::protocol::{Unlock, Wait};
 use lg_txn::{Locking, Reading, Table, Terms};
 use lg_types::cluster::Wish;
 use lg_types::{KeyRange, Mode, NodeId, Result, Span, SqlState};
@@ -233,6 +233,67 @@ async fn a_commit_that_was_sent_to_two_tablets_saves_both_rows_after_they_merge(
     [10, 90].into_iter().for_each(|id| holder.write(TABLE, key(id), Some(row(id, 1))).unwrap());
     overtaken_by_a_merge(&c, holder.commit()).await.unwrap();
     assert_eq!(total(&c).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_named_acquire_finds_its_leases_although_their_tablets_merge_halfway() {
+    let c = Cluster::with(Config::default()).await;
+    c.load(0..100, 0).await;
+    cut(&c, &[50]).await;
+    let (wait, name) = (Duration::ZERO, Some("batch".into()));
+    let terms = Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait, attach: false, name };
+    let mut session = c.gateway.session("test");
+    let tokens = session.acquire(SYSTEM, vec![at(10), at(90)], &terms).await.unwrap();
+    sleep(SECOND).await;
+    let again = overtaken_by_a_merge(&c, session.acquire(SYSTEM, vec![at(10), at(90)], &terms)).await;
+    assert_eq!(again.unwrap(), tokens);
+}
+
+#[tokio::test(start_paused = true)]
+async fn revoking_one_key_of_a_range_frees_it_in_every_tablet() {
+    let c = Cluster::with(Config::default()).await;
+    cut(&c, &[50]).await;
+    let (mut holder, mut other) = (c.gateway.session("test"), c.gateway.session("test"));
+    let terms =
+        Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: Duration::ZERO, attach: true, name: None };
+    holder.acquire(SYSTEM, vec![between(40, 60)], &terms).await.unwrap();
+    assert!(other.revoke(TABLE, at(45)).await.unwrap() && c.tablets().len() == 2);
+    other.acquire(SYSTEM, vec![at(55)], &terms).await.unwrap();
+}
+
+/// A commit checks only that its transaction has been known to the tablet since before each grant.
+#[tokio::test(start_paused = true)]
+async fn a_lease_lost_in_one_tablet_is_not_vouched_for_by_its_neighbour_after_a_merge() {
+    for is_queued in [false, true] {
+        let c = Cluster::with(Config::default()).await;
+        c.load(0..100, 0).await;
+        cut(&c, &[50]).await;
+        let (txn, writer) = (c.txn(), c.txn());
+        let (written, _) = c.lock(TABLE, writer, 10).await.unwrap();
+        // In the first tablet it holds a key, or its turn comes only once that has stopped for the merge.
+        let known_at_first = c.lock(TABLE, txn, if is_queued { 10 } else { 11 });
+        let (_, stale) = tokio::join!(known_at_first, async {
+            sleep(SECOND / 50).await;
+            let (stale, _) = c.lock(TABLE, txn, 90).await.unwrap();
+            c.ask(TABLE, 90, Unlock { txn, keep_leases: false }).await.unwrap();
+            c.load(90..91, 1).await;
+            c.stall_disks(true);
+            let (saved, (), ()) = tokio::join!(
+                c.ask(TABLE, 10, c.commit(writer, &written, 10, 1)),
+                merge_all(&c, SECOND),
+                async {
+                    sleep(SECOND / 4).await;
+                    c.stall_disks(false);
+                }
+            );
+            saved.unwrap();
+            stale
+        });
+        c.lock(TABLE, txn, 90).await.unwrap();
+        let lost_update = c.ask(TABLE, 90, c.commit(txn, &stale, 90, 7)).await;
+        assert_eq!((state(lost_update), c.get(TABLE, 90).await), (SqlState::SERIALIZATION_FAILURE, Some(1)));
+        assert!(!is_queued || c.tablets().len() == 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]
