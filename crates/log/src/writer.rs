@@ -275,7 +275,7 @@ impl Batch {
             if !monitor.has_ended() && tail.has_more_for(seat, kind) {
                 let sent = match kind {
                     Kind::Append => {
-                        appends.reserve(512);
+                        appends.reserve(4096);
                         tail.pack_news(seat, limit, scratch, &mut appends)
                     }
                     Kind::Confirm => {

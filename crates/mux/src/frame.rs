@@ -113,6 +113,10 @@ pub(crate) enum Kind {
     Stop {
         key: u64,
     },
+    /// A reply whose pieces may have other messages between them.
+    LongReply {
+        id: u64,
+    },
 }
 
 /// One side's account of paced bytes, counted from the start of the connection.

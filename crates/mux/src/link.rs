@@ -70,8 +70,8 @@ pub(crate) struct Link {
 pub(crate) struct ConnectionState {
     pub pacing: Pacing,
     nearby: bool,
-    /// Each lane's unfinished message.
-    partial: [Vec<u8>; 4],
+    /// Each lane's unfinished message, and its unfinished long reply.
+    partial: [[Vec<u8>; 2]; 4],
     frames_sent: u64,
     frames_received: u64,
     silent_seconds: u32,
@@ -279,7 +279,7 @@ impl Link {
                 Some(stream) => &mut stream.partial,
                 None => return Ok(()),
             },
-            _ => &mut self.state.partial[lane as usize],
+            _ => &mut self.state.partial[lane as usize][usize::from(matches!(kind, Kind::LongReply { .. }))],
         };
         if partial.len() + payload.len() + rest > MAX_MESSAGE_BYTES {
             return Err(Violation::Frame("a message over the size limit"));
@@ -316,7 +316,7 @@ impl Link {
                     handler(peer, &body, None);
                 }
             }
-            Kind::Reply { id } => self.take_waiter(id)?.complete(Ok(body)),
+            Kind::Reply { id } | Kind::LongReply { id } => self.take_waiter(id)?.complete(Ok(body)),
             Kind::Failure { id } => {
                 self.take_waiter(id)?.complete(Err(decode(&body).unwrap_or_else(|error| error)))
             }

@@ -1,6 +1,6 @@
 //! What waits to be written to one peer, and the order in which it leaves.
 //!
-//! Each lane has one queue of messages and any number of streams, which take turns.
+//! Each lane has one queue of messages, one of long replies, and any number of streams, which take turns.
 //! Small messages leave at once, highest lane first. The rest is *paced*: it waits for the budgets.
 
 use std::collections::VecDeque;
@@ -36,6 +36,9 @@ struct LaneQueue {
     messages: VecDeque<Message>,
     /// How many messages have left whole.
     departed: u64,
+    /// Apart, so that one large read does not hold up every small request behind it.
+    long_replies: VecDeque<Message>,
+    long_replies_go_next: bool,
     /// Streams with data, in order of turn.
     turns: VecDeque<u64>,
     streams_go_next: bool,
@@ -97,7 +100,11 @@ impl Outbox {
         let (queue, most) = (&mut self.lanes[lane as usize], UNPACED_BYTES[lane as usize]);
         let paced = !body.is_empty() && (body.len() > most || queue.unpaced_bytes > 4 * most);
         *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();
-        queue.messages.push_back(Message { kind, body, sent: 0, paced, queued_at: now });
+        let (line, kind) = match kind {
+            Kind::Reply { id } if body.len() > most => (&mut queue.long_replies, Kind::LongReply { id }),
+            _ => (&mut queue.messages, kind),
+        };
+        line.push_back(Message { kind, body, sent: 0, paced, queued_at: now });
     }
 
     /// Adds a stream, whose opening message is already queued or came from the peer.
@@ -173,7 +180,8 @@ impl Outbox {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.streams.is_empty() && self.lanes.iter().all(|queue| queue.messages.is_empty())
+        self.streams.is_empty()
+            && self.lanes.iter().all(|queue| queue.messages.is_empty() && queue.long_replies.is_empty())
     }
 
     /// Writes the next frame, taking at most `allowance` paced bytes. Returns how many it took.
@@ -193,6 +201,15 @@ impl Outbox {
 
     fn write_paced(&mut self, lane: Lane, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
         let queue = &mut self.lanes[lane as usize];
+        queue.long_replies_go_next ^= true;
+        let is_due = queue.long_replies_go_next || (queue.messages.is_empty() && queue.turns.is_empty());
+        if let Some(mut reply) = queue.long_replies.pop_front_if(|_| is_due) {
+            let taken = queue.write_piece(lane, &mut reply, out, most, now);
+            if reply.unsent() > 0 {
+                queue.long_replies.push_front(reply);
+            }
+            return taken;
+        }
         queue.streams_go_next ^= true;
         let key = queue.turns.front().copied().filter(|_| queue.streams_go_next || queue.messages.is_empty());
         let stream =

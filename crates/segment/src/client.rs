@@ -9,10 +9,10 @@ use std::time::Duration;
 use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::Control;
-use lg_types::{Host, NodeId, Result, Span};
+use lg_types::{HashMap, Host, NodeId, Result, Span};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::format::{Index, Search, from_section};
 use crate::mirror::Mirror;
@@ -34,11 +34,15 @@ pub struct Segments {
     pub(crate) config: Config,
     pub(crate) store: Arc<Store>,
     pub(crate) hedges: Semaphore,
+    /// When each store last answered a lookup.
+    pub(crate) last_answers: parking_lot::Mutex<HashMap<NodeId, Instant>>,
     /// A segment always takes the same one of these turns.
     pub(crate) restores: [Mutex<()>; MAX_RESTORES],
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
     pub(crate) scan_indexes: Cache<ShardRef, Arc<Index>>,
     pub(crate) mirrors: Cache<ShardRef, Arc<Mirror>>,
+    /// The files that are on their way into `mirrors`, and whether each is still wanted there.
+    pub(crate) copying: parking_lot::Mutex<BTreeMap<ShardRef, bool>>,
     damage_reports: Arc<AtomicU64>,
     _upkeep: JoinSet<()>,
 }
@@ -78,7 +82,9 @@ impl Segments {
             config,
             store,
             hedges,
+            last_answers: Default::default(),
             restores: Default::default(),
+            copying: Default::default(),
             scan_indexes,
             damage_reports,
             _upkeep: tasks,
@@ -114,11 +120,15 @@ impl Segments {
         limit: Limit,
     ) -> Result<Found> {
         self.host.meters.cold_lookups.add(1);
-        if let Some(found) = self.look_up_in_mirror(segment, file, &spans, limit).await? {
-            return Ok(found);
+        if let Some(found) = self.look_up_in_mirror(segment, file, &spans, limit) {
+            return found;
         }
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
-        let direct = async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
+        let direct = async {
+            let found = self.ask(segment.stores[file], Lane::Commit, &lookup).await?;
+            self.last_answers.lock().insert(segment.stores[file], Instant::now());
+            found
+        };
         let rebuild = || async {
             let index = match self.store.indexes.get(&lookup.shard) {
                 Some(index) => index,

@@ -1,91 +1,124 @@
-//! An owner's cache of blocks, as they are stored.
+//! An owner's cache of whole files, as they are stored.
 //!
-//! A block holds dozens of rows in a third of the memory that they take decoded, so this cache both warms
-//! up and reaches much further than the one of rows. But fetching a block moves far more bytes than a
-//! lookup does. So files are *mirrored* only while there is room for the whole of them, and after that only
-//! rarely, enough for the cache to follow a change in the load.
+//! A file holds its rows in a third of the memory that they take decoded, so this cache both warms up and
+//! reaches much further than the one of rows. Files are *mirrored* in the background, and no lookup waits for
+//! that: at 25 times a row's bytes, blocks fetched on demand would fill the link that grants travel on.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lg_mux::Lane;
 use lg_types::{Error, Key, Result, Span};
 use lg_value::Row;
 
+use crate::descriptor::Extent;
 use crate::format::{Index, Search, from_section};
 use crate::{Found, Limit, Segment, Segments, Weighed};
 
-/// When the cache is full, a file enters it once for this many of its bytes' worth of lookups, so filling it
-/// adds about this much to each.
-const BYTES_PER_LOOKUP: u64 = 1000;
+/// A file enters the cache once for this many of its bytes' worth of lookups. While there is room, that is
+/// when the lookups have cost as much as the copy will. After that, it only follows a change in the load.
+const BYTES_PER_LOOKUP: u64 = 32_000;
+const BYTES_PER_LOOKUP_WHEN_FULL: u64 = 1000;
+const MAX_COPIES: usize = 4;
 
 pub(crate) struct Mirror {
     index: Index,
-    blocks: Box<[OnceLock<Bytes>]>,
-    /// Once it has every block.
-    bytes: usize,
+    /// Each block's pages lie together here, where the file has them column by column.
+    pages: Bytes,
+    /// Where each block starts, and where the last one ends.
+    starts: Vec<u32>,
 }
 
 impl Weighed for Arc<Mirror> {
     fn bytes(&self) -> usize {
-        self.bytes
+        self.pages.len()
+    }
+}
+
+impl Mirror {
+    /// `body` is the bytes at `place` in the file.
+    fn new(body: &[u8], place: Extent, index: Extent) -> Result<Mirror> {
+        let part = |extent: Extent| {
+            let start = extent.offset.checked_sub(place.offset).map(|start| start as usize);
+            let bytes = start.and_then(|start| body.get(start..start + extent.len as usize));
+            bytes.ok_or_else(|| Error::internal("a page lies outside its file"))
+        };
+        let index: Index = from_section(part(index)?)?;
+        let columns: Vec<usize> = (0..index.columns()).collect();
+        let (mut pages, mut starts) = (Vec::with_capacity(body.len()), vec![0]);
+        for block in 0..index.blocks() {
+            for extent in index.extents(&[block], &columns) {
+                pages.extend_from_slice(part(extent)?);
+            }
+            starts.push(pages.len() as u32);
+        }
+        Ok(Mirror { index, pages: pages.into(), starts })
+    }
+
+    fn block(&self, block: usize) -> &[u8] {
+        &self.pages[self.starts[block] as usize..self.starts[block + 1] as usize]
     }
 }
 
 impl Segments {
-    /// What a file has for `key`, if that block is in memory. `Some(None)` inside is a deletion.
+    /// What a file has for `key`, if it is in memory. `Some(None)` inside is a deletion.
     pub fn cached(&self, segment: &Segment, file: usize, key: &Key) -> Option<Option<Option<Row>>> {
         let mirror = self.mirrors.get(&segment.shard(file))?;
         let block = mirror.index.block_of(key);
-        mirror.index.find(block, mirror.blocks[block].get()?, key).ok()
+        mirror.index.find(block, mirror.block(block), key).ok()
     }
 
-    /// Answers a lookup that needs one block of a mirrored file, and keeps that block. It may also start a
-    /// mirror, for later lookups.
-    pub(crate) async fn look_up_in_mirror(
+    /// Answers a lookup that needs one block of a mirrored file. It may start a mirror, for later lookups.
+    pub(crate) fn look_up_in_mirror(
         self: &Arc<Self>,
         segment: &Arc<Segment>,
         file: usize,
         spans: &[Span],
         limit: Limit,
-    ) -> Result<Option<Found>> {
+    ) -> Option<Result<Found>> {
         let Some(mirror) = self.mirrors.get(&segment.shard(file)) else {
             if spans.len() == 1 && self.admits(segment.bodies[file].len.into()) {
-                tokio::spawn(self.clone().start_mirror(segment.clone(), file));
+                self.start_mirror(segment, file);
             }
-            return Ok(None);
+            return None;
         };
         let (index, search) = (&mirror.index, Search::new(&mirror.index, spans, limit));
-        let Some(block) = search.first_block().filter(|_| search.is_quick(index)) else { return Ok(None) };
-        let pages = match mirror.blocks[block].get() {
-            Some(pages) => pages,
-            None => {
-                let pages = Box::pin(self.read(segment, file, &search.extents(index), Lane::Commit)).await?;
-                // Copied, since they may be part of a larger buffer.
-                mirror.blocks[block].get_or_init(|| Bytes::copy_from_slice(&pages))
-            }
-        };
-        search.finish(index, pages).map(Some)
+        let block = search.first_block().filter(|_| search.is_quick(index))?;
+        Some(search.finish(index, &mirror.pages.slice_ref(mirror.block(block))))
     }
 
-    /// Makes room for other files' blocks.
+    /// Makes room for other files.
     pub fn forget(&self, segment: &Segment) {
-        (0..segment.files.len()).for_each(|file| drop(self.mirrors.remove(&segment.shard(file))));
+        for shard in (0..segment.files.len()).map(|file| segment.shard(file)) {
+            self.mirrors.remove(&shard);
+            self.copying.lock().entry(shard).and_modify(|is_wanted| *is_wanted = false);
+        }
     }
 
-    /// Should this fail, a later lookup tries again.
-    async fn start_mirror(self: Arc<Self>, segment: Arc<Segment>, file: usize) {
-        let load = async {
-            let section = self.read(&segment, file, &[segment.files[file].index], Lane::Commit).await?;
-            let index: Index = self.host.blocking(move || from_section(&section)).await?;
-            let blocks = (0..index.blocks()).map(|_| OnceLock::new()).collect();
-            Ok::<_, Error>(Arc::new(Mirror { index, blocks, bytes: segment.bodies[file].len as usize }))
-        };
-        let _ = self.mirrors.get_or_insert_async(&segment.shard(file), load).await;
+    /// Should this fail or find no turn, a later lookup tries again.
+    fn start_mirror(self: &Arc<Self>, segment: &Arc<Segment>, file: usize) {
+        let mut copying = self.copying.lock();
+        if copying.len() == MAX_COPIES || copying.insert(segment.shard(file), true).is_some() {
+            return;
+        }
+        let (this, segment) = (self.clone(), segment.clone());
+        let (shard, place) = (segment.shard(file), segment.bodies[file]);
+        let copy = self.host.upkeep_runtime().spawn(async move {
+            let body = this.read(&segment, file, &[place], Lane::Background).await?;
+            Mirror::new(&body, place, segment.files[file].index)
+        });
+        // Not on that thread, whose low priority would make lookups wait for the cache's lock.
+        let this = self.clone();
+        tokio::spawn(async move {
+            if let (Ok(Ok(mirror)), Some(true)) = (copy.await, this.copying.lock().remove(&shard)) {
+                this.mirrors.insert(shard, Arc::new(mirror));
+            }
+        });
     }
 
     fn admits(&self, bytes: u64) -> bool {
         let (used, capacity) = (self.mirrors.weight(), self.mirrors.capacity());
-        bytes <= capacity / 2 && (used + bytes <= capacity || self.host.random() % bytes < BYTES_PER_LOOKUP)
+        let worth = if used + bytes <= capacity { BYTES_PER_LOOKUP } else { BYTES_PER_LOOKUP_WHEN_FULL };
+        bytes <= capacity / 2 && self.host.random() % bytes < worth
     }
 }

@@ -23,6 +23,9 @@ use crate::{Segment, Segments};
 const BULK_HEDGE: Duration = Duration::from_secs(60);
 const MAP_POLL: Duration = Duration::from_millis(250);
 pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
+/// A store that answers other lookups is only busy, and a rebuild moves a hundred times a row's bytes. So it
+/// gets this many times as long.
+const BUSY_STORE_PATIENCE: usize = 32;
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Segments {
@@ -85,7 +88,16 @@ impl Segments {
     /// Returns when it is time to stop relying on all of `stores`.
     async fn until_late(&self, stores: &[NodeId], lane: Lane) {
         if lane == Lane::Commit {
-            return sleep(self.config.hedge_after).await;
+            let is_silent = |store| {
+                self.last_answers.lock().get(store).is_none_or(|at| at.elapsed() >= self.config.hedge_after)
+            };
+            for _ in 0..BUSY_STORE_PATIENCE {
+                sleep(self.config.hedge_after).await;
+                if stores.iter().any(is_silent) {
+                    break;
+                }
+            }
+            return;
         }
         let started = Instant::now();
         while started.elapsed() < BULK_HEDGE && stores.iter().all(|&store| self.is_live(store)) {

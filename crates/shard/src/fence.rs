@@ -4,15 +4,15 @@
 //! [`Floor`]. The floor stands in for all that came before, which bounds the memory.
 //!
 //! Only a higher token can refuse a write, and tokens rise with time. So a check looks back over the few keys
-//! written since its lease began, and keys go into a search tree only when an old lease needs that.
+//! written since its lease began, and keys go into a search tree only when old leases make that pay.
 
 use std::collections::BTreeMap;
 
 use lg_types::{Key, KeyRange, Span, Token};
 use serde::{Deserialize, Serialize};
 
-/// Looking back this far costs about as much as one search of a tree that is not cached.
-const LOOK_BACK: usize = if cfg!(test) { 4 } else { 256 };
+/// Putting a key into a tree that is not cached costs about as much as looking back over this many.
+const INDEX_COST: usize = if cfg!(test) { 1 } else { 64 };
 
 /// A write's claim on a key or range. A store refuses it if it has seen a higher token there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub(crate) struct Fences {
     floor: Floor,
     /// In order of arrival.
     recent: Vec<Recent>,
+    /// How many of those checks have looked at, in all.
+    looked_at: usize,
     keys: BTreeMap<Key, Token>,
     /// Ranges, flattened: each token holds from its key up to the next entry's.
     steps: BTreeMap<Key, Token>,
@@ -82,12 +84,13 @@ impl Fences {
     }
 
     fn is_outranked(&mut self, Fence { span, token }: &Fence) -> bool {
-        let mut later = self.recent.iter().rev().take_while(|seen| seen.highest > *token);
-        if later.by_ref().take(LOOK_BACK).any(|seen| seen.token > *token && span.contains(&seen.key)) {
-            return true;
-        }
-        if later.next().is_some() {
+        if self.looked_at > INDEX_COST * (self.recent.len() + INDEX_COST) {
             self.index_recent();
+        }
+        let later = self.recent.iter().rev().take_while(|seen| seen.highest > *token);
+        let mut later = later.inspect(|_| self.looked_at += 1);
+        if later.any(|seen| seen.token > *token && span.contains(&seen.key)) {
+            return true;
         }
         self.indexed > *token && self.highest_indexed(span) > *token
     }
@@ -103,7 +106,8 @@ impl Fences {
     }
 
     fn index_recent(&mut self) {
-        for Recent { key, token, .. } in std::mem::take(&mut self.recent) {
+        self.looked_at = 0;
+        for Recent { key, token, .. } in self.recent.drain(..) {
             self.indexed = self.indexed.max(token);
             let seen = self.keys.entry(key).or_default();
             *seen = token.max(*seen);
@@ -142,10 +146,15 @@ impl Fences {
             return;
         }
         floor.except.sort_by(|a, b| (a.token, a.span.start()).cmp(&(b.token, b.span.start())));
+        let room = 2 * self.recent.len();
         self.recent.retain(|seen| seen.token >= floor.below);
         let kept: Vec<Fence> = self.raised().filter(|fence| fence.token >= floor.below).collect();
         let bytes = floor.except.iter().map(|fence| packed_size(&fence.span)).sum();
-        *self = Fences { floor, bytes, ..Fences::default() };
+        // The list would only grow to the same size again, in fresh pages.
+        let mut recent = std::mem::take(&mut self.recent);
+        recent.clear();
+        recent.shrink_to(room);
+        *self = Fences { floor, bytes, recent, ..Fences::default() };
         kept.into_iter().for_each(|fence| self.raise(fence));
     }
 

@@ -25,6 +25,10 @@ const BUSY_NODE: u64 = 500;
 const QUIET_TABLET: u64 = 20;
 /// What an empty tablet weighs, so that counts even out too.
 const EMPTY_BYTES: u64 = 4 << 20;
+/// A move empties the tablet's caches. So one that closes less than this part of a gap in requests is made
+/// only once the gap has lasted.
+const WORTHWHILE_PART: u64 = 8;
+const LASTING: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_secs(5);
 /// A new owner's measure of requests starts from nothing, so the old one stands for this long.
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -58,6 +62,8 @@ pub enum Action {
 pub struct Balancer {
     memory: HashMap<TabletId, Memory>,
     shaper: Shaper,
+    /// Since when each node has had too many requests.
+    busy_since: HashMap<NodeId, Instant>,
     /// The nodes as last seen, and since when they have been so.
     nodes: Option<(ClusterMap, Instant)>,
 }
@@ -81,6 +87,8 @@ struct Share<'a> {
     weight: [u64; 2],
     movable: Vec<(&'a TabletInfo, [u64; 2])>,
     moving: usize,
+    /// Its excess of requests is no passing one.
+    stays_busy: bool,
 }
 
 impl Balancer {
@@ -92,6 +100,7 @@ impl Balancer {
         let unchanged = self.nodes.as_ref().map_or(Duration::ZERO, |(_, since)| now - *since);
         let (mut moves, mut homeless, mut regroups) = (Vec::new(), Vec::new(), Vec::new());
         self.shaper.plan(map, accounts, now, &mut moves);
+        let mut placed_load = 0;
 
         for tablet in map.tablets() {
             let (owner, memory) =
@@ -109,6 +118,7 @@ impl Balancer {
             // Those in a moving hot range are dealt out evenly, and their load is gone before a move helps.
             let is_placed = self.shaper.placed.contains(&tablet.id);
             share.add(if is_placed { [0; 2] } else { memory.weight });
+            placed_load += if is_placed { memory.weight[LOAD] } else { 0 };
             let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
             if target.is_some() || !tablet.is_open() {
                 shares.entry(owner).and_modify(|share| share.moving += 1);
@@ -138,12 +148,25 @@ impl Balancer {
                 moves.push(hand_over(tablet, *to, "its owner is leaving"));
             }
         }
+        // The rest of the load is out of balance only by what it adds to that.
+        let placed_each = placed_load / shares.len() as u64;
+        shares.values_mut().for_each(|share| share.add([placed_each, 0]));
+        self.note_busy_nodes(&mut shares, now);
         level(&mut shares, LOAD, &mut moves);
         level(&mut shares, SIZE, &mut moves);
         for step in &moves[balancing_from..] {
             self.memory.entry(step.tablet).and_modify(|memory| memory.moved = Some(now));
         }
         moves
+    }
+
+    fn note_busy_nodes(&mut self, shares: &mut BTreeMap<NodeId, Share>, now: Instant) {
+        let (limit, earlier) = (limit(shares, LOAD), std::mem::take(&mut self.busy_since));
+        for (&node, share) in shares.iter_mut().filter(|(_, share)| share.weight[LOAD] > limit) {
+            let since = earlier.get(&node).copied().unwrap_or(now);
+            self.busy_since.insert(node, since);
+            share.stays_busy = now - since >= LASTING;
+        }
     }
 
     fn remember(&mut self, map: &ClusterMap, accounts: &Accounts, now: Instant) {
@@ -207,19 +230,27 @@ fn needs_regroup(map: &ClusterMap, tablet: &TabletInfo, fresh: &[NodeId], unchan
         && (urgent || stale_wish || (settled && (tablet.group != fresh || usable < available)))
 }
 
+fn mean(shares: &BTreeMap<NodeId, Share>, by: usize) -> u64 {
+    shares.values().map(|share| share.weight[by]).sum::<u64>() / shares.len() as u64
+}
+
+/// The most that a node may have without shedding tablets.
+fn limit(shares: &BTreeMap<NodeId, Share>, by: usize) -> u64 {
+    (mean(shares, by) * (100 + TOLERANCE) / 100).max(if by == LOAD { BUSY_NODE } else { 0 })
+}
+
 /// Moves tablets from the heaviest nodes to the lightest.
 fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>) {
-    let mean = |by: usize| shares.values().map(|share| share.weight[by]).sum::<u64>() / shares.len() as u64;
-    let limit = (mean(by) + mean(by) * TOLERANCE / 100).max(if by == LOAD { BUSY_NODE } else { 0 });
-    let quiet = QUIET_TABLET.max(mean(LOAD) / 200);
+    let (limit, quiet) = (limit(shares, by), QUIET_TABLET.max(mean(shares, LOAD) / 1000));
     let mut ranked: BTreeSet<_> = shares.iter().map(|(node, share)| (share.weight[by], *node)).collect();
     while let (Some((most, from)), Some(&(least, to))) = (ranked.pop_last(), ranked.first()) {
         if most <= limit {
             return;
         }
         let (gap, source) = (most - least, shares.get_mut(&from).expect("ranked from shares"));
+        let part = if by == LOAD && !source.stays_busy { WORTHWHILE_PART } else { 1000 };
         let helps = |weight: &[u64; 2]| {
-            (gap / 1000 + 1..=gap * 7 / 10).contains(&weight[by]) && (by == LOAD || weight[LOAD] < quiet)
+            (gap / part + 1..=gap * 7 / 10).contains(&weight[by]) && (by == LOAD || weight[LOAD] < quiet)
         };
         let candidates = source.movable.iter().enumerate().filter(|(_, (_, weight))| helps(weight));
         let best = candidates.min_by_key(|(_, (_, weight))| weight[by].abs_diff(gap / 2));
