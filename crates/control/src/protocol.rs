@@ -30,6 +30,7 @@ calls! {
     0x203 Ping => Pong,
     0x204 Accuse => (),
     0x205 Inspect => Inspected,
+    0x206 Alarm => (),
     0x20f Wished => (),
 }
 
@@ -101,9 +102,13 @@ pub enum Update {
 
 #[derive(Serialize, Deserialize)]
 pub struct Ping {
-    /// Answer at the next beat instead of at once.
-    pub on_beat: bool,
+    /// How many beats to wait before answering.
+    pub beats: u8,
 }
+
+/// Tells a fellow witness that a node is late.
+#[derive(Serialize, Deserialize)]
+pub struct Alarm;
 
 #[derive(Serialize, Deserialize)]
 pub struct Pong {

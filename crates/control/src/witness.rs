@@ -2,6 +2,9 @@
 //!
 //! A witness always has a call waiting at the node, which answers at its next beat. A process that
 //! ends breaks that call at once. One that is paused or cut off, in either direction, lets it run late.
+//!
+//! Beats are most of what an idle cluster does, so only the nearest witness asks for every one. When it
+//! misses one it raises the alarm, and the other two look as closely for a while.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -13,15 +16,20 @@ use lg_mux::{Lane, Net, NetError, Responder};
 use lg_types::cluster::Member;
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use crate::feed::Feed;
 use crate::placement::Ring;
-use crate::protocol::{Accuse, Ping, Pong};
+use crate::protocol::{Accuse, Alarm, Ping, Pong};
 
 const WITNESSES: usize = 3;
 const BEAT: Duration = Duration::from_millis(125);
+/// The further witnesses ask for one beat in this many. After a second's wait, the transport would ping.
+const FAR_BEATS: u8 = 7;
+/// How long they look closely after an alarm. It is repeated in half this time.
+const ALERT: Duration = Duration::from_secs(2);
 /// Silence is timed in slices, so that a stall of the witness itself counts as one slice at most.
 const SLICE: Duration = Duration::from_millis(170);
 const SILENT_SLICES: u32 = 3;
@@ -39,35 +47,59 @@ const IGNORED: Duration = Duration::from_secs(3);
 pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
     let (boot, timed) = (host.boot, feed.clone());
     let pong = move || Pong { boot, version: feed.version(), reign: feed.reign() };
-    let waiting = Arc::new(Mutex::new(Vec::<Responder<Pong>>::new()));
+    let waiting = Arc::new(Mutex::new(Vec::<(u8, Responder<Pong>)>::new()));
     let (held, pong_now) = (waiting.clone(), pong.clone());
-    net.serve::<Ping>(move |_, ping, responder| match ping.on_beat {
-        true => held.lock().push(responder),
-        false => responder.reply(&pong_now()),
+    net.serve::<Ping>(move |_, ping, responder| match ping.beats {
+        0 => responder.reply(&pong_now()),
+        beats => held.lock().push((beats, responder)),
     });
-    // Neighbours whose clocks agree beat together, so one waking serves all six of them.
+    // Neighbours whose clocks agree beat together, so one waking serves them all.
     let late = host.clock.now().unix_time().as_micros() % BEAT.as_micros();
     let mut beats = interval_at(Instant::now() + BEAT - Duration::from_micros(late as u64), BEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         timed.woke_late(beats.tick().await.elapsed());
-        waiting.lock().drain(..).for_each(|responder| responder.reply(&pong()));
+        let mut waiting = waiting.lock();
+        waiting.iter_mut().for_each(|(beats, _)| *beats -= 1);
+        waiting.extract_if(.., |(beats, _)| *beats == 0).for_each(|(_, responder)| responder.reply(&pong()));
     }
+}
+
+struct Witness {
+    net: Net,
+    feed: Arc<Feed>,
+    post: Mutex<Post>,
+    alarm: Notify,
+}
+
+#[derive(Default)]
+struct Post {
+    /// The node just before this one on the ring, and its other witnesses.
+    nearest: Option<NodeId>,
+    fellows: Vec<NodeId>,
+    alerted: Option<Instant>,
+    told_fellows: Option<Instant>,
 }
 
 /// Keeps one task watching each of the three live nodes before this one.
 pub async fn watch_neighbours(me: NodeId, net: Net, feed: Arc<Feed>) {
     let (mut maps, mut tasks) = (feed.watch(), JoinSet::new());
+    let witness = Arc::new(Witness { net, feed, post: Mutex::default(), alarm: Notify::new() });
+    let alarmed = Arc::downgrade(&witness);
+    witness
+        .net
+        .serve::<Alarm>(move |_, Alarm, _| alarmed.upgrade().iter().for_each(|witness| witness.alert()));
     let mut watched = BTreeMap::<_, AbortHandle>::new();
     loop {
         let map = maps.borrow_and_update().clone();
         let ring = Ring::new(&map);
         let wanted: Vec<_> =
             ring.after(me).rev().take(WITNESSES).map(|id| (id, map.nodes[&id].boot)).collect();
+        witness.take_post(wanted.first().map(|(id, _)| *id), ring.after(me).take(WITNESSES - 1).collect());
         watched.extract_if(.., |member, _| !wanted.contains(member)).for_each(|(_, task)| task.abort());
         while tasks.try_join_next().is_some() {}
         for (node, boot) in wanted {
-            let watch = || tasks.spawn(watch(Member { node, boot }, net.clone(), feed.clone()));
+            let watch = || tasks.spawn(witness.clone().watch(Member { node, boot }));
             watched.entry((node, boot)).or_insert_with(watch);
         }
         let nodes = map.nodes.clone();
@@ -78,43 +110,85 @@ pub async fn watch_neighbours(me: NodeId, net: Net, feed: Arc<Feed>) {
     }
 }
 
-async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
-    let mut accuse_from = Instant::now() + GRACE;
-    let accuse = |from: Instant, silent: bool| {
-        if from.elapsed() > IGNORED {
-            feed.doubts.notify_one();
+impl Witness {
+    fn take_post(&self, nearest: Option<NodeId>, fellows: Vec<NodeId>) {
+        self.post.lock().fellows = fellows;
+        if std::mem::replace(&mut self.post.lock().nearest, nearest) != nearest {
+            self.alert();
         }
-        if let Some(reign) = feed.reign().filter(|_| Instant::now() >= from) {
-            net.notify(reign.leader, Lane::Lease, &Accuse { member, silent });
+    }
+
+    /// Looks closely at all three nodes, since the late one can no longer raise the alarm for the others.
+    fn alert(&self) {
+        self.post.lock().alerted = Some(Instant::now());
+        self.alarm.notify_waiters();
+    }
+
+    fn raise_alarm(&self) {
+        self.alert();
+        let mut post = self.post.lock();
+        if post.told_fellows.is_none_or(|told| told.elapsed() >= ALERT / 2) {
+            post.told_fellows = Some(Instant::now());
+            post.fellows.iter().for_each(|fellow| self.net.notify(*fellow, Lane::Lease, &Alarm));
         }
-    };
-    let repeat = || (REPEAT_ACCUSATION + feed.allowance()).min(SLOWEST_REPEAT);
-    let mut slices = 0;
-    loop {
-        let mut reply = pin!(net.call(member.node, Lane::Lease, &Ping { on_beat: true }));
-        let result = loop {
-            let slice =
-                if slices < SILENT_SLICES { SLICE + feed.allowance() / SILENT_SLICES } else { repeat() };
-            match timeout(slice, &mut reply).await {
-                Ok(result) => break result,
-                Err(_) => slices = SILENT_SLICES.min(slices + 1),
+    }
+
+    fn beats_to_wait(&self, node: NodeId) -> u8 {
+        let post = self.post.lock();
+        let is_close = post.nearest == Some(node) || post.alerted.is_some_and(|at| at.elapsed() < ALERT);
+        if is_close { 1 } else { FAR_BEATS }
+    }
+
+    async fn watch(self: Arc<Self>, member: Member) {
+        let Witness { net, feed, .. } = &*self;
+        let mut accuse_from = Instant::now() + GRACE;
+        let accuse = |from: Instant, silent: bool| {
+            if from.elapsed() > IGNORED {
+                feed.doubts.notify_one();
             }
-            if slices == SILENT_SLICES {
-                accuse(accuse_from, true);
+            if let Some(reign) = feed.reign().filter(|_| Instant::now() >= from) {
+                net.notify(reign.leader, Lane::Lease, &Accuse { member, silent });
             }
         };
-        if let Ok(pong) = &result {
-            feed.hear_neighbour();
-            pong.reign.into_iter().for_each(|reign| feed.learn(reign));
-            feed.notice(member.node, pong.version);
-        }
-        match result {
-            Ok(pong) if pong.boot == member.boot => (slices, accuse_from) = (0, Instant::now()),
-            Err(NetError::Broken) if slices < SILENT_SLICES => accuse(accuse_from, false),
-            _ => {
-                slices = SILENT_SLICES;
-                accuse(accuse_from, true);
-                sleep(repeat()).await;
+        let repeat = || (REPEAT_ACCUSATION + feed.allowance()).min(SLOWEST_REPEAT);
+        let mut slices = 0;
+        'calls: loop {
+            let beats = if slices > 0 { 0 } else { self.beats_to_wait(member.node) };
+            let mut reply = pin!(net.call(member.node, Lane::Lease, &Ping { beats }));
+            let result = loop {
+                let slice = match slices {
+                    0 => BEAT * (u32::from(beats) - 1) + SLICE + feed.allowance() / SILENT_SLICES,
+                    SILENT_SLICES => repeat(),
+                    _ => SLICE + feed.allowance() / SILENT_SLICES,
+                };
+                tokio::select! {
+                    biased;
+                    result = &mut reply => break result,
+                    // Whoever raised it has waited one slice already.
+                    () = self.alarm.notified(), if beats > 1 && slices == 0 => {
+                        (slices, accuse_from) = (1, accuse_from.max(Instant::now()));
+                        continue 'calls;
+                    }
+                    () = sleep(slice) => slices = SILENT_SLICES.min(slices + 1),
+                }
+                self.raise_alarm();
+                if slices == SILENT_SLICES {
+                    accuse(accuse_from, true);
+                }
+            };
+            if let Ok(pong) = &result {
+                feed.hear_neighbour();
+                pong.reign.into_iter().for_each(|reign| feed.learn(reign));
+                feed.notice(member.node, pong.version);
+            }
+            match result {
+                Ok(pong) if pong.boot == member.boot => (slices, accuse_from) = (0, Instant::now()),
+                Err(NetError::Broken) if slices < SILENT_SLICES => accuse(accuse_from, false),
+                _ => {
+                    slices = SILENT_SLICES;
+                    accuse(accuse_from, true);
+                    sleep(repeat()).await;
+                }
             }
         }
     }
@@ -124,10 +198,7 @@ async fn watch(member: Member, net: Net, feed: Arc<Feed>) {
 pub async fn would_vouch(me: NodeId, net: &Net, feed: &Feed) -> bool {
     let witnesses: Vec<_> = Ring::new(&feed.map()).after(me).take(WITNESSES).collect();
     let ping = |node: &NodeId| {
-        timeout(
-            SLICE * SILENT_SLICES + feed.allowance(),
-            net.call(*node, Lane::Lease, &Ping { on_beat: false }),
-        )
+        timeout(SLICE * SILENT_SLICES + feed.allowance(), net.call(*node, Lane::Lease, &Ping { beats: 0 }))
     };
     let answers = join_all(witnesses.iter().map(ping)).await;
     answers.iter().filter(|answer| !matches!(answer, Ok(Ok(_)))).count() <= 1

@@ -246,7 +246,7 @@ impl Term {
 
     fn probe(&self, member: Member) {
         let events = self.leader.events.clone();
-        self.leader.net.call_then(member.node, Lane::Lease, &Ping { on_beat: false }, move |result| {
+        self.leader.net.call_then(member.node, Lane::Lease, &Ping { beats: 0 }, move |result| {
             let probe = match result {
                 Ok(pong) if pong.boot == member.boot => Probe::Answered,
                 Ok(_) => Probe::Restarted,
