@@ -2,19 +2,21 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lg_types::NodeId;
+use lg_types::{NodeId, threads};
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Sleep, interval, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::reader::BurstReader;
 use crate::tls::NODE_NAME;
@@ -57,7 +59,9 @@ impl Wire for Tcp {
             let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
             let (stream, nearby, waited) = prepare(timeout(CONNECT_TIMEOUT, connect(&address)).await??)?;
             let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
-            let stream = connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await?;
+            let secure =
+                async move { connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await };
+            let stream = aside(secure).await??;
             Ok(Socket { stream: Box::new(stream), nearby, waited })
         })
     }
@@ -78,10 +82,22 @@ impl Wire for Tcp {
         let acceptor = self.credentials.acceptor.clone();
         Poll::Ready(Box::pin(async move {
             let (stream, nearby, waited) = prepare(stream)?;
-            let stream = acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await?;
+            let secure = async move { acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await };
+            let stream = aside(secure).await??;
             Ok(Socket { stream: Box::new(stream), nearby, waited })
         }))
     }
+}
+
+/// Runs a handshake on a thread that does nothing else. A thousand gateways may dial a new owner at once,
+/// and on the core thread their signatures would silence it for long enough to be taken for dead.
+fn aside<T: Send + 'static>(handshake: impl Future<Output = T> + Send + 'static) -> AbortOnDropHandle<T> {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.thread_name("handshakes").worker_threads(1).on_thread_start(threads::use_all_cores);
+        builder.build().expect("the thread starts")
+    });
+    AbortOnDropHandle::new(RUNTIME.spawn(handshake))
 }
 
 /// The first of several staggered attempts to be answered.

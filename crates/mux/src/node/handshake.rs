@@ -11,8 +11,8 @@ use std::time::Duration;
 use lg_types::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Node;
 use crate::connection::Connection;
@@ -27,7 +27,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(25);
 pub(super) enum Phase {
     Dialling {
         dial: u64,
-        _task: AbortOnDrop,
+        _task: AbortOnDropHandle<()>,
     },
     /// This node's greeting is on its way.
     Greeting {
@@ -45,14 +45,6 @@ pub(super) enum Event {
     Ready(NodeId),
     Dialled { peer: NodeId, dial: u64, socket: io::Result<Socket> },
     Greeted { socket: Socket, hello: Result<Hello, Violation> },
-}
-
-pub(super) struct AbortOnDrop(AbortHandle);
-
-impl Drop for AbortOnDrop {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
 }
 
 struct ReadyWaker(NodeId, mpsc::UnboundedSender<Event>);
@@ -76,7 +68,7 @@ impl Node {
             let socket = timeout(HANDSHAKE_TIMEOUT, connecting).await.unwrap_or_else(|late| Err(late.into()));
             let _ = events.send(Event::Dialled { peer, dial, socket });
         });
-        Phase::Dialling { dial, _task: AbortOnDrop(task.abort_handle()) }
+        Phase::Dialling { dial, _task: AbortOnDropHandle::new(task) }
     }
 
     /// Waits for the greeting on an incoming connection.
