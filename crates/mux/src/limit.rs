@@ -19,6 +19,9 @@ const MAX_GROWTH: f64 = 1.125;
 const CEILING: f64 = 1.2;
 /// Nodes that wait for a processor send in bursts, so their wait is added to the target, up to this.
 const MAX_IDLE_MICROS: f64 = 10_000.0;
+/// Delay that persists while the limit allows well under the best rate seen is not of this node's making.
+/// A path whose delay varies by itself would drive the limit to its floor, so up to this much is borne.
+const MAX_NOISE_MICROS: f64 = 8000.0;
 /// A share costs three writes whatever its size. This one is a full 60 kB packet at 1 Gbit/s.
 const BURST_MICROS: f64 = 480.0;
 /// Six full packets.
@@ -36,6 +39,8 @@ pub(crate) struct Limit {
     bytes: f64,
     /// The highest rate of arrival lately, in bytes a microsecond.
     peak_rate: f64,
+    /// The same, over an hour or so.
+    best_rate: f64,
     /// Since when arrivals are being added up, and their sum.
     meter: (u64, u64),
     pub queueing: u64,
@@ -58,6 +63,7 @@ impl Default for Limit {
         Limit {
             bytes: START,
             peak_rate: START / 4.0 / BURST_MICROS,
+            best_rate: 0.0,
             meter: (0, 0),
             queueing: 0,
             round_trip: 0,
@@ -98,6 +104,7 @@ impl Limit {
         if now - since >= METER_MICROS {
             // The peak fades over a second or so of traffic, and is kept through idle time.
             self.peak_rate = (self.peak_rate * 0.99).max(bytes as f64 / (now - since) as f64);
+            self.best_rate = (self.best_rate * 0.999_997).max(bytes as f64 / (now - since) as f64);
             self.meter = (now, 0);
         }
     }
@@ -116,8 +123,10 @@ impl Limit {
         self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
 
+        let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
         let target = TARGET_MICROS * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + round_trip * TARGET_OF_PATH
+            + MAX_NOISE_MICROS * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
             + self.idle;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
         if ideal < 1.0 {

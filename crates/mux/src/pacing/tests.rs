@@ -29,6 +29,8 @@ enum Packet {
 struct Wires {
     bytes_a_micro: f64,
     one_way: u64,
+    /// What the path adds just now, whatever it carries.
+    noise: u64,
     /// When each machine's link is next free, outwards and inwards.
     free: Vec<[f64; 2]>,
     /// How long each has been in use.
@@ -47,7 +49,7 @@ impl Wires {
         let free = &mut self.free[machine][side];
         *free = free.max(now as f64) + size / self.bytes_a_micro;
         self.count += 1;
-        let arrival = *free as u64 + if inwards { 0 } else { self.one_way };
+        let arrival = *free as u64 + if inwards { 0 } else { self.one_way + self.noise };
         self.packets.insert((arrival, self.count), (from, to, inwards, packet));
     }
 }
@@ -55,6 +57,17 @@ impl Wires {
 /// Returns how far the renewals' p99 is above the round trip, in µs, and the part of the link used.
 /// Nodes get a processor only every `wake_every` µs.
 fn flood(pattern: Pattern, mbit_s: f64, round_trip: u64, wake_every: u64) -> (u64, f64) {
+    flood_with_noise(pattern, mbit_s, round_trip, wake_every, 0)
+}
+
+/// After its first second, the path takes `noise` µs longer each way.
+fn flood_with_noise(
+    pattern: Pattern,
+    mbit_s: f64,
+    round_trip: u64,
+    wake_every: u64,
+    noise: u64,
+) -> (u64, f64) {
     let (nodes, receivers) = if let Pattern::AllToAll = pattern { (8, 8) } else { (65, 1) };
     let sends = |from: usize, to: usize| match pattern {
         Pattern::AllToAll => from != to,
@@ -71,6 +84,7 @@ fn flood(pattern: Pattern, mbit_s: f64, round_trip: u64, wake_every: u64) -> (u6
     let mut wires = Wires {
         bytes_a_micro,
         one_way: round_trip / 2,
+        noise: 0,
         busy: free.clone(),
         free,
         packets: BTreeMap::new(),
@@ -82,6 +96,7 @@ fn flood(pattern: Pattern, mbit_s: f64, round_trip: u64, wake_every: u64) -> (u6
     let (start, mut delays) = (300_000, Vec::new());
 
     for now in (0..start + DURATION).step_by(STEP as usize) {
+        wires.noise = if now > 1_000_000 { noise } else { 0 };
         while let Some(next) = wires.packets.first_entry().filter(|next| next.key().0 <= now) {
             match next.remove_entry() {
                 ((time, _), (from, to, false, packet)) => wires.queue(from, to, true, packet, time),
@@ -161,4 +176,10 @@ fn every_pattern_fills_its_links_and_queues_for_under_10_ms() {
 fn waiting_for_a_processor_does_not_pass_for_a_queue() {
     let (delay, used) = flood(Pattern::AllToAll, 1000.0, 0, 4000);
     assert!(delay <= 16_000 && used >= 0.75, "{delay} µs, {used}");
+}
+
+#[test]
+fn delay_that_is_not_of_its_making_does_not_starve_bulk() {
+    let (delay, used) = flood_with_noise(Pattern::AllToAll, 1000.0, 1000, STEP, 4000);
+    assert!(delay <= 2 * 4000 + 10_000 && used >= 0.3, "{delay} µs, {used}");
 }
