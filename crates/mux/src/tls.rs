@@ -61,8 +61,10 @@ fn parse(pem: &[u8]) -> Result<Credentials, Box<dyn std::error::Error>> {
     roots.add(authority)?;
     let roots = Arc::new(roots);
     let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+    // The provider's first choice is P-384, which takes milliseconds at each end.
+    let kx_groups = vec![ring::kx_group::X25519];
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
-    let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+    let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
 
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
