@@ -13,7 +13,7 @@ use postgres_protocol::message::frontend;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{DigitallySignedStruct, SignatureScheme};
+use rustls::{DigitallySignedStruct, NamedGroup, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::config::{Config, Host, SslMode};
@@ -123,9 +123,11 @@ async fn open(url: &Url) -> Result<Box<dyn Socket>> {
         _ => return Err(broken("the server does not offer TLS")),
     }
     #[expect(deprecated, reason = "ring has no post-quantum algorithms, but builds with a C compiler alone")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A key is made for the first group, and P-384's would be over half of a login's work at both ends.
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     let verifier = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
-    let builder = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let builder = rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
     let tls =
         builder.map_err(broken)?.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth();
     let name = ServerName::try_from(url.host.clone()).map_err(broken)?;

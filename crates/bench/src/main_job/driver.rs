@@ -3,7 +3,7 @@
 //! Each thread has its own arrivals and its own pool of connections. Latency runs from the planned
 //! arrival to the acknowledgement, so time in the queue and in retries counts.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
@@ -14,9 +14,11 @@ use std::time::Duration;
 use anyhow::Result;
 use fastrand::Rng;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use lg_client::Client;
 use lg_types::{SqlState, seat, threads};
 use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -31,6 +33,11 @@ use super::traffic::{Order, REQUESTS_PER_UPDATE};
 const DEADLINE: Duration = Duration::from_secs(10);
 /// An insert keeps trying for longer, since later traffic relies on its row.
 const INSERT_DEADLINE: Duration = Duration::from_secs(120);
+/// For each thread, so that it computes one login's keys while the node answers another.
+const LOGINS_AT_ONCE: usize = 4;
+/// A thread that has worked this long rests as long before it waits for more. Answers that come meanwhile share
+/// one wake-up. The rest counts against the cluster, as part of each latency.
+const NAP: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Pace {
@@ -101,14 +108,12 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
         let (job, signals, (ready, is_ready)) = (job.clone(), traffic.signals.clone(), oneshot::channel());
         connected.push(is_ready);
         traffic.threads.push(tokio::task::spawn_blocking(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let runtime = runtime_with_naps()?;
             LocalSet::new().block_on(&runtime, async {
                 let connect =
                     async |mut node: usize| job.connect(&mut node).await.map(|client| (node, client));
-                let mut clients = Vec::new();
-                for node in share {
-                    clients.push(connect(node as usize).await?);
-                }
+                let logins = stream::iter(share).map(|node| connect(node as usize));
+                let clients = logins.buffered(LOGINS_AT_ONCE).try_collect().await?;
                 let (go, wait) = oneshot::channel();
                 let _ = ready.send(go);
                 wait.await?;
@@ -125,6 +130,17 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
         Err(_) => return Err(traffic.first_error().await),
     }
     Ok(traffic)
+}
+
+fn runtime_with_naps() -> std::io::Result<Runtime> {
+    thread_local!(static WORKED_SINCE: Cell<Instant> = Cell::new(Instant::now()));
+    let nap = || {
+        if WORKED_SINCE.get().elapsed() > NAP / 4 {
+            std::thread::sleep(NAP);
+        }
+    };
+    let woke = || WORKED_SINCE.set(Instant::now());
+    Builder::new_current_thread().on_thread_unpark(woke).on_thread_park(nap).enable_all().build()
 }
 
 /// A generator that shares a machine with the nodes leaves their busiest threads alone.
