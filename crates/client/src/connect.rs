@@ -127,7 +127,8 @@ async fn open(url: &Url) -> Result<Box<dyn Socket>> {
     // A key is made for the first group, and P-384's would be over half of a login's work at both ends.
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     let verifier = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
-    let builder = rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+    let builder =
+        rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
     let tls =
         builder.map_err(broken)?.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth();
     let name = ServerName::try_from(url.host.clone()).map_err(broken)?;

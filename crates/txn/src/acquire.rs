@@ -48,7 +48,7 @@ impl Session {
         if terms.attach && self.attached.len() + sorted.len() > MAX_ATTACHED {
             return Err(error!(LIMIT_EXCEEDED, "a connection may hold at most {MAX_ATTACHED} leases"));
         }
-        let _place = self.admit(table).await?;
+        let _place = self.admit(table, &sorted).await?;
         let table = self.as_saved(table)?;
         let own = self.refuse_own_leases(table.id, &sorted).await;
         let mut request = Acquiring { session: self, table, terms, identity: Identity::new(&self.gateway) };

@@ -1,107 +1,140 @@
 //! Keeps an overloaded cluster finishing what it has begun.
 //!
-//! Past a few hundred requests from each gateway, more only lengthen every queue, the renewals' too, and
-//! hold leases for longer. So new work takes one of a few places, or waits in line for one. A session that
-//! holds a lease needs none, since it is what others wait for. A request may itself be waiting for a lease or
-//! for a failed owner, so its place is taken back after a short time.
+//! Past a hundred or so requests from each gateway, more only lengthen an owner's queues, hold leases for
+//! longer, and slow the very moves that would relieve it. So new work takes one of a few places for its owner,
+//! or waits in line for one. A session that holds a lease needs none, since it is what others wait for.
+//!
+//! A request may itself be waiting for a lease, and must not keep its place meanwhile. From here that looks just
+//! like a slow owner. So while there is a line, the owner is sent a *probe*, which queues as any request does but
+//! waits for no lease. Requests that a probe has overtaken lose their places.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lg_types::{Result, error};
+use futures::future::BoxFuture;
+use lg_tablet::protocol::Blockers;
+use lg_types::{HashMap, Key, NodeId, Result, Span, TableId, TxnId, error};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Session, Table};
+use crate::{Gateway, Session, Table};
 
-const PLACES: usize = 256;
-/// A place lasts until the end of the next round.
-const ROUND: Duration = Duration::from_millis(30);
-/// Once the line has been long for a second, it takes no more than this.
+const PLACES: usize = 128;
+/// A place lasts until the end of the next round. A round ends with the answer to a probe, and lasts at least this.
+const ROUND: Duration = Duration::from_millis(15);
+/// One tablet that does not answer must not shut out the owner's others.
+const LONGEST_ROUND: Duration = Duration::from_millis(250);
+/// Once a gateway's lines have been long for some time, they take no more than this in all.
 const LONG_LINE: usize = 1024;
-const LONG_ROUNDS: u32 = 33;
+const LONG_FOR: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub(crate) struct Admission {
-    free: Semaphore,
-    state: Mutex<State>,
+    lines: Mutex<HashMap<NodeId, Arc<Line>>>,
+    waiting: Arc<AtomicUsize>,
 }
 
+/// The places for one owner.
+struct Line {
+    free: Semaphore,
+    state: Mutex<State>,
+    /// In this line and all the others.
+    all_waiting: Arc<AtomicUsize>,
+}
+
+#[derive(Default)]
 struct State {
     round: u64,
-    round_began: Instant,
     /// Places taken in this round, and in the last.
     taken: [usize; 2],
     waiting: usize,
-    long_rounds: u32,
-    has_timer: bool,
+    long_since: Option<Instant>,
+    has_rounds: bool,
+    /// Of the latest arrival, since tablets come and go.
+    probe: Option<Probe>,
 }
 
+type Probe = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
+
 pub(crate) struct Place {
-    admission: Arc<Admission>,
+    line: Arc<Line>,
     /// `None` while in line.
     round: Option<u64>,
 }
 
 impl Admission {
-    pub fn new() -> Admission {
-        let round_began = Instant::now();
-        let state =
-            State { round: 0, round_began, taken: [0; 2], waiting: 0, long_rounds: 0, has_timer: false };
-        Admission { free: Semaphore::new(PLACES), state: Mutex::new(state) }
+    fn line(&self, owner: NodeId) -> Arc<Line> {
+        let new = || Line {
+            free: Semaphore::new(PLACES),
+            state: Mutex::default(),
+            all_waiting: self.waiting.clone(),
+        };
+        self.lines.lock().entry(owner).or_insert_with(|| new().into()).clone()
+    }
+}
+
+impl Line {
+    async fn enter(self: Arc<Self>, probe: impl FnOnce() -> Probe) -> Result<Place> {
+        if self.free.try_acquire().map(SemaphorePermit::forget).is_err() {
+            return Box::pin(self.wait(probe())).await;
+        }
+        let round = self.state.lock().take();
+        Ok(Place { line: self, round })
     }
 
-    async fn enter(self: &Arc<Self>) -> Result<Place> {
+    async fn wait(self: Arc<Self>, probe: Probe) -> Result<Place> {
         {
             let mut state = self.state.lock();
-            self.end_round_if_due(&mut state);
-            if let Ok(permit) = self.free.try_acquire() {
-                permit.forget();
-                return Ok(Place { admission: self.clone(), round: state.take() });
-            }
-            if state.waiting >= LONG_LINE && state.long_rounds >= LONG_ROUNDS {
+            let is_lasting = state.long_since.is_some_and(|since| since.elapsed() >= LONG_FOR);
+            if is_lasting && self.all_waiting.load(Relaxed) >= LONG_LINE {
                 return Err(error!(
                     INSUFFICIENT_RESOURCES,
                     "the cluster is overloaded: {LONG_LINE} statements already wait at this node"
                 ));
             }
-            state.waiting += 1;
-            if !std::mem::replace(&mut state.has_timer, true) {
-                tokio::spawn(self.clone().end_rounds());
+            (state.waiting, state.probe) = (state.waiting + 1, Some(probe));
+            self.all_waiting.fetch_add(1, Relaxed);
+            if !std::mem::replace(&mut state.has_rounds, true) {
+                tokio::spawn(self.clone().run_rounds());
             }
         }
-        let mut place = Place { admission: self.clone(), round: None };
-        Box::pin(self.free.acquire()).await.expect("it is never closed").forget();
+        let mut place = Place { line: self.clone(), round: None };
+        self.free.acquire().await.expect("it is never closed").forget();
         let mut state = self.state.lock();
-        state.waiting -= 1;
+        self.stop_waiting(&mut state);
         place.round = state.take();
         Ok(place)
     }
 
-    /// Runs while there is a line, in case no newcomer ends the round.
-    async fn end_rounds(self: Arc<Self>) {
-        loop {
-            sleep(ROUND).await;
-            let mut state = self.state.lock();
-            self.end_round_if_due(&mut state);
-            if state.waiting == 0 {
-                state.has_timer = false;
-                return;
-            }
+    fn stop_waiting(&self, state: &mut State) {
+        state.waiting -= 1;
+        self.all_waiting.fetch_sub(1, Relaxed);
+    }
+
+    async fn run_rounds(self: Arc<Self>) {
+        while self.end_round() {
+            let (least, probe) =
+                (sleep(ROUND), self.state.lock().probe.as_ref().expect("someone has waited")());
+            let _ = timeout(LONGEST_ROUND, probe).await;
+            least.await;
         }
     }
 
-    fn end_round_if_due(&self, state: &mut State) {
-        let now = Instant::now();
-        if now < state.round_began + ROUND {
-            return;
-        }
-        let unanswered = state.taken[1];
-        self.free.add_permits(unanswered);
-        (state.round, state.round_began, state.taken) = (state.round + 1, now, [0, state.taken[0]]);
+    /// Returns whether there is still a line.
+    fn end_round(&self) -> bool {
+        let mut state = self.state.lock();
+        let overtaken = state.taken[1];
+        self.free.add_permits(overtaken);
+        (state.round, state.taken) = (state.round + 1, [0, state.taken[0]]);
+        state.has_rounds = state.waiting > 0;
         // A line behind requests that are blocked is no sign of overload.
-        let is_long = state.waiting >= LONG_LINE / 2 && unanswered < PLACES * 3 / 4;
-        state.long_rounds = if is_long { state.long_rounds.saturating_add(1) } else { 0 };
+        let is_long = self.all_waiting.load(Relaxed) >= LONG_LINE / 2 && overtaken < PLACES * 3 / 4;
+        state.long_since =
+            (is_long && state.has_rounds).then(|| state.long_since.unwrap_or_else(Instant::now));
+        state.has_rounds
     }
 }
 
@@ -113,23 +146,39 @@ impl State {
 }
 
 impl Session {
-    /// Hold the result while the request is under way.
-    pub(crate) async fn admit(&self, table: Table) -> Result<Option<Place>> {
-        if table.version.is_none() || self.holds_leases() || self.attached.len() > 0 {
-            return Ok(None);
-        }
-        self.gateway.admission.enter().await.map(Some)
+    /// Hold the result while the request is under way. One for several owners counts for its first span's.
+    pub(crate) async fn admit(&self, table: Table, spans: &[Span]) -> Result<Option<Place>> {
+        let is_new = table.version.is_some() && !self.holds_leases() && self.attached.len() == 0;
+        let Some(span) = spans.first().filter(|_| is_new) else { return Ok(None) };
+        let gateway = &self.gateway;
+        let owner = gateway.control.map().tablet_at(table.id, span.start()).map(|tablet| tablet.owner.node);
+        let Some(owner) = owner else { return Ok(None) };
+        gateway.admission.line(owner).enter(|| gateway.probe(table.id, span.start())).await.map(Some)
+    }
+}
+
+impl Gateway {
+    /// Asks the tablet of `key` whom a transaction that does not exist is waiting for.
+    fn probe(self: &Arc<Self>, table: TableId, key: &Key) -> Probe {
+        let (gateway, range) = (Arc::downgrade(self), Span::Key(key.clone()).to_range());
+        Box::new(move || {
+            let (gateway, range) = (gateway.upgrade(), range.clone());
+            Box::pin(async move {
+                let Some(gateway) = gateway else { return };
+                let txn = TxnId(gateway.host.clock.now());
+                let _ = gateway.ask_each(Table::system(table), &range, |_| Blockers { txn }).await;
+            })
+        })
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let Admission { free, state } = &*self.admission;
-        let state = &mut *state.lock();
-        let Some(round) = self.round else { return state.waiting -= 1 };
+        let state = &mut *self.line.state.lock();
+        let Some(round) = self.round else { return self.line.stop_waiting(state) };
         if let Some(taken) = state.taken.get_mut((state.round - round) as usize) {
             *taken -= 1;
-            free.add_permits(1);
+            self.line.free.add_permits(1);
         }
     }
 }
@@ -140,21 +189,25 @@ mod tests {
 
     use super::*;
 
+    fn probe(takes: Duration) -> Probe {
+        Box::new(move || Box::pin(sleep(takes)))
+    }
+
     /// How many of `clients` are refused, if each asks again and again for `seconds` and an answer `takes` so long.
     async fn refused(clients: usize, takes: Duration, seconds: u64) -> usize {
-        let (admission, started) = (Arc::new(Admission::new()), Instant::now());
+        let (line, started) = (Admission::default().line(NodeId(1)), Instant::now());
         let client = |_| {
-            let admission = admission.clone();
+            let line = line.clone();
             tokio::spawn(async move {
                 while started.elapsed().as_secs() < seconds {
-                    let _place = admission.enter().await?;
+                    let _place = line.clone().enter(|| probe(Duration::ZERO)).await?;
                     sleep(takes).await;
                 }
                 Result::<()>::Ok(())
             })
         };
         let ends = join_all((0..clients).map(client)).await;
-        assert_eq!((admission.free.available_permits(), admission.state.lock().waiting), (PLACES, 0));
+        assert_eq!((line.free.available_permits(), line.all_waiting.load(Relaxed)), (PLACES, 0));
         ends.into_iter().filter(|end| end.as_ref().unwrap().is_err()).count()
     }
 
@@ -171,5 +224,25 @@ mod tests {
         let started = Instant::now();
         assert_eq!(refused(10_000, Duration::from_millis(1500), 4).await, 0);
         assert!(started.elapsed() < Duration::from_secs(8));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_owner_gets_no_more_than_its_places_and_holds_up_no_other() {
+        let (admission, takes) = (Admission::default(), Duration::from_millis(200));
+        let (inside, most) = (&AtomicUsize::new(0), &AtomicUsize::new(0));
+        let to_slow = join_all((0..LONG_LINE).map(async |_| {
+            let _place = admission.line(NodeId(1)).enter(|| probe(takes)).await.unwrap();
+            most.fetch_max(inside.fetch_add(1, Relaxed) + 1, Relaxed);
+            sleep(takes - ROUND).await;
+            inside.fetch_sub(1, Relaxed);
+        }));
+        let to_other = async {
+            sleep(takes).await;
+            let asked = Instant::now();
+            admission.line(NodeId(2)).enter(|| probe(takes)).await.unwrap();
+            asked.elapsed()
+        };
+        let (_, waited) = tokio::join!(to_slow, to_other);
+        assert_eq!((most.load(Relaxed), waited), (PLACES, Duration::ZERO));
     }
 }

@@ -34,7 +34,7 @@ impl Session {
         let (spans, mut cancel) = ([Span::Key(key)], pin!(cancel));
         let _place = tokio::select! {
             biased;
-            place = self.admit(table) => place?,
+            place = self.admit(table, &spans) => place?,
             cause = &mut cancel => return Err(cause),
         };
         if !self.attached.unsettled.is_empty() {

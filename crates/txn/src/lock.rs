@@ -52,7 +52,7 @@ struct Progress {
 impl Session {
     /// `spans` may come in any order, and overlap. Keys of attached leases are used under those.
     pub async fn lock(&mut self, table: Table, spans: Vec<Span>, locking: Locking) -> Result<Locked> {
-        let _place = self.admit(table).await?;
+        let _place = self.admit(table, &spans).await?;
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }

@@ -54,7 +54,7 @@ impl Session {
     pub async fn scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
         // A serializable read takes its place when it locks.
         let locks = self.isolation_for(table) == Isolation::Serializable;
-        let _place = if locks { None } else { self.admit(table).await? };
+        let _place = if locks { None } else { self.admit(table, &spans).await? };
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }
@@ -189,10 +189,8 @@ impl Scan {
 
     /// One page of one tablet is a snapshot in itself, and most reads need no more.
     async fn read_at_once_or_take_snapshot(&mut self) -> Result<()> {
-        let all = KeyRange::default();
-        let first = self.gateway.leg(self.route, &self.spans, &all);
-        let rest = first.and_then(|leg| leg.rest(&all, self.route.reverse));
-        if self.rows_left < usize::MAX || rest.is_none_or(|rest| reaching(&self.spans, &rest).is_empty()) {
+        if self.rows_left < usize::MAX || matches!(self.spans[..], [Span::Key(_)]) || self.is_in_one_tablet()
+        {
             let page = self.fetch(usize::MAX).await?;
             if page.rest.is_none() || page.rows.len() >= self.rows_left.saturating_add(self.own_writes.len())
             {
@@ -204,6 +202,13 @@ impl Scan {
         let range = KeyRange { start: first.start().clone(), end: last.to_range().end };
         self.snapshot = Some(Box::pin(self.gateway.snapshot_of(vec![(self.route.table.id, range)])).await?);
         Ok(())
+    }
+
+    fn is_in_one_tablet(&self) -> bool {
+        let all = KeyRange::default();
+        let first = self.gateway.leg(self.route, &self.spans, &all);
+        let rest = first.and_then(|leg| leg.rest(&all, self.route.reverse));
+        rest.is_none_or(|rest| reaching(&self.spans, &rest).is_empty())
     }
 
     /// The next saved rows. The page's `rest` reaches to the end of the whole scan.
