@@ -254,6 +254,12 @@ impl Rows {
         self.tally().flushed_bytes + self.unflushed_bytes()
     }
 
+    /// Without the files that it shares with neighbours. No split would make those smaller.
+    pub fn own_bytes(&self) -> u64 {
+        let shared = self.tally().shared_bytes;
+        self.bytes() - shared
+    }
+
     /// A key strictly inside the range that halves it by size.
     pub fn split_key(&self) -> Option<Key> {
         let total = |weights: &[(Key, u64)]| weights.iter().map(|(_, weight)| weight).sum::<u64>();

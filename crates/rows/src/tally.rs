@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use lg_segment::File;
 use lg_types::NodeId;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
@@ -12,6 +13,8 @@ pub(crate) struct Tally {
     /// Of the oldest manifest and the current one.
     revisions: [u64; 2],
     pub flushed_bytes: u64,
+    /// The part of those that is in files which reach past the tablet, since a split.
+    pub shared_bytes: u64,
     /// For older snapshots too.
     pub stores: BTreeSet<NodeId>,
 }
@@ -23,7 +26,11 @@ impl Rows {
             kept.take_if(|kept| kept.revisions != revisions);
             kept.get_or_insert_with(|| {
                 let segments = self.states.iter().flat_map(|state| state.manifest.segments());
+                let is_own =
+                    |file: &File| self.range.contains(&file.first) && self.range.contains(&file.last);
+                let shared = self.sources().filter(|source| !is_own(source.file()));
                 Tally {
+                    shared_bytes: shared.map(|source| u64::from(source.file().bytes)).sum(),
                     revisions,
                     flushed_bytes: self.sources().map(|source| u64::from(source.file().bytes)).sum(),
                     stores: segments.flat_map(|segment| segment.stores).collect(),

@@ -194,7 +194,7 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
         && 2.0 * rate > node.requests_per_second.load(Relaxed) as f32
         && map.tables[&info.table].len() < MAX_LOAD_SPLITS * nodes_up(&map);
     let pieces = ((rate / node.config.split_rate / 2.0) as usize).min(MAX_PIECES);
-    let large = tablet.rows.bytes() > node.split_bytes(&map, &info);
+    let large = tablet.rows.own_bytes() > node.split_bytes(&map, &info);
     let mut cuts = match wish {
         Some(Wish::Cut(_, cuts)) => cuts.clone(),
         _ if busy && let Some(cuts) = tablet.load.cuts(pieces) => cuts,
