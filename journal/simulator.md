@@ -61,3 +61,19 @@ parting the tablets before they could merge; gathering them again and again made
 At `0d04ae9`, only seed 84,772 failed: a store refused a token, which no owner should cause. The owner had been deposed, and
 its own store had missed the seal but taken the successor's appends, we infer. So the write was rightly refused, by the last
 line of defence. A store now seals a tablet's earlier logs when it sees a later one, and the seed passes with the checker unchanged.
+A direct test now makes a store miss the seal, and gets the refusal by token when the fix is taken out.
+
+## What reading found and the simulator had not
+
+A review suspected five faults. Each got a test first, in `tablet/tests/owner`, and four of those failed.
+
+| Suspicion | The test showed | Change |
+|---|---|---|
+| A revocation has no identity | A copy held in a cut link ended the next holder's lease | It finds the leases, then ends them by token. An identity would have needed its own rules for splits and merges; this was argued |
+| A detour lets a cancellation overtake or trail | It failed the transaction's next wait with `57014` | The gateway asks again when it did not cancel |
+| A merge joins two parts of one named acquire | The second part got `40003` | It adds to the first part's outcome, as a release already did |
+| Loaded rows report too early a time | An older snapshot locked one without `40001`. Following that up gave worse: such a snapshot's read cached the row as absent, for every later reader | The tablet remembers when it last adopted a load |
+| A lease lost in one tablet passes after a merge | It does not. The update is lost only with both guards taken out: the wait for a lull, and passing no transaction on | None |
+
+The simulator has no `COPY`, accepts any `57014`, and accepted that a failed revocation might strike at any later time. It no longer
+accepts the last.
