@@ -25,10 +25,11 @@ const BUSY_NODE: u64 = 500;
 const QUIET_TABLET: u64 = 20;
 /// What an empty tablet weighs, so that counts even out too.
 const EMPTY_BYTES: u64 = 4 << 20;
-/// A move empties the tablet's caches. So one that closes less than this part of a gap in requests is made
-/// only once the gap has lasted.
+/// A move empties the tablet's caches, and holds up every renewal that names one of its keys. So a tablet with
+/// less than this part of a gap in requests, or of the average node's, moves only once the gap has lasted.
 const WORTHWHILE_PART: u64 = 8;
-const LASTING: Duration = Duration::from_secs(5);
+/// For a gap wider than the average node's load, and for a narrower one, which a passing hot range can cause.
+const LASTING: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 const REST: Duration = Duration::from_secs(5);
 /// A new owner's measure of requests starts from nothing, so the old one stands for this long.
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -87,8 +88,8 @@ struct Share<'a> {
     weight: [u64; 2],
     movable: Vec<(&'a TabletInfo, [u64; 2])>,
     moving: usize,
-    /// Its excess of requests is no passing one.
-    stays_busy: bool,
+    /// How long it has had too many requests.
+    busy_for: Duration,
 }
 
 impl Balancer {
@@ -165,7 +166,7 @@ impl Balancer {
         for (&node, share) in shares.iter_mut().filter(|(_, share)| share.weight[LOAD] > limit) {
             let since = earlier.get(&node).copied().unwrap_or(now);
             self.busy_since.insert(node, since);
-            share.stays_busy = now - since >= LASTING;
+            share.busy_for = now - since;
         }
     }
 
@@ -241,16 +242,18 @@ fn limit(shares: &BTreeMap<NodeId, Share>, by: usize) -> u64 {
 
 /// Moves tablets from the heaviest nodes to the lightest.
 fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>) {
-    let (limit, quiet) = (limit(shares, by), QUIET_TABLET.max(mean(shares, LOAD) / 1000));
+    let (limit, usual_load) = (limit(shares, by), mean(shares, LOAD));
+    let quiet = QUIET_TABLET.max(usual_load / 1000);
     let mut ranked: BTreeSet<_> = shares.iter().map(|(node, share)| (share.weight[by], *node)).collect();
     while let (Some((most, from)), Some(&(least, to))) = (ranked.pop_last(), ranked.first()) {
         if most <= limit {
             return;
         }
         let (gap, source) = (most - least, shares.get_mut(&from).expect("ranked from shares"));
-        let part = if by == LOAD && !source.stays_busy { WORTHWHILE_PART } else { 1000 };
+        let is_passing = by == LOAD && source.busy_for < LASTING[usize::from(gap <= usual_load)];
+        let lightest = if is_passing { gap.max(usual_load) / WORTHWHILE_PART } else { gap / 1000 };
         let helps = |weight: &[u64; 2]| {
-            (gap / part + 1..=gap * 7 / 10).contains(&weight[by]) && (by == LOAD || weight[LOAD] < quiet)
+            (lightest + 1..=gap * 7 / 10).contains(&weight[by]) && (by == LOAD || weight[LOAD] < quiet)
         };
         let candidates = source.movable.iter().enumerate().filter(|(_, (_, weight))| helps(weight));
         let best = candidates.min_by_key(|(_, (_, weight))| weight[by].abs_diff(gap / 2));
