@@ -69,6 +69,8 @@ pub(crate) enum Header {
         lane: Lane,
         kind: Kind,
         paced: bool,
+        /// Which of the lane's two queues it left by. Their pieces may alternate.
+        aside: bool,
         rest: u32,
     },
     Credit {
@@ -113,10 +115,13 @@ pub(crate) enum Kind {
     Stop {
         key: u64,
     },
-    /// A reply whose pieces may have other messages between them.
-    LongReply {
-        id: u64,
-    },
+}
+
+impl Kind {
+    /// Of a call or notification.
+    pub fn method(self) -> Option<u16> {
+        if let Kind::Call { method, .. } | Kind::Notify { method } = self { Some(method) } else { None }
+    }
 }
 
 /// One side's account of paced bytes, counted from the start of the connection.

@@ -70,7 +70,7 @@ pub(crate) struct Link {
 pub(crate) struct ConnectionState {
     pub pacing: Pacing,
     nearby: bool,
-    /// Each lane's unfinished message, and its unfinished long reply.
+    /// The unfinished message of each lane's two queues.
     partial: [[Vec<u8>; 2]; 4],
     frames_sent: u64,
     frames_received: u64,
@@ -217,6 +217,9 @@ impl Link {
         if self.outbox.queued_bytes() > 0 {
             state.pacing.probe(now);
         }
+        if self.outbox.next_unpaced().is_some() {
+            state.pacing.stamp_this_write();
+        }
         let report = state.pacing.report(self.outbox.backlog(), now).map(Header::Report);
         for header in report.into_iter().chain(self.credits_due.drain(..)) {
             frame::write(out, &header, &[]);
@@ -236,11 +239,11 @@ impl Link {
         self.state.silent_seconds = 0;
         while let Some((header, payload)) = frame::read(input)? {
             match header {
-                Header::Piece { lane, kind, paced, rest } => {
+                Header::Piece { lane, kind, paced, aside, rest } => {
                     self.state.idle_seconds = 0;
                     self.state.pacing.received += if paced { payload.len().max(1) as u64 } else { 0 };
                     self.bytes_received[lane as usize] += payload.len() as u64;
-                    self.receive_piece(lane, kind, payload, rest as usize, shared)?;
+                    self.receive_piece((lane, aside), kind, payload, rest as usize, shared)?;
                 }
                 Header::Credit { key, bytes } => self.outbox.add_credit(key ^ 1, bytes),
                 Header::Report(report) => self.state.pacing.hear(report, shared.idle, shared.now),
@@ -268,7 +271,7 @@ impl Link {
 
     fn receive_piece(
         &mut self,
-        lane: Lane,
+        (lane, aside): (Lane, bool),
         kind: Kind,
         payload: &[u8],
         rest: usize,
@@ -279,7 +282,7 @@ impl Link {
                 Some(stream) => &mut stream.partial,
                 None => return Ok(()),
             },
-            _ => &mut self.state.partial[lane as usize][usize::from(matches!(kind, Kind::LongReply { .. }))],
+            _ => &mut self.state.partial[lane as usize][usize::from(aside)],
         };
         if partial.len() + payload.len() + rest > MAX_MESSAGE_BYTES {
             return Err(Violation::Frame("a message over the size limit"));
@@ -316,7 +319,7 @@ impl Link {
                     handler(peer, &body, None);
                 }
             }
-            Kind::Reply { id } | Kind::LongReply { id } => self.take_waiter(id)?.complete(Ok(body)),
+            Kind::Reply { id } => self.take_waiter(id)?.complete(Ok(body)),
             Kind::Failure { id } => {
                 self.take_waiter(id)?.complete(Err(decode(&body).unwrap_or_else(|error| error)))
             }

@@ -15,7 +15,8 @@ use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, R
 /// never run a handler or callback themselves.
 ///
 /// Calls, notifications, replies and stream openings arrive in the order they were queued, for each
-/// peer and lane, also when the peer is this node; but a reply of over 4 KiB may be overtaken. When a connection breaks, what was queued on it
+/// peer and lane, also when the peer is this node. But a reply of over 4 KiB may be overtaken, and so may
+/// such a call and the later ones of its type, by anything else. When a connection breaks, what was queued on it
 /// is lost and its calls fail; the next message dials again. Callers own timeouts and retries.
 #[derive(Clone)]
 pub struct Net(Arc<Inner>);

@@ -54,8 +54,8 @@ struct Node {
     chores: Vec<Chore>,
     /// The turn was full of bulk, so what waits for the next is waiting behind traffic.
     is_behind: bool,
-    /// Since when the task has been working without a break.
-    busy_since: u64,
+    /// Since when the task has been behind without a break.
+    behind_since: Option<u64>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
 }
@@ -98,7 +98,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         changes,
         chores: Vec::new(),
         is_behind: false,
-        busy_since: 0,
+        behind_since: None,
         // Larger than any frame, so that a read always makes progress.
         read_buffer: vec![0; TURN_BYTES + (32 << 10)],
         write_buffer: Vec::new(),
@@ -134,16 +134,20 @@ impl Node {
             return Poll::Ready(());
         }
         if !std::mem::take(&mut self.is_behind) {
+            self.behind_since = None;
             if self.dirty.is_empty() && self.ready.is_empty() && self.chores.is_empty() {
                 return Poll::Pending;
             }
-            self.busy_since = self.shared.now;
         }
+        let began = self.shared.now;
         let read: usize = std::mem::take(&mut self.ready).into_iter().map(|peer| self.read(peer)).sum();
         self.is_behind |= read as u64 >= TURN_BULK_BYTES;
         self.finish_local_work(inputs, cx);
         if !inputs.stopped {
             self.write_all();
+        }
+        if self.is_behind {
+            self.behind_since.get_or_insert(began);
         }
         Poll::Ready(())
     }
@@ -302,8 +306,9 @@ impl Node {
         let Poll::Ready(input) = connection.read(&mut self.read_buffer) else { return 0 };
         let size = input.as_ref().map_or(0, |input| input.len());
         self.is_behind |= size >= TURN_BYTES;
-        // Waiting behind other bytes is a queue like any other. Waiting for a processor is not.
-        let idle = connection.waited().saturating_sub(self.shared.now - self.busy_since);
+        // Waiting behind bulk is a queue like any other. Waiting for a processor or for requests is not.
+        let behind = self.behind_since.map_or(0, |since| self.shared.now - since);
+        let idle = connection.waited().saturating_sub(behind);
         self.shared.idle = idle.try_into().unwrap_or(u32::MAX);
         let result = input.and_then(|mut input| {
             peer.link.receive(&mut input, &mut self.shared).map_err(io::Error::other)?;

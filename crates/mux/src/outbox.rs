@@ -1,7 +1,8 @@
 //! What waits to be written to one peer, and the order in which it leaves.
 //!
-//! Each lane has one queue of messages, one of long replies, and any number of streams, which take turns.
+//! Each lane has a queue of messages and any number of streams, which take turns.
 //! Small messages leave at once, highest lane first. The rest is *paced*: it waits for the budgets.
+//! So that they do not hold up the small ones meanwhile, large calls and replies wait *aside*.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,9 +37,9 @@ struct LaneQueue {
     messages: VecDeque<Message>,
     /// How many messages have left whole.
     departed: u64,
-    /// Apart, so that one large read does not hold up every small request behind it.
-    long_replies: VecDeque<Message>,
-    long_replies_go_next: bool,
+    /// Large calls and replies, and later calls of the same methods.
+    aside: VecDeque<Message>,
+    aside_goes_next: bool,
     /// Streams with data, in order of turn.
     turns: VecDeque<u64>,
     streams_go_next: bool,
@@ -54,6 +55,7 @@ struct Message {
     /// How much of it has left.
     sent: usize,
     paced: bool,
+    aside: bool,
     queued_at: u64,
 }
 
@@ -100,11 +102,13 @@ impl Outbox {
         let (queue, most) = (&mut self.lanes[lane as usize], UNPACED_BYTES[lane as usize]);
         let paced = !body.is_empty() && (body.len() > most || queue.unpaced_bytes > 4 * most);
         *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();
-        let (line, kind) = match kind {
-            Kind::Reply { id } if body.len() > most => (&mut queue.long_replies, Kind::LongReply { id }),
-            _ => (&mut queue.messages, kind),
-        };
-        line.push_back(Message { kind, body, sent: 0, paced, queued_at: now });
+        let follows = |method| queue.aside.iter().any(|earlier| earlier.kind.method() == Some(method));
+        let aside = switches().lanes
+            && match kind.method() {
+                Some(method) => body.len() > most || follows(method),
+                None => body.len() > most && matches!(kind, Kind::Reply { .. }),
+            };
+        queue.line(aside).push_back(Message { kind, body, sent: 0, paced, aside, queued_at: now });
     }
 
     /// Adds a stream, whose opening message is already queued or came from the peer.
@@ -133,7 +137,7 @@ impl Outbox {
         }
         // An empty message is charged one byte, so that it asks for a turn like any other.
         queue.paced_bytes += body.len().max(1);
-        stream.messages.push_back(Message { kind, body, sent: 0, paced: true, queued_at: now });
+        stream.messages.push_back(Message { kind, body, sent: 0, paced: true, aside: false, queued_at: now });
     }
 
     /// Ends a stream: after its data if it finished, at once if it failed.
@@ -181,14 +185,21 @@ impl Outbox {
 
     pub fn is_idle(&self) -> bool {
         self.streams.is_empty()
-            && self.lanes.iter().all(|queue| queue.messages.is_empty() && queue.long_replies.is_empty())
+            && self.lanes.iter().all(|queue| queue.messages.is_empty() && queue.aside.is_empty())
+    }
+
+    /// The lane of the first message that may leave at once, and whether it is aside.
+    pub fn next_unpaced(&self) -> Option<(usize, bool)> {
+        self.lanes.iter().enumerate().find_map(|(lane, queue)| {
+            let mut fronts = queue.aside.front().into_iter().chain(queue.messages.front());
+            fronts.find(|message| !message.paced).map(|message| (lane, message.aside))
+        })
     }
 
     /// Writes the next frame, taking at most `allowance` paced bytes. Returns how many it took.
     pub fn write_frame(&mut self, out: &mut Vec<u8>, allowance: u64, now: u64) -> Option<u64> {
-        let unpaced = |queue: &LaneQueue| queue.messages.front().is_some_and(|message| !message.paced);
-        if let Some(lane) = self.lanes.iter().position(unpaced) {
-            self.lanes[lane].write_message(Lane::ALL[lane], out, MAX_PAYLOAD, now);
+        if let Some((lane, aside)) = self.next_unpaced() {
+            self.lanes[lane].write_message(Lane::ALL[lane], aside, out, MAX_PAYLOAD, now);
             return Some(0);
         }
         let most = allowance.min(MAX_PAYLOAD as u64) as usize;
@@ -201,20 +212,18 @@ impl Outbox {
 
     fn write_paced(&mut self, lane: Lane, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
         let queue = &mut self.lanes[lane as usize];
-        queue.long_replies_go_next ^= true;
-        let is_due = queue.long_replies_go_next || (queue.messages.is_empty() && queue.turns.is_empty());
-        if let Some(mut reply) = queue.long_replies.pop_front_if(|_| is_due) {
-            let taken = queue.write_piece(lane, &mut reply, out, most, now);
-            if reply.unsent() > 0 {
-                queue.long_replies.push_front(reply);
-            }
-            return taken;
+        queue.aside_goes_next ^= true;
+        let is_alone = queue.messages.is_empty() && queue.turns.is_empty();
+        if !queue.aside.is_empty() && (queue.aside_goes_next || is_alone) {
+            return queue.write_message(lane, true, out, most, now);
         }
         queue.streams_go_next ^= true;
         let key = queue.turns.front().copied().filter(|_| queue.streams_go_next || queue.messages.is_empty());
         let stream =
             key.and_then(|key| self.streams.get_mut(&key)).filter(|stream| stream.after <= queue.departed);
-        let Some((key, stream)) = key.zip(stream) else { return queue.write_message(lane, out, most, now) };
+        let Some((key, stream)) = key.zip(stream) else {
+            return queue.write_message(lane, false, out, most, now);
+        };
 
         let message = stream.messages.front_mut().expect("a stream in line has data");
         let taken = queue.write_piece(lane, message, out, most, now);
@@ -259,13 +268,17 @@ impl LaneQueue {
         self.departed + self.messages.len() as u64
     }
 
-    fn write_message(&mut self, lane: Lane, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
-        let mut message = self.messages.pop_front().expect("the lane has a message");
+    fn line(&mut self, aside: bool) -> &mut VecDeque<Message> {
+        if aside { &mut self.aside } else { &mut self.messages }
+    }
+
+    fn write_message(&mut self, lane: Lane, aside: bool, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
+        let mut message = self.line(aside).pop_front().expect("the lane has a message");
         let taken = self.write_piece(lane, &mut message, out, most, now);
         if message.unsent() == 0 {
-            self.departed += 1;
+            self.departed += u64::from(!aside);
         } else {
-            self.messages.push_front(message);
+            self.line(aside).push_front(message);
         }
         taken
     }
@@ -279,10 +292,14 @@ impl LaneQueue {
         most: usize,
         now: u64,
     ) -> usize {
-        let Message { kind, paced, .. } = *message;
+        let Message { kind, paced, aside, .. } = *message;
         let size = message.unsent().min(most);
         let rest = (message.unsent() - size) as u32;
-        frame::write(out, &Header::Piece { lane, kind, paced, rest }, &message.body[message.sent..][..size]);
+        frame::write(
+            out,
+            &Header::Piece { lane, kind, paced, aside, rest },
+            &message.body[message.sent..][..size],
+        );
         message.sent += size;
         self.bytes_sent += size as u64;
         if rest == 0 {

@@ -35,6 +35,7 @@ pub(crate) struct Pacing {
     /// From the outbound budget.
     pub permitted: u64,
     pub ping: bool,
+    must_stamp: bool,
     probed_at: u64,
     /// The counters that each budget last saw.
     inbound: (u64, u64),
@@ -79,6 +80,12 @@ impl Pacing {
         }
     }
 
+    /// A busy receiver learns only how long the last packet of a read waited for it. So while bulk is under
+    /// way each write has a report, or an earlier one's wait would pass for a queue.
+    pub fn stamp_this_write(&mut self) {
+        self.must_stamp = self.told.wanted > self.heard.received || self.heard.wanted > self.received;
+    }
+
     /// How many paced bytes may be written now.
     pub fn allowance(&self) -> u64 {
         self.permitted - self.sent
@@ -91,7 +98,8 @@ impl Pacing {
         let asks = wanted < self.told.wanted
             || (wanted > self.told.wanted && self.heard.granted >= self.told.wanted);
         let answers = (granted, received) != (self.told.granted, self.told.received) || self.heard.ping;
-        if !(asks || answers || self.ping || self.allowance().min(backlog.bytes) > 0) {
+        let stamps = std::mem::take(&mut self.must_stamp) || self.allowance().min(backlog.bytes) > 0;
+        if !(asks || answers || self.ping || stamps) {
             return None;
         }
         let fresh = self.lag.filter(|(.., at)| now - at < FRESH_MICROS);

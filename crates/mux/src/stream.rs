@@ -3,6 +3,7 @@
 //! A sender may start a message while it has any credit left, so a message of any size gets through,
 //! and a stream holds at most its window plus one message. Credit returns as the consumer takes data.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -91,7 +92,12 @@ impl Ends {
         let gate = Arc::new(Gate { credit: AtomicI64::new(credit), ..Gate::default() });
         let (deliveries, queue) = mpsc::unbounded_channel();
         let route = Route { commands: commands.clone(), peer, key };
-        let sender = Sender { route: route.clone(), gate: gate.clone(), end: Err(NetError::Dropped) };
+        let sender = Sender {
+            route: route.clone(),
+            gate: gate.clone(),
+            end: Err(NetError::Dropped),
+            leaving: Default::default(),
+        };
         (Ends { key, gate: GateKeeper(gate), deliveries }, sender, Receiver { route, queue, end: None })
     }
 
@@ -120,6 +126,9 @@ pub struct Sender {
     gate: Arc<Gate>,
     /// What the receiver is told when this is dropped.
     end: Result<(), NetError>,
+    /// The messages that may not have left yet, and their cost. Were the transport the last to hold one, it
+    /// would free it under the allocator's lock for a thread of low priority, and could wait there for 100 ms.
+    leaving: (VecDeque<Bytes>, i64),
 }
 
 impl Sender {
@@ -154,9 +163,19 @@ impl Sender {
         check_size(&message)?;
         let cost = cost(message.len()) as i64;
         self.gate.credit.fetch_sub(cost, SeqCst);
-        self.gate.unsent.fetch_add(cost, SeqCst);
+        let unsent = self.gate.unsent.fetch_add(cost, SeqCst);
+        self.forget_all_but(unsent);
+        self.leaving.0.push_back(message.clone());
+        self.leaving.1 += cost;
         self.route.send(StreamCommand::Send(message));
         Ok(())
+    }
+
+    fn forget_all_but(&mut self, unsent: i64) {
+        let (messages, held) = &mut self.leaving;
+        while let Some(gone) = messages.pop_front_if(|_| *held > unsent) {
+            *held -= cost(gone.len()) as i64;
+        }
     }
 
     /// Returns once the receiver has been dropped or the connection has broken.

@@ -156,6 +156,21 @@ async fn a_lane_keeps_order_and_a_renewal_overtakes_bulk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_call_or_reply_holds_up_no_other_request() {
+    let (_network, one, two) = memory_pair(2);
+    let (seen, mut arrived) = mpsc::unbounded_channel();
+    two.serve::<Numbered>(move |_, Numbered(number, _), _| seen.send(number).unwrap());
+    two.serve::<Echo>(|_, Echo(bytes), responder| responder.reply(&noise(bytes.len() * bytes.len())));
+    one.notify(TWO, Lane::Commit, &Numbered(1, noise(4 << 20)));
+    let mut large = one.call(TWO, Lane::Commit, &Echo(noise(2000)));
+    for _ in 0..3 {
+        assert_eq!(one.call(TWO, Lane::Commit, &Echo(noise(3))).await, Ok(noise(9)));
+    }
+    assert!(arrived.is_empty() && futures::poll!(&mut large).is_pending());
+    assert_eq!((large.await, arrived.recv().await), (Ok(noise(4_000_000)), Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_chore_runs_after_all_the_messages_of_its_turn() {
     let (_network, one, two) = memory_pair(2);
     let ((seen, mut order), net) = (mpsc::unbounded_channel(), two.clone());

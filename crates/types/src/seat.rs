@@ -36,7 +36,7 @@ struct Watched {
 /// Seats each of `threads` whenever it is busy, and returns when one has ended.
 pub fn keep(threads: &[Pid]) -> io::Result<()> {
     let all = sched_getaffinity(Some(getpid()))?;
-    let (mut seats, mut period) = (seats_among(&all), PERIOD);
+    let (mut seats, mut period) = (seats_among(&all)?, PERIOD);
     let watch = |&thread| Watched { thread, seconds: [0.0; 2], seat: None, crowded_periods: 0 };
     let mut watched: Vec<_> = threads.iter().map(watch).collect();
     loop {
@@ -82,19 +82,29 @@ pub fn keep_off() -> io::Result<()> {
     Ok(sched_setaffinity(None, &without_seats(sched_getaffinity(Some(getpid()))?))?)
 }
 
-/// From the top, since the low cores take most interrupts.
-fn seats_among(all: &CpuSet) -> Vec<usize> {
-    (0..CpuSet::MAX_CPU)
-        .rev()
-        .filter(|&core| all.is_set(core))
-        .take(most_seats(all.count() as usize))
-        .collect()
+/// The cores that have had the fewest interrupts. On the one that serves the disk, a core thread was a third
+/// slower than the others, and delayed every fsync.
+fn seats_among(all: &CpuSet) -> io::Result<Vec<usize>> {
+    let text = fs::read_to_string("/proc/interrupts")?;
+    let mut lines = text.lines().map(str::split_whitespace);
+    let cores = lines.next().into_iter().flatten().filter_map(|name| name.strip_prefix("CPU")?.parse().ok());
+    let mut counts: Vec<(u64, usize)> = cores.map(|core| (0, core)).collect();
+    for mut line in lines {
+        // Devices have numbers. Timers and wake-ups have names, and follow the load.
+        if line.next().is_some_and(|name| name.starts_with(|c: char| c.is_ascii_digit())) {
+            counts.iter_mut().zip(line).for_each(|((sum, _), count)| *sum += count.parse().unwrap_or(0));
+        }
+    }
+    counts.sort_unstable();
+    let allowed = counts.into_iter().map(|(_, core)| core).filter(|&core| all.is_set(core));
+    Ok(allowed.take(most_seats(all.count() as usize)).collect())
 }
 
 fn without_seats(mut all: CpuSet) -> CpuSet {
     let is_taken =
         |&core: &usize| File::open(lock_path(core)).is_ok_and(|file| file.try_lock_shared().is_err());
-    seats_among(&all).into_iter().filter(is_taken).for_each(|core| all.unset(core));
+    let taken: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core) && is_taken(core)).collect();
+    taken.into_iter().for_each(|core| all.unset(core));
     all
 }
 

@@ -27,7 +27,8 @@ const QUIET_TABLET: u64 = 20;
 const EMPTY_BYTES: u64 = 4 << 20;
 /// A move empties the tablet's caches, and holds up every renewal that names one of its keys. So a tablet with
 /// less than this part of a gap in requests, or of the average node's, moves only once the gap has lasted.
-const WORTHWHILE_PART: u64 = 8;
+/// The second is for a node with more than twice its due.
+const WORTHWHILE_PART: [u64; 2] = [8, 32];
 /// For a gap wider than the average node's load, and for a narrower one, which a passing hot range can cause.
 const LASTING: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 const REST: Duration = Duration::from_secs(5);
@@ -251,7 +252,8 @@ fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>)
         }
         let (gap, source) = (most - least, shares.get_mut(&from).expect("ranked from shares"));
         let is_passing = by == LOAD && source.busy_for < LASTING[usize::from(gap <= usual_load)];
-        let lightest = if is_passing { gap.max(usual_load) / WORTHWHILE_PART } else { gap / 1000 };
+        let part = WORTHWHILE_PART[usize::from(most > 2 * limit)];
+        let lightest = if is_passing { gap.max(usual_load) / part } else { gap / 1000 };
         let helps = |weight: &[u64; 2]| {
             (lightest + 1..=gap * 7 / 10).contains(&weight[by]) && (by == LOAD || weight[LOAD] < quiet)
         };

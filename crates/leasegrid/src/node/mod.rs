@@ -36,7 +36,7 @@ pub const PORT_TAKEN: u8 = 4;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn run(args: NodeArgs) -> Result<ExitCode> {
-    let huge_pages = memory::use_huge_pages_once_large()?;
+    memory::avoid_huge_pages()?;
     let config = args.resolve()?;
     let filter = std::env::var("LEASEGRID_LOG").unwrap_or("info".into());
     let filter = EnvFilter::try_new(format!("openraft=off,{filter}")).context("bad LEASEGRID_LOG")?;
@@ -45,10 +45,7 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     abort_on_panic();
 
     let host = Host::real(config.id);
-    runtime::run(config, host, async |config, host, homes| {
-        tokio::spawn(huge_pages);
-        serve(config, host, homes).await
-    })?
+    runtime::run(config, host, serve)?
 }
 
 /// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a

@@ -23,8 +23,15 @@ fn header() -> impl Strategy<Value = Header> {
         [calls, streams].concat()[kind]
     });
     prop_oneof![
-        (0..4usize, kind, any::<bool>(), prop_oneof![5 => 0..3u32, 1 => any::<u32>()])
-            .prop_map(|(lane, kind, paced, rest)| Header::Piece { lane: Lane::ALL[lane], kind, paced, rest }),
+        (0..4usize, kind, any::<bool>(), prop_oneof![5 => 0..3u32, 1 => any::<u32>()]).prop_map(
+            |(lane, kind, paced, rest)| Header::Piece {
+                lane: Lane::ALL[lane],
+                kind,
+                paced,
+                aside: rest % 3 == 0,
+                rest
+            }
+        ),
         (0..4u64, any::<u32>()).prop_map(|(key, bytes)| Header::Credit { key, bytes }),
         ([number(), number(), number(), number(), number()], any::<[bool; 3]>()).prop_map(
             |(numbers, flags)| {

@@ -27,7 +27,7 @@ const WIDEST: f64 = 60.0;
 /// A tablet is wide enough to get this many requests, which bounds the cost of cutting and joining.
 const LEAST_REQUESTS: f32 = 10_000.0;
 /// With this many busy tablets each, one more or fewer matters little to a node.
-const BUSY_PER_NODE: f64 = 3.0;
+const BUSY_PER_NODE: f64 = 6.0;
 /// Tablets made or joined at once.
 const BATCH: usize = 16;
 

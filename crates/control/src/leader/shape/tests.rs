@@ -80,8 +80,8 @@ fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() 
                 reports.values().map(|report| report.requests_per_second).sum()
             };
             let (busiest, tablets) = (accounts.values().map(load).fold(0.0, f32::max), map.tablets().count());
-            assert!(busiest < 1.4 * 80_000.0 / f32::from(NODES), "{busiest} in round {round}");
-            assert!(tablets < 160, "{tablets} in round {round}");
+            assert!(busiest < 1.25 * 80_000.0 / f32::from(NODES), "{busiest} in round {round}");
+            assert!(tablets < 220, "{tablets} in round {round}");
         }
 
         let mut moves = Vec::new();
