@@ -202,10 +202,17 @@ impl Planner {
         let live = |map: &ClusterMap, group: &[NodeId]| {
             group.iter().filter(|node| map.nodes[*node].state.is_live()).count()
         };
+        let mut inherited = HashMap::<NodeId, usize>::default();
         for tablet in self.map.clone().tablets() {
             let node = self.map.nodes[&tablet.owner.node].clone();
             let owner = if !node.state.is_live() {
-                self.successor(tablet)
+                // Heirs take turns, so that no one link carries all the logs. Balancing can follow.
+                let taken = |node: &NodeId| inherited.get(node).copied().unwrap_or(0);
+                let up = |node: &&NodeId| self.map.nodes[*node].state == NodeState::Up;
+                let fewest = tablet.group.iter().filter(up).map(taken).min();
+                let due = tablet.group.iter().copied().filter(|node| Some(taken(node)) == fewest);
+                let heir = self.least_busy(due).or_else(|| self.successor(tablet));
+                heir.inspect(|heir| *inherited.entry(heir.node).or_default() += 1)
             } else if node.boot != tablet.owner.boot {
                 Some(node.member())
             } else if !tablet.is_open() && live(&self.map, &tablet.group) < MIN_NODES {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use lg_control::AdminError;
-use lg_types::cluster::{ClusterMap, Control, Health, TabletReport};
-use lg_types::{NodeId, TableId};
+use lg_control::{AdminError, LocalCluster};
+use lg_types::cluster::{ClusterMap, Command, Control, Health, NodeState, TabletReport};
+use lg_types::{Host, NodeId, TableId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ms};
@@ -105,4 +105,22 @@ async fn draining_nodes_fill_groups_when_others_die() {
         members.all(|member| ![5, 6].contains(&member.node.0))
     };
     cluster.until("fresh groups", on_live_stores).await;
+}
+
+/// One heir would have to recover every log through its one link.
+#[tokio::test(start_paused = true)]
+async fn a_failed_owners_tablets_do_not_all_go_to_the_emptiest_node() {
+    let cluster = LocalCluster::default();
+    (1..=8).for_each(|node| drop(cluster.join(&Host::simulated(NodeId(node), ms(0), node.into()))));
+    (100..124).for_each(|id| cluster.command(Command::CreateTable { table: TableId(id), seen: u64::MAX }));
+    let owned_by = |node| -> Vec<_> {
+        cluster.map().tablets().filter(|tablet| tablet.owner.node == NodeId(node)).cloned().collect()
+    };
+    for tablet in owned_by(2) {
+        let (table, epoch) = (tablet.table, tablet.epoch);
+        cluster.command(Command::Reassign { table, tablet: tablet.id, epoch, to: Some(NodeId(1)) });
+    }
+    assert!(owned_by(1).len() >= 6 && owned_by(2).is_empty());
+    cluster.set_state(NodeId(1), NodeState::Down);
+    assert_eq!((owned_by(2).len(), most_owned(&cluster.map())), (1, 4));
 }
