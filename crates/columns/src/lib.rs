@@ -125,15 +125,6 @@ pub fn to_rows(layout: &Layout, arrays: &[ArrayRef]) -> Result<Vec<Row>> {
     (0..arrays.first().map_or(0, |array| array.len())).map(row).collect()
 }
 
-/// One row of [`to_rows`].
-pub fn to_row(layout: &Layout, arrays: &[ArrayRef], index: usize) -> Result<Row> {
-    let mut writer = RowWriter::with_capacity(512);
-    for (column, array) in layout.columns.iter().zip(arrays) {
-        Reader::new(&column.ty, array)?.write(index, &mut writer)?;
-    }
-    Ok(writer.into_row())
-}
-
 /// Arrow compares this type's values as SQL does.
 pub fn compares_natively(ty: &Type) -> bool {
     !is_packed(ty) && !matches!(ty, Type::Float4 | Type::Float8)

@@ -45,7 +45,7 @@ fn rows_come_back_unchanged_and_short_ones_are_filled_in() {
         let filled: Vec<Row> = values.iter().map(|value| Row::encode([value, &values[0]])).collect();
         assert_eq!(lg_columns::to_rows(&layout, &arrays).unwrap(), filled, "{ty}");
         let sliced: Vec<_> = arrays.iter().map(|array| array.slice(1, 1)).collect();
-        assert_eq!(lg_columns::to_row(&layout, &sliced, 0).unwrap(), filled[1], "{ty}");
+        assert_eq!(lg_columns::to_rows(&layout, &sliced).unwrap(), filled[1..2], "{ty}");
     }
 }
 

@@ -60,11 +60,15 @@ impl Fetch {
             fetched.entries.extend(entries);
             fetched.stop_at(rest);
         }
-        // The sort is stable, so the newest run's version stays.
-        fetched.entries.sort_by(|a, b| a.0.cmp(&b.0));
-        fetched.entries.dedup_by(|a, b| a.0 == b.0);
+        keep_first_of_each_key(&mut fetched.entries);
         Ok(fetched)
     }
+}
+
+/// Sorts entries that came from the newest run first. The sort is stable, so that run's versions stay.
+pub(crate) fn keep_first_of_each_key(entries: &mut Vec<Entry>) {
+    entries.sort_by(|a, b| a.0.cmp(&b.0));
+    entries.dedup_by(|a, b| a.0 == b.0);
 }
 
 impl Fetched {

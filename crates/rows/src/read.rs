@@ -4,6 +4,7 @@ use lg_segment::{Entry, Filter, Limit};
 use lg_types::{Key, KeyRange, Result, Span, Timestamp};
 use lg_value::Row;
 
+use crate::fetch::keep_first_of_each_key;
 use crate::rows::State;
 use crate::{Fetch, Fetched, Rows};
 
@@ -143,6 +144,25 @@ impl View<'_> {
         Some(None)
     }
 
+    /// The newest entry of each key in `range`, if each run has none, or only a few and those in a cached block.
+    fn stored_few(&self, range: &KeyRange) -> Option<Vec<Entry>> {
+        let mut entries = Vec::new();
+        for run in self.state.manifest.runs.iter().rev() {
+            let mut files = run.sources_in(range);
+            match (files.next(), files.next()) {
+                (None, _) => {}
+                (Some(file), None) => entries.extend(self.rows.storage.segments.cached_few(
+                    &file.segment,
+                    file.position,
+                    range,
+                )?),
+                _ => return None,
+            }
+        }
+        keep_first_of_each_key(&mut entries);
+        Some(entries)
+    }
+
     /// Returns false, having added nothing, if the span's first rows must be fetched.
     fn read_span(&self, span: &Span, filling: &mut Filling) -> bool {
         match span {
@@ -153,12 +173,15 @@ impl View<'_> {
 
     fn read_range(&self, range: &KeyRange, filling: &mut Filling) -> bool {
         let Some(range) = range.intersect(&self.rows.range) else { return true };
-        let is_stored = self.state.manifest.runs.iter().any(|run| run.sources_in(&range).next().is_some());
+        let cached;
         let (known, stored, rest) =
             match self.fetched.and_then(|fetched| fetched.range(&range, filling.limit.reverse)) {
                 Some(fetched) => fetched,
-                None if is_stored => return false,
-                None => (range, &[][..], None),
+                None => {
+                    let Some(entries) = self.stored_few(&range) else { return false };
+                    cached = entries;
+                    (range, &cached[..], None)
+                }
             };
         filling.page.newest = filling.page.newest.max(self.rows.newest_forgotten());
         self.merge(&known, stored, filling);

@@ -204,11 +204,6 @@ impl Rows {
         Ok((state.manifest.clone(), memtable::visible(&self.memtables_after(state), &self.range, at)))
     }
 
-    /// [`Rows::snapshot`] without the walk through the memtables.
-    pub fn snapshot_manifest(&self, at: Timestamp) -> Result<Manifest> {
-        self.state_at(at).map(|state| state.manifest.clone())
-    }
-
     pub(crate) fn memtables_after(&self, state: &State) -> Vec<Arc<Memtable>> {
         self.memtables_from(state.unflushed).map(|generation| generation.memtable.clone()).collect()
     }

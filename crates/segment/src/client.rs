@@ -129,28 +129,29 @@ impl Segments {
             self.last_answers.lock().insert(segment.stores[file], Instant::now());
             found
         };
+        let access = segment.access(file, Lane::Commit);
         let rebuild = || async {
             let index = match self.store.indexes.get(&lookup.shard) {
                 Some(index) => index,
                 None => {
-                    let bytes = self.rebuild(segment, file, &[lookup.index], Lane::Commit).await?;
+                    let bytes = self.rebuild(access, &[lookup.index]).await?;
                     let index: Arc<Index> = self.host.blocking(move || from_section(&bytes)).await?;
                     self.store.indexes.insert(lookup.shard, index.clone());
                     index
                 }
             };
             let search = Search::new(&index, &lookup.spans, limit);
-            let bytes = self.rebuild(segment, file, &search.extents(&index), Lane::Commit).await?;
+            let bytes = self.rebuild(access, &search.extents(&index)).await?;
             match search.is_quick(&index) {
                 true => search.finish(&index, &bytes),
                 false => self.host.blocking(move || search.finish(&index, &bytes)).await,
             }
         };
-        self.hedge(segment, file, Lane::Commit, direct, rebuild).await
+        self.hedge(access, direct, rebuild).await
     }
 
     pub async fn filter(&self, segment: &Segment, file: usize) -> Result<Filter> {
-        from_section(&self.read(segment, file, &[segment.files[file].filter], Lane::Commit).await?)
+        from_section(&self.read(segment.access(file, Lane::Commit), &[segment.files[file].filter]).await?)
     }
 
     /// Those of `shards` that `store` has lost, or `None` if it does not answer.

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lg_mux::Lane;
-use lg_types::{Error, Key, Result, Span};
+use lg_types::{Error, Key, KeyRange, Result, Span};
 use lg_value::Row;
 
 use crate::descriptor::Extent;
 use crate::format::{Index, Search, from_section};
-use crate::{Found, Limit, Segment, Segments, Weighed};
+use crate::{Entry, Found, Limit, Segment, Segments, Weighed};
 
 /// A file enters the cache once for this many of its bytes' worth of lookups. While there is room, that is
 /// when the lookups have cost as much as the copy will. After that, it only follows a change in the load.
@@ -68,6 +68,13 @@ impl Segments {
         mirror.index.find(block, mirror.block(block), key).ok()
     }
 
+    /// The same for a range that holds only a few entries, as the equal values of an index do.
+    pub fn cached_few(&self, segment: &Segment, file: usize, range: &KeyRange) -> Option<Vec<Entry>> {
+        let mirror = self.mirrors.get(&segment.shard(file))?;
+        let block = Some(mirror.index.blocks_in(range)).filter(|blocks| blocks.len() == 1)?.start;
+        mirror.index.find_few(block, mirror.block(block), range).ok()?
+    }
+
     /// Answers a lookup that needs one block of a mirrored file. It may start a mirror, for later lookups.
     pub(crate) fn look_up_in_mirror(
         self: &Arc<Self>,
@@ -104,7 +111,7 @@ impl Segments {
         let (this, segment) = (self.clone(), segment.clone());
         let (shard, place) = (segment.shard(file), segment.bodies[file]);
         let copy = self.host.upkeep_runtime().spawn(async move {
-            let body = this.read(&segment, file, &[place], Lane::Background).await?;
+            let body = this.read(segment.access(file, Lane::Background), &[place]).await?;
             Mirror::new(&body, place, segment.files[file].index)
         });
         // Not on that thread, whose low priority would make lookups wait for the cache's lock.

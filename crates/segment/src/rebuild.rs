@@ -28,34 +28,41 @@ pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
 const BUSY_STORE_PATIENCE: usize = 32;
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
 
+/// One shard of a segment, and the lane to read it on.
+#[derive(Clone, Copy)]
+pub(crate) struct Access<'a> {
+    segment: &'a Segment,
+    position: usize,
+    lane: Lane,
+}
+
+impl Segment {
+    pub(crate) fn access(&self, position: usize, lane: Lane) -> Access<'_> {
+        Access { segment: self, position, lane }
+    }
+}
+
 impl Segments {
     /// The checked bytes of ascending extents, end to end.
     ///
     /// On a bulk lane this blocks and computes, so it must be polled off the core thread.
-    pub(crate) async fn read(
-        &self,
-        segment: &Segment,
-        position: usize,
-        extents: &[Extent],
-        lane: Lane,
-    ) -> Result<Bytes> {
+    pub(crate) async fn read(&self, access: Access<'_>, extents: &[Extent]) -> Result<Bytes> {
+        let Access { segment, position, .. } = access;
         let direct = async {
-            let bytes = self.read_raw(segment, position, &Extent::ranges(extents), lane).await?;
+            let bytes = self.read_raw(access, &Extent::ranges(extents)).await?;
             if !Extent::verify(extents, &bytes) {
                 self.net.notify(segment.stores[position], Lane::Commit, &Suspect(segment.shard(position)));
                 return Err(checksum_error());
             }
             Ok(bytes)
         };
-        self.hedge(segment, position, lane, direct, || self.rebuild(segment, position, extents, lane)).await
+        self.hedge(access, direct, || self.rebuild(access, extents)).await
     }
 
     /// Asks the shard's store, and starts `rebuild` too if that store is down, fails or is slow.
     pub(crate) async fn hedge<T, F: Future<Output = Result<T>>>(
         &self,
-        segment: &Segment,
-        position: usize,
-        lane: Lane,
+        Access { segment, position, lane }: Access<'_>,
         direct: impl Future<Output = Result<T>>,
         rebuild: impl FnOnce() -> F,
     ) -> Result<T> {
@@ -108,16 +115,16 @@ impl Segments {
     /// Asks four other stores, and the fifth if one fails or is slow, or the result fails its check.
     pub(crate) async fn rebuild(
         &self,
-        segment: &Segment,
-        position: usize,
+        access @ Access { segment, position, lane }: Access<'_>,
         extents: &[Extent],
-        lane: Lane,
     ) -> Result<Bytes> {
         let ranges = Extent::ranges(extents);
         let mut others: Vec<usize> = (0..SHARDS).filter(|&other| other != position).collect();
         others.sort_by_key(|&other| !self.is_live(segment.stores[other]));
         let ranges = &ranges;
-        let ask = |other| async move { (other, self.read_padded(segment, other, ranges, lane).await) };
+        let ask = |other| async move {
+            (other, self.read_padded(Access { position: other, ..access }, ranges).await)
+        };
         let mut fifth = others.pop();
         let stores: Vec<NodeId> = others.iter().map(|&other| segment.stores[other]).collect();
         let mut asked: FuturesUnordered<_> = others.into_iter().map(ask).collect();
@@ -176,17 +183,15 @@ impl Segments {
     /// For the code, a short shard goes on with zeros.
     async fn read_padded(
         &self,
-        segment: &Segment,
-        position: usize,
+        access @ Access { segment, position, .. }: Access<'_>,
         ranges: &[Range<u64>],
-        lane: Lane,
     ) -> Result<Bytes> {
         let end = segment.bodies[position].range().end;
         let clipped = ranges.iter().map(|range| range.start..range.end.min(end));
         let clipped: Vec<_> = clipped.filter(|range| !range.is_empty()).collect();
         let bytes = match clipped.is_empty() {
             true => Bytes::new(),
-            false => self.read_raw(segment, position, &clipped, lane).await?,
+            false => self.read_raw(access, &clipped).await?,
         };
         let mut bytes = Vec::from(bytes);
         bytes.resize(ranges.iter().map(|range| (range.end - range.start) as usize).sum(), 0);
@@ -195,10 +200,8 @@ impl Segments {
 
     async fn read_raw(
         &self,
-        segment: &Segment,
-        position: usize,
+        Access { segment, position, lane }: Access<'_>,
         ranges: &[Range<u64>],
-        lane: Lane,
     ) -> Result<Bytes> {
         let (store, shard) = (segment.stores[position], segment.shard(position));
         if store == self.host.node && lane != Lane::Commit {

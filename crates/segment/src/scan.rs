@@ -66,14 +66,15 @@ impl Segments {
             Some(index) => index,
             None => {
                 let index: Arc<Index> =
-                    from_section(&self.read(segment, position, &[file.index], lane).await?)?;
+                    from_section(&self.read(segment.access(position, lane), &[file.index]).await?)?;
                 self.scan_indexes.insert(shard, index.clone());
                 index
             }
         };
         let mut blocks: Vec<usize> = index.blocks_in(range).collect();
         if !wanted.bounds.is_empty() {
-            let bounds: Bounds = from_section(&self.read(segment, position, &[file.bounds], lane).await?)?;
+            let bounds: Bounds =
+                from_section(&self.read(segment.access(position, lane), &[file.bounds]).await?)?;
             blocks.retain(|&block| bounds.admit(block, wanted.bounds));
         }
 
@@ -87,7 +88,7 @@ impl Segments {
         let extents = index.extents(&blocks, &columns);
         let bytes = match extents.is_empty() {
             true => Bytes::new(),
-            false => self.read(segment, position, &extents, lane).await?,
+            false => self.read(segment.access(position, lane), &extents).await?,
         };
         let start = |end: &mut usize, pages: &[Extent]| {
             Some(std::mem::replace(end, *end + pages.iter().map(|page| page.len as usize).sum::<usize>()))

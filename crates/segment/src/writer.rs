@@ -51,7 +51,8 @@ impl Segments {
             return self.place(segment.clone(), bodies, group).await;
         }
         let read = |&position: &usize| async move {
-            let body = self.read(segment, position, &[segment.bodies[position]], Lane::Background).await;
+            let body =
+                self.read(segment.access(position, Lane::Background), &[segment.bodies[position]]).await;
             body.map(|body| (position, body))
         };
         let bodies = futures::future::try_join_all(positions.iter().map(read)).await?;
@@ -69,7 +70,7 @@ impl Segments {
         let _turn = self.restores[segment.id.0 as usize % self.restores.len()].lock().await;
         let (body, fetched) = match self.store.read_checked(segment.shard(position), &[extent]) {
             Ok(body) => (body, 0),
-            Err(_) => (self.read(segment, position, &[extent], Lane::Background).await?, extent.len),
+            Err(_) => (self.read(segment.access(position, Lane::Background), &[extent]).await?, extent.len),
         };
         self.put(segment, position, self.host.node, body).await?;
         self.host.meters.segment_bytes_repaired.add(fetched.into());

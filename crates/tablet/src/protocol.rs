@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lg_mux::Lane;
 use lg_rows::ScanPart;
+use lg_types::cluster::TabletInfo;
 use lg_types::{
     Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, TableId, TabletId, Timestamp, Token, TxnId,
 };
@@ -45,6 +46,14 @@ pub struct Request<O> {
     /// The sender cannot reach the owner, and asks the receiver to pass this on to it, on that lane.
     pub forward: Option<(NodeId, Lane)>,
     pub op: O,
+}
+
+impl<O> Request<O> {
+    /// Straight to the owner, whatever the table's layout.
+    pub fn to(tablet: &TabletInfo, clock: Timestamp, op: O) -> Request<O> {
+        let TabletInfo { table, id, epoch, .. } = *tablet;
+        Request { table, tablet: id, epoch, clock, layout: None, forward: None, op }
+    }
 }
 
 impl<O: Op> lg_mux::Call for Request<O> {

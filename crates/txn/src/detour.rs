@@ -38,7 +38,7 @@ impl Gateway {
         // With no other way left, it must still leave one that is down.
         let via = others.get(self.host.random() as usize % others.len().max(1)).map_or(owner, |via| **via);
         if detours.insert(owner, via).is_none() {
-            let probe = self.request(tablet, None, KeepAlive { txns: Vec::new() });
+            let probe = Request::to(tablet, self.host.clock.now(), KeepAlive { txns: Vec::new() });
             let (detours, net, control) = (self.detours.clone(), self.net.clone(), self.control.clone());
             self.runtime.spawn(detours.end_when_mended(owner, probe, net, control));
         }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use futures::future::{join_all, try_join_all};
 use lg_mux::Lane;
-use lg_tablet::protocol::{FindLeases, LeaseRef, Op, Read, Release, Renew, Revoke, Use, Window};
+use lg_tablet::protocol::{FindLeases, LeaseRef, Op, Read, Release, Renew, Revoke, Use, Used, Window};
 use lg_types::{Error, Key, KeyRange, Result, Span, SqlState, TableId, Token, error};
 use tokio::time::{Instant, sleep};
 
@@ -128,16 +128,9 @@ impl Session {
     /// Makes this transaction act under the lease, in place of its earlier user.
     pub async fn use_lease(&mut self, table: TableId, key: Key, token: Token) -> Result<()> {
         let identity = Identity::new(&self.gateway);
-        let route = Route { saves: false, ..Route::saving(Table::system(table)) };
-        let take_over = |leg: &Leg<(Span, Token)>| Use {
-            once: identity.once,
-            lease: references(leg).remove(0),
-            role: self.role.clone(),
-        };
-        let named = [(Span::Key(key), token)];
-        let (leg, used) = self.gateway.each(route, &named, take_over).await?.remove(0);
-        if !leg.tablet.range.covers(&used.span.to_range()) {
-            self.gateway.each(route, &[(used.span.clone(), token)], take_over).await?;
+        let (keys, used) = self.take_over(table, Span::Key(key), token, &identity).await?;
+        if !keys.covers(&used.span.to_range()) {
+            self.take_over(table, used.span.clone(), token, &identity).await?;
         }
         let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
         let lease =
@@ -147,6 +140,25 @@ impl Session {
         self.txn.tables.entry(table).or_default().explicit.insert(token, lease.hold());
         self.attached.insert(lease);
         Ok(())
+    }
+
+    /// Makes `identity` the lease's user at each tablet of `span`. Returns the first one's keys, and its answer.
+    async fn take_over(
+        &self,
+        table: TableId,
+        span: Span,
+        token: Token,
+        identity: &Identity,
+    ) -> Result<(KeyRange, Used)> {
+        let route = Route { saves: false, ..Route::saving(Table::system(table)) };
+        let request = |leg: &Leg<_>| Use {
+            once: identity.once,
+            lease: references(leg).remove(0),
+            role: self.role.clone(),
+        };
+        let named = [(span, token)];
+        let (leg, used) = self.gateway.each(route, &named, request).await?.remove(0);
+        Ok((leg.tablet.range.clone(), used))
     }
 
     /// Shuts out this connection's earlier writes of unknown outcome, by becoming their leases' next user.
@@ -162,14 +174,8 @@ impl Session {
                 continue;
             }
             self.attached.unsettled.insert(token, true);
-            let (identity, route) =
-                (Identity::new(&self.gateway), Route { saves: false, ..Route::saving(Table::system(table)) });
-            let take_over = |leg: &Leg<(Span, Token)>| Use {
-                once: identity.once,
-                lease: references(leg).remove(0),
-                role: self.role.clone(),
-            };
-            match self.gateway.each(route, &[(lease.span.clone(), token)], take_over).await {
+            let identity = Identity::new(&self.gateway);
+            match self.take_over(table, lease.span.clone(), token, &identity).await {
                 Err(error) if !matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN) => {
                     return Err(error);
                 }

@@ -285,23 +285,8 @@ impl Gateway {
         op: O,
     ) -> (NodeId, Request<O>) {
         let (owner, hop) = (tablet.owner.node, self.first_hop(tablet.owner.node));
-        (
-            hop,
-            Request { forward: (hop != owner).then_some((owner, lane)), ..self.request(tablet, layout, op) },
-        )
-    }
-
-    pub(crate) fn request<O>(&self, tablet: &TabletInfo, layout: Option<u32>, op: O) -> Request<O> {
-        let clock = self.host.clock.now();
-        Request {
-            table: tablet.table,
-            tablet: tablet.id,
-            epoch: tablet.epoch,
-            clock,
-            layout,
-            forward: None,
-            op,
-        }
+        let forward = (hop != owner).then_some((owner, lane));
+        (hop, Request { layout, forward, ..Request::to(tablet, self.host.clock.now(), op) })
     }
 
     /// Returns once the tablet has another epoch, or the node that was to pass the request on is down.

@@ -72,17 +72,9 @@ impl Session {
         &self.gateway
     }
 
-    pub fn set_role(&mut self, role: &str) {
-        self.role = role.into();
-    }
-
     /// Call before the transaction's first read.
     pub fn set_isolation(&mut self, isolation: Isolation) {
         self.txn.isolation = isolation;
-    }
-
-    pub fn txn_id(&mut self) -> TxnId {
-        self.txn.holder(&self.gateway).id
     }
 
     /// Whether the transaction holds, has written or has acted under anything.

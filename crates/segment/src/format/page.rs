@@ -283,12 +283,12 @@ impl Decoder {
     }
 }
 
-/// Where `key` is in a page of keys, which has no nulls and is never compressed.
-pub fn position(page: &[u8], key: &[u8], Scratch { numbers, .. }: &mut Scratch) -> Option<usize> {
+/// The values of a page of keys, which has no nulls and is never compressed.
+pub fn keys<'a>(page: &'a [u8], Scratch { numbers, .. }: &'a mut Scratch) -> impl Iterator<Item = &'a [u8]> {
     let (header, _, values) = Header::split(page);
     numbers.clear();
     let mut keys = delta::decode(values, header.rows, numbers);
-    numbers[..header.rows].iter().position(|&len| keys.split_off(..len as usize) == Some(key))
+    numbers[..header.rows].iter().map(move |&len| keys.split_off(..len as usize).unwrap_or_default())
 }
 
 /// One row's integer, or its length and bytes. `None` if it is null.

@@ -1,10 +1,14 @@
-//! One key's row from one block. Most lookups ask for no more, and building arrays would triple their cost.
+//! A row or a few from one block. Most lookups ask for no more, and building arrays would triple their cost.
 
-use lg_types::{Error, Key, Result};
+use lg_types::{Error, Key, KeyRange, Result};
 use lg_value::{Row, RowWriter, Type, Value, ValueRef};
 
 use super::index::Index;
 use super::page::{self, Decoder, Kind, Scratch};
+use crate::Entry;
+
+/// Each row decodes its pages anew, so for more than this, arrays are cheaper.
+const FEW: usize = 4;
 
 impl Index {
     /// The only block that may hold `key`.
@@ -17,18 +21,44 @@ impl Index {
     }
 
     /// `bytes` are the block's pages, end to end. `Some(None)` is a deletion.
-    pub fn find(&self, block: usize, mut bytes: &[u8], key: &Key) -> Result<Option<Option<Row>>> {
-        let mut pages = self.page_lengths(block).map(|len| bytes.split_off(..len).unwrap_or_default());
-        let (mut next, scratch) = (|| pages.next().expect("a page for each column"), &mut Scratch::default());
-        let Some(row) = page::position(next(), key, scratch) else { return Ok(None) };
+    pub fn find(&self, block: usize, bytes: &[u8], key: &Key) -> Result<Option<Option<Row>>> {
+        let (mut pages, scratch) = (self.pages(block, bytes), &mut Scratch::default());
+        let row = page::keys(pages.next().unwrap_or_default(), scratch).position(|own| *own == **key);
+        row.map(|row| self.row(pages, row, scratch)).transpose()
+    }
+
+    /// A block's entries in `range`, unless they are more than a few.
+    pub fn find_few(&self, block: usize, bytes: &[u8], range: &KeyRange) -> Result<Option<Vec<Entry>>> {
+        let scratch = &mut Scratch::default();
+        let keys = page::keys(self.pages(block, bytes).next().unwrap_or_default(), scratch).enumerate();
+        let from_start = keys.skip_while(|(_, key)| **key < *range.start).map(|(row, key)| (row, key.into()));
+        let inside: Vec<(_, Key)> =
+            from_start.take_while(|(_, key)| range.ends_after(key)).take(FEW + 1).collect();
+        let is_few = inside.len() <= FEW;
+        let entry = |(row, key)| Ok((key, self.row(self.pages(block, bytes).skip(1), row, scratch)?));
+        is_few.then(|| inside.into_iter().map(entry).collect()).transpose()
+    }
+
+    fn pages<'a>(&self, block: usize, mut bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        self.page_lengths(block).map(move |len| bytes.split_off(..len).unwrap_or_default())
+    }
+
+    /// `pages` are those after the keys'. `None` is a deletion.
+    fn row<'a>(
+        &self,
+        mut pages: impl Iterator<Item = &'a [u8]>,
+        row: usize,
+        scratch: &mut Scratch,
+    ) -> Result<Option<Row>> {
+        let mut next = || pages.next().expect("a page for each column");
         if page::cell(next(), Kind::Integer, row, scratch)?.is_some_and(|(deleted, _)| deleted != 0) {
-            return Ok(Some(None));
+            return Ok(None);
         }
         let mut writer = RowWriter::with_capacity(512);
         for column in &self.layout.columns {
             write_value(&column.ty, next(), row, scratch, &mut writer)?;
         }
-        Ok(Some(Some(writer.finish())))
+        Ok(Some(writer.finish()))
     }
 }
 
@@ -36,8 +66,9 @@ fn write_value(ty: &Type, page: &[u8], row: usize, scratch: &mut Scratch, out: &
     let from_integer = match ty {
         Type::Int2 | Type::Int4 | Type::Int8 => Value::Int,
         Type::Timestamp | Type::TimestampTz => Value::Timestamp,
-        Type::Text | Type::Varchar(_) => {
+        Type::Text | Type::Varchar(_) | Type::Bytea => {
             match page::cell(page, Kind::Bytes, row, scratch)? {
+                Some((_, bytes)) if *ty == Type::Bytea => out.push_ref(&ValueRef::Bytes(bytes)),
                 Some((_, text)) => {
                     out.push_ref(&ValueRef::Text(str::from_utf8(text).map_err(Error::internal)?))
                 }

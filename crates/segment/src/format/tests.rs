@@ -160,6 +160,26 @@ fn each_key_is_found_alone_with_its_row() {
 }
 
 #[test]
+fn a_narrow_range_is_found_whole_or_not_at_all() {
+    let (entries, mut answered) = (random_entries(3), [0; 2]);
+    let (encoded, files) = files(&entries);
+    for (file, bytes) in encoded.files.iter().zip(&files) {
+        let index: Index = from_section(&read(bytes, &[file.index])).unwrap();
+        for start in 0..2 * entries.len() as u32 {
+            let range = KeyRange { start: key(start), end: Some(key(start + start % 13)) };
+            let own = |(key, _): &&Entry| range.contains(key) && (&file.first..=&file.last).contains(&key);
+            let [block] = Vec::from_iter(index.blocks_in(&range))[..] else { continue };
+            let pages = read(bytes, &index.extents(&[block], &Vec::from_iter(0..index.columns())));
+            let expected =
+                Some(Vec::from_iter(entries.iter().filter(own).cloned())).filter(|all| all.len() <= 4);
+            assert_eq!(index.find_few(block, &pages, &range).unwrap(), expected);
+            answered[usize::from(expected.is_some())] += 1;
+        }
+    }
+    assert!(!answered.contains(&0), "{answered:?}");
+}
+
+#[test]
 fn a_filter_admits_its_keys_and_few_others() {
     let hash = |number| Filter::hash(&key(number));
     let filter = Filter::new(&Vec::from_iter((0..10_000).map(|n| hash(2 * n))));

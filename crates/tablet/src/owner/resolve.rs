@@ -138,16 +138,7 @@ impl Node {
     }
 
     async fn ask<O: Op>(&self, tablet: &TabletInfo, op: O) -> Option<O::Output> {
-        let clock = self.host.clock.now();
-        let request = Request {
-            table: tablet.table,
-            tablet: tablet.id,
-            epoch: tablet.epoch,
-            clock,
-            layout: None,
-            forward: None,
-            op,
-        };
+        let request = Request::to(tablet, self.host.clock.now(), op);
         let reply = self.net.call(tablet.owner.node, Lane::Commit, &request);
         let response = timeout(PATIENCE, reply).await.ok()?.ok()?;
         self.host.clock.observe(response.clock);

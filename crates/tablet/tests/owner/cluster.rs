@@ -182,15 +182,7 @@ impl Cluster {
 
     /// One try. `None` if the tablet has moved or its owner is gone.
     pub async fn send<O: Op>(&self, to: &TabletInfo, op: O) -> Option<Result<O::Output>> {
-        let request = Request {
-            table: to.table,
-            tablet: to.id,
-            epoch: to.epoch,
-            clock: Timestamp::MIN,
-            layout: None,
-            forward: None,
-            op,
-        };
+        let request = Request::to(to, Timestamp::MIN, op);
         let response = self.net.call(to.owner.node, Lane::Commit, &request).await.ok()?;
         self.host.clock.observe(response.clock);
         match response.result {
