@@ -27,13 +27,6 @@ pub enum NetError {
     Aborted(Box<Error>),
 }
 
-impl NetError {
-    /// Whether the peer's handler certainly never saw the request.
-    pub fn is_undelivered(&self) -> bool {
-        matches!(self, NetError::Unreachable | NetError::NotServed)
-    }
-}
-
 impl From<NetError> for Error {
     fn from(error: NetError) -> Error {
         match error {

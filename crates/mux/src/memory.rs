@@ -76,15 +76,12 @@ impl MemoryNetwork {
     }
 
     /// Starts a node's transport on the current runtime. An earlier run of that node crashes.
-    /// With [`Net::GUEST`] it starts one more guest.
     pub fn start(&self, node: NodeId) -> Net {
         self.crash(node);
         let (incoming, accepted) = mpsc::unbounded_channel();
         let mut world = self.0.lock();
         let net = node::start(node, world.rng.u64(..), Port { network: self.clone(), node, accepted });
-        if node != Net::GUEST {
-            world.nodes.insert(node, Running { net: net.clone(), incoming });
-        }
+        world.nodes.insert(node, Running { net: net.clone(), incoming });
         net
     }
 

@@ -48,10 +48,6 @@ pub enum PeerChange {
 }
 
 impl Net {
-    /// The id of a process that is not a member. Handlers see each guest under a passing id above
-    /// [`NodeId::MAX`].
-    pub const GUEST: NodeId = NodeId(0);
-
     pub(crate) fn new(
         id: NodeId,
         boot: u64,

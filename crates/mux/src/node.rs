@@ -43,7 +43,7 @@ struct Node {
     addresses: HashMap<NodeId, String>,
     /// When each unreachable peer's last dial failed.
     failed_dials: HashMap<NodeId, Instant>,
-    /// Numbers dials, sessions and guests.
+    /// Numbers dials and sessions.
     counter: u64,
     /// Peers that may have something to write.
     dirty: Vec<NodeId>,
@@ -416,9 +416,7 @@ impl Node {
     }
 
     fn announce(&self, peer: NodeId, change: PeerChange) {
-        if peer <= NodeId::MAX {
-            let _ = self.changes.send(PeerEvent { peer, change });
-        }
+        let _ = self.changes.send(PeerEvent { peer, change });
     }
 }
 

@@ -153,11 +153,6 @@ impl Sender {
         self.gate.credit.load(SeqCst) > 0 && self.gate.unsent.load(SeqCst) < MAX_UNSENT
     }
 
-    /// Whether messages are waiting for the wire, and not only for the consumer.
-    pub fn is_link_bound(&self) -> bool {
-        self.gate.unsent.load(SeqCst) >= MAX_UNSENT
-    }
-
     /// Queues `message`. Call it once after each successful [`Sender::poll_ready`].
     pub fn send_now(&mut self, message: Bytes) -> Result<(), NetError> {
         check_size(&message)?;

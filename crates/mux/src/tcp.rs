@@ -29,24 +29,14 @@ impl Net {
         // Room for every peer of a large cluster to dial at once.
         let _ = SockRef::from(&listener).listen(4096);
         use_reno(SockRef::from(&listener));
-        start(id, Some(listener), credentials)
+        // The standard library keys this hasher from the operating system's entropy.
+        let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
+        node::start(id, boot, Tcp { listener, credentials: credentials.clone(), pause: None })
     }
-
-    /// A transport for a process that has no id yet. It can only dial, and takes whichever node
-    /// answers at an address: `set_address(NodeId(1), seed)`, then `call(NodeId(1), ..)`.
-    pub fn guest(credentials: &Credentials) -> Net {
-        start(Net::GUEST, None, credentials)
-    }
-}
-
-fn start(id: NodeId, listener: Option<TcpListener>, credentials: &Credentials) -> Net {
-    // The standard library keys this hasher from the operating system's entropy.
-    let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
-    node::start(id, boot, Tcp { listener, credentials: credentials.clone(), pause: None })
 }
 
 struct Tcp {
-    listener: Option<TcpListener>,
+    listener: TcpListener,
     credentials: Credentials,
     /// Set after a failed accept, such as for want of file descriptors.
     pause: Option<Pin<Box<Sleep>>>,
@@ -67,13 +57,12 @@ impl Wire for Tcp {
     }
 
     fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<Connecting> {
-        let Some(listener) = &self.listener else { return Poll::Pending };
         let stream = loop {
             if let Some(pause) = &mut self.pause {
                 ready!(pause.as_mut().poll(cx));
                 self.pause = None;
             }
-            match ready!(listener.poll_accept(cx)) {
+            match ready!(self.listener.poll_accept(cx)) {
                 Ok((stream, _)) => break stream,
                 Err(error) => tracing::warn!("cannot accept a connection from a peer: {error}"),
             }

@@ -109,16 +109,12 @@ async fn messages_of_every_size_reach_a_peer_and_oneself() {
 }
 
 #[tokio::test]
-async fn tcp_carries_messages_admits_guests_and_reports_a_dead_peer() {
+async fn tcp_carries_messages_and_reports_a_dead_peer() {
     let credentials = new_credentials();
     let ((one, _), (two, address)) = (tcp_node(ONE, &credentials).await, tcp_node(TWO, &credentials).await);
     one.set_address(TWO, &address);
     carries_every_size(&one, &two).await;
     carries_every_size(&two, &one).await;
-
-    let guest = Net::guest(&credentials);
-    guest.set_address(NodeId(9), &address);
-    assert_eq!(ping(&guest, NodeId(9)).await, Ok(()));
 
     let mut events = one.events();
     two.shutdown();

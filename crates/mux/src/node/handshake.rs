@@ -19,7 +19,7 @@ use crate::connection::Connection;
 use crate::frame::{Hello, Violation};
 use crate::link::Closing;
 use crate::wire::{Connecting, HANDSHAKE_TIMEOUT, Socket};
-use crate::{Net, NetError, PeerChange};
+use crate::{NetError, PeerChange};
 
 /// The pause after a failed dial. Callers that retry at once are slowed to this pace.
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
@@ -89,7 +89,8 @@ impl Node {
             Event::Greeted { socket, hello: Ok(hello) } => self.greeted(socket, hello),
             Event::Greeted { socket, hello: Err(violation) } => {
                 tracing::warn!("refused a connection: {violation}");
-                self.decline(socket, Net::GUEST);
+                // No node has this id.
+                self.decline(socket, NodeId(0));
             }
         }
     }
@@ -102,7 +103,7 @@ impl Node {
         match socket {
             _ if !self.peers.get(&id).is_some_and(|peer| current(&peer.phase)) => {}
             Ok(socket) => {
-                let connection = self.connection(id, socket, id);
+                let connection = self.connection(id, socket);
                 self.set_phase(
                     id,
                     Phase::Greeting { connection, deadline: Instant::now() + HANDSHAKE_TIMEOUT },
@@ -113,23 +114,21 @@ impl Node {
     }
 
     fn greeted(&mut self, socket: Socket, hello: Hello) {
-        let id = if hello.from == Net::GUEST { self.guest_id() } else { hello.from };
+        let id = hello.from;
         let acceptable = match self.peers.get(&id).map(|peer| &peer.phase) {
-            _ if hello.from != Net::GUEST && (hello.to != self.id || id == self.id || id > NodeId::MAX) => {
-                false
-            }
+            _ if hello.to != self.id || id == self.id || id > NodeId::MAX => false,
             Some(Phase::Greeting { .. }) => id < self.id,
             // A newer dial means that the peer has lost the open connection.
             Some(Phase::Open { hello: open, .. }) => hello.boot != open.boot || hello.dials > open.dials,
             _ => true,
         };
         if !acceptable {
-            return self.decline(socket, hello.from);
+            return self.decline(socket, id);
         }
         if self.peers.get(&id).is_some_and(|peer| matches!(peer.phase, Phase::Open { .. })) {
             self.disconnect(id, io::Error::other("the peer dialled again"));
         }
-        let connection = self.connection(id, socket, hello.from);
+        let connection = self.connection(id, socket);
         self.open(id, connection, hello);
     }
 
@@ -144,7 +143,7 @@ impl Node {
         let Some((greeting, mut frames)) = input.split_first_chunk() else { return connection.keep(input) };
         match Hello::decode(greeting) {
             Err(violation) => self.disconnect(id, io::Error::other(violation)),
-            Ok(hello) if hello.from != id && self.id != Net::GUEST => {
+            Ok(hello) if hello.from != id => {
                 let message = format!("node {} has its address", hello.from);
                 self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, message));
             }
@@ -196,7 +195,7 @@ impl Node {
         } else if let Phase::Open { .. } | Phase::Loopback = peer.phase {
             peer.link.fail(NetError::Broken, &mut self.shared);
             self.announce(id, PeerChange::Dropped);
-            if id <= NodeId::MAX && id != self.id {
+            if id != self.id {
                 tracing::info!("lost the connection to node {id}: {error}");
                 self.link_to(id);
             }
@@ -219,9 +218,9 @@ impl Node {
         self.ready.push(id);
     }
 
-    fn connection(&self, id: NodeId, socket: Socket, greet: NodeId) -> Connection {
+    fn connection(&self, id: NodeId, socket: Socket) -> Connection {
         let waker = Waker::from(Arc::new(ReadyWaker(id, self.events.clone())));
-        Connection::new(socket, waker, &self.hello(greet, false))
+        Connection::new(socket, waker, &self.hello(id, false))
     }
 
     /// Answers before closing, so that the dialler can tell why.
@@ -235,11 +234,5 @@ impl Node {
 
     fn hello(&self, to: NodeId, busy: bool) -> [u8; Hello::BYTES] {
         Hello { from: self.id, to, boot: self.boot, dials: self.counter, busy }.encode()
-    }
-
-    /// Ids go round, so a late message for one guest does not reach the next.
-    fn guest_id(&mut self) -> NodeId {
-        self.counter += 1;
-        NodeId(NodeId::MAX.0 + 1 + (self.counter % u64::from(u16::MAX - NodeId::MAX.0)) as u16)
     }
 }
