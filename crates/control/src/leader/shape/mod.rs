@@ -4,6 +4,9 @@
 //! late, and pauses the very requests that it should help. So tablets are cut *ahead* of the highest key,
 //! while they are empty, and dealt out to the nodes in turn. Once the hot range has passed over them, they
 //! are gathered on one node and joined, as are any other small, quiet neighbours.
+//!
+//! One owner cannot cut them fast enough for a large cluster, and least of all once the hot range has caught
+//! up with it. There the keys ahead are first dealt out in *blocks*, which their owners cut at the same time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -58,6 +61,7 @@ pub struct Shaper {
 struct Front {
     highest: VecDeque<(Instant, Key)>,
     dealt: HashSet<TabletId>,
+    dealt_blocks: HashSet<TabletId>,
     last_dealt_to: Option<NodeId>,
     /// While keys are rising: where the hot range starts, and when that was last seen.
     hot: Option<(Key, Instant)>,
@@ -92,7 +96,7 @@ impl Shaper {
             let mut cold = &tablets[..];
             if tablets.iter().map(rate).sum::<f32>() >= BUSY_TABLE {
                 let mut front = fronts.remove(&table).unwrap_or_default();
-                let cut = front.plan(&tablets, &up, now, moves);
+                let cuts = front.plan(&tablets, &up, now, moves);
                 if let Some((start, _)) = &front.hot {
                     cold = &cold[..cold.partition_point(|(tablet, _)| !tablet.range.ends_after(start))];
                 }
@@ -105,7 +109,7 @@ impl Shaper {
                 front.dealt = kept.values().flatten().copied().collect();
                 self.placed.extend(&front.dealt);
                 self.wishes.extend(kept.into_iter().map(|(owner, tablets)| (owner, Wish::Keep(tablets))));
-                self.wishes.extend(cut);
+                self.wishes.extend(cuts.into_iter().flatten());
                 self.fronts.insert(table, front);
                 self.last_busy.insert(table, now);
             } else if self.last_busy.contains_key(&table) {
@@ -198,14 +202,14 @@ fn rate((_, report): &Seen) -> f32 {
 }
 
 impl Front {
-    /// Deals out the empty tablets, and returns the next cut if one is due.
+    /// Deals out the empty tablets, and returns the cuts that are due.
     fn plan(
         &mut self,
         tablets: &[Seen],
         up: &[NodeId],
         now: Instant,
         moves: &mut Vec<Move>,
-    ) -> Option<(NodeId, Wish)> {
+    ) -> Option<Vec<(NodeId, Wish)>> {
         self.hot.take_if(|(_, seen)| now - *seen > HISTORY);
         let highest = tablets.iter().rev().find_map(|(_, report)| (*report)?.last_key.clone())?;
         self.highest.retain(|(seen, _)| now - *seen <= HISTORY);
@@ -222,7 +226,11 @@ impl Front {
         }
         let keys_in = |seconds: f64| (speed * seconds) as u128;
         let (width, soon) = (keys_in(seconds).max(1), front.saturating_add(keys_in(LEAD)));
-        let horizon = soon.saturating_add(keys_in(HORIZON).max(width));
+        let block = width.saturating_mul(BATCH as u128);
+        let in_blocks = up.len() > 2 * BATCH;
+        let reach =
+            if in_blocks { keys_in(2.0 * HORIZON).max(block.saturating_mul(4)) } else { keys_in(HORIZON) };
+        let horizon = soon.saturating_add(reach.max(width));
         self.hot = Some((line.key(front.saturating_sub(keys_in(depth))), now));
 
         // One that was cut far too wide is left to ordinary splits and moves.
@@ -232,22 +240,38 @@ impl Front {
         }
 
         let ahead = &tablets[tablets.partition_point(|(tablet, _)| line.span(&tablet.range).1 <= soon)..];
+        let (mut wishes, dealt_blocks) = (Vec::new(), std::mem::take(&mut self.dealt_blocks));
         for (tablet, _) in ahead {
             let (start, end) = line.span(&tablet.range);
-            let from = start.max(soon);
-            if (end - from) / 2 > width {
-                let steps = (0..=BATCH as u128).map(|nth| from.saturating_add(width.saturating_mul(nth)));
-                let cuts = steps.take_while(|&cut| cut < end - width / 2).map(|cut| line.key(cut));
-                return (from <= horizon).then(|| (tablet.owner.node, Wish::Cut(tablet.id, cuts.collect())));
+            let (from, is_empty) = (start.max(soon), start > front);
+            if (end - from) / 2 <= width {
+                if is_empty && self.dealt.insert(tablet.id) {
+                    self.deal(tablet, up, moves);
+                }
+                continue;
             }
-            if start > front && self.dealt.insert(tablet.id) {
-                let next = up.iter().find(|&&node| Some(node) > self.last_dealt_to).or(up.first());
-                self.last_dealt_to = next.copied();
-                let elsewhere = next.filter(|&&node| node != tablet.owner.node);
-                moves.extend(elsewhere.map(|&node| hand_over(tablet, node, "rising keys will reach it")));
+            if in_blocks && is_empty {
+                self.dealt_blocks.insert(tablet.id);
+                if !dealt_blocks.contains(&tablet.id) {
+                    self.deal(tablet, up, moves);
+                    continue;
+                }
+            }
+            if from <= horizon {
+                let step = if in_blocks && (end - from) / 2 > block { block } else { width };
+                let steps = (0..=BATCH as u128).map(|nth| from.saturating_add(step.saturating_mul(nth)));
+                let cuts = steps.take_while(|&cut| cut < end - step / 2).map(|cut| line.key(cut));
+                wishes.push((tablet.owner.node, Wish::Cut(tablet.id, cuts.collect())));
             }
         }
-        None
+        Some(wishes)
+    }
+
+    fn deal(&mut self, tablet: &TabletInfo, up: &[NodeId], moves: &mut Vec<Move>) {
+        let next = up.iter().find(|&&node| Some(node) > self.last_dealt_to).or(up.first());
+        self.last_dealt_to = next.copied();
+        let elsewhere = next.filter(|&&node| node != tablet.owner.node);
+        moves.extend(elsewhere.map(|&node| hand_over(tablet, node, "rising keys will reach it")));
     }
 
     /// The lower of its speeds in two halves of the history, so that one leap does not count.

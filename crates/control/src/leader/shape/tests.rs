@@ -10,7 +10,6 @@ use crate::leader::balance::Action;
 use crate::planner::Planner;
 
 const TABLE: TableId = TableId(7);
-const NODES: u16 = 16;
 const HOT_KEYS: u64 = 100_000;
 const ROUND: Duration = Duration::from_millis(200);
 
@@ -45,9 +44,9 @@ fn report(tablet: &TabletInfo, highest: u64) -> TabletReport {
     }
 }
 
-fn cluster_with_a_table() -> Planner {
+fn cluster_with_a_table(nodes: u16) -> Planner {
     let mut planner = Planner::new(ClusterMap::default(), 0);
-    for id in 1..=NODES {
+    for id in 1..=nodes {
         let (machine, [peer_addr, sql_addr, http_addr]) = (id.to_string(), Default::default());
         let (id, boot, state) = (NodeId(id), BootId(1), NodeState::Up);
         planner.join(NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, drain: false });
@@ -58,7 +57,18 @@ fn cluster_with_a_table() -> Planner {
 
 #[test]
 fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() {
-    let (mut planner, mut rng) = (cluster_with_a_table(), fastrand::Rng::with_seed(1));
+    follow_rising_keys(16, 2000, 1, |busiest, tablets| busiest < 1.25 && tablets < 220);
+}
+
+#[test]
+fn a_large_cluster_keeps_up_although_each_owner_cuts_only_once_a_second() {
+    // The hot range is 40 of the narrowest tablets, so one of them is five times the average load.
+    follow_rising_keys(200, 4000, 5, |busiest, tablets| busiest < 11.0 && tablets < 1000);
+}
+
+/// `is_fine` gets the busiest node's load as a multiple of the average, and the number of tablets.
+fn follow_rising_keys(nodes: u16, keys_a_round: u64, rounds_a_cut: u32, is_fine: fn(f32, usize) -> bool) {
+    let (mut planner, mut rng) = (cluster_with_a_table(nodes), fastrand::Rng::with_seed(1));
     let (mut shaper, start) = (Shaper::default(), Instant::now());
     for round in 0..1000 {
         for tablet in planner.map().clone().tablets() {
@@ -69,7 +79,7 @@ fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() 
             let whole = planner.map().tablets().next().unwrap().id;
             recut(&mut planner, &mut rng, &[whole], vec![key(150_000)]);
         }
-        let (map, highest) = (planner.map().clone(), 200_000 + 2000 * u64::from(round));
+        let (map, highest) = (planner.map().clone(), 200_000 + keys_a_round * u64::from(round));
         let mut accounts = Accounts::new();
         for tablet in map.tablets() {
             Arc::make_mut(accounts.entry(tablet.owner.node).or_default())
@@ -80,8 +90,8 @@ fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() 
                 reports.values().map(|report| report.requests_per_second).sum()
             };
             let (busiest, tablets) = (accounts.values().map(load).fold(0.0, f32::max), map.tablets().count());
-            assert!(busiest < 1.25 * 80_000.0 / f32::from(NODES), "{busiest} in round {round}");
-            assert!(tablets < 220, "{tablets} in round {round}");
+            let busiest = busiest * f32::from(nodes) / 80_000.0;
+            assert!(is_fine(busiest, tablets), "{busiest} and {tablets} in round {round}");
         }
 
         let mut moves = Vec::new();
@@ -91,8 +101,10 @@ fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() 
             assert_eq!(report(planner.tablet(tablet).unwrap(), highest).requests_per_second, 0.0);
             planner.command(Command::Reassign { table: TABLE, tablet, epoch, to: Some(to) });
         }
-        for (_, wish) in shaper.wishes.drain(..) {
+        let mut have_cut = HashSet::default();
+        for (owner, wish) in shaper.wishes.drain(..) {
             match wish {
+                Wish::Cut(..) if round % rounds_a_cut > 0 || !have_cut.insert(owner) => {}
                 Wish::Cut(tablet, mut cuts) => {
                     cuts.retain(|cut| *cut != planner.tablet(tablet).unwrap().range.start);
                     recut(&mut planner, &mut rng, &[tablet], cuts);
@@ -106,7 +118,7 @@ fn a_moving_hot_range_is_spread_over_all_nodes_by_a_bounded_number_of_tablets() 
 
 #[test]
 fn a_pause_in_the_traffic_does_not_gather_the_busy_tablets_on_one_node() {
-    let (mut planner, mut rng) = (cluster_with_a_table(), fastrand::Rng::with_seed(1));
+    let (mut planner, mut rng) = (cluster_with_a_table(16), fastrand::Rng::with_seed(1));
     let open_all = |planner: &mut Planner| {
         for tablet in planner.map().clone().tablets() {
             planner.command(Command::Open { table: TABLE, tablet: tablet.id, log: log(tablet.epoch) });
