@@ -92,6 +92,17 @@ impl Batch {
         })
     }
 
+    /// The same rows, copied if they would otherwise keep much larger buffers alive.
+    pub fn compacted(self) -> Result<Batch> {
+        let held: usize = self.columns.iter().map(|column| column.get_buffer_memory_size()).sum();
+        if held <= 2 * self.bytes() {
+            return Ok(self);
+        }
+        let copy =
+            |column: &ArrayRef| compute::concat(&[column, &column.slice(0, 0)]).map_err(Error::internal);
+        Ok(Batch { columns: self.columns.iter().map(copy).collect::<Result<_>>()?, rows: self.rows })
+    }
+
     /// The rows where `mask` is true.
     pub fn filter(&self, mask: &BooleanArray) -> Result<Batch> {
         let builder = compute::FilterBuilder::new(mask);

@@ -126,3 +126,10 @@ pub const SHUFFLE_ROUND: u64 = 0;
 pub fn share(hash: u64, round: u64, count: usize) -> usize {
     ((u128::from(mix(hash ^ round)) * count as u128) >> 64) as usize
 }
+
+/// Picks one of `count` shares for a number. Neighbours are dealt in turn, and so evenly. Every 64
+/// start elsewhere, so that no stride favours a few shares.
+pub fn share_in_turn(number: i64, count: usize) -> usize {
+    let start = (mix((number >> 6) as u64) >> 33) as u32;
+    ((start + (number as u32 & 63)) % count as u32) as usize
+}

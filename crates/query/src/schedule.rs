@@ -2,18 +2,23 @@
 //!
 //! A query starts at normal priority, so a small one is answered promptly on any machine. Once it has had
 //! a few milliseconds, it moves to threads that get only what leases and writes leave over. If those find
-//! that nothing is left, it moves for a while to threads with a low but certain share.
+//! that nothing is left, it moves to threads with a low but certain share.
+//!
+//! It never moves back. A starved thread can take seconds to hand over the task that it holds, and a query
+//! that paid for that again and again might never end.
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use lg_types::Host;
+use lg_types::threads::times_run_and_queued;
+use rustix::thread::gettid;
 use rustix::time::{ClockId, clock_gettime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -23,11 +28,11 @@ const PROMPT_TIME: Duration = Duration::from_millis(30);
 /// machine is full. Queries that only wait for each other do not come near it.
 const STALL: Duration = Duration::from_millis(200);
 const STALL_RATIO: u32 = 20;
-/// Finding out again costs one more stall.
+/// For this long, new queries do not try the background threads.
 const STAYS_FULL: Duration = Duration::from_secs(10);
 
 thread_local! {
-    /// When this thread last read its [`times_run_and_waited`], and what they were.
+    /// When this thread last read its [`times_run_and_queued`], and what they were.
     static LAST_READING: Cell<(Instant, [Duration; 2])> = Cell::new((Instant::now(), [Duration::ZERO; 2]));
 }
 
@@ -50,6 +55,7 @@ pub struct Scheduler {
 pub struct Tasks {
     scheduler: Arc<Scheduler>,
     spent_micros: AtomicU64,
+    is_on_reserve: AtomicBool,
 }
 
 impl Scheduler {
@@ -58,12 +64,12 @@ impl Scheduler {
             host,
             epoch: Instant::now(),
             full_until: 0.into(),
-            read_times: times_run_and_waited,
+            read_times: || times_run_and_queued(gettid()).ok(),
         })
     }
 
     pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
-        Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into() })
+        Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into(), is_on_reserve: false.into() })
     }
 
     /// Most of a starved thread's wait lies between its steps, where only the kernel can count it.
@@ -73,13 +79,9 @@ impl Scheduler {
             && let Some([ran, waited]) = (self.read_times)()
         {
             LAST_READING.set((now, [ran, waited]));
-            self.judge(now, ran - ran_before, waited - waited_before);
-        }
-    }
-
-    fn judge(&self, now: Instant, ran: Duration, waited: Duration) {
-        if waited > STALL.max(STALL_RATIO * ran) {
-            self.full_until.store(self.micros(now + STAYS_FULL), Relaxed);
+            if waited - waited_before > STALL.max(STALL_RATIO * (ran - ran_before)) {
+                self.full_until.store(self.micros(now + STAYS_FULL), Relaxed);
+            }
         }
     }
 
@@ -131,24 +133,17 @@ impl Tasks {
 
     fn tier(&self, now: Instant) -> Tier {
         if self.spent_micros.load(Relaxed) < PROMPT_TIME.as_micros() as u64 {
-            Tier::Prompt
-        } else if self.scheduler.micros(now) < self.scheduler.full_until.load(Relaxed) {
-            Tier::Reserve
-        } else {
-            Tier::Background
+            return Tier::Prompt;
         }
+        if self.scheduler.micros(now) < self.scheduler.full_until.load(Relaxed) {
+            self.is_on_reserve.store(true, Relaxed);
+        }
+        if self.is_on_reserve.load(Relaxed) { Tier::Reserve } else { Tier::Background }
     }
 }
 
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
-/// How long this thread has been on a core, and how long it has been ready but without one.
-fn times_run_and_waited() -> Option<[Duration; 2]> {
-    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut times = counts.split(' ').map(|nanos| nanos.parse().ok().map(Duration::from_nanos));
-    Some([times.next()??, times.next()??])
 }
 
 #[cfg(test)]
@@ -157,26 +152,49 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_task_leaves_the_prompt_threads_and_takes_the_reserve_when_it_stalls() {
-        async fn thread_after_step() -> String {
+    static RUN_MILLIS: AtomicU64 = AtomicU64::new(1000);
+
+    /// Between two readings a thread waits for a second, and runs for `RUN_MILLIS`. It ran for an hour before.
+    fn made_up_times() -> Option<[Duration; 2]> {
+        thread_local!(static TIMES: Cell<[u64; 2]> = const { Cell::new([3_600_000, 0]) });
+        TIMES.set([TIMES.get()[0] + RUN_MILLIS.load(Relaxed), TIMES.get()[1] + 1000]);
+        Some(TIMES.get().map(Duration::from_millis))
+    }
+
+    /// Each step is long enough for its thread to take a reading.
+    async fn thread_after_steps(steps: usize) -> String {
+        for _ in 0..steps {
+            std::thread::sleep(STALL);
             tokio::task::yield_now().await;
-            std::thread::current().name().unwrap_or_default().to_owned()
         }
-        let (done, names) = tokio::sync::oneshot::channel();
-        // The machine's own stalls are kept out, so only the verdicts below count.
+        std::thread::current().name().unwrap_or_default().to_owned()
+    }
+
+    #[tokio::test]
+    async fn a_query_leaves_the_prompt_threads_and_keeps_to_the_reserve_once_it_stalls() {
         let real = Arc::into_inner(Scheduler::new(Host::real(NodeId(1)))).unwrap();
-        let scheduler = Arc::new(Scheduler { read_times: || None, ..real });
+        let scheduler = Arc::new(Scheduler { read_times: made_up_times, ..real });
+        let ((done, names), shared) = (tokio::sync::oneshot::channel(), scheduler.clone());
         scheduler.tasks().spawn(async move {
-            let first = thread_after_step().await;
+            let mut names = vec![thread_after_steps(1).await];
             let start = thread_time();
             while thread_time() - start <= PROMPT_TIME {}
-            let second = thread_after_step().await;
-            scheduler.judge(Instant::now(), STALL, 2 * STALL);
-            let third = thread_after_step().await;
-            scheduler.judge(Instant::now(), Duration::from_millis(1), 2 * STALL);
-            done.send([first, second, third, thread_after_step().await]).unwrap();
+            names.push(thread_after_steps(4).await);
+            RUN_MILLIS.store(1, Relaxed);
+            // A thread judges on its third step, and the task may wander over all of them.
+            for _ in 0..3 * lg_types::threads::own_cores() {
+                if thread_after_steps(1).await != "background" {
+                    break;
+                }
+            }
+            names.push(thread_after_steps(0).await);
+            shared.full_until.store(0, Relaxed);
+            names.push(thread_after_steps(1).await);
+            done.send(names).unwrap();
         });
-        assert_eq!(names.await.unwrap(), ["prompt", "background", "background", "reserve"]);
+        assert_eq!(names.await.unwrap(), ["prompt", "background", "reserve", "reserve"]);
+        let next = scheduler.tasks();
+        next.skip_prompt_time();
+        assert_eq!(next.tier(Instant::now()), Tier::Background);
     }
 }

@@ -12,6 +12,8 @@ use std::time::Duration;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use crate::threads::times_run_and_queued;
+
 pub const PERIOD: Duration = Duration::from_millis(250);
 /// Looking is a tenth of all that an idle node does.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
@@ -28,7 +30,7 @@ pub fn most_seats(cores: usize) -> usize {
 
 struct Watched {
     thread: Pid,
-    seconds: [f64; 2],
+    times: [Duration; 2],
     seat: Option<File>,
     crowded_periods: u32,
 }
@@ -37,7 +39,7 @@ struct Watched {
 pub fn keep(threads: &[Pid]) -> io::Result<()> {
     let all = sched_getaffinity(Some(getpid()))?;
     let (mut seats, mut period) = (seats_among(&all)?, PERIOD);
-    let watch = |&thread| Watched { thread, seconds: [0.0; 2], seat: None, crowded_periods: 0 };
+    let watch = |&thread| Watched { thread, times: [Duration::ZERO; 2], seat: None, crowded_periods: 0 };
     let mut watched: Vec<_> = threads.iter().map(watch).collect();
     loop {
         std::thread::sleep(period);
@@ -56,8 +58,8 @@ pub fn keep(threads: &[Pid]) -> io::Result<()> {
 impl Watched {
     /// Takes or leaves a seat, and returns the share of `period` for which the thread ran.
     fn review(&mut self, period: Duration, seats: &mut [usize]) -> io::Result<f64> {
-        let before = std::mem::replace(&mut self.seconds, seconds_run_and_queued(self.thread)?);
-        let [ran, queued] = [0, 1].map(|kind| (self.seconds[kind] - before[kind]) / period.as_secs_f64());
+        let before = std::mem::replace(&mut self.times, times_run_and_queued(self.thread)?);
+        let [ran, queued] = [0, 1].map(|kind| (self.times[kind] - before[kind]).div_duration_f64(period));
         self.crowded_periods = if queued > ran / 2.0 { self.crowded_periods + 1 } else { 0 };
         if self.seat.is_some() {
             self.seat.take_if(|_| ran < IDLE || self.crowded_periods >= CROWDED_PERIODS);
@@ -129,10 +131,4 @@ fn lock_path(core: usize) -> PathBuf {
 fn claim(core: usize) -> Option<File> {
     let file = File::open(lock_path(core)).or_else(|_| File::create_new(lock_path(core))).ok()?;
     file.try_lock().ok().map(|()| file)
-}
-
-fn seconds_run_and_queued(thread: Pid) -> io::Result<[f64; 2]> {
-    let text = fs::read_to_string(format!("/proc/self/task/{thread}/schedstat"))?;
-    let mut nanoseconds = text.split_whitespace().map(|field| field.parse().unwrap_or(0.0));
-    Ok([(); 2].map(|()| nanoseconds.next().unwrap_or(0.0) / 1e9))
 }

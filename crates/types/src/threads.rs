@@ -4,8 +4,9 @@
 
 use std::num::NonZero;
 use std::sync::{LazyLock, OnceLock};
+use std::time::Duration;
 
-use rustix::process::getpid;
+use rustix::process::{Pid, getpid};
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 /// Call it once before any thread is confined.
@@ -31,4 +32,11 @@ pub fn own_cores() -> usize {
 pub fn use_all_cores() {
     // A thread that stays confined is slower, but correct.
     let _ = sched_getaffinity(Some(getpid())).and_then(|all| sched_setaffinity(None, &all));
+}
+
+/// How long a thread of this process has been on a core, and how long it has been ready but without one.
+pub fn times_run_and_queued(thread: Pid) -> std::io::Result<[Duration; 2]> {
+    let text = std::fs::read_to_string(format!("/proc/self/task/{thread}/schedstat"))?;
+    let mut nanoseconds = text.split_whitespace().map(|field| field.parse().unwrap_or(0));
+    Ok([(); 2].map(|()| Duration::from_nanos(nanoseconds.next().unwrap_or(0))))
 }

@@ -22,9 +22,11 @@ use crate::operator::{Worker, positions};
 use crate::plan::{Op, Plan, Route, expr};
 use crate::site::{Site, SiteId, lost};
 
-/// Frames for one node share a message of about this size before encoding, since each message wakes the
-/// transport's thread at both ends.
-const MESSAGE_BYTES: usize = 256 << 10;
+/// Frames for one node share a message of about this size, since each message wakes the transport's thread
+/// at both ends.
+const MESSAGE_BYTES: usize = 128 << 10;
+/// Rows for the gateway, or for all nodes, leave in pieces of this size before encoding.
+const PIECE_BYTES: usize = 256 << 10;
 /// Learning symbols takes longer than sending this much without them.
 const COMPRESS_AFTER_BYTES: u64 = 512 << 10;
 
@@ -79,29 +81,35 @@ pub fn produce(
     let (mut batches, kept) = (worker.start(input)?, positions(&exchange.output, &input.output)?);
     let roster = &worker.site.roster;
     let mut hashed = match route {
-        Route::Hash { keys, hot } => Some((
+        Route::Hash { keys, hot, grain } => Some((
             expr::all_positioned(keys, &input.output)?,
-            Splitter::among_workers(roster.workers, worker.index, hot.clone()),
+            Splitter::among_workers(roster.workers, worker.index, hot.clone(), *grain),
         )),
         _ => None,
     };
+    let mut loads = vec![Load::default(); roster.nodes.len()];
     let producer = Producer { number: exchange.number, worker, outbox };
     Ok(async move {
         while let Some(batch) = batches.try_next().await? {
             let Some((keys, splitter)) = &mut hashed else {
-                for chunk in batch.select(&kept).chunks(usize::MAX, MESSAGE_BYTES) {
+                for chunk in batch.select(&kept).chunks(usize::MAX, PIECE_BYTES) {
                     producer.to_all(&chunk).await?;
                 }
                 continue;
             };
-            splitter.push(&Keys::compute(keys, &batch, &producer.worker.site.eval)?, &batch.select(&kept));
+            let keys = Keys::compute(keys, &batch, &producer.worker.site.eval)?;
+            let mut shares = splitter.push(&keys, &batch.select(&kept));
+            drop((keys, batch));
             if splitter.is_full() {
-                producer.deal(splitter).await?;
+                shares.extend(splitter.drain()?);
             }
+            producer.load(shares, &mut loads)?;
+            producer.deal(&mut loads, false).await?;
         }
         drop(batches);
         if let Some((_, splitter)) = &mut hashed {
-            producer.deal(splitter).await?;
+            producer.load(splitter.drain()?, &mut loads)?;
+            producer.deal(&mut loads, true).await?;
         }
         producer.finish().await
     })
@@ -114,46 +122,83 @@ struct Producer {
 }
 
 /// Rows for one node, as they will be sent.
-#[derive(Clone)]
-struct Message {
-    bytes: Bytes,
+#[derive(Clone, Default)]
+struct Message<B = Bytes> {
+    bytes: B,
     rows: u64,
 }
 
+impl Message<Vec<u8>> {
+    fn add(&mut self, consumer: usize, batch: &Batch, symbols: Option<&Encoders>) {
+        self.rows += batch.rows as u64;
+        frame::append(&mut self.bytes, Kind::Rows, consumer, batch.rows as u64, |body| {
+            codec::encode(batch, symbols, body)
+        });
+    }
+
+    fn take(&mut self) -> Message {
+        let Message { bytes, rows } = std::mem::take(self);
+        Message { bytes: bytes.into(), rows }
+    }
+}
+
+/// What one producer has yet to hand to one site.
+#[derive(Clone, Default)]
+struct Load {
+    open: Message<Vec<u8>>,
+    full: Vec<Message>,
+    /// For its own site.
+    plain: Vec<(usize, Batch)>,
+}
+
 impl Producer {
-    /// Sends to all nodes at once, so that one full stream leaves no other link idle.
-    async fn deal(&self, splitter: &mut Splitter) -> Result<()> {
-        let (shares, roster) = (splitter.drain()?, &self.worker.site.roster);
+    /// Encodes each worker's rows at once, while they are in the processor's cache.
+    fn load(&self, shares: Vec<(usize, Batch)>, loads: &mut [Load]) -> Result<()> {
         let symbols = self.count_and_learn(&shares.iter().map(|(_, batch)| batch).collect::<Vec<_>>(), 1);
-        let mut by_site = vec![Vec::new(); roster.nodes.len()];
         for (worker, batch) in shares {
-            let (site, consumer) = roster.place(worker);
-            by_site[site].push((consumer, batch));
+            let (site, consumer) = self.worker.site.roster.place(worker);
+            let Load { open, full, plain } = &mut loads[site];
+            if self.outbox.links[site].is_none() {
+                plain.push((consumer, batch.compacted()?));
+                continue;
+            }
+            open.add(consumer, &batch, symbols);
+            if open.bytes.len() >= MESSAGE_BYTES {
+                full.push(open.take());
+                open.bytes.reserve(2 * MESSAGE_BYTES);
+            }
         }
-        let send = async |(to, pieces): (usize, Vec<(usize, Batch)>)| {
-            let Some(link) = &self.outbox.links[to] else { return self.keep(pieces).await };
-            let count =
-                pieces.iter().map(|(_, batch)| batch.bytes()).sum::<usize>() / (2 * MESSAGE_BYTES) + 1;
-            let messages = pieces.chunks(pieces.len().div_ceil(count).max(1));
-            let messages: Vec<_> = messages.map(|pieces| encode(pieces, symbols)).collect();
-            drop(pieces);
-            for message in messages {
-                self.send(to, link, message, symbols).await?;
+        Ok(())
+    }
+
+    /// Sends to all nodes at once, so that one full stream leaves no other link idle.
+    async fn deal(&self, loads: &mut [Load], is_last: bool) -> Result<()> {
+        let send = async |(to, Load { open, full, plain }): (usize, &mut Load)| {
+            let Some(link) = &self.outbox.links[to] else { return self.keep(std::mem::take(plain)).await };
+            full.extend((is_last && open.rows > 0).then(|| open.take()));
+            for message in std::mem::take(full) {
+                self.send(to, link, message).await?;
             }
             Ok(())
         };
-        try_join_all(by_site.into_iter().enumerate().map(send)).await.map(drop)
+        let is_due =
+            |(_, load): &(usize, &mut Load)| is_last || !load.full.is_empty() || !load.plain.is_empty();
+        let sends: Vec<_> = loads.iter_mut().enumerate().filter(is_due).map(send).collect();
+        try_join_all(sends).await.map(drop)
     }
 
     /// Sends the same rows to the one consumer on every destination.
     async fn to_all(&self, batch: &Batch) -> Result<()> {
         let symbols = self.count_and_learn(&[batch], self.outbox.destinations.len());
-        let (pieces, message) = ([(self.outbox.sorter.unwrap_or(0), batch.clone())], OnceLock::new());
+        let (consumer, message) = (self.outbox.sorter.unwrap_or(0), OnceLock::new());
+        let encode = || {
+            let mut message = Message::<Vec<u8>>::default();
+            message.add(consumer, batch, symbols);
+            message.take()
+        };
         let send = async |to: usize| match &self.outbox.links[to] {
-            Some(link) => {
-                self.send(to, link, message.get_or_init(|| encode(&pieces, symbols)).clone(), symbols).await
-            }
-            None => self.keep(pieces.to_vec()).await,
+            Some(link) => self.send(to, link, message.get_or_init(encode).clone()).await,
+            None => self.keep(vec![(consumer, batch.clone())]).await,
         };
         try_join_all(self.outbox.destinations.clone().map(send)).await.map(drop)
     }
@@ -178,15 +223,9 @@ impl Producer {
         Ok(())
     }
 
-    async fn send(
-        &self,
-        to: usize,
-        link: &Mutex<Link>,
-        message: Message,
-        symbols: Option<&Encoders>,
-    ) -> Result<()> {
+    async fn send(&self, to: usize, link: &Mutex<Link>, message: Message) -> Result<()> {
         let link = &mut *link.lock().await;
-        if let Some(symbols) = symbols.filter(|_| !link.has_symbols) {
+        if let Some(symbols) = self.outbox.symbols.get().filter(|_| !link.has_symbols) {
             let mut tables = Vec::new();
             frame::append(&mut tables, Kind::Symbols, 0, 0, |body| body.extend(&symbols.description));
             self.transmit(to, link, tables.into()).await?;
@@ -217,18 +256,5 @@ impl Producer {
         let site = &self.worker.site;
         site.counters[self.number].wire_bytes.fetch_add(message.len() as u64, Relaxed);
         link.stream.send(message).await.map_err(|cause| lost(site.roster.nodes[to], cause))
-    }
-}
-
-fn encode(pieces: &[(usize, Batch)], symbols: Option<&Encoders>) -> Message {
-    let mut bytes = Vec::with_capacity(pieces.iter().map(|(_, batch)| batch.bytes() + 64).sum());
-    for (consumer, batch) in pieces {
-        frame::append(&mut bytes, Kind::Rows, *consumer, batch.rows as u64, |body| {
-            codec::encode(batch, symbols, body)
-        });
-    }
-    Message {
-        bytes: Bytes::copy_from_slice(&bytes),
-        rows: pieces.iter().map(|(_, batch)| batch.rows as u64).sum(),
     }
 }

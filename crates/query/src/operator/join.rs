@@ -107,7 +107,7 @@ impl Joiner {
                 // The second copy was needed only while the batches were being joined up.
                 memory.shrink(rows.bytes().min(memory.size()));
                 let keys = shape.keys_of(&rows, &site.eval)?;
-                Built::Table(Table::new(rows, keys, self.shares, memory))
+                Built::Table(Table::new(rows, keys, memory))
             }
         }))
     }

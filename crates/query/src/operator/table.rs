@@ -1,7 +1,7 @@
 //! A join's right rows, chained by the hash of their keys. With no keys, all are in one chain.
 //!
-//! Integer keys that lie close together are not hashed: they keep their order among the buckets. Scans
-//! deliver neighbouring keys together, so building and probing then walk memory and do not jump about.
+//! Integer keys keep their neighbours among the buckets. Scans deliver neighbouring keys together, so
+//! building and probing then walk memory and do not jump about.
 
 use arrow::array::{BooleanArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
@@ -10,10 +10,12 @@ use datafusion_execution::memory_pool::MemoryReservation;
 use lg_types::{Error, Result};
 
 use crate::batch::Batch;
-use crate::hash::Keys;
+use crate::hash::{self, Keys};
 
 /// Ends a chain. No table has this many rows.
 const END: u32 = u32::MAX;
+/// However few its rows, a table may have this many buckets, which stay in the processor's cache.
+const DIRECT_BUCKETS: usize = 1 << 14;
 
 pub struct Table {
     pub rows: Batch,
@@ -21,6 +23,7 @@ pub struct Table {
     /// The first row of each chain.
     buckets: Vec<u32>,
     spread: Spread,
+    /// None where each bucket has one key and one row, which is then the match.
     links: Vec<Link>,
     _memory: MemoryReservation,
 }
@@ -39,36 +42,35 @@ enum Spread {
     Hashed {
         mask: usize,
     },
-    /// A key's bucket is its distance from `least`, shifted. The `last` is empty, for keys out of range.
-    Ordered {
+    /// Integers that differ only in their last byte are in a row, and the rest of the key picks where.
+    Stretches {
+        mask: usize,
+    },
+    /// Each integer from `least` on has a bucket to itself. The `last` is empty, for keys out of range.
+    Direct {
         least: u64,
-        shift: u32,
         last: usize,
     },
 }
 
 impl Spread {
-    /// The table has one of `shares` shares of all keys, so its own are that much farther apart.
-    fn choose(keys: &Keys, shares: usize) -> Spread {
-        let buckets = (keys.0.rows * 2).next_power_of_two();
-        let ordered = keys.integers().and(keys.bounds()).and_then(|[least, most]| {
-            let range = most.wrapping_sub(least) as u64;
-            let shift = u64::BITS - (range / buckets as u64).leading_zeros();
-            // However the keys cluster, a chain then has only a few different ones.
-            let is_dense = least <= most && shift <= (4 * shares).ilog2();
-            is_dense.then(|| Spread::Ordered {
-                least: least as u64,
-                shift,
-                last: (range >> shift) as usize + 1,
-            })
-        });
-        ordered.unwrap_or(Spread::Hashed { mask: buckets - 1 })
+    fn choose(keys: &Keys) -> Spread {
+        let mask = (keys.0.rows * 2).next_power_of_two() - 1;
+        match keys.integers().and(keys.bounds()) {
+            None => Spread::Hashed { mask },
+            Some([least, most]) if most.abs_diff(least) < (4 * keys.0.rows).max(DIRECT_BUCKETS) as u64 => {
+                Spread::Direct { least: least as u64, last: most.abs_diff(least) as usize + 1 }
+            }
+            Some(_) => Spread::Stretches { mask },
+        }
     }
 
     /// For each row, its key or its hash.
     fn words(self, keys: &Keys) -> ScalarBuffer<u64> {
         match (self, keys.integers()) {
-            (Spread::Ordered { .. }, Some(integers)) => integers.values().inner().clone().into(),
+            (Spread::Stretches { .. } | Spread::Direct { .. }, Some(integers)) => {
+                integers.values().inner().clone().into()
+            }
             _ => keys.hashes().into(),
         }
     }
@@ -77,9 +79,8 @@ impl Spread {
     fn bucket(self, word: u64) -> usize {
         match self {
             Spread::Hashed { mask } => word as usize & mask,
-            Spread::Ordered { least, shift, last } => {
-                ((word.wrapping_sub(least) >> shift) as usize).min(last)
-            }
+            Spread::Stretches { mask } => word.wrapping_add(hash::mix(word >> 8)) as usize & mask,
+            Spread::Direct { least, last } => (word.wrapping_sub(least) as usize).min(last),
         }
     }
 }
@@ -88,9 +89,10 @@ impl Table {
     /// Its own bytes for each row: a link, a key, and up to four buckets.
     pub const ROW_BYTES: usize = 36;
 
-    pub fn new(rows: Batch, keys: Keys, shares: usize, memory: MemoryReservation) -> Table {
-        let spread = Spread::choose(&keys, shares);
-        let (Spread::Hashed { mask: last } | Spread::Ordered { last, .. }) = spread;
+    pub fn new(rows: Batch, keys: Keys, memory: MemoryReservation) -> Table {
+        let spread = Spread::choose(&keys);
+        let (Spread::Hashed { mask: last } | Spread::Stretches { mask: last } | Spread::Direct { last, .. }) =
+            spread;
         let (mut buckets, nulls) = (vec![END; last + 1], keys.nulls());
         let mut links: Vec<_> = spread.words(&keys).iter().map(|&word| Link { word, next: END }).collect();
         // Backwards, so that each chain lists its rows in their order.
@@ -98,6 +100,9 @@ impl Table {
             if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
                 link.next = std::mem::replace(&mut buckets[spread.bucket(link.word)], row as u32);
             }
+        }
+        if matches!(spread, Spread::Direct { .. }) && links.iter().all(|link| link.next == END) {
+            links = Vec::new();
         }
         Table { rows, keys, buckets, spread, links, _memory: memory }
     }
@@ -130,28 +135,12 @@ impl Probe<'_> {
             return Ok(None);
         }
         let exact = self.keys.are_their_hashes();
-        let (mut left, mut right) = (Vec::with_capacity(limit), Vec::with_capacity(limit));
-        let (links, chains, words, mut row) =
-            (&self.table.links[..], &mut self.chains[..], &self.words[..], self.row);
-        while row < chains.len() && left.len() < limit {
-            let (mut chain, word) = (chains[row], words[row]);
-            while chain != END && left.len() < limit {
-                let (found, link) = (chain, links[chain as usize]);
-                chain = link.next;
-                if { link.word } == word {
-                    left.push(row as u32);
-                    right.push(found);
-                    chain = if first_only && exact { END } else { chain };
-                }
-            }
-            if chain == END {
-                row += 1;
-            } else {
-                chains[row] = chain;
-            }
-        }
-        self.row = row;
-        let mut pairs = [left, right].map(UInt32Array::from);
+        let pairs = if self.table.links.is_empty() {
+            self.look_up(limit)
+        } else {
+            self.walk(limit, first_only && exact)
+        };
+        let mut pairs = pairs.map(UInt32Array::from);
         if !exact {
             for index in 0..self.keys.0.columns.len() {
                 let (left, right) = (
@@ -163,6 +152,45 @@ impl Probe<'_> {
             }
         }
         Ok(Some(pairs))
+    }
+
+    /// Every row writes a pair, and only a match keeps it, so no branch can be guessed wrong.
+    fn look_up(&mut self, limit: usize) -> [Vec<u32>; 2] {
+        let found = &self.chains[self.row..self.chains.len().min(self.row + limit)];
+        let (mut left, mut right, mut count) = (vec![0; found.len()], vec![0; found.len()], 0);
+        for (&partner, row) in found.iter().zip(self.row as u32..) {
+            (left[count], right[count]) = (row, partner);
+            count += usize::from(partner != END);
+        }
+        self.row += found.len();
+        left.truncate(count);
+        right.truncate(count);
+        [left, right]
+    }
+
+    fn walk(&mut self, limit: usize, first_only: bool) -> [Vec<u32>; 2] {
+        let (mut left, mut right, mut count) = (vec![0; limit], vec![0; limit], 0);
+        let (links, chains, words, mut row) =
+            (&self.table.links[..], &mut self.chains[..], &self.words[..], self.row);
+        while row < chains.len() && count < limit {
+            let (mut chain, word) = (chains[row], words[row]);
+            while chain != END && count < limit {
+                let link = links[chain as usize];
+                let is_equal = { link.word } == word;
+                (left[count], right[count]) = (row as u32, chain);
+                count += usize::from(is_equal);
+                chain = if first_only && is_equal { END } else { link.next };
+            }
+            if chain == END {
+                row += 1;
+            } else {
+                chains[row] = chain;
+            }
+        }
+        self.row = row;
+        left.truncate(count);
+        right.truncate(count);
+        [left, right]
     }
 
     /// Passes over the rest of the current row's matches if it is among `done`.

@@ -46,11 +46,17 @@ struct Placed {
     plan: Plan,
     /// The rows are on the workers that each of these lists of keys would send them to.
     hashed: Vec<Vec<Expr>>,
+    /// As in [`Route::Hash`], for all of them.
+    grain: u32,
 }
 
 impl Placed {
     fn anywhere(plan: Plan) -> Placed {
-        Placed { plan, hashed: Vec::new() }
+        Placed { plan, hashed: Vec::new(), grain: 0 }
+    }
+
+    fn is_hashed(&self, keys: &[Expr], grain: u32) -> bool {
+        self.grain == grain && self.hashed.iter().any(|hashed| hashed == keys)
     }
 
     fn gathered(self) -> Plan {
@@ -66,13 +72,18 @@ impl Placed {
     }
 
     /// Brings rows with equal `keys` together.
-    fn grouped(self, keys: Vec<Expr>) -> Placed {
+    fn grouped(self, keys: Vec<Expr>, estimator: &Estimator) -> Placed {
         if !self.plan.spread || self.hashed.iter().any(|hashed| hashed.iter().all(|key| keys.contains(key))) {
             self
         } else if keys.is_empty() || keys.iter().any(expr::is_volatile) {
             Placed::anywhere(self.gathered())
         } else {
-            Placed { hashed: vec![keys.clone()], plan: self.sent(Route::Hash { keys, hot: Hot::None }) }
+            let grain = if let [key] = &keys[..] { estimator.grain(&[key]) } else { 0 };
+            Placed {
+                hashed: vec![keys.clone()],
+                grain,
+                plan: self.sent(Route::Hash { keys, hot: Hot::None, grain }),
+            }
         }
     }
 
@@ -86,7 +97,7 @@ impl Placed {
             }
             _ => self.hashed,
         };
-        Placed { plan: Plan { rows, ..self.plan.then(op) }, hashed }
+        Placed { plan: Plan { rows, ..self.plan.then(op) }, hashed, grain: self.grain }
     }
 }
 
@@ -117,7 +128,7 @@ impl Distributor<'_> {
         let Plan { op, rows, .. } = plan;
         input = match &op {
             Op::Aggregate(aggregate) => return self.aggregate(input, aggregate.clone(), rows),
-            Op::Window(window) => input.grouped(window.partition.clone()),
+            Op::Window(window) => input.grouped(window.partition.clone(), self.estimator),
             Op::Sort { keys, keep: None }
                 if input.plan.spread
                     && rows >= MIN_SPREAD_SORT
@@ -155,12 +166,12 @@ impl Distributor<'_> {
         }
         let keys = |aggregate: &Aggregate| aggregate.keys.iter().map(|(_, key)| key.clone()).collect();
         let Some(calls) = aggregate.calls.iter().map(merging).collect() else {
-            return input.grouped(keys(&aggregate)).then(Op::Aggregate(aggregate), rows);
+            return input.grouped(keys(&aggregate), self.estimator).then(Op::Aggregate(aggregate), rows);
         };
         let last = Aggregate { keys: passed_on(&aggregate.keys), calls, partial: false };
         let partial_rows = input.plan.rows.min(rows * self.width.workers.max(1) as f64);
         let partial = input.then(Op::Aggregate(Aggregate { partial: true, ..aggregate }), partial_rows);
-        partial.grouped(keys(&last)).then(Op::Aggregate(last), rows)
+        partial.grouped(keys(&last), self.estimator).then(Op::Aggregate(last), rows)
     }
 
     /// If all `DISTINCT` calls have one argument: an aggregate that groups by that too, after which
@@ -232,23 +243,30 @@ impl Distributor<'_> {
             }
         }
         let keys = [0, 1].map(|side| join.keys.iter().map(|pair| pair[side].clone()).collect::<Vec<_>>());
-        let in_place = [left.hashed.contains(&keys[0]), right.hashed.contains(&keys[1])];
+        let grain = match &join.keys[..] {
+            _ if left.hashed.contains(&keys[0]) => left.grain,
+            _ if right.hashed.contains(&keys[1]) => right.grain,
+            [pair] => self.estimator.grain(&pair.each_ref()),
+            _ => 0,
+        };
+        let in_place = [left.is_hashed(&keys[0], grain), right.is_hashed(&keys[1], grain)];
         let shuffled: f64 = (0..2).filter(|&side| !in_place[side]).map(|side| bytes[side]).sum();
         let small = bytes[1] < MAX_BROADCAST_BYTES && bytes[1] * self.width.nodes as f64 <= shuffled;
         join.broadcast = !at_gateway && left.plan.spread && !join.kind.tracks_right() && (small || !is_keyed);
 
-        let (inputs, hashed) = if join.broadcast {
-            (vec![left.plan, right.sent(Route::Broadcast)], left.hashed)
+        let (inputs, hashed, grain) = if join.broadcast {
+            (vec![left.plan, right.sent(Route::Broadcast)], left.hashed, left.grain)
         } else if at_gateway || !is_keyed || !(left.plan.spread || right.plan.spread) {
-            (vec![left.gathered(), right.gathered()], Vec::new())
+            (vec![left.gathered(), right.gathered()], Vec::new(), 0)
         } else {
             let hot = match &keys[0][..] {
                 [key] if !join.kind.tracks_right() && !in_place[0] => self.estimator.hot_keys(key),
                 _ => Vec::new(),
             };
-            shuffle([left, right], keys, hot, &join.kind)
+            let (inputs, hashed) = shuffle([left, right], keys, hot, grain, &join.kind);
+            (inputs, hashed, grain)
         };
-        Placed { plan: Plan { rows, ..Plan::new(Op::Join(join), inputs) }, hashed }
+        Placed { plan: Plan { rows, ..Plan::new(Op::Join(join), inputs) }, hashed, grain }
     }
 }
 
@@ -257,6 +275,7 @@ fn shuffle(
     sides: [Placed; 2],
     keys: [Vec<Expr>; 2],
     hot: Vec<u64>,
+    grain: u32,
     kind: &JoinKind,
 ) -> (Vec<Plan>, Vec<Vec<Expr>>) {
     let even = hot.is_empty();
@@ -266,10 +285,10 @@ fn shuffle(
         if even && kind.shows()[side] && !kind.keeps()[1 - side] {
             hashed.push(keys.clone());
         }
-        inputs.push(if even && input.hashed.contains(&keys) {
+        inputs.push(if even && input.is_hashed(&keys, grain) {
             input.plan
         } else {
-            input.sent(Route::Hash { keys, hot })
+            input.sent(Route::Hash { keys, hot, grain: if even { grain } else { 0 } })
         });
     }
     (inputs, hashed)

@@ -17,6 +17,10 @@ use crate::plan::{Column, Id, Ids, JoinKind, Op, Plan, Scan, expr};
 
 /// One worker of 64 should have 1.6% of the rows, so a key with this share triples its work.
 const HOT_SHARE: f64 = 0.03;
+/// A thousand rows make a frame that is worth sending by itself.
+const MAX_GRAIN: u32 = 10;
+/// The greatest chance that two rows share a stretch of keys, at which stretches still spread evenly.
+const MAX_CROWDING: f64 = 1.0 / 256.0;
 
 /// What is known about the key ranges that a scan reads.
 pub struct ScanFacts {
@@ -34,8 +38,12 @@ struct Domain {
     distinct: f64,
     /// It is the whole primary key.
     unique: bool,
+    /// It begins the primary key, so a scan delivers it in order.
+    leads: bool,
     bytes: Option<f64>,
     hot: Vec<u64>,
+    /// How many low bits a shuffle can ignore.
+    grain: u32,
 }
 
 pub struct Estimator {
@@ -142,6 +150,13 @@ impl Estimator {
         self.domain(key).map(|domain| domain.hot.clone()).unwrap_or_default()
     }
 
+    /// How coarsely to shuffle on these keys, one for each side. It pays only for rows that come in order.
+    pub fn grain(&self, keys: &[&Expr]) -> u32 {
+        let domains = || keys.iter().map(|key| self.domain(key));
+        let allowed = domains().map(|domain| domain.map_or(0, |domain| domain.grain)).min();
+        allowed.filter(|_| domains().flatten().any(|domain| domain.leads)).unwrap_or(0)
+    }
+
     fn domain(&self, expr: &Expr) -> Option<&Domain> {
         self.domains.get(&expr::as_column(expr)?)
     }
@@ -161,6 +176,8 @@ impl Estimator {
                 rows: *rows,
                 distinct: *rows,
                 unique,
+                leads: table.key.first() == Some(position),
+                grain: 0,
                 bytes: None,
                 hot: Vec::new(),
             };
@@ -186,7 +203,9 @@ impl Domain {
         let size = sample.rows as f64;
         self.bytes = Some(sample.bytes() as f64 / size);
         let mut counts: HashMap<u64, f64> = HashMap::default();
-        for hash in Keys::new([&column.ty], sample)?.hashes() {
+        let keys = Keys::new([&column.ty], sample)?;
+        self.grain = keys.integers().map_or(0, |keys| coarsest_grain(keys.values().to_vec()));
+        for hash in keys.hashes() {
             *counts.entry(hash).or_default() += 1.0;
         }
         self.hot = counts
@@ -210,6 +229,15 @@ impl Domain {
     }
 }
 
+fn coarsest_grain(mut sample: Vec<i64>) -> u32 {
+    sample.sort_unstable();
+    let spreads = |&grain: &u32| {
+        let pairs = sample.chunk_by(|a, b| a >> grain == b >> grain).map(|stretch| stretch.len().pow(2));
+        pairs.sum::<usize>() as f64 <= MAX_CROWDING * sample.len().pow(2) as f64
+    };
+    (1..=MAX_GRAIN).rev().find(spreads).unwrap_or(0)
+}
+
 /// The share of rows that pass, when there is nothing to go by.
 fn guess(conditions: &[Expr]) -> f64 {
     let share = |condition: &Expr| match condition.kind {
@@ -218,4 +246,17 @@ fn guess(conditions: &[Expr]) -> f64 {
         _ => 0.3,
     };
     conditions.iter().map(share).product()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_that_crowd_together_get_a_finer_grain() {
+        assert_eq!(coarsest_grain((0..2048).map(|row| row * 5000).collect()), MAX_GRAIN);
+        assert_eq!(coarsest_grain((0..2048).collect()), 3);
+        let third_in_one_stretch = (0..2048).map(|row| if row % 3 == 0 { row / 3 } else { row * 5000 });
+        assert_eq!(coarsest_grain(third_in_one_stretch.collect()), 4);
+    }
 }

@@ -83,8 +83,9 @@ impl Writer<'_> {
             Op::Exchange(Route::Gather) => "Gather".into(),
             Op::Exchange(Route::Sorted) => "Gather sorted runs".into(),
             Op::Exchange(Route::Broadcast) => "Broadcast".into(),
-            Op::Exchange(Route::Hash { keys, hot }) => {
+            Op::Exchange(Route::Hash { keys, hot, grain }) => {
                 let hot = match hot {
+                    Hot::None if *grain > 0 => format!(", in stretches of {}", 1 << grain),
                     Hot::None => String::new(),
                     Hot::Stay(keys) => format!(", leaving {} hot keys in place", keys.len()),
                     Hot::Copy(keys) => format!(", copying {} hot keys to all", keys.len()),

@@ -296,8 +296,9 @@ pub enum Route {
     Sorted,
     /// To every node that has workers.
     Broadcast,
-    /// To the worker that the keys' hash selects.
-    Hash { keys: Vec<Expr>, hot: Hot },
+    /// To the worker that the keys select. With a `grain`, the key is one integer, and those that differ only in
+    /// that many low bits stay together.
+    Hash { keys: Vec<Expr>, hot: Hot, grain: u32 },
 }
 
 /// The hashes of join keys that are too common for one worker, and what becomes of their rows.
