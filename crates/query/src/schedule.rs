@@ -26,7 +26,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 const PROMPT_TIME: Duration = Duration::from_millis(30);
 /// A thread that has waited this long for a core, and run for under a twentieth of that, shows that the
 /// machine is full. Queries that only wait for each other do not come near it.
-const STALL: Duration = Duration::from_millis(200);
+const STALL: Duration = Duration::from_millis(500);
 const STALL_RATIO: u32 = 20;
 /// For this long, new queries do not try the background threads.
 const STAYS_FULL: Duration = Duration::from_secs(10);
@@ -179,7 +179,7 @@ mod tests {
             let mut names = vec![thread_after_steps(1).await];
             let start = thread_time();
             while thread_time() - start <= PROMPT_TIME {}
-            names.push(thread_after_steps(4).await);
+            names.push(thread_after_steps(3).await);
             RUN_MILLIS.store(1, Relaxed);
             // A thread judges on its third step, and the task may wander over all of them.
             for _ in 0..3 * lg_types::threads::own_cores() {

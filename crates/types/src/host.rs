@@ -75,6 +75,8 @@ impl Host {
     /// Large queries run here, on what every other thread leaves of the machine.
     pub fn background_runtime(&self) -> Handle {
         static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+        // A thread inherits the idle class and may not leave it, so these must not be the ones to start the reserve.
+        self.reserve_runtime();
         self.runtime(&RUNTIME, "background", threads::own_cores(), lower_priority)
     }
 
@@ -130,5 +132,20 @@ fn lower_share() {
     // SAFETY: the call takes no pointer, and on Linux changes only the calling thread's priority.
     unsafe {
         libc::nice(10);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_reserve_is_not_of_the_idle_class_though_an_idle_thread_asks_for_it_first() {
+        // SAFETY: the call takes no pointer.
+        let class = || unsafe { libc::sched_getscheduler(0) };
+        let (host, asking) = (Host::real(NodeId(1)), Host::real(NodeId(1)));
+        let (idle, reserve) = host.background(move || (class(), asking.reserve_runtime())).await;
+        let reserve = reserve.spawn(async move { class() }).await.unwrap();
+        assert_eq!([idle, reserve], [libc::SCHED_IDLE, class()]);
     }
 }

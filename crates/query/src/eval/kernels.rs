@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Date32Type, Float64Type, Int64Type, TimestampMi
 use lg_types::HashSet;
 use lg_value::{Arithmetic, Comparison, Expr, Kind, Type, Value};
 
-use super::{Vector, conform, decimal};
+use super::{Vector, conform, decimal, search};
 use crate::plan::expr::{ONLY_ROW, as_constant};
 
 /// Applies `expr`'s operator to its computed arguments, of which at least one is not constant.
@@ -87,9 +87,14 @@ fn among(values: &Vector, list: &[Value], wanted: bool) -> Option<BooleanArray> 
     }
     let array = (!list.is_empty()).then_some(&values.array)?;
     Some(if let Some(texts) = array.as_string_opt::<i32>() {
-        let listed = tester(list.iter().map(Value::as_str).collect::<Option<_>>()?);
+        let items: Vec<_> = list.iter().map(Value::as_str).collect::<Option<_>>()?;
+        // Most rows are turned away by their length and first byte, with no call to compare them.
+        let outline =
+            |text: &str| 1u64 << ((text.len() + 5 * usize::from(text.bytes().next().unwrap_or(0))) % 64);
+        let (outlines, listed) = (items.iter().fold(0, |all, item| all | outline(item)), tester(items));
+        let is_listed = |text| outlines & outline(text) != 0 && listed(text);
         BooleanArray::new(
-            BooleanBuffer::collect_bool(texts.len(), |row| listed(texts.value(row)) == wanted),
+            BooleanBuffer::collect_bool(texts.len(), |row| is_listed(texts.value(row)) == wanted),
             texts.nulls().cloned(),
         )
     } else {
@@ -168,8 +173,7 @@ fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRe
         ("strpos", [within, wanted]) if is_text(0) && is_text(1) && expr.ty == Type::Int4 => {
             let (within, wanted) = (within.clone().full(rows).ok()?, wanted.clone().full(rows).ok()?);
             let (within, wanted) = (within.as_string::<i32>(), wanted.as_string::<i32>());
-            let positions: Vec<_> =
-                (0..rows).map(|row| position(within.value(row), wanted.value(row))).collect();
+            let positions = (0..rows).map(|row| search::position(within, wanted, row)).collect::<Vec<_>>();
             Arc::new(Int32Array::new(positions.into(), NullBuffer::union(within.nulls(), wanted.nulls())))
         }
         ("extract", [_, date]) if expr.args[1].ty == Type::Date && matches!(expr.ty, Type::Numeric(_)) => {
@@ -186,17 +190,4 @@ fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRe
         }
         _ => return None,
     })
-}
-
-/// In characters, from 1, or 0 if it is not there.
-fn position(within: &str, wanted: &str) -> i32 {
-    let (bytes, needle) = (within.as_bytes(), wanted.as_bytes());
-    // A searcher for each row's own needle would cost more to build than it saves.
-    let found = match needle.first() {
-        None => Some(0),
-        Some(&first) => memchr::memchr_iter(first, bytes).find(|&start| bytes[start..].starts_with(needle)),
-    };
-    let characters =
-        |start: usize| if bytes[..start].is_ascii() { start } else { within[..start].chars().count() };
-    found.map_or(0, |start| characters(start) as i32 + 1)
 }

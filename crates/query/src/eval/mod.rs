@@ -7,6 +7,7 @@
 
 mod decimal;
 mod kernels;
+mod search;
 #[cfg(test)]
 mod tests;
 

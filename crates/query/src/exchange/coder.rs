@@ -1,35 +1,25 @@
 //! FSST's inner loop, which is the largest single cost of a shuffle of text.
 //!
-//! Each step must wait for the one before to learn where it starts. So this works on eight stretches at
-//! once, without a branch, which is 1.7 times as fast as the library's own loop.
+//! Each step must wait for the one before to learn where it starts. So this works on six stretches at
+//! once, branches only for a byte that has no symbol, and keeps its tables small enough for the first cache.
 
-use std::hint::select_unpredictable;
+use std::hint::{cold_path, select_unpredictable};
 
 use fsst::{Compressor, ESCAPE_CODE};
 
-const LANES: usize = 8;
-const SLOT_BITS: u32 = 11;
+/// With more, their positions no longer fit the registers.
+const LANES: usize = 6;
+const SLOT_BITS: u32 = 12;
 
 pub struct Coder {
-    /// By a text's first two bytes.
-    short: Box<[Step; 1 << 16]>,
-    /// By a hash of its first three. A symbol that loses its slot goes unused.
-    long: Box<[Long; 1 << SLOT_BITS]>,
-}
-
-#[derive(Clone, Copy)]
-struct Long {
-    symbol: u64,
-    mask: u64,
-    step: Step,
-}
-
-/// From the lowest byte: two bytes of output, how many of those count (1 or 2), and how many bytes of
-/// text they stand for (1 to 8).
-type Step = u32;
-
-fn escape(byte: u8) -> Step {
-    u32::from_le_bytes([ESCAPE_CODE, byte, 2, 1])
+    /// These three are by code. The escape code matches nothing, and takes one byte.
+    symbols: [u64; 256],
+    masks: [u64; 256],
+    lengths: [usize; 256],
+    /// Codes, by a hash of a text's first three bytes. A symbol that loses its slot goes unused.
+    long: [u8; 1 << SLOT_BITS],
+    /// By its first two.
+    short: [u8; 1 << 16],
 }
 
 fn slot(word: u64) -> usize {
@@ -37,31 +27,31 @@ fn slot(word: u64) -> usize {
 }
 
 impl Coder {
-    pub fn new(trained: &Compressor) -> Coder {
-        let symbols = trained.symbol_table().iter().zip(trained.symbol_lengths()).zip(0..=u8::MAX);
-        let symbols = symbols.map(|((symbol, &length), code)| {
-            (symbol.to_u64(), length, u32::from_le_bytes([code, 0, 1, length]))
-        });
-        let mut single: [Step; 256] = std::array::from_fn(|byte| escape(byte as u8));
-        for (symbol, _, step) in symbols.clone().filter(|&(_, length, _)| length == 1) {
-            single[symbol as usize] = step;
-        }
-        let (mut short, mut long) = (single.repeat(256), Box::new([Long { symbol: 1, mask: 0, step: 0 }; _]));
-        for (symbol, length, step) in symbols {
+    pub fn new(trained: &Compressor) -> Box<Coder> {
+        let (long, short) = ([ESCAPE_CODE; _], [ESCAPE_CODE; _]);
+        let mut coder = Box::new(Coder { symbols: [1; _], masks: [0; _], lengths: [1; _], long, short });
+        let mut symbols: Vec<_> =
+            trained.symbol_lengths().iter().zip(trained.symbol_table()).zip(0..ESCAPE_CODE).collect();
+        symbols.sort_by_key(|((length, _), _)| **length);
+        for ((&length, symbol), code) in symbols {
+            let (symbol, at) = (symbol.to_u64(), usize::from(code));
+            (coder.symbols[at], coder.lengths[at]) = (symbol, length.into());
+            coder.masks[at] = u64::MAX >> (64 - 8 * length);
             match length {
-                2 => short[symbol as usize] = step,
-                3..=8 => long[slot(symbol)] = Long { symbol, mask: u64::MAX >> (64 - 8 * length), step },
-                _ => {}
+                1 => coder.short[symbol as usize..].iter_mut().step_by(256).for_each(|pair| *pair = code),
+                2 => coder.short[symbol as usize] = code,
+                _ => coder.long[slot(symbol)] = code,
             }
         }
-        Coder { short: short.try_into().expect("it has a step for each two bytes"), long }
+        coder
     }
 
     /// The code for the longest symbol that `word` starts with.
     #[inline(always)]
-    fn step(&self, word: u64) -> Step {
-        let long = &self.long[slot(word)];
-        select_unpredictable(word & long.mask == long.symbol, long.step, self.short[usize::from(word as u16)])
+    fn step(&self, word: u64) -> u8 {
+        let long = self.long[slot(word)];
+        let fits = word & self.masks[usize::from(long)] == self.symbols[usize::from(long)];
+        select_unpredictable(fits, long, self.short[usize::from(word as u16)])
     }
 
     /// Appends the codes for `text`.
@@ -70,8 +60,8 @@ impl Coder {
         let mut room = Vec::<u8>::with_capacity(2 * text.len());
         let (from, to) = (text.as_ptr(), room.as_mut_ptr());
         // SAFETY: a lane reads a word only while it has eight bytes left, since a step takes at most eight.
-        // A step writes two bytes, and keeps no more than two for each that it takes. So a lane stays in its
-        // part of `room`, which is twice as long as its text, and has written all that is then copied.
+        // A step takes at least one byte, and writes at most two. So a lane stays in its part of `room`,
+        // which is twice as long as its text, and has written all that is then copied.
         unsafe {
             let mut reading: [_; LANES] = std::array::from_fn(|lane| from.add(starts[lane]));
             let mut writing: [_; LANES] = std::array::from_fn(|lane| to.add(2 * starts[lane]));
@@ -79,14 +69,20 @@ impl Coder {
                 starts[lane + 1] - reading[lane].offset_from_unsigned(from)
             };
             while let Some(steps @ 1..) = (0..LANES).map(|lane| left(&reading, lane) / 8).min() {
-                for _ in 0..steps {
+                for step in 0..steps {
                     for lane in 0..LANES {
-                        let step = self.step(u64::from_le(reading[lane].cast::<u64>().read_unaligned()));
-                        writing[lane].cast::<u16>().write_unaligned((step as u16).to_le());
-                        writing[lane] = writing[lane].add(usize::from((step >> 16) as u8));
-                        reading[lane] = reading[lane].add(step as usize >> 24);
+                        let word = u64::from_le(reading[lane].cast::<u64>().read_unaligned());
+                        let code = self.step(word);
+                        writing[lane].add(step).write(code);
+                        if code == ESCAPE_CODE {
+                            cold_path();
+                            writing[lane] = writing[lane].add(1);
+                            writing[lane].add(step).write(word as u8);
+                        }
+                        reading[lane] = reading[lane].add(self.lengths[usize::from(code)]);
                     }
                 }
+                writing = writing.map(|lane| lane.add(steps));
             }
             for lane in 0..LANES {
                 let codes = to.add(2 * starts[lane]);
@@ -101,12 +97,11 @@ impl Coder {
 
     fn code_slowly(&self, mut text: &[u8], out: &mut Vec<u8>) {
         while let Some(&first) = text.first() {
-            let step =
-                Some(self.step(super::bits::word(text))).filter(|step| (step >> 24) as usize <= text.len());
-            let [code, byte, written, taken] = step.unwrap_or(escape(first)).to_le_bytes();
+            let fits = |&code: &u8| self.lengths[usize::from(code)] <= text.len();
+            let code = Some(self.step(super::bits::word(text))).filter(fits).unwrap_or(ESCAPE_CODE);
             out.push(code);
-            out.extend((written == 2).then_some(byte));
-            text = &text[taken.into()..];
+            out.extend((code == ESCAPE_CODE).then_some(first));
+            text = &text[self.lengths[usize::from(code)]..];
         }
     }
 }

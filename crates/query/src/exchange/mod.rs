@@ -12,7 +12,7 @@
 //! A consumer's input ends only when every source has sent an end frame whose row count matches what
 //! arrived. Anything else fails the query.
 
-mod bits;
+pub mod bits;
 pub mod codec;
 mod coder;
 mod frame;

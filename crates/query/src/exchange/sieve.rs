@@ -45,12 +45,13 @@ fn numbers(keys: &Keys) -> ScalarBuffer<i64> {
 }
 
 impl Summary {
-    /// The table is one of `shares`.
-    pub fn new(keys: &Keys, shares: usize) -> Summary {
+    /// `rows` have every one of `keys` between them. The table is one of `shares`.
+    pub fn new(keys: &Keys, rows: impl Iterator<Item = usize>, shares: usize) -> Summary {
         let pack = || {
-            let mut packed = Vec::new();
-            bits::pack(numbers(keys).iter().copied(), &mut packed);
-            (keys.0.rows, packed.into())
+            let (all, mut packed) = (numbers(keys), Vec::new());
+            let numbers: Vec<_> = rows.map(|row| all[row]).collect();
+            bits::pack(numbers.iter().copied(), &mut packed);
+            (numbers.len(), packed.into())
         };
         Summary { numbers: (keys.0.rows * shares <= MAX_KEYS).then(pack), bounds: keys.bounds() }
     }
@@ -75,13 +76,16 @@ fn bloom_slot(number: i64, words: usize) -> (usize, u64) {
 
 impl Filter {
     fn new(parts: &[&Summary]) -> Result<Filter> {
-        let mut numbers = Vec::new();
+        let mut numbers =
+            Vec::with_capacity(parts.iter().flat_map(|part| &part.numbers).map(|own| own.0).sum());
         for part in parts {
             let Some((count, packed)) = &part.numbers else { return Ok(Filter::Everything) };
             bits::unpack(&mut &packed[..], *count, &mut numbers, |number| number)
                 .ok_or_else(|| Error::internal("a join filter is damaged"))?;
         }
-        let [least, most] = [numbers.iter().min(), numbers.iter().max()].map(|end| end.copied().unwrap_or(0));
+        let first = numbers.first().copied().unwrap_or(0);
+        let (least, most) =
+            numbers.iter().fold((first, first), |(least, most), &n| (least.min(n), most.max(n)));
         if most.abs_diff(least) <= (numbers.len() as u64 * BITS_PER_KEY).clamp(EXACT_BITS[0], EXACT_BITS[1]) {
             let mut words = vec![0; most.abs_diff(least) as usize / 64 + 2];
             for bit in numbers.into_iter().map(|number| (number - least) as usize) {
@@ -113,9 +117,15 @@ impl Filter {
 }
 
 fn mask(numbers: &[i64], passes: impl Fn(i64) -> bool) -> BooleanBuffer {
-    let word =
-        |numbers: &[i64]| numbers.iter().rev().fold(0, |word, &number| word << 1 | u64::from(passes(number)));
-    BooleanBuffer::new(numbers.chunks(64).map(word).collect::<Vec<u64>>().into(), 0, numbers.len())
+    // With a fixed length, the loop is unrolled and no row waits for the one before.
+    let byte = |numbers: &[i64]| {
+        numbers.iter().zip(0..8).fold(0, |byte, (&number, bit)| byte | u8::from(passes(number)) << bit)
+    };
+    let (eights, rest) = numbers.as_chunks::<8>();
+    let mut bytes = Vec::with_capacity(eights.len() + 1);
+    bytes.extend(eights.iter().map(|eight| byte(eight)));
+    bytes.push(byte(rest));
+    BooleanBuffer::new(bytes.into(), 0, numbers.len())
 }
 
 /// One join's summaries, as they arrive at one node.
@@ -240,6 +250,7 @@ mod tests {
         let summary = |keys: &Vec<i64>| {
             Summary::new(
                 &Keys(Batch { rows: keys.len(), columns: vec![Arc::new(Int64Array::from(keys.clone()))] }),
+                0..keys.len(),
                 1,
             )
         };

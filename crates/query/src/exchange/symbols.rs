@@ -12,7 +12,7 @@ const SYMBOLS: usize = 255;
 
 /// A sender's table for each column of text or bytes.
 pub struct Encoders {
-    coders: Vec<Option<Coder>>,
+    coders: Vec<Option<Box<Coder>>>,
     /// For each column the number of symbols, and then each one's length and bytes.
     pub description: Vec<u8>,
 }

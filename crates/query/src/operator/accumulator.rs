@@ -63,10 +63,15 @@ pub fn new(call: &Call, ty: &Type, eval: &Evaluator) -> Result<Box<dyn Accumulat
 }
 
 /// Visits each value that is not NULL, with its group.
+#[inline(always)]
 fn each<T: ArrowPrimitiveType>(groups: &[usize], array: &dyn Array, mut visit: impl FnMut(usize, T::Native)) {
     let values = array.as_primitive::<T>().values();
     match array.nulls() {
-        None => groups.iter().zip(values).for_each(|(&group, &value)| visit(group, value)),
+        None => {
+            for (&group, &value) in groups.iter().zip(values) {
+                visit(group, value);
+            }
+        }
         Some(nulls) => nulls.valid_indices().for_each(|row| visit(groups[row], values[row])),
     }
 }
@@ -101,12 +106,19 @@ struct ExactSum {
 }
 
 impl ExactSum {
-    #[inline]
-    fn term(&mut self, group: usize, digits: i128) {
-        self.seen[group] = true;
-        match self.sums[group].checked_add(digits) {
-            Some(sum) => self.sums[group] = sum,
-            None => self.large_term(group, BigDecimal::new(digits.into(), self.scale.into())),
+    fn terms<T: ArrowPrimitiveType<Native: Into<i128>>>(&mut self, groups: &[usize], terms: &dyn Array) {
+        // As slices, these stay in registers.
+        let (seen, mut large) = (&mut self.seen[..], Vec::new());
+        let sums = &mut self.sums[..seen.len()];
+        each::<T>(groups, terms, |group, digits| {
+            seen[group] = true;
+            match sums[group].checked_add(digits.into()) {
+                Some(sum) => sums[group] = sum,
+                None => large.push((group, digits.into())),
+            }
+        });
+        for (group, digits) in large {
+            self.large_term(group, BigDecimal::new(digits.into(), self.scale.into()));
         }
     }
 
@@ -122,28 +134,23 @@ impl Accumulator for ExactSum {
         self.sums.resize(count, 0);
         self.seen.resize(count, false);
         match (args[0].data_type(), &*args[0]) {
-            (DataType::Int16, terms) => {
-                each::<Int16Type>(groups, terms, |group, n| self.term(group, n.into()))
-            }
-            (DataType::Int32, terms) => {
-                each::<Int32Type>(groups, terms, |group, n| self.term(group, n.into()))
-            }
-            (DataType::Int64, terms) => {
-                each::<Int64Type>(groups, terms, |group, n| self.term(group, n.into()))
-            }
+            (DataType::Int16, terms) => self.terms::<Int16Type>(groups, terms),
+            (DataType::Int32, terms) => self.terms::<Int32Type>(groups, terms),
+            (DataType::Int64, terms) => self.terms::<Int64Type>(groups, terms),
             (&DataType::Decimal128(_, scale), terms) if scale as u32 == self.scale => {
-                each::<Decimal128Type>(groups, terms, |group, digits| self.term(group, digits))
+                self.terms::<Decimal128Type>(groups, terms)
             }
             (_, terms) => {
                 let reader = Reader::new(&Type::Numeric(None), terms)?;
                 for (row, &group) in groups.iter().enumerate() {
-                    match reader.get(row)? {
-                        ValueRef::Decimal(digits, scale) if scale == self.scale => self.term(group, digits),
-                        other => {
-                            if let Value::Numeric(term) = other.into() {
-                                self.large_term(group, *term);
-                            }
-                        }
+                    let value = reader.get(row)?;
+                    if let ValueRef::Decimal(digits, scale) = value
+                        && let Some(sum) =
+                            self.sums[group].checked_add(digits).filter(|_| scale == self.scale)
+                    {
+                        (self.sums[group], self.seen[group]) = (sum, true);
+                    } else if let Value::Numeric(term) = value.into() {
+                        self.large_term(group, *term);
                     }
                 }
             }

@@ -15,6 +15,7 @@ use lg_types::{Error, Result};
 use lg_value::Expr;
 
 use super::accumulator::{self, Accumulator};
+use super::repeats::{self, Repeats};
 use super::spill::{self, Gathered, Shape};
 use super::{Turn, Worker, at, flatten, map};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
@@ -25,6 +26,8 @@ use crate::plan::{Aggregate, Call, Op, Plan, Reduce};
 /// A partial aggregate's table stays near the size of a processor's cache.
 const PARTIAL_GROUPS: usize = 1 << 16;
 const PARTIAL_BYTES: usize = 8 << 20;
+/// A smaller batch says little about how often keys repeat.
+const REPEATS_TRIAL_ROWS: usize = 1024;
 
 pub fn aggregate(worker: &Worker, plan: &Plan) -> Result<Batches> {
     let (Op::Aggregate(aggregate), exprs) = flatten(plan, 0)? else {
@@ -110,6 +113,8 @@ struct Groups<'a> {
     /// Without a table, there is one group if there are no keys, and otherwise one for each row.
     table: Option<Box<dyn GroupValues>>,
     count: usize,
+    /// Until a batch shows that looking for them does not pay.
+    has_repeats: bool,
     /// A key's value as it was first written, unless the table has just that.
     spellings: Vec<Option<Box<dyn Accumulator>>>,
     calls: Vec<Box<dyn Accumulator>>,
@@ -134,6 +139,7 @@ impl<'a> Groups<'a> {
             aggregate,
             table: table.transpose()?,
             count: usize::from(aggregate.keys.is_empty()),
+            has_repeats: true,
             spellings: keys().map(spelling).collect::<Result<_>>()?,
             calls: aggregate
                 .calls
@@ -159,9 +165,18 @@ impl<'a> Groups<'a> {
         match &mut self.table {
             Some(table) => {
                 let comparable = types().zip(&keys).map(|(ty, key)| lg_columns::comparable(ty, key));
-                table
-                    .intern(&comparable.collect::<Result<Vec<_>>>()?, &mut groups)
-                    .map_err(Error::internal)?;
+                let comparable = Batch { columns: comparable.collect::<Result<_>>()?, rows: batch.rows };
+                match self.has_repeats.then(|| repeats::find(&comparable.columns)).flatten() {
+                    Some(Repeats { firsts, mut places }) => {
+                        self.has_repeats = firsts.len() * 2 < batch.rows.max(REPEATS_TRIAL_ROWS);
+                        table
+                            .intern(&comparable.take(&firsts)?.columns, &mut groups)
+                            .map_err(Error::internal)?;
+                        places.iter_mut().for_each(|place| *place = groups[*place]);
+                        groups = places;
+                    }
+                    None => table.intern(&comparable.columns, &mut groups).map_err(Error::internal)?,
+                }
                 self.count = table.len();
                 for (spelling, key) in self.spellings.iter_mut().zip(&keys) {
                     spelling.iter_mut().try_for_each(|spelling| {

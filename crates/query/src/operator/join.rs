@@ -63,7 +63,7 @@ pub fn build(
     Ok(async move {
         let built = joiner.build(right, 1).await?;
         if let (Some(promise), Built::Table(table)) = (promise, &*built) {
-            promise.keep(Summary::new(&table.keys, joiner.shares));
+            promise.keep(Summary::new(&table.keys, table.rows_with_every_key(), joiner.shares));
         }
         Ok(built)
     })

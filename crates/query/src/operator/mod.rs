@@ -6,6 +6,7 @@ mod expand;
 mod fold;
 pub mod join;
 mod nested;
+mod repeats;
 mod scan;
 mod sort;
 pub mod spill;

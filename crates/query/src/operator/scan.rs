@@ -1,13 +1,20 @@
 //! Reads a table. A node's workers take parts from one queue, so a slow part holds up no other.
+//!
+//! A part of a table that is being written needs newer rows from other nodes, whose threads are then busy too.
+//! So a worker does not wait for one such part, but opens the next meanwhile.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
+use arrow::array::RecordBatch;
 use async_stream::try_stream;
-use futures::TryStreamExt;
+use futures::channel::oneshot;
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt, poll};
 use lg_rows::{ColumnBounds, ScanOptions, ScanPart};
-use lg_types::{KeyRange, Result};
+use lg_types::{Error, KeyRange, Result};
 use lg_value::{Comparison, Expr};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +23,11 @@ use crate::batch::{Batch, Batches};
 use crate::exchange::sieve::Sifter;
 use crate::optimize::ranges;
 use crate::plan::{Column, Plan, Scan, expr};
+use crate::site::Site;
+
+/// What one worker may have opened ahead. It holds their stored pages, which are smaller.
+const AHEAD_BYTES: u64 = 12 << 20;
+const AHEAD_PARTS: u64 = 8;
 
 /// One node's share of one scan.
 #[derive(Serialize, Deserialize)]
@@ -39,17 +51,65 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
             narrow(&sifter, &mut options, &mut range);
             sifters.push(sifter);
         }
-        while let Some(part) = work.parts.get(work.taken.fetch_add(1, Relaxed)) {
-            if !range.as_ref().is_some_and(|range| range.overlaps(&part.range)) {
-                continue;
-            }
-            let mut batches = site.engine.storage.scan(part.clone(), options.clone());
+        let mut opener = Opener::new(&site, options);
+        let mut parts = std::iter::from_fn(|| work.parts.get(work.taken.fetch_add(1, Relaxed)))
+            .filter(|part| range.as_ref().is_some_and(|range| range.overlaps(&part.range)));
+        while let Some(mut batches) = opener.next(&mut parts).await {
             while let Some(batch) = batches.try_next().await? {
                 let batch = sifters.iter_mut().try_fold(Batch::from(batch), |batch, sifter| sifter.sift(batch, &site.eval))?;
                 yield site.eval.filter(&filter, &batch, &kept)?;
             }
         }
     }))
+}
+
+type Stored = BoxStream<'static, Result<RecordBatch>>;
+
+/// Hands out parts whose first batch is ready.
+struct Opener {
+    site: Arc<Site>,
+    options: Arc<ScanOptions>,
+    /// Each comes with its weight. They have tasks of their own, since each may need several round trips.
+    waiting: FuturesUnordered<oneshot::Receiver<(Stored, u64)>>,
+    weight: u64,
+}
+
+impl Opener {
+    fn new(site: &Arc<Site>, options: Arc<ScanOptions>) -> Opener {
+        Opener { site: site.clone(), options, waiting: FuturesUnordered::new(), weight: 0 }
+    }
+
+    async fn next<'p>(&mut self, parts: &mut (impl Iterator<Item = &'p ScanPart> + Send)) -> Option<Stored> {
+        let room = if self.options.ordered { 1 } else { AHEAD_BYTES };
+        let (batches, weight) = loop {
+            if let Poll::Ready(Some(opened)) = poll!(self.waiting.next()) {
+                break opened;
+            }
+            let Some(part) = (self.weight < room).then(|| parts.next()).flatten() else {
+                break self.waiting.next().await?;
+            };
+            let mut opening = self.site.engine.storage.scan(part.clone(), self.options.clone()).into_future();
+            let rejoin = |(first, rest): (Option<_>, Stored)| {
+                first.map_or_else(
+                    || stream::empty().boxed(),
+                    |first| stream::iter([first]).chain(rest).boxed(),
+                )
+            };
+            if let Poll::Ready(opened) = poll!(&mut opening) {
+                return Some(rejoin(opened));
+            }
+            let (weight, (done, opened)) = (part.bytes.max(AHEAD_BYTES / AHEAD_PARTS), oneshot::channel());
+            self.site.spawn(async move {
+                let _ = done.send((rejoin(opening.await), weight));
+                Ok(())
+            });
+            self.waiting.push(opened);
+            self.weight += weight;
+        }
+        .unwrap_or_else(|_| (stream::iter([Err(Error::internal("a part of a scan was lost"))]).boxed(), 0));
+        self.weight -= weight;
+        Some(batches)
+    }
 }
 
 /// Skips what lies outside the least and greatest key that a join has built.

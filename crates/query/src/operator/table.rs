@@ -107,6 +107,14 @@ impl Table {
         Table { rows, keys, buckets, spread, links, _memory: memory }
     }
 
+    /// Leaves out each row whose key the next in its chain repeats.
+    pub fn rows_with_every_key(&self) -> impl Iterator<Item = usize> {
+        let is_repeated = |link: &Link| {
+            self.links.get(link.next as usize).is_some_and(|next| { next.word } == { link.word })
+        };
+        (0..self.rows.rows).filter(move |&row| !self.links.get(row).is_some_and(is_repeated))
+    }
+
     pub fn probe(&self, keys: Keys) -> Probe<'_> {
         let words = self.spread.words(&keys);
         // One pass with no branches lets the processor wait for many cache misses at once.

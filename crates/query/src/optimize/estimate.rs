@@ -17,10 +17,10 @@ use crate::plan::{Column, Id, Ids, JoinKind, Op, Plan, Scan, expr};
 
 /// One worker of 64 should have 1.6% of the rows, so a key with this share triples its work.
 const HOT_SHARE: f64 = 0.03;
-/// A thousand rows make a frame that is worth sending by itself.
-const MAX_GRAIN: u32 = 10;
-/// The greatest chance that two rows share a stretch of keys, at which stretches still spread evenly.
-const MAX_CROWDING: f64 = 1.0 / 256.0;
+/// A longer stretch of keys would be cut by the scan's batches anyway.
+const MAX_GRAIN: u32 = 12;
+/// Fewer stretches would not spread evenly over 64 workers.
+const LEAST_STRETCHES: f64 = 512.0;
 
 /// What is known about the key ranges that a scan reads.
 pub struct ScanFacts {
@@ -224,16 +224,21 @@ impl Domain {
                 let most = if once > size * 0.9 { self.rows } else { self.distinct };
                 self.distinct = most.min(max as f64 - min as f64 + 1.0);
             }
+            // A sample comes from a few parts, and so makes the key that they are cut by look crowded.
+            if self.leads && column.ty.is_integer() && once > size * 0.9 {
+                self.grain = self.grain.max(((self.distinct / LEAST_STRETCHES).log2() as u32).min(MAX_GRAIN));
+            }
         }
         Ok(())
     }
 }
 
+/// The greatest at which two rows are no likelier to share a stretch than among [`LEAST_STRETCHES`] equal ones.
 fn coarsest_grain(mut sample: Vec<i64>) -> u32 {
     sample.sort_unstable();
     let spreads = |&grain: &u32| {
         let pairs = sample.chunk_by(|a, b| a >> grain == b >> grain).map(|stretch| stretch.len().pow(2));
-        pairs.sum::<usize>() as f64 <= MAX_CROWDING * sample.len().pow(2) as f64
+        pairs.sum::<usize>() as f64 * LEAST_STRETCHES <= sample.len().pow(2) as f64
     };
     (1..=MAX_GRAIN).rev().find(spreads).unwrap_or(0)
 }
@@ -255,8 +260,8 @@ mod tests {
     #[test]
     fn keys_that_crowd_together_get_a_finer_grain() {
         assert_eq!(coarsest_grain((0..2048).map(|row| row * 5000).collect()), MAX_GRAIN);
-        assert_eq!(coarsest_grain((0..2048).collect()), 3);
+        assert_eq!(coarsest_grain((0..2048).collect()), 2);
         let third_in_one_stretch = (0..2048).map(|row| if row % 3 == 0 { row / 3 } else { row * 5000 });
-        assert_eq!(coarsest_grain(third_in_one_stretch.collect()), 4);
+        assert_eq!(coarsest_grain(third_in_one_stretch.collect()), 3);
     }
 }
