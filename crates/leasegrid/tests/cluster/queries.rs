@@ -123,6 +123,29 @@ async fn hot_keys_stay_in_place_and_join_filters_reach_the_scan() {
     assert!((200..1000).contains(&rows), "{scan}");
 }
 
+#[tokio::test]
+async fn keys_shuffled_in_stretches_meet_those_shuffled_otherwise() {
+    let cluster = Cluster::start();
+    let client = wide(&cluster, 2, 16).await;
+    let setup = "CREATE TABLE long (id int8 PRIMARY KEY, other int);
+        CREATE TABLE short (id int PRIMARY KEY);
+        INSERT INTO long SELECT i, nullif(i * 7919 % 300007 - 100000, 5) FROM generate_series(-100000, 199999::int8) i;
+        INSERT INTO short SELECT i FROM generate_series(-10000, 19999) i";
+    client.batch_execute(setup).await.unwrap();
+
+    let other = |id: i64| Some(id * 7919 % 300_007 - 100_000).filter(|&other| other != 5);
+    let partners = (-100_000..200_000).filter_map(other).filter(|id| (-100_000..200_000).contains(id));
+    let scattered =
+        "SELECT count(*) FILTER (WHERE a.other = b.id) FROM long a FULL JOIN long b ON a.other = b.id";
+    // Each group's rows are already on workers, by stretches of different lengths.
+    let regrouped = "SELECT count(*) FILTER (WHERE a.id = b.id)
+        FROM (SELECT id FROM long GROUP BY id) a FULL JOIN (SELECT id FROM short GROUP BY id) b ON a.id = b.id";
+    for (query, matches) in [(scattered, partners.count()), (regrouped, 30_000)] {
+        plan_with(&client, query, "in stretches of").await;
+        assert_eq!(lines(&client, query).await.unwrap(), [matches.to_string()]);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_worker_is_retried_before_the_first_row_and_an_error_after_it() {
     let cluster = Cluster::start();

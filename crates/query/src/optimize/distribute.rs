@@ -10,8 +10,8 @@ use crate::plan::{Aggregate, Call, Column, Hot, JoinKind, Names, Op, Plan, Route
 
 /// Every node builds a broadcast table on one thread, and keeps all of it.
 const MAX_BROADCAST_BYTES: f64 = 48e6;
-/// A shuffle costs as much as moving this, however few its rows.
-const LEAST_SHUFFLE_BYTES: f64 = 8e6;
+/// However few rows a join filter leaves, shuffling them and sending it cost as much as moving this.
+const LEAST_SIEVED_BYTES: f64 = 8e6;
 /// A hash table's own bytes for each row.
 const TABLE_BYTES: f64 = 24.0;
 /// Only a probing side's hot keys can be spread out, so a side that has some is the worse one to build.
@@ -254,11 +254,11 @@ impl Distributor<'_> {
         let in_place = [left.is_hashed(&keys[0], grain), right.is_hashed(&keys[1], grain)];
         if !join.kind.keeps()[0] {
             // A join filter will have dropped the left rows that find no partner.
-            bytes[0] *= (rows / left.plan.rows).min(1.0);
+            bytes[0] = bytes[0].min((bytes[0] * rows / left.plan.rows).max(LEAST_SIEVED_BYTES));
         }
         let shuffled: f64 = (0..2).filter(|&side| !in_place[side]).map(|side| bytes[side]).sum();
         let copied = (bytes[1] + right.plan.rows * TABLE_BYTES) * self.width.nodes as f64;
-        let small = bytes[1] < MAX_BROADCAST_BYTES && copied <= shuffled.max(LEAST_SHUFFLE_BYTES);
+        let small = bytes[1] < MAX_BROADCAST_BYTES && copied <= shuffled;
         join.broadcast = !at_gateway && left.plan.spread && !join.kind.tracks_right() && (small || !is_keyed);
 
         let (inputs, hashed, grain) = if join.broadcast {
