@@ -3,9 +3,7 @@
 //! A session's pid has its node in the high bits, so any node can pass a cancel on to the right one.
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -15,11 +13,10 @@ use std::time::Duration;
 use futures::task::AtomicWaker;
 use lg_mux::{Call, Lane};
 use lg_types::{Error, NodeId, Result, SqlState, error};
-use lg_wire::Socket;
 use parking_lot::Mutex;
 use ring::rand::SystemRandom;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Sleep, timeout};
+use tokio::time::timeout;
 
 use crate::server::Node;
 use crate::session::{Session, micros_since_1970};
@@ -117,7 +114,7 @@ impl Activity {
         self.waker.wake();
     }
 
-    fn interruption(&self, running: bool) -> Option<Error> {
+    pub fn interruption(&self, running: bool) -> Option<Error> {
         if self.terminated.load(SeqCst) {
             return Some(error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
         }
@@ -139,65 +136,6 @@ pub fn is_fatal(error: &Error) -> bool {
         error.state,
         S::CONNECTION_FAILURE | S::ADMIN_SHUTDOWN | S::IDLE_IN_TRANSACTION_TIMEOUT | S::IDLE_SESSION_TIMEOUT
     )
-}
-
-/// All that can end a running statement: a cancel, its timeout, and the client's going away.
-pub struct Watch<'a> {
-    pub socket: &'a mut Socket,
-    pub activity: &'a Activity,
-    pub deadline: &'a mut Deadline,
-}
-
-fn timed_out() -> Error {
-    error!(QUERY_CANCELED, "canceling statement due to statement timeout")
-}
-
-/// When the running statement times out, if it does.
-#[derive(Default)]
-pub struct Deadline(Option<Pin<Box<Sleep>>>);
-
-impl Deadline {
-    pub fn after(limit: Option<Duration>) -> Deadline {
-        Deadline(limit.map(|limit| Box::pin(tokio::time::sleep(limit))))
-    }
-}
-
-impl Watch<'_> {
-    /// A cancel or a timeout.
-    pub fn poll_cancelled(&mut self, context: &mut Context) -> Poll<Error> {
-        match (self.activity.poll_interrupted(context, true), &mut self.deadline.0) {
-            (Poll::Pending, Some(timer)) => timer.as_mut().poll(context).map(|()| timed_out()),
-            (interrupted, _) => interrupted,
-        }
-    }
-
-    fn poll_tripped(&mut self, context: &mut Context) -> Poll<Error> {
-        match self.poll_cancelled(context) {
-            Poll::Pending => self.socket.poll_closed(context),
-            cancelled => cancelled,
-        }
-    }
-
-    pub fn tripped(&mut self) -> impl Future<Output = Error> {
-        poll_fn(|context| self.poll_tripped(context))
-    }
-
-    /// Drops `work` if the statement must end first.
-    pub async fn over<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut work = std::pin::pin!(work);
-        poll_fn(|context| match work.as_mut().poll(context) {
-            Poll::Pending => self.poll_tripped(context).map(Err),
-            done => done,
-        })
-        .await
-    }
-
-    /// For a loop whose work is always ready.
-    pub fn check(&self) -> Result<()> {
-        let is_late = |timer: &&Pin<Box<Sleep>>| timer.deadline() <= tokio::time::Instant::now();
-        let late = || self.deadline.0.as_ref().filter(is_late).map(|_| timed_out());
-        self.activity.interruption(true).or_else(late).map_or(Ok(()), Err)
-    }
 }
 
 /// One node's sessions.

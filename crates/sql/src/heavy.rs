@@ -1,6 +1,6 @@
-//! Keeps long computations off the core thread, which also carries lease renewals.
+//! Keeps long computations off a session's own thread, which also carries other sessions' renewals.
 //!
-//! A connection is one future. When it meets a large statement, page or COPY it calls [`Lane::heavy`], and
+//! A connection is one future. When it meets a large statement, page or COPY it calls [`Venue::heavy`], and
 //! the whole future moves to a worker thread until that request is done. Its code is the same on both, and
 //! may keep borrowing its own state, which handing closures to a pool would not allow.
 
@@ -50,7 +50,7 @@ impl Drop for Marked {
 
 /// Where one connection runs.
 #[derive(Clone, Default)]
-pub struct Lane(Arc<Flags>);
+pub struct Venue(Arc<Flags>);
 
 #[derive(Default)]
 struct Flags {
@@ -60,7 +60,7 @@ struct Flags {
     has_renewed: AtomicBool,
 }
 
-impl Lane {
+impl Venue {
     /// The statement that it is running is a renewal.
     pub fn renews(&self) {
         self.0.has_renewed.store(true, Relaxed);
@@ -163,15 +163,15 @@ mod tests {
 
     #[tokio::test]
     async fn heavy_work_leaves_the_thread_but_its_tasks_do_not() {
-        let (lane, home) = (Lane::default(), current().id());
+        let (venue, home) = (Venue::default(), current().id());
         let (report, threads) = tokio::sync::oneshot::channel();
-        let work = async move |lane: Lane| {
-            lane.heavy().await;
+        let work = async move |venue: Venue| {
+            venue.heavy().await;
             let (away, spawned) = (current().id(), tokio::spawn(async { current().id() }).await.unwrap());
-            lane.light().await;
+            venue.light().await;
             report.send([away, spawned, current().id()].map(|thread| thread == home)).unwrap();
         };
-        lane.clone().drive(None, Box::pin(work(lane))).await;
+        venue.clone().drive(None, Box::pin(work(venue))).await;
         assert_eq!(threads.await.unwrap(), [false, true, true]);
     }
 
@@ -180,13 +180,13 @@ mod tests {
         let (turns, order) =
             (Turns::start(&Handle::current()), Arc::new(parking_lot::Mutex::new(Vec::new())));
         let connect = |renews| {
-            let (lane, order) = (Lane::default(), order.clone());
+            let (venue, order) = (Venue::default(), order.clone());
             if renews {
-                lane.renews();
-                lane.starts_statement();
-                lane.awaits_statement();
+                venue.renews();
+                venue.starts_statement();
+                venue.awaits_statement();
             }
-            tokio::spawn(lane.drive(Some(turns.clone()), Box::pin(async move { order.lock().push(renews) })))
+            tokio::spawn(venue.drive(Some(turns.clone()), Box::pin(async move { order.lock().push(renews) })))
         };
         futures::future::try_join_all((0..=2000).map(|nth| connect(nth == 2000))).await.unwrap();
         assert!(order.lock().iter().position(|&renews| renews).unwrap() < 200);

@@ -22,6 +22,7 @@ mod store;
 mod syntax;
 mod system;
 mod turns;
+mod watch;
 
 pub use heavy::in_connection;
 pub use lg_wire::Tls;

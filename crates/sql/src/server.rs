@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use crate::ADMIN;
 use crate::activity::{Sender, Sessions, Signal};
 use crate::connection::Connection;
-use crate::heavy::Lane;
+use crate::heavy::Venue;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::store::Store;
@@ -40,7 +40,7 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// Past this many logins under way the oldest is dropped, so silent strangers cannot keep clients out.
 const MAX_LOGINS: usize = 10_000;
 
-/// More TLS handshakes than this at once would hold up the core thread.
+/// More TLS handshakes than this at once would hold up the sessions on their thread.
 const LIGHT_LOGINS: usize = 8;
 
 /// How long running transactions have to end when the node stops.
@@ -145,9 +145,9 @@ async fn accept(node: Arc<Node>, listener: TcpListener, homes: Vec<Handle>) {
         };
         match listener.accept().await.and_then(move_home) {
             Ok((socket, address)) => {
-                let lane = Lane::default();
-                let work = Box::pin(serve(node.clone(), lane.clone(), socket, address, arrival));
-                home.spawn(lane.drive(Some(turns.clone()), work));
+                let venue = Venue::default();
+                let work = Box::pin(serve(node.clone(), venue.clone(), socket, address, arrival));
+                home.spawn(venue.drive(Some(turns.clone()), work));
                 // So that it is counted, and another dropped for it, before the next takes a descriptor.
                 if arrival % 16 == 0 {
                     tokio::task::yield_now().await;
@@ -162,7 +162,7 @@ async fn accept(node: Arc<Node>, listener: TcpListener, homes: Vec<Handle>) {
     }
 }
 
-async fn serve(node: Arc<Node>, lane: Lane, socket: TcpStream, address: SocketAddr, arrival: u64) {
+async fn serve(node: Arc<Node>, venue: Venue, socket: TcpStream, address: SocketAddr, arrival: u64) {
     let (keep, dropped) = oneshot::channel();
     let crowded = {
         let mut logins = node.logins.lock();
@@ -172,9 +172,9 @@ async fn serve(node: Arc<Node>, lane: Lane, socket: TcpStream, address: SocketAd
         }
         logins.len() > LIGHT_LOGINS
     };
-    lane.heavy_if(crowded).await;
+    venue.heavy_if(crowded).await;
     let connection = tokio::select! {
-        connection = Box::pin(timeout(LOGIN_TIMEOUT, log_in(&node, lane, socket, address))) => connection.ok().flatten(),
+        connection = Box::pin(timeout(LOGIN_TIMEOUT, log_in(&node, venue, socket, address))) => connection.ok().flatten(),
         _ = dropped => None,
     };
     node.logins.lock().remove(&arrival);
@@ -185,7 +185,7 @@ async fn serve(node: Arc<Node>, lane: Lane, socket: TcpStream, address: SocketAd
 
 async fn log_in(
     node: &Arc<Node>,
-    lane: Lane,
+    venue: Venue,
     socket: TcpStream,
     address: SocketAddr,
 ) -> Option<Box<Connection>> {
@@ -203,7 +203,7 @@ async fn log_in(
             return socket.close(&mut Default::default()).await.ok().and(None);
         }
     };
-    match admit(node, lane, &mut login, address).await {
+    match admit(node, venue, &mut login, address).await {
         Ok(session) => Some(Box::new(Connection::new(login.socket, login.writer, session))),
         Err(error) => {
             tracing::debug!(%address, error = ?error.message, "a login failed");
@@ -213,7 +213,7 @@ async fn log_in(
     }
 }
 
-async fn admit(node: &Arc<Node>, lane: Lane, login: &mut Login, address: SocketAddr) -> Result<Session> {
+async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: SocketAddr) -> Result<Session> {
     let parameters = login.parameters.clone()?;
     let named =
         |wanted: &str| parameters.iter().find(|(name, _)| name == wanted).map(|(_, value)| value.as_str());
@@ -246,7 +246,7 @@ async fn admit(node: &Arc<Node>, lane: Lane, login: &mut Login, address: SocketA
     // Room stays for logins, if only to refuse them.
     let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));
     let limit = if role.superuser { usual + SPARE_CONNECTIONS } else { usual };
-    Ok(Session::new(node.clone(), lane, node.sessions.add(node.host.node, name, limit, address)?, settings))
+    Ok(Session::new(node.clone(), venue, node.sessions.add(node.host.node, name, limit, address)?, settings))
 }
 
 impl Node {

@@ -248,7 +248,7 @@ impl Session {
     async fn parse(&self, text: &str) -> Result<Command> {
         // The parser backtracks, so brackets can cost far more than their length.
         let brackets = memchr::memchr2_iter(b'(', b'[', text.as_bytes()).count();
-        self.lane.heavy_if(text.len() > LIGHT_TEXT_BYTES || brackets > 6).await;
+        self.venue.heavy_if(text.len() > LIGHT_TEXT_BYTES || brackets > 6).await;
         syntax::parse(text)
     }
 

@@ -1,6 +1,6 @@
-//! Keeps a crowd of ready connections from standing in front of the transport.
+//! Keeps a crowd of ready connections from standing in front of a renewal.
 //!
-//! The core thread runs its tasks in the order they woke. A renewal needs about a dozen tasks on five nodes,
+//! A thread runs its tasks in the order they woke. A renewal needs about a dozen tasks on five nodes,
 //! and when 10,000 waiters are granted at once, each of those would queue behind a thousand connections.
 //! So connections wait in a line of their own, and only a few of them join each pass over the tasks.
 

@@ -9,7 +9,8 @@ use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, Timestamp, To
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Kind, Type, Value, key};
 
-use super::{Call, Request, TERMS};
+use super::signature::TERMS;
+use super::{Call, Request};
 use crate::run::check_key_size;
 use crate::session::Session;
 use crate::syntax::relation_in_text;
@@ -218,7 +219,7 @@ impl Session {
         };
         self.progress.acted = true;
         if request.call == Call::Renew {
-            self.lane.renews();
+            self.venue.renews();
         }
         match (request.call, name) {
             (Call::Renew, Some(name)) => self.txn.renew(name).await.map(|()| Value::Bool(true)),
@@ -243,7 +244,7 @@ impl Session {
     }
 
     async fn on_all_leases(&mut self) -> &mut lg_txn::Session {
-        self.lane.heavy_if_rows(self.txn.attached_leases() / 4).await;
+        self.venue.heavy_if_rows(self.txn.attached_leases() / 4).await;
         &mut self.txn
     }
 

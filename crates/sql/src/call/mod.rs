@@ -3,24 +3,22 @@
 //! Some only tell a fact about the session, and may stand anywhere in a query. The others act, so it matters
 //! how often they run: the session makes those itself, once for each row of a result or a write.
 
+mod facts;
 mod lease;
 mod sequence;
+mod signature;
 mod status;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use lg_bind::{Argument, Scope};
-use lg_catalog::{Catalog, DATABASE, SCHEMA};
-use lg_types::{Error, Result, error};
-use lg_value::typing::Typer;
-use lg_value::{Coercion, Context, Expr, Inputs, Kind, Type, Value};
-use sqlparser::ast;
+use lg_types::{Error, Result};
+use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
+pub use facts::Facts;
 pub use sequence::Reserved;
+pub use signature::{bind, intercept, names_action, row_id};
 
 use crate::session::Session;
-use crate::settings::{self, Isolation, SERVER_VERSION, Settings};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
@@ -53,116 +51,7 @@ pub enum Call {
     Pid,
 }
 
-/// What a function takes in one place.
-#[derive(Clone, Copy, PartialEq)]
-enum Takes {
-    Text,
-    Int,
-    Float,
-    Bool,
-    Interval,
-    /// A key, or a prefix of one, of the table in the first place.
-    Key,
-}
-
-struct Signature {
-    name: &'static str,
-    call: Call,
-    takes: &'static [(&'static str, Takes)],
-    /// Those after this many may be left out, and then are NULL.
-    required: usize,
-    returns: Type,
-}
-
-const fn function(
-    name: &'static str,
-    call: Call,
-    takes: &'static [(&'static str, Takes)],
-    returns: Type,
-) -> Signature {
-    Signature { name, call, takes, required: takes.len(), returns }
-}
-
-const fn acquiring(name: &'static str, call: Call, takes: &'static [(&'static str, Takes)]) -> Signature {
-    Signature { name, call, takes, required: takes.len() - TERMS, returns: Type::Int8 }
-}
-
-/// How many of an acquire's last arguments are its terms.
-const TERMS: usize = 5;
-
-macro_rules! with_terms {
-    ($($key:literal),*) => {
-        &[
-            ("table", Takes::Text),
-            $(($key, Takes::Key),)*
-            ("mode", Takes::Text),
-            ("ttl", Takes::Interval),
-            ("wait", Takes::Interval),
-            ("attach", Takes::Bool),
-            ("request_id", Takes::Text),
-        ]
-    };
-}
-
-const NAMED_LEASE: &[(&str, Takes)] = &[("table", Takes::Text), ("key", Takes::Key), ("token", Takes::Int)];
-const TEXT: (&str, Takes) = ("", Takes::Text);
-const INT: (&str, Takes) = ("", Takes::Int);
-const BOOL: (&str, Takes) = ("", Takes::Bool);
-
-/// A function's position here is its number in a plan.
-static FUNCTIONS: [Signature; 37] = [
-    function("", Call::RowId, &[], Type::Int8),
-    acquiring("lease_acquire", Call::Acquire, with_terms!("key")),
-    acquiring("lease_try_acquire", Call::TryAcquire, with_terms!("key")),
-    acquiring("lease_acquire_range", Call::AcquireRange, with_terms!("low", "high")),
-    acquiring("lease_try_acquire_range", Call::TryAcquireRange, with_terms!("low", "high")),
-    function("lease_renew", Call::Renew, &[], Type::Int8),
-    function("lease_renew", Call::Renew, &[("token", Takes::Int)], Type::Bool),
-    function("lease_renew", Call::Renew, NAMED_LEASE, Type::Bool),
-    function("lease_release", Call::Release, &[], Type::Int8),
-    function("lease_release", Call::Release, &[("token", Takes::Int)], Type::Bool),
-    function("lease_release", Call::Release, NAMED_LEASE, Type::Bool),
-    function("lease_use", Call::Use, NAMED_LEASE, Type::Bool),
-    function("lease_revoke", Call::Revoke, &[("table", Takes::Text), ("key", Takes::Key)], Type::Bool),
-    function(
-        "lease_revoke_range",
-        Call::RevokeRange,
-        &[("table", Takes::Text), ("low", Takes::Key), ("high", Takes::Key)],
-        Type::Bool,
-    ),
-    function("nextval", Call::NextValue, &[TEXT], Type::Int8),
-    function("currval", Call::CurrentValue, &[TEXT], Type::Int8),
-    function("lastval", Call::LastValue, &[], Type::Int8),
-    function("setval", Call::SetValue, &[TEXT, INT], Type::Int8),
-    function("setval", Call::SetValue, &[TEXT, INT, BOOL], Type::Int8),
-    function("pg_sequence_last_value", Call::SequenceEnd, &[TEXT], Type::Int8),
-    function("leasegrid_clock", Call::Clock, &[INT], Type::Int8),
-    function("pg_current_xact_id", Call::TransactionId, &[], Type::Int8),
-    function("txid_current", Call::TransactionId, &[], Type::Int8),
-    function("pg_current_xact_id_if_assigned", Call::TransactionIdIfAssigned, &[], Type::Int8),
-    function("pg_xact_status", Call::TransactionStatus, &[INT], Type::Text),
-    function("txid_status", Call::TransactionStatus, &[INT], Type::Text),
-    function("set_config", Call::SetConfig, &[TEXT, TEXT, BOOL], Type::Text),
-    function("pg_sleep", Call::Sleep, &[("", Takes::Float)], Type::Void),
-    function("pg_cancel_backend", Call::Cancel, &[INT], Type::Bool),
-    function("pg_terminate_backend", Call::Terminate, &[INT], Type::Bool),
-    function("current_setting", Call::Setting, &[TEXT], Type::Text),
-    function("current_setting", Call::Setting, &[TEXT, BOOL], Type::Text),
-    function("current_user", Call::Role, &[], Type::Name),
-    function("current_role", Call::Role, &[], Type::Name),
-    function("session_user", Call::Role, &[], Type::Name),
-    function("user", Call::Role, &[], Type::Name),
-    function("pg_backend_pid", Call::Pid, &[], Type::Int4),
-];
-
 impl Call {
-    pub fn numbered(id: usize) -> Result<Call> {
-        FUNCTIONS
-            .get(id)
-            .map(|function| function.call)
-            .ok_or_else(|| Error::internal(format!("no function {id}")))
-    }
-
     fn acts(self) -> bool {
         !matches!(self, Call::Setting | Call::Role | Call::Pid)
     }
@@ -172,21 +61,9 @@ impl Call {
     }
 }
 
-/// The key of a new row in a table that has no primary key.
-pub fn row_id() -> Expr {
-    Expr::new(Kind::External(0), Type::Int8, Vec::new())
-}
-
 /// Whether `expr` makes a call that acts.
 pub fn acts(expr: &Expr) -> bool {
     expr.any(&mut |part| matches!(part.kind, Kind::External(id) if Call::numbered(id).is_ok_and(Call::acts)))
-}
-
-/// Whether `expr` is itself a call that acts.
-pub fn names_action(expr: &ast::Expr) -> bool {
-    let ast::Expr::Function(function) = expr else { return false };
-    let name = lg_bind::function_name(function);
-    FUNCTIONS.iter().any(|function| function.name == name && function.call.acts())
 }
 
 pub fn misplaced() -> Error {
@@ -194,99 +71,6 @@ pub fn misplaced() -> Error {
         "It would run an unpredictable number of times there. Put it in the select list of the statement, \
          or of a subquery in FROM or WITH.",
     )
-}
-
-/// Lets a relation be written `'name'::regclass`, as PostgreSQL prints defaults.
-pub fn intercept(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
-    let is_regclass =
-        |expr: &ast::Expr| matches!(expr, ast::Expr::Cast { data_type: ast::DataType::Regclass, .. });
-    if !names_action(expr) || !crate::plan::any_expr(expr, is_regclass) {
-        return Ok(None);
-    }
-    let mut plain = expr.clone();
-    crate::plan::rewrite(&mut plain, |part| {
-        if let ast::Expr::Cast { data_type: cast @ ast::DataType::Regclass, .. } = part {
-            *cast = ast::DataType::Text;
-        }
-    });
-    lg_bind::bind(scope, &plain).map(Some)
-}
-
-/// As [`Scope::function`].
-pub fn bind(
-    typer: &mut Typer,
-    catalog: &Catalog,
-    name: &str,
-    args: &mut Vec<Argument>,
-) -> Result<Option<Expr>> {
-    if let Some(constant) = constant(name).filter(|_| args.is_empty()) {
-        return Ok(Some(constant));
-    }
-    if name.starts_with("pg_advisory_") || name.starts_with("pg_try_advisory_") {
-        return Err(Error::unsupported("an advisory lock")
-            .with_detail("lease_acquire() takes a lease on any key of a table."));
-    }
-    let mut overloads = FUNCTIONS.iter().enumerate().filter(|(_, function)| function.name == name).peekable();
-    if overloads.peek().is_none() {
-        return Ok(None);
-    }
-    let fits =
-        |(_, function): &(_, &Signature)| (function.required..=function.takes.len()).contains(&args.len());
-    let wrong_count = || error!(UNDEFINED_FUNCTION, "function {name} does not take {} arguments", args.len());
-    let (id, function) = overloads.find(fits).ok_or_else(wrong_count)?;
-    let mut given: Vec<Option<Expr>> = vec![None; function.takes.len()];
-    for (position, argument) in args.drain(..).enumerate() {
-        let named = argument.name.as_ref().map(|own| function.takes.iter().position(|(name, _)| name == own));
-        match named.unwrap_or(Some(position)).map(|position| &mut given[position]) {
-            Some(place @ None) => *place = Some(argument.value),
-            _ => {
-                let argument = argument.name.unwrap_or_else(|| (position + 1).to_string());
-                return Err(error!(
-                    UNDEFINED_FUNCTION,
-                    "function {name} has no free place for argument \"{argument}\""
-                ));
-            }
-        }
-    }
-    let key_types =
-        given.first().and_then(|table| lease::key_types(catalog, table.as_ref()?)).unwrap_or_default();
-    let mut bound = Vec::new();
-    for (position, (argument, &(own, takes))) in given.into_iter().zip(function.takes).enumerate() {
-        let ty = match takes {
-            Takes::Text | Takes::Key => Type::Text,
-            Takes::Int => Type::Int8,
-            Takes::Float => Type::Float8,
-            Takes::Bool => Type::Bool,
-            Takes::Interval => Type::Interval,
-        };
-        bound.push(match argument {
-            None if position < function.required => {
-                return Err(error!(UNDEFINED_FUNCTION, "function {name} needs the argument \"{own}\""));
-            }
-            None => Expr::constant(Value::Null, ty),
-            Some(key) if takes == Takes::Key => lease::bind_key(typer, key, &key_types)?,
-            // Some drivers declare every string as varchar.
-            Some(argument) if argument.ty.is_string() => typer.coerce(argument, &ty, Coercion::Explicit)?,
-            Some(argument) => typer.coerce(argument, &ty, Coercion::Assignment)?,
-        });
-    }
-    Ok(Some(Expr::new(Kind::External(id), function.returns.clone(), bound)))
-}
-
-fn constant(name: &str) -> Option<Expr> {
-    let text = |text: &str, ty| Expr::constant(Value::Text(text.into()), ty);
-    Some(match name {
-        "version" => text(
-            &format!("PostgreSQL {SERVER_VERSION} (Leasegrid {})", env!("CARGO_PKG_VERSION")),
-            Type::Text,
-        ),
-        "current_database" | "current_catalog" => text(DATABASE, Type::Name),
-        "current_schema" => text(SCHEMA, Type::Name),
-        "pg_is_in_recovery" => Expr::constant(Value::Bool(false), Type::Bool),
-        // No advisory lock can be taken, so none is left to release.
-        "pg_advisory_unlock_all" => text("", Type::Void),
-        _ => return None,
-    })
 }
 
 /// A call with its arguments evaluated.
@@ -299,46 +83,10 @@ pub struct Request {
 }
 
 impl Request {
-    pub fn new(call: Call, exprs: &[Expr], args: Vec<Value>, inputs: &Inputs) -> Result<Request> {
+    pub fn new(call: Call, exprs: &[Expr], args: Vec<Value>, inputs: &Inputs) -> Request {
         let key_types =
             [1, 2].map(|position| exprs.get(position).map_or(Type::Unknown, |key| key.ty.clone()));
-        Ok(Request { call, args, key_types, context: *inputs.context })
-    }
-}
-
-/// What the functions that tell facts know of a session.
-#[derive(Clone)]
-pub struct Facts {
-    pub pid: u32,
-    pub role: Arc<str>,
-    pub superuser: bool,
-    pub settings: Arc<Settings>,
-    pub isolation: Isolation,
-    pub read_only: bool,
-}
-
-impl Facts {
-    pub fn setting(&self, name: &str) -> Result<&str> {
-        match name.to_ascii_lowercase().as_str() {
-            "transaction_isolation" => Ok(self.isolation.name()),
-            "transaction_read_only" => Ok(settings::on_off(self.read_only)),
-            "session_authorization" => Ok(&self.role),
-            "is_superuser" => Ok(settings::on_off(self.superuser)),
-            _ => self.settings.get(name).ok_or_else(|| settings::unknown(name)),
-        }
-    }
-
-    pub fn tell(&self, call: Call, args: &[Value]) -> Result<Value> {
-        match (call, args) {
-            (Call::Pid, _) => Ok(Value::Int(self.pid.into())),
-            (Call::Role, _) => Ok(Value::Text(self.role.to_string())),
-            (Call::Setting, [Value::Text(name), missing_ok @ ..]) => match self.setting(name) {
-                Err(_) if missing_ok == [Value::Bool(true)] => Ok(Value::Null),
-                value => value.map(|value| Value::Text(value.into())),
-            },
-            (Call::Setting, _) => Ok(Value::Null),
-            _ => Err(misplaced()),
-        }
+        Request { call, args, key_types, context: *inputs.context }
     }
 }
 

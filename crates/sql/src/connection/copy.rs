@@ -5,11 +5,11 @@ use lg_types::{Result, SqlState, error};
 use lg_wire::{Frame, Message, framed};
 
 use super::{Client, Connection, watch};
-use crate::activity::Watch;
 use crate::plan::{Columns, Insert};
 use crate::run::{Arguments, Count, Output, Values};
 use crate::statement::Bound;
 use crate::syntax::CopyOption;
+use crate::watch::Watch;
 
 /// Enough to keep several owners busy with one round of leases.
 const BATCH_ROWS: usize = 8192;
@@ -39,7 +39,7 @@ impl Connection {
         let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
         self.writer.copy_in(options.format == Format::Binary, columns.len());
         self.flush().await?;
-        self.session.lane.heavy().await;
+        self.session.venue.heavy().await;
         let (mut reader, arguments) =
             (lg_copy::Reader::new(options, table, context), Arguments::new(Vec::new(), context));
         self.receive_rows(&mut reader, insert, &columns, &arguments).await.map_err(|error| {

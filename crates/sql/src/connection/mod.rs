@@ -17,12 +17,13 @@ use lg_wire::{Bind, Execution, Formats, Frame, Message, Severity, Socket, Target
 use tokio::time::{Instant, Sleep};
 
 use self::prefetch::Place;
-use crate::activity::{self, Activity, Deadline, Watch, is_fatal, shown};
+use crate::activity::{self, Activity, is_fatal, shown};
 use crate::heavy::LIGHT_BYTES;
 use crate::session::{Block, Session, State};
 use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement};
 use crate::syntax::Command;
+use crate::watch::{Deadline, Watch};
 
 /// How much of a connection's future is prefetched. A point statement's state fits.
 const ACTIVE_BYTES: usize = 4096;
@@ -121,7 +122,7 @@ impl Connection {
                     }
                     frame if self.skipping && frame.tag != b'S' => continue,
                     frame => {
-                        self.session.lane.heavy_if(frame.body.len() > LIGHT_BYTES).await;
+                        self.session.venue.heavy_if(frame.body.len() > LIGHT_BYTES).await;
                         (self.handle(&frame).await, matches!(frame.tag, b'Q' | b'S' | b'F'))
                     }
                 },
@@ -221,14 +222,14 @@ impl Connection {
         }
         self.writer.ready(transaction.status());
         self.flush().await?;
-        self.session.lane.light().await;
-        self.session.lane.awaits_statement();
+        self.session.venue.light().await;
+        self.session.venue.awaits_statement();
         Ok(())
     }
 
     fn start_statement(&mut self, text: Arc<str>) {
         self.activity.start(text);
-        self.session.lane.starts_statement();
+        self.session.venue.starts_statement();
         self.deadline = Deadline::after(self.session.settings.statement_timeout);
     }
 
@@ -267,7 +268,7 @@ impl Connection {
     /// Freeing a huge plan takes long too.
     async fn forget_unnamed(&mut self) {
         let old = self.session.statements.remove(&b""[..]);
-        self.session.lane.heavy_if(old.as_ref().is_some_and(|old| old.text.len() > LIGHT_BYTES)).await;
+        self.session.venue.heavy_if(old.as_ref().is_some_and(|old| old.text.len() > LIGHT_BYTES)).await;
     }
 
     async fn parse(&mut self, name: &str, text: &str, oids: &[u32]) -> Result<()> {

@@ -5,12 +5,12 @@ use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
 
 use super::{Client, Connection, watch};
-use crate::activity::Watch;
 use crate::plan::Columns;
 use crate::run::{Count, Output};
 use crate::session::State;
 use crate::statement::{Bound, Kind, Purpose};
 use crate::syntax::Command;
+use crate::watch::Watch;
 
 pub(super) fn describe(writer: &mut Writer, columns: Option<&Columns>, formats: &Formats) {
     let Some(columns) = columns else { return writer.no_data() };
@@ -147,7 +147,7 @@ impl Connection {
 
     async fn refill(&mut self, output: &mut Output) -> Result<()> {
         let Some(stream) = &mut output.more else { return Ok(()) };
-        self.session.lane.pause().await;
+        self.session.venue.pause().await;
         watch!(self).check()?;
         match watch!(self).over(self.session.next_rows(stream)).await? {
             Some(rows) => output.rows = rows.into(),
@@ -157,7 +157,7 @@ impl Connection {
     }
 
     async fn send_some(&mut self) -> Result<()> {
-        self.session.lane.heavy().await;
+        self.session.venue.heavy().await;
         watch!(self).check()?;
         self.wait_until(Client::Reads, true).await
     }

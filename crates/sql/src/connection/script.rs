@@ -4,10 +4,11 @@ use lg_types::Result;
 use lg_wire::Formats;
 
 use super::{Connection, watch};
-use crate::activity::{Watch, shown};
+use crate::activity::shown;
 use crate::session::{MAX_TRIES, lost_a_lease};
 use crate::statement::{Kind, Planning, Purpose};
 use crate::syntax;
+use crate::watch::Watch;
 
 impl Connection {
     /// A script that is a transaction by itself runs again if it loses a lease, as a lone statement does,
@@ -57,7 +58,7 @@ impl Connection {
             *repeatable &= !self.session.progress.acted && !self.session.progress.alone;
             result?;
             if !last {
-                self.session.lane.pause().await;
+                self.session.venue.pause().await;
                 if self.writer.is_full() {
                     self.flush().await?;
                 }

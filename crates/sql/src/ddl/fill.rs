@@ -15,7 +15,7 @@ use lg_value::{Context, Layout, Row};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::heavy::Lane;
+use crate::heavy::Venue;
 use crate::server::Node;
 
 /// An owner decodes a transaction in one step, so it must be small.
@@ -149,11 +149,11 @@ impl Fill {
     async fn transact(&mut self, rows: Vec<Numbered>, appends: bool) -> Result<()> {
         self.wait_until_at_most(IN_FLIGHT - 1).await?;
         let (gateway, id, checks) = (self.node.gateway.clone(), self.id, !appends && self.unique.is_some());
-        let (lane, (report, outcome)) = (Lane::default(), oneshot::channel());
-        let work = lane.clone().drive(
+        let (venue, (report, outcome)) = (Venue::default(), oneshot::channel());
+        let work = venue.clone().drive(
             None,
             Box::pin(async move {
-                lane.heavy().await;
+                venue.heavy().await;
                 let _ = report.send(save(&gateway, id, &rows, appends, checks).await);
             }),
         );

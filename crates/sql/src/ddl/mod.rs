@@ -150,7 +150,7 @@ impl Session {
     }
 
     async fn edit(&mut self) -> Result<Editor<'_>> {
-        self.lane.heavy().await;
+        self.venue.heavy().await;
         let first = self.transaction.is_blank();
         // A failed statement may have left some.
         self.transaction.fills.clear();

@@ -38,7 +38,7 @@ pub struct Plan {
     /// These run first.
     pub subplans: Vec<Subplan>,
     pub body: Body,
-    /// It calls a function whose cost does not show in its text, so it must leave the core thread.
+    /// It calls a function whose cost does not show in its text, so it must leave its session's thread.
     pub may_be_slow: bool,
     /// Its body has an expression that needs the session.
     pub makes_calls: bool,

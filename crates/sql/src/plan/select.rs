@@ -145,7 +145,7 @@ impl Planner<'_> {
             order.descending = descending;
             order.columns.push(column);
         }
-        // A whole table is better read by the engine: at its stores, in parallel, and on a lower lane.
+        // A whole table is better read by the engine: at its stores, in parallel, and on a lower venue.
         let any_order_to_the_end = lock.is_none() && limit.is_none() && ordering.is_empty();
         let lookup = Lookup::choose(&stored, filter.as_ref(), &order, limit.is_some())
             .filter(|lookup| !(any_order_to_the_end && lookup.reach() == Reach::Everything));

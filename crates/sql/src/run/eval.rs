@@ -45,7 +45,7 @@ impl Env for Attempt<'_> {
             self.answers.set(rest);
             return Ok(answer.clone());
         }
-        self.unanswered.set(Some((id, Request::new(Call::numbered(id)?, args, values, &self.inputs)?)));
+        self.unanswered.set(Some((id, Request::new(Call::numbered(id)?, args, values, &self.inputs))));
         Err(Error::new(SqlState::INTERNAL_ERROR, String::new()))
     }
 }

@@ -138,7 +138,7 @@ impl Session {
     /// The next rows, in the order of the index.
     pub(super) async fn next_indexed(&mut self, scan: &mut IndexScan) -> Result<Option<Vec<(Key, Row)>>> {
         let Some(entries) = scan.entries.next(BATCH_ROWS).await? else { return Ok(None) };
-        self.lane.heavy_if_rows(entries.len()).await;
+        self.venue.heavy_if_rows(entries.len()).await;
         Ok(Some(self.rows_of(scan.table, &entries, scan.snapshot.clone()).await?.0))
     }
 

@@ -60,7 +60,7 @@ impl Session {
         arguments: &Arguments,
     ) -> Result<Vec<Values>> {
         let count = given.len() * insert.rows.len();
-        self.lane.heavy_if_rows(count).await;
+        self.venue.heavy_if_rows(count).await;
         let mut rows = Vec::with_capacity(count);
         for given in given {
             for template in &insert.rows {

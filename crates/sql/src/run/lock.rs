@@ -92,9 +92,9 @@ impl Session {
         match source {
             Source::Lookup(lookup) if self.leases_outright(lookup, wait, wanted) => {
                 let spans = lookup.spans(&arguments.over(&[]))?;
-                self.lane.heavy_if_rows(spans.len()).await;
+                self.venue.heavy_if_rows(spans.len()).await;
                 let rows = self.lease(lookup.stored.storage(), spans, locking).await?;
-                self.lane.heavy_if_page(&rows).await;
+                self.venue.heavy_if_page(&rows).await;
                 let mut found = Vec::with_capacity(rows.len());
                 for (key, row) in rows {
                     if keeps(lookup, &row, arguments)? {
@@ -184,7 +184,7 @@ impl Session {
         while found.len() < limit
             && let Some(batch) = rows.next().await?
         {
-            self.lane.heavy_if_rows(batch.len()).await;
+            self.venue.heavy_if_rows(batch.len()).await;
             let mut batch = batch.into_iter();
             while found.len() < limit && batch.len() > 0 {
                 let candidates: Vec<_> = batch.by_ref().take(limit - found.len()).collect();

@@ -46,7 +46,7 @@ impl Session {
                 rows_left -= 1;
             }
             self.write(&modify.writing, &edits, arguments).await?;
-            self.lane.pause().await;
+            self.venue.pause().await;
         }
         Ok(written.output(modify.command()))
     }

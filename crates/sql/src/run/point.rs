@@ -85,7 +85,7 @@ impl Session {
                 self.lease(lookup.stored.storage(), vec![Span::Key(key)], locking).await?.pop()
             }
         };
-        self.lane.heavy_if(found.as_ref().is_some_and(|(_, row)| row.0.len() > LIGHT_BYTES)).await;
+        self.venue.heavy_if(found.as_ref().is_some_and(|(_, row)| row.0.len() > LIGHT_BYTES)).await;
         self.use_row(point, found, arguments)
     }
 

@@ -67,7 +67,7 @@ impl Session {
         };
         let reads: Vec<_> = query.reads().iter().map(storage).collect();
         let (snapshot, mut tables) = (self.txn.snapshot(&reads).await?, HashMap::default());
-        self.lane.heavy_if(self.txn.holds_leases()).await;
+        self.venue.heavy_if(self.txn.holds_leases()).await;
         for (table, _) in reads {
             tables.insert(
                 table.id,

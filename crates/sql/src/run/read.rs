@@ -166,7 +166,7 @@ impl Session {
             progress.origin = Origin::Finished;
             return Ok(None);
         };
-        self.lane.heavy_if_rows(rows.len()).await;
+        self.venue.heavy_if_rows(rows.len()).await;
         progress.window.cut(&mut rows);
         Ok(Some(rows))
     }
@@ -179,7 +179,7 @@ impl Session {
         arguments: &Arguments,
     ) -> Result<Cursor> {
         let spans = lookup.spans(&arguments.over(&[]))?;
-        self.lane.heavy_if_rows(spans.len()).await;
+        self.venue.heavy_if_rows(spans.len()).await;
         let reading = Reading {
             reverse: lookup.reverse,
             limit: wanted.filter(|_| lookup.filter.is_none()),
@@ -200,7 +200,7 @@ impl Session {
             Cursor::Index(Opened::All(rows)) => Some(std::mem::take(rows)).filter(|rows| !rows.is_empty()),
             Cursor::Index(Opened::Scan(scan)) => Box::pin(self.next_indexed(scan)).await?,
         };
-        self.lane.heavy_if_page(rows.as_deref().unwrap_or_default()).await;
+        self.venue.heavy_if_page(rows.as_deref().unwrap_or_default()).await;
         Ok(rows)
     }
 }

@@ -17,14 +17,15 @@ use smallvec::SmallVec;
 pub use portal::{Portals, State};
 pub use transaction::{Block, Transaction, micros_since_1970};
 
-use crate::activity::{Activity, Watch};
+use crate::activity::Activity;
 use crate::call::{Facts, Reserved};
-use crate::heavy::Lane;
+use crate::heavy::Venue;
 use crate::run::Output;
 use crate::server::Node;
 use crate::settings::{Isolation, Settings};
 use crate::statement::{Bound, Kind, Planning, Purpose, Statement};
 use crate::syntax::Command;
+use crate::watch::Watch;
 
 /// Each try follows a change to the catalog or the loss of an owner, so this many mean that something is wrong.
 pub const MAX_TRIES: usize = 10;
@@ -35,7 +36,7 @@ const MAX_NAMED: usize = 10_000;
 pub struct Session {
     pub node: Arc<Node>,
     pub role: Arc<str>,
-    pub lane: Lane,
+    pub venue: Venue,
     pub activity: Arc<Activity>,
     pub txn: lg_txn::Session,
     pub transaction: Transaction,
@@ -72,13 +73,13 @@ pub fn lost_a_lease(error: &Error, level: Isolation) -> bool {
 }
 
 impl Session {
-    pub fn new(node: Arc<Node>, lane: Lane, activity: Arc<Activity>, settings: Settings) -> Session {
+    pub fn new(node: Arc<Node>, venue: Venue, activity: Arc<Activity>, settings: Settings) -> Session {
         let (role, settings) = (activity.role.clone(), Arc::new(settings));
         Session {
             txn: node.gateway.session(&role),
             node,
             role,
-            lane,
+            venue,
             activity,
             transaction: Transaction::default(),
             progress: Progress::default(),
@@ -263,7 +264,7 @@ impl Session {
                 watch.over(Box::pin(self.settle_portals(false))).await?;
             }
         }
-        self.lane.heavy_if(plan.may_be_slow).await;
+        self.venue.heavy_if(plan.may_be_slow).await;
         let output = match *purpose {
             Purpose::Explain { analyze } => {
                 watch.over(Box::pin(self.explain(plan, analyze, arguments))).await?

@@ -227,7 +227,7 @@ impl Session {
                 return Ok(Output::done("RELEASE"));
             }
             TransactionControl::RollbackTo(name) => {
-                self.lane.heavy_if_rows(self.transaction.rows_written).await;
+                self.venue.heavy_if_rows(self.transaction.rows_written).await;
                 return self.rollback_to(name).map(|()| Output::done("ROLLBACK"));
             }
             TransactionControl::Commit { chain } if self.transaction.block != Block::Failed => {
@@ -304,7 +304,7 @@ impl Session {
 
     /// Ends the transaction, whatever the result.
     pub async fn commit(&mut self) -> Result<()> {
-        self.lane.heavy_if_rows(self.transaction.rows_written).await;
+        self.venue.heavy_if_rows(self.transaction.rows_written).await;
         let result = match &self.transaction {
             Transaction { id: None, draft: None, .. } if !self.portals.any_to_hold() => {
                 match self.transaction.block {
@@ -352,7 +352,7 @@ impl Session {
     }
 
     async fn discard_work(&mut self) {
-        self.lane.heavy_if_rows(self.transaction.rows_written).await;
+        self.venue.heavy_if_rows(self.transaction.rows_written).await;
         self.txn.rollback().await;
         if let Some(draft) = self.transaction.draft.take() {
             draft.abandon(&self.node);
