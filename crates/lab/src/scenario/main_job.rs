@@ -73,8 +73,9 @@ pub fn rate(options: &Options) -> u32 {
 
 pub async fn prepare(options: &Options, cluster: &Cluster, seconds: u32) -> Result<MainJob> {
     let defaults = main_job::Options::new(cluster.urls());
-    let shipments = options.rows();
-    MainJob::prepare(&main_job::Options { seconds, warmup: WARMUP_SECONDS, shipments, ..defaults }).await
+    let (shipments, connections) = (options.rows(), options.connections.unwrap_or(defaults.connections));
+    let warmup = WARMUP_SECONDS;
+    MainJob::prepare(&main_job::Options { seconds, warmup, shipments, connections, ..defaults }).await
 }
 
 pub fn describe(trial: &Trial, report: &mut Report) {

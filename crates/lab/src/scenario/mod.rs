@@ -56,6 +56,9 @@ pub struct Options {
     /// Leased updates a second, in the scenarios that run the main job [default: 2000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     updates: Option<u32>,
+    /// The main job's connections [default: 1024]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    connections: Option<u32>,
     #[arg(long)]
     pub json: bool,
     #[command(flatten)]
@@ -82,7 +85,10 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
             | Scenario::MachineLoss
             | Scenario::Restart
     );
-    ensure!(is_main_job || options.updates.is_none(), "--updates is for the scenarios that run the main job");
+    ensure!(
+        is_main_job || options.updates.or(options.connections).is_none(),
+        "--updates and --connections are for the scenarios that run the main job"
+    );
     ensure!(!is_main_job || options.rows() >= 10_000, "the main job needs a --size of at least 10000");
     let cluster = Cluster::start(network.clone(), &options.layout)?;
     let mut report = Report::default();
