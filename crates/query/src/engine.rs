@@ -151,21 +151,8 @@ impl Engine {
         system: Arc<dyn System>,
         params: Vec<Type>,
     ) -> Result<Arc<Prepared>> {
-        self.prepare_for(query, catalog, system, params, Vec::new()).await
-    }
-
-    /// As [`Engine::prepare`], for rows that will be stored in columns of the types `targets`. An untyped
-    /// literal or parameter in the select list takes its column's type.
-    pub async fn prepare_for(
-        &self,
-        query: ast::Query,
-        catalog: Arc<Catalog>,
-        system: Arc<dyn System>,
-        params: Vec<Type>,
-        targets: Vec<Type>,
-    ) -> Result<Arc<Prepared>> {
         outcome(self.scheduler.tasks(), async move {
-            bind::bind(&query, &catalog, &*system, params, &targets).map(Arc::new)
+            bind::bind(&query, &catalog, &*system, params).map(Arc::new)
         })
         .await
     }

@@ -14,7 +14,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::format::{Index, Search, from_section};
+use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
 use crate::protocol::{Damaged, Lookup, Probe, Released, Restore};
 use crate::store::Store;
@@ -40,6 +40,7 @@ pub struct Segments {
     pub(crate) restores: [Mutex<()>; MAX_RESTORES],
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
     pub(crate) scan_indexes: Cache<ShardRef, Arc<Index>>,
+    pub(crate) scan_bounds: Cache<ShardRef, Arc<Bounds>>,
     pub(crate) mirrors: Cache<ShardRef, Arc<Mirror>>,
     /// The files that are on their way into `mirrors`, and whether each is still wanted there.
     pub(crate) copying: parking_lot::Mutex<BTreeMap<ShardRef, bool>>,
@@ -75,6 +76,7 @@ impl Segments {
         });
         let (scan_indexes, hedges) = (crate::cache(config.index_cache_bytes, 4), Semaphore::new(MAX_HEDGES));
         let segments = Arc::new(Segments {
+            scan_bounds: crate::cache(config.index_cache_bytes / 4, 4),
             mirrors: crate::cache(config.block_cache_bytes, 1),
             host,
             net,

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use lg_mux::Lane;
 use lg_types::{KeyRange, Result};
 use lg_value::Layout;
+use serde::de::DeserializeOwned;
 
 use crate::descriptor::Extent;
 use crate::format::{Bounds, DELETED, FIRST_VALUE, Index, KEY, Pages, from_section};
-use crate::{Batch, ColumnBounds, Segment, Segments};
+use crate::{Batch, Cache, ColumnBounds, Segment, Segments, ShardRef, Weighed};
 
 /// What a scan wants of a file.
 #[derive(Clone, Copy)]
@@ -61,20 +62,12 @@ impl Segments {
         wanted: Projection<'a>,
         lane: Lane,
     ) -> Result<Scan<'a>> {
-        let (file, shard) = (&segment.files[position], segment.shard(position));
-        let index = match self.scan_indexes.get(&shard) {
-            Some(index) => index,
-            None => {
-                let index: Arc<Index> =
-                    from_section(&self.read(segment.access(position, lane), &[file.index]).await?)?;
-                self.scan_indexes.insert(shard, index.clone());
-                index
-            }
-        };
+        let file = &segment.files[position];
+        let index: Arc<Index> = self.section(&self.scan_indexes, segment, position, file.index, lane).await?;
         let mut blocks: Vec<usize> = index.blocks_in(range).collect();
         if !wanted.bounds.is_empty() {
-            let bounds: Bounds =
-                from_section(&self.read(segment.access(position, lane), &[file.bounds]).await?)?;
+            let bounds: Arc<Bounds> =
+                self.section(&self.scan_bounds, segment, position, file.bounds, lane).await?;
             blocks.retain(|&block| bounds.admit(block, wanted.bounds));
         }
 
@@ -95,6 +88,22 @@ impl Segments {
         };
         let cursors = extents.chunks(blocks.len().max(1)).scan(0, start).collect();
         Ok(Scan { wanted, range, index, blocks, decoded_blocks: 0, columns, cursors, bytes })
+    }
+
+    async fn section<T: Weighed + Clone + DeserializeOwned>(
+        &self,
+        cache: &Cache<ShardRef, T>,
+        segment: &Segment,
+        position: usize,
+        extent: Extent,
+        lane: Lane,
+    ) -> Result<T> {
+        if let Some(section) = cache.get(&segment.shard(position)) {
+            return Ok(section);
+        }
+        let section: T = from_section(&self.read(segment.access(position, lane), &[extent]).await?)?;
+        cache.insert(segment.shard(position), section.clone());
+        Ok(section)
     }
 }
 

@@ -18,7 +18,7 @@ use lg_bind::{Argument, Scope};
 use lg_catalog::{Catalog, Table};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
-use lg_value::{Coercion, Expr, Type};
+use lg_value::{Expr, Type};
 use sqlparser::ast;
 
 use crate::System;
@@ -38,13 +38,11 @@ pub struct Bound {
     pub names: Names,
 }
 
-/// An untyped literal or parameter in the select list takes its type from `targets`.
 pub fn bind(
     query: &ast::Query,
     catalog: &Catalog,
     system: &dyn System,
     params: Vec<Type>,
-    targets: &[Type],
 ) -> Result<crate::Prepared> {
     let mut binder = Binder {
         catalog,
@@ -60,12 +58,7 @@ pub fn bind(
         ctes: Vec::new(),
     };
     binder.typer.params = params;
-    let mut relation = binder.query(query)?;
-    for ((_, output), target) in relation.outputs.iter_mut().zip(targets) {
-        if output.ty == Type::Unknown {
-            *output = binder.typer.coerce(output.clone(), target, Coercion::Assignment)?;
-        }
-    }
+    let relation = binder.query(query)?;
     let (headings, root) = binder.settle(relation)?;
     let Binder { typer, names, tables, shared, relations, .. } = binder;
     Ok(crate::Prepared {

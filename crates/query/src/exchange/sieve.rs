@@ -59,7 +59,7 @@ impl Summary {
 
 enum Filter {
     Everything,
-    /// A bit for each number from `least` on, and then at least one that is not set.
+    /// A bit for each number from `least` on.
     Exact {
         least: i64,
         words: Vec<u64>,
@@ -87,7 +87,7 @@ impl Filter {
         let (least, most) =
             numbers.iter().fold((first, first), |(least, most), &n| (least.min(n), most.max(n)));
         if most.abs_diff(least) <= (numbers.len() as u64 * BITS_PER_KEY).clamp(EXACT_BITS[0], EXACT_BITS[1]) {
-            let mut words = vec![0; most.abs_diff(least) as usize / 64 + 2];
+            let mut words = vec![0; most.abs_diff(least) as usize / 64 + 1];
             for bit in numbers.into_iter().map(|number| (number - least) as usize) {
                 words[bit / 64] |= 1 << (bit % 64);
             }
@@ -104,10 +104,13 @@ impl Filter {
     fn test(&self, numbers: &[i64]) -> BooleanBuffer {
         match self {
             Filter::Everything => BooleanBuffer::new_set(numbers.len()),
-            Filter::Exact { least, words } => mask(numbers, |number| {
-                let bit = number.wrapping_sub(*least) as usize;
-                words[(bit / 64).min(words.len() - 1)] >> (bit % 64) & 1 == 1
-            }),
+            &Filter::Exact { least, ref words } => {
+                let words = &words[..];
+                mask(numbers, move |number| {
+                    let bit = number.wrapping_sub(least) as usize;
+                    words.get(bit / 64).is_some_and(|word| word >> (bit % 64) & 1 == 1)
+                })
+            }
             Filter::Bloom(words) => mask(numbers, |number| {
                 let (word, bits) = bloom_slot(number, words.len());
                 words[word] & bits == bits
@@ -117,14 +120,17 @@ impl Filter {
 }
 
 fn mask(numbers: &[i64], passes: impl Fn(i64) -> bool) -> BooleanBuffer {
-    // With a fixed length, the loop is unrolled and no row waits for the one before.
-    let byte = |numbers: &[i64]| {
-        numbers.iter().zip(0..8).fold(0, |byte, (&number, bit)| byte | u8::from(passes(number)) << bit)
-    };
-    let (eights, rest) = numbers.as_chunks::<8>();
-    let mut bytes = Vec::with_capacity(eights.len() + 1);
-    bytes.extend(eights.iter().map(|eight| byte(eight)));
-    bytes.push(byte(rest));
+    let (whole, rest) = numbers.as_chunks::<8>();
+    let mut bytes = vec![0u8; whole.len() + 1];
+    // With a fixed length, the inner loop is unrolled and no row waits for the one before.
+    for (byte, eight) in bytes.iter_mut().zip(whole) {
+        let mut bits = 0;
+        for (bit, &number) in eight.iter().enumerate() {
+            bits |= u8::from(passes(number)) << bit;
+        }
+        *byte = bits;
+    }
+    bytes[whole.len()] = rest.iter().rev().fold(0, |bits, &number| bits << 1 | u8::from(passes(number)));
     BooleanBuffer::new(bytes.into(), 0, numbers.len())
 }
 

@@ -40,14 +40,37 @@ fn pack(deltas: &[i64; GROUP], width: u32, out: &mut Vec<u8>) {
     out.extend_from_slice(&pending.to_le_bytes()[..bits as usize / 8]);
 }
 
+/// What numbers are decoded into, so that a column needs no second pass to get its width.
+pub trait Number: Copy + 'static {
+    fn of(number: i64) -> Self;
+}
+
+impl Number for i32 {
+    fn of(number: i64) -> i32 {
+        number as i32
+    }
+}
+
+impl Number for i64 {
+    fn of(number: i64) -> i64 {
+        number
+    }
+}
+
+impl Number for i128 {
+    fn of(number: i64) -> i128 {
+        number.into()
+    }
+}
+
 /// Appends at least the first `wanted` numbers, and returns the bytes after the last number.
-pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a [u8] {
+pub fn decode<'a, T: Number>(mut input: &'a [u8], wanted: usize, out: &mut Vec<T>) -> &'a [u8] {
     // The sizes of blocks and groups, always the same, take three bytes.
     input = &input[3..];
     let count = take_varint(&mut input) as usize;
     let (mut previous, end) = (take_zigzag(&mut input), out.len() + wanted);
     out.reserve(wanted + GROUP);
-    out.push(previous);
+    out.push(T::of(previous));
     for _ in (1..count).step_by(GROUP * GROUPS) {
         let least = take_zigzag(&mut input);
         let widths;
@@ -55,7 +78,7 @@ pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a
         // Groups past the last number have no width.
         for width in widths.iter().map(|&width| usize::from(width)) {
             if out.len() < end {
-                previous = UNPACKERS[width](input, previous, least, out);
+                previous = unpackers()[width](input, previous, least, out);
             }
             input = &input[width * GROUP / 8..];
         }
@@ -63,27 +86,34 @@ pub fn decode<'a>(mut input: &'a [u8], wanted: usize, out: &mut Vec<i64>) -> &'a
     input
 }
 
-type Unpacker = fn(&[u8], i64, i64, &mut Vec<i64>) -> i64;
+type Unpacker<T> = fn(&[u8], i64, i64, &mut Vec<T>) -> i64;
 
 macro_rules! each_width {
     ($($eights:literal)*) => {
         [$(
-            unpack::<{ 8 * $eights }>, unpack::<{ 8 * $eights + 1 }>, unpack::<{ 8 * $eights + 2 }>,
-            unpack::<{ 8 * $eights + 3 }>, unpack::<{ 8 * $eights + 4 }>, unpack::<{ 8 * $eights + 5 }>,
-            unpack::<{ 8 * $eights + 6 }>, unpack::<{ 8 * $eights + 7 }>,
-        )* unpack::<64>]
+            unpack::<T, { 8 * $eights }>, unpack::<T, { 8 * $eights + 1 }>, unpack::<T, { 8 * $eights + 2 }>,
+            unpack::<T, { 8 * $eights + 3 }>, unpack::<T, { 8 * $eights + 4 }>, unpack::<T, { 8 * $eights + 5 }>,
+            unpack::<T, { 8 * $eights + 6 }>, unpack::<T, { 8 * $eights + 7 }>,
+        )* unpack::<T, 64>]
     };
 }
 
 /// With the width known, every shift and mask is a constant.
-static UNPACKERS: [Unpacker; 65] = each_width!(0 1 2 3 4 5 6 7);
+fn unpackers<T: Number>() -> &'static [Unpacker<T>; 65] {
+    &const { each_width!(0 1 2 3 4 5 6 7) }
+}
 
-/// Appends one group, and returns its last number.
-fn unpack<const WIDTH: usize>(input: &[u8], mut previous: i64, least: i64, out: &mut Vec<i64>) -> i64 {
+/// Appends one group, for which `out` has room, and returns its last number.
+fn unpack<T: Number, const WIDTH: usize>(
+    input: &[u8],
+    mut previous: i64,
+    least: i64,
+    out: &mut Vec<T>,
+) -> i64 {
     let (packed, mask) = (&input[..WIDTH * GROUP / 8], ((1u128 << WIDTH) - 1) as u64);
     let word =
         |nth: usize| packed.as_chunks().0.get(nth).map_or(0, |word| u64::from(u32::from_le_bytes(*word)));
-    let mut numbers = [0; GROUP];
+    let numbers = &mut out.spare_capacity_mut()[..GROUP];
     // Written out, since the compiler does not unroll a loop this long.
     macro_rules! each_position {
         ($($position:literal)*) => {$(
@@ -96,10 +126,11 @@ fn unpack<const WIDTH: usize>(input: &[u8], mut previous: i64, least: i64, out: 
                 delta |= word(nth + 2).unbounded_shl(64 - shift as u32);
             }
             previous = previous.wrapping_add(((delta & mask) as i64).wrapping_add(least));
-            numbers[$position] = previous;
+            numbers[$position].write(T::of(previous));
         )*};
     }
     each_position!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31);
-    out.extend_from_slice(&numbers);
+    // SAFETY: each of those positions has just been written.
+    unsafe { out.set_len(out.len() + GROUP) };
     previous
 }

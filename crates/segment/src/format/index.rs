@@ -96,6 +96,12 @@ impl Weighed for Arc<Index> {
     }
 }
 
+impl Weighed for Arc<Bounds> {
+    fn bytes(&self) -> usize {
+        self.0.iter().map(|column| 32 + column.as_ref().map_or(0, |blocks| size_of_val(&blocks[..]))).sum()
+    }
+}
+
 impl Bounds {
     pub fn admit(&self, block: usize, wanted: &[ColumnBounds]) -> bool {
         wanted.iter().all(|wanted| match self.0.get(FIRST_VALUE + wanted.column) {

@@ -163,17 +163,43 @@ pub struct Decoder {
     ty: DataType,
     kind: Kind,
     nulls: NullBufferBuilder,
-    integers: Vec<i64>,
+    integers: Integers,
     offsets: Vec<i32>,
     bytes: Vec<u8>,
+}
+
+/// Flags and small integers are narrowed further at the end.
+enum Integers {
+    Four(Vec<i32>),
+    Eight(Vec<i64>),
+    Sixteen(Vec<i128>),
+}
+
+macro_rules! of_any_width {
+    ($integers:expr, |$own:ident| $work:expr) => {
+        match $integers {
+            Integers::Four($own) => $work,
+            Integers::Eight($own) => $work,
+            Integers::Sixteen($own) => $work,
+        }
+    };
+}
+
+fn extend<T: delta::Number>(integers: &mut Vec<T>, numbers: &[i64]) {
+    integers.extend(numbers.iter().map(|&number| T::of(number)));
 }
 
 impl Decoder {
     pub fn new(ty: DataType, rows: usize) -> Decoder {
         let kind = Kind::of(&ty);
-        let (mut integers, mut offsets, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut offsets, mut bytes) = (Vec::new(), Vec::new());
+        let mut integers = match ty.primitive_width() {
+            Some(8) => Integers::Eight(Vec::new()),
+            Some(16) => Integers::Sixteen(Vec::new()),
+            _ => Integers::Four(Vec::new()),
+        };
         match kind {
-            Kind::Integer => integers.reserve_exact(rows + delta::GROUP),
+            Kind::Integer => of_any_width!(&mut integers, |own| own.reserve_exact(rows + delta::GROUP)),
             Kind::Fixed(width) => bytes.reserve_exact(rows * width),
             Kind::Bytes => {
                 offsets.reserve_exact(rows + 1);
@@ -196,9 +222,11 @@ impl Decoder {
         values = header.decompress(values, &mut scratch.decompressed)?;
         let wanted = ranges.last().map_or(0, |last| last.end).min(header.present);
         if self.kind == Kind::Integer && header.present == header.rows && ranges[0] == (0..header.rows) {
-            let end = self.integers.len() + wanted;
-            delta::decode(values, wanted, &mut self.integers);
-            self.integers.truncate(end);
+            of_any_width!(&mut self.integers, |own| {
+                let end = own.len() + wanted;
+                delta::decode(values, wanted, own);
+                own.truncate(end);
+            });
             self.nulls.append_n_non_nulls(wanted);
             return Ok(());
         }
@@ -240,7 +268,7 @@ impl Decoder {
     fn append_values(&mut self, cursor: &mut Cursor, count: usize) {
         let (numbers, bytes) = cursor.take(self.kind, count);
         match self.kind {
-            Kind::Integer => self.integers.extend_from_slice(numbers),
+            Kind::Integer => of_any_width!(&mut self.integers, |own| extend(own, numbers)),
             Kind::Fixed(_) => {}
             Kind::Bytes => {
                 let mut end = self.bytes.len() as i32;
@@ -256,7 +284,7 @@ impl Decoder {
     fn append_nulls(&mut self, count: usize) {
         self.nulls.append_n_nulls(count);
         match self.kind {
-            Kind::Integer => self.integers.resize(self.integers.len() + count, 0),
+            Kind::Integer => of_any_width!(&mut self.integers, |own| own.resize(own.len() + count, 0)),
             Kind::Fixed(width) => self.bytes.resize(self.bytes.len() + count * width, 0),
             Kind::Bytes => self.offsets.resize(self.offsets.len() + count, self.bytes.len() as i32),
         }
@@ -268,15 +296,14 @@ impl Decoder {
             return Err(error!(LIMIT_EXCEEDED, "neighbouring rows hold over 2 GiB in one column"));
         }
         let (rows, nulls) = (nulls.len(), nulls.finish());
-        let narrowed = integers.iter().copied();
-        let values = match (kind, ty.primitive_width()) {
-            (Kind::Bytes, _) => return lg_columns::from_offsets(&ty, offsets, bytes, nulls),
-            (Kind::Fixed(_), _) => Buffer::from(bytes),
-            (_, None) => BooleanBuffer::collect_bool(rows, |row| integers[row] != 0).into_inner(),
-            (_, Some(2)) => narrowed.map(|n| n as i16).collect::<Vec<_>>().into(),
-            (_, Some(4)) => narrowed.map(|n| n as i32).collect::<Vec<_>>().into(),
-            (_, Some(8)) => integers.into(),
-            (_, Some(_)) => narrowed.map(i128::from).collect::<Vec<_>>().into(),
+        let values = match (kind, integers, ty.primitive_width()) {
+            (Kind::Bytes, ..) => return lg_columns::from_offsets(&ty, offsets, bytes, nulls),
+            (Kind::Fixed(_), ..) => Buffer::from(bytes),
+            (_, Integers::Four(flags), None) => {
+                BooleanBuffer::collect_bool(rows, |row| flags[row] != 0).into_inner()
+            }
+            (_, Integers::Four(small), Some(2)) => small.iter().map(|&n| n as i16).collect::<Vec<_>>().into(),
+            (_, integers, _) => of_any_width!(integers, |own| own.into()),
         };
         let data = ArrayData::builder(ty).len(rows).add_buffer(values).nulls(nulls).align_buffers(true);
         Ok(make_array(data.build().map_err(Error::internal)?))
