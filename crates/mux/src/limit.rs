@@ -6,6 +6,8 @@
 use crate::switches::switches;
 
 const TARGET_MICROS: f64 = 1500.0;
+/// A leased update crosses the network a dozen times, so a node that serves many gives up some bulk for this.
+const SERVING_TARGET_MICROS: f64 = 400.0;
 /// The queue that is steered is the one that this part of the arrivals stayed under.
 const QUANTILE: f64 = 0.75;
 /// How much longer a queue the smallest limit aims at, so that nodes behind one link get equal shares.
@@ -45,6 +47,8 @@ pub(crate) struct Limit {
     meter: (u64, u64),
     pub queueing: u64,
     pub round_trip: u64,
+    /// Many small requests share the link.
+    pub is_serving: bool,
     /// How long arrivals wait for a processor, as a moving average.
     idle: f64,
     round: Round,
@@ -67,6 +71,7 @@ impl Default for Limit {
             meter: (0, 0),
             queueing: 0,
             round_trip: 0,
+            is_serving: false,
             idle: 0.0,
             round: Round::default(),
         }
@@ -124,10 +129,12 @@ impl Limit {
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
 
         let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
-        let target = TARGET_MICROS * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
+        let (base, idle) =
+            if self.is_serving { (SERVING_TARGET_MICROS, 0.0) } else { (TARGET_MICROS, self.idle) };
+        let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + round_trip * TARGET_OF_PATH
             + MAX_NOISE_MICROS * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
-            + self.idle;
+            + idle;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;

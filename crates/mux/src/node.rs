@@ -21,7 +21,7 @@ use crate::budget::Budget;
 use crate::command::{Chore, Command, check_size};
 use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
 use crate::wire::Wire;
-use crate::{LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
+use crate::{Lane, LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
 
 /// A peer that lets this much pile up is cut off, which fails its calls and frees the memory.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -30,6 +30,8 @@ const WRITE_OFF_CHECK: Duration = Duration::from_millis(10);
 const NEXT_TIMER_TICK: Duration = Duration::from_micros(1);
 /// The bulk that one turn may write from each budget, which bounds how long a small message waits.
 const TURN_BULK_BYTES: u64 = 256 << 10;
+/// With this many calls and replies on the commit lane in a tick, their latency comes before bulk's speed.
+const SERVING_MESSAGES: u64 = 4000;
 /// Enough for a request to oneself, the batch that it joins, and the answers to both.
 const ROUNDS_BEFORE_WRITE: usize = 4;
 
@@ -56,6 +58,8 @@ struct Node {
     is_behind: bool,
     /// Since when the task has been behind without a break.
     behind_since: Option<u64>,
+    /// Since the last tick.
+    commit_messages: u64,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
 }
@@ -99,6 +103,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         chores: Vec::new(),
         is_behind: false,
         behind_since: None,
+        commit_messages: 0,
         // Larger than any frame, so that a read always makes progress.
         read_buffer: vec![0; TURN_BYTES + (32 << 10)],
         write_buffer: Vec::new(),
@@ -226,6 +231,10 @@ impl Node {
 
     fn command(&mut self, command: Command) {
         let now = self.shared.now;
+        if let Command::Call { lane: Lane::Commit, .. } | Command::Reply { lane: Lane::Commit, .. } = command
+        {
+            self.commit_messages += 1;
+        }
         match command {
             Command::Call { to, lane, method, body, waiter } => match (check_size(&body), waiter) {
                 (Ok(()), waiter) => self.link_to(to).call(lane, method, body, waiter, now),
@@ -399,6 +408,10 @@ impl Node {
     }
 
     fn tick(&mut self) {
+        let is_serving = std::mem::take(&mut self.commit_messages) >= SERVING_MESSAGES;
+        for budgets in &mut self.shared.budgets {
+            (budgets.inbound.limit.is_serving, budgets.outbound.limit.is_serving) = (is_serving, is_serving);
+        }
         let mut dead = Vec::new();
         for (id, peer) in &mut self.peers {
             let tick = match &mut peer.phase {

@@ -3,6 +3,7 @@
 //! Left alone, the kernel moves a thread to cores where nothing is cached, and runs whatever it wakes
 //! in its place. Each hop of a request then waits for that too. Nodes that share a machine claim seats by
 //! locking a file for each core, keep their other threads off all seats, and give theirs back when idle.
+//! Idle-class threads delay nobody, so they may use what a seat has to spare, unless it is marked as full.
 
 use std::fs::{self, File};
 use std::io;
@@ -20,6 +21,8 @@ const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// Shares of a core, at which a thread takes a seat and gives it back.
 const BUSY: f64 = 0.2;
 const IDLE: f64 = 0.05;
+/// An idle-class thread would starve there, holding a task that its whole query waits for.
+const FULL: f64 = 0.7;
 /// A seat is crowded once its thread has queued half as long as it ran, this many times in a row.
 const CROWDED_PERIODS: u32 = 3;
 
@@ -28,10 +31,23 @@ pub fn most_seats(cores: usize) -> usize {
     cores * 3 / 4
 }
 
+struct Seat {
+    core: usize,
+    _taken: File,
+    full: Option<File>,
+}
+
+/// What a core's lock file says while it is locked.
+#[derive(Clone, Copy, Debug)]
+enum Mark {
+    Taken,
+    Full,
+}
+
 struct Watched {
     thread: Pid,
     times: [Duration; 2],
-    seat: Option<File>,
+    seat: Option<Seat>,
     crowded_periods: u32,
 }
 
@@ -49,7 +65,8 @@ pub fn keep(threads: &[Pid]) -> io::Result<()> {
         }
         let seated: Vec<_> = watched.iter().filter(|one| one.seat.is_some()).map(|one| one.thread).collect();
         if was_seated || !seated.is_empty() {
-            confine_others(&seated, &if seated.is_empty() { all } else { without_seats(all) })?;
+            let free = |mark| if seated.is_empty() { all } else { without(mark, all) };
+            confine_others(&seated, &free(Mark::Taken), &free(Mark::Full))?;
         }
         period = if busiest < IDLE { IDLE_PERIOD } else { PERIOD };
     }
@@ -61,17 +78,20 @@ impl Watched {
         let before = std::mem::replace(&mut self.times, times_run_and_queued(self.thread)?);
         let [ran, queued] = [0, 1].map(|kind| (self.times[kind] - before[kind]).div_duration_f64(period));
         self.crowded_periods = if queued > ran / 2.0 { self.crowded_periods + 1 } else { 0 };
-        if self.seat.is_some() {
+        if let Some(seat) = &mut self.seat {
+            seat.full =
+                (ran > FULL).then(|| seat.full.take().or_else(|| claim(seat.core, Mark::Full))).flatten();
             self.seat.take_if(|_| ran < IDLE || self.crowded_periods >= CROWDED_PERIODS);
         } else if ran > BUSY
             && queued < ran
             && let Some((place, lock)) =
-                (0..seats.len()).find_map(|place| Some((place, claim(seats[place])?)))
+                (0..seats.len()).find_map(|place| Some((place, claim(seats[place], Mark::Taken)?)))
         {
             let mut one = CpuSet::new();
             one.set(seats[place]);
             sched_setaffinity(Some(self.thread), &one)?;
-            (self.seat, self.crowded_periods) = (Some(lock), 0);
+            self.seat = Some(Seat { core: seats[place], _taken: lock, full: None });
+            self.crowded_periods = 0;
             // Should this one prove crowded, the next try starts after it.
             seats.rotate_left(place + 1);
         }
@@ -81,7 +101,7 @@ impl Watched {
 
 /// Moves the calling thread to the cores that are nobody's seat just now.
 pub fn keep_off() -> io::Result<()> {
-    Ok(sched_setaffinity(None, &without_seats(sched_getaffinity(Some(getpid()))?))?)
+    Ok(sched_setaffinity(None, &without(Mark::Taken, sched_getaffinity(Some(getpid()))?))?)
 }
 
 /// The cores that have had the fewest interrupts. On the one that serves the disk, a core thread was a third
@@ -102,33 +122,33 @@ fn seats_among(all: &CpuSet) -> io::Result<Vec<usize>> {
     Ok(allowed.take(most_seats(all.count() as usize)).collect())
 }
 
-fn without_seats(mut all: CpuSet) -> CpuSet {
+fn without(mark: Mark, mut all: CpuSet) -> CpuSet {
     let is_taken =
-        |&core: &usize| File::open(lock_path(core)).is_ok_and(|file| file.try_lock_shared().is_err());
+        |&core: &usize| File::open(lock_path(core, mark)).is_ok_and(|file| file.try_lock_shared().is_err());
     let taken: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core) && is_taken(core)).collect();
     taken.into_iter().for_each(|core| all.unset(core));
     all
 }
 
-/// Idle-class threads delay nobody, and the main thread remembers which cores the process has.
-fn confine_others(seated: &[Pid], cores: &CpuSet) -> io::Result<()> {
+/// The main thread is left alone, since it remembers which cores the process has.
+fn confine_others(seated: &[Pid], cores: &CpuSet, idle_class_cores: &CpuSet) -> io::Result<()> {
     let threads = fs::read_dir("/proc/self/task")?.flatten();
     let threads = threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
     for thread in threads.filter(|thread| !seated.contains(thread) && *thread != getpid()) {
         // SAFETY: the call takes no pointer.
-        if unsafe { libc::sched_getscheduler(thread.as_raw_pid()) } != libc::SCHED_IDLE {
-            // It fails if the thread has just ended.
-            let _ = sched_setaffinity(Some(thread), cores);
-        }
+        let is_idle_class = unsafe { libc::sched_getscheduler(thread.as_raw_pid()) } == libc::SCHED_IDLE;
+        // It fails if the thread has just ended.
+        let _ = sched_setaffinity(Some(thread), if is_idle_class { idle_class_cores } else { cores });
     }
     Ok(())
 }
 
-fn lock_path(core: usize) -> PathBuf {
-    std::env::temp_dir().join(format!("leasegrid-core-{core}.lock"))
+fn lock_path(core: usize, mark: Mark) -> PathBuf {
+    std::env::temp_dir().join(format!("leasegrid-core-{core}-{mark:?}.lock"))
 }
 
-fn claim(core: usize) -> Option<File> {
-    let file = File::open(lock_path(core)).or_else(|_| File::create_new(lock_path(core))).ok()?;
+fn claim(core: usize, mark: Mark) -> Option<File> {
+    let path = lock_path(core, mark);
+    let file = File::open(&path).or_else(|_| File::create_new(&path)).ok()?;
     file.try_lock().ok().map(|()| file)
 }
