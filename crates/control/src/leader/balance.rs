@@ -253,7 +253,9 @@ fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>)
         let (gap, source) = (most - least, shares.get_mut(&from).expect("ranked from shares"));
         let is_passing = by == LOAD && source.busy_for < LASTING[usize::from(gap <= usual_load)];
         let part = WORTHWHILE_PART[usize::from(most > 2 * limit)];
-        let lightest = if is_passing { gap.max(usual_load) / part } else { gap / 1000 };
+        // Bytes have no such floor, since a node may have thousands of tablets that are all alike.
+        let negligible = if by == LOAD { gap / 1000 } else { 0 };
+        let lightest = if is_passing { gap.max(usual_load) / part } else { negligible };
         let helps = |weight: &[u64; 2]| {
             (lightest + 1..=gap * 7 / 10).contains(&weight[by]) && (by == LOAD || weight[LOAD] < quiet)
         };

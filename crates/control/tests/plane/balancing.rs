@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lg_control::{AdminError, LocalCluster};
-use lg_types::cluster::{ClusterMap, Command, Control, Health, NodeState, TabletReport};
-use lg_types::{Host, NodeId, TableId};
+use lg_types::cluster::{ClusterMap, Command, Control, Health, Heir, NodeState, TabletReport};
+use lg_types::{Host, Key, NodeId, TableId, TabletId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ms};
@@ -123,4 +123,17 @@ async fn a_failed_owners_tablets_do_not_all_go_to_the_emptiest_node() {
     assert!(owned_by(1).len() >= 6 && owned_by(2).is_empty());
     cluster.set_state(NodeId(1), NodeState::Down);
     assert_eq!((owned_by(2).len(), most_owned(&cluster.map())), (1, 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_thousands_of_small_tablets_sheds_them() {
+    let cluster = Cluster::start(8).await;
+    sleep(ms(5000)).await;
+    let whole = cluster.map().tablets().next().unwrap().clone();
+    let cuts: Vec<Key> = (1..1500u16).map(|at| at.to_be_bytes()[..].into()).collect();
+    let heir = |id| Heir { id: TabletId(id), log: whole.log.clone().unwrap() };
+    let (old, new) = (vec![(whole.id, whole.epoch)], (1..=1500).map(heir).collect());
+    cluster.plane(1).propose(Command::Recut { table: whole.table, old, cuts, new }).await.unwrap();
+    assert_eq!(cluster.plane(1).map().tablets().count(), 1500);
+    cluster.until("moves", |map| (2..1400).contains(&most_owned(map))).await;
 }
