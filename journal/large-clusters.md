@@ -1,7 +1,7 @@
 # What hundreds of nodes broke
 
 Until these runs, 1,000 nodes had only started and idled. We expected false takeovers, dial storms and a hot range on few
-owners. All runs were on one machine with 32 cores. Where a load average is given, the
+owners. These runs were on one machine with 32 cores; [separate-machines.md](separate-machines.md) has the rest. Where a load average is given, the
 machine was shared, and only counts and CPU times mean anything.
 
 ## Work that grew with the data
@@ -23,7 +23,7 @@ segments a node idled at 2.3%. Earlier, 250 and 2,000 had taken 13.6%, but may s
 An idle node woke 77 times a second for eight beats: for its own, for three witnesses' next calls, for three neighbours' answers,
 and for timers. Fewer witnesses or slower beats would slow takeovers. Instead all nodes beat at the same instants of the wall
 clock. With a slower Raft heartbeat and a slower check for a busy thread, the median of 60 nodes fell from 0.54% of a core to
-0.31%, and the leader from 1.8% to 1.2%. The leader still misses 0.5%.
+0.31%, and the leader from 1.8% to 1.2%.
 
 ## Overload feeds itself
 
@@ -47,30 +47,24 @@ copy then paused reads and renewals for up to 9 s. Writers now wait after 2 MB. 
 
 ## 1,000 nodes under load
 
-We guessed that 300 updates a second would leave 32 cores room. The lab's 1,000 nodes took 13 to 19 cores with little or no load, where
-on loopback they take about 4; the lab also carries each packet through a delay line in user space. Under load 26 to 30 were busy, and the longer
-waits above did not prevent 29 false verdicts in the main job and 179 in the paused holder. No answer was wrong in the runs that
-finished, but leases were lost. We did not profile these runs. One suspect is connections: each of 1,000 gateways must shake hands
-with each owner that it meets.
+We guessed that 300 updates a second would leave 32 cores room. Instead renewal p99 was 889 ms, 1,500 leases were lost, and the
+paused holder never finished. We suspected the lab's delay lines and the handshakes, and only later profiled. There were five causes.
+
+| Seen | Cause | Change |
+|---|---|---|
+| 11.5 cores busy at idle, against 4 on loopback. Under load a fifth of the machine was in interrupts between cores | The lab spread each of 50 delay lines over all cores, which had helped one flooded link | Only floods and fast links do that. Delay and caps are the same. Alone this did not help: the next run's p99 was 293 ms, after 164 |
+| Idle renewals had a p99 of 38 ms | 24,000 beats a second, of three packets each and all at the same instants | Only the nearest witness asks for every beat; 26 to 30 ms |
+| In the paused holder, an owner and then three successors were taken for dead within 2 s | 1,000 gateways dialled each in turn, and it shook hands on its core thread. The TLS library's first choice of curve, P-384, took 2.5 ms each time | X25519, on a thread of its own. No healthy node was taken for dead, and the last waiter was granted after 3.7 s and not 6.2 |
+| A false verdict cost leases at *other* owners | A holder cannot renew again until its slowest owner answers. We had looked at the stalled owner's clock, which already stands still | The gateway repeats the renewal at the others while it waits |
+| 30 MB split into 190 tablets, in two runs of three | We read this from the code: each half counted the whole of a file that both overlap | Such files do not count. The next run made 13 splits |
+
+For the beats we also considered pushing them without a call, which saves one packet in three but misses a node that can send
+and not receive. A verdict needs as much silence as before, since the alarm is raised after a third of it. A starved node still
+cannot be told from a paused one, so it is still taken for dead. What changed is what that costs.
 
 ## Rising keys
 
 At 350,000 updates a second, 70,000 inserts a second go to the highest key, and the hot range of ten million rows is replaced every
 1.4 s. No loop of splitting and moving can follow that. We considered striping keys over buckets, which would spread both
 perfectly. It would turn every range into many, and a lease, a scan's order and a fence are each one range throughout the code. We
-did not build it. Tablets are cut ahead of the highest key instead ([control.md](../docs/control.md)). That makes at most 80 a
-second, and has not been run at such rates.
-
-## What batches at 200 nodes
-
-Messages from an owner to its stores batch as in a small cluster, since it has seven whatever the size. Those from a gateway to an
-owner do not: at 1,750 updates a second a node, each of 199 connections carries a request every 30 ms or so.
-
-| Option | Argued, not measured |
-|---|---|
-| Relay through a 14 by 14 grid | 26 connections, but twice the messages, and still under one a connection in each 0.3 ms turn |
-| Clients go straight to the owner | Saves the hop. `leasegrid.tablets` allows it, but the main job's keys must ignore owners |
-| Fewer, larger nodes | Fewer connections for the same cores. This is the sizing advice |
-
-Renewals fan out too. A holder of 100 keys in 100 tablets waits for the slowest of 100 owners, each of which asks for
-confirmations. So their p99 is about each owner's p99.99.
+did not build it. Tablets are cut ahead of the highest key instead ([rising-keys.md](rising-keys.md)).
