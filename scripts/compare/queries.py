@@ -148,8 +148,16 @@ def start_trino(duck: duckdb.DuckDBPyConnection, tables: list[str], work: Path) 
         connection = trino.dbapi.Connection("127.0.0.1", port, user="compare", catalog="hive", schema="compare")
 
         def run(query: str) -> Rows:
-            rows: Rows = connection.cursor().execute(query).fetchall()
-            return rows
+            """Trino finds itself as a worker only some seconds after it has started."""
+            deadline = time.monotonic() + 120
+            while True:
+                try:
+                    rows: Rows = connection.cursor().execute(query).fetchall()
+                    return rows
+                except trino.exceptions.TrinoQueryError as error:
+                    if error.error_name != "NO_NODES_AVAILABLE" or time.monotonic() > deadline:
+                        raise
+                    time.sleep(1)
 
         run("CREATE SCHEMA compare")
         for table in tables:
