@@ -161,6 +161,17 @@ def bystander(client: Client, keys: Keys = contended) -> Iterator[None]:
         yield
 
 
+def revoker(client: Client) -> Iterator[None]:
+    """Ends whatever leases a key or a short range has."""
+    while True:
+        low, width = client.random.randrange(CONTENDED - 1), client.random.choice([1, 1, 2])
+        with client.op("revoke", keys=list(range(low, low + width))) as op:
+            call = f"lease_revoke('chains', {low})" if width == 1 else f"lease_revoke_range('chains', {low}, {low + 2})"
+            op.data["found"] = client.value(f"SELECT {call}")
+        time.sleep(0.03)
+        yield
+
+
 def keeper(client: Client) -> Iterator[None]:
     """Renews one lease through whichever node answers, for as long as it lasts."""
     while True:

@@ -8,6 +8,8 @@ from collections import Counter, defaultdict
 
 from record import Op, Record, Violations, check_saved
 
+LINGER = 30  # seconds for which a revocation that failed may still take effect
+
 
 def check(record: Record) -> Violations:
     by_key = defaultdict(list)
@@ -95,14 +97,18 @@ def check_grants(record: Record) -> Violations:
     term = {op["token"]: op["ttl"] for op in grants}
     owed = {op["token"]: op.start + op["ttl"] for op in grants}  # the lease must last until then
     released = {op["token"]: op.start for op in record.of("release")}
+    revocable, revoked = revocations(record)
     for op in sorted(record.of("renew", "read", "append"), key=lambda op: op.start):
         token = op["token"]
         if token and op.ok:
             honoured[token] = op
+            if revoked[token] < (op.commit_sent or op.start):
+                yield "revoked-lease-honoured", f"{op} came after a revocation that ended at {revoked[token]:.3f}"
             if op.kind == "renew":
                 owed[token] = op.start + term[token]
-        elif token and op.outcome == "55L01" and op.end < owed[token] and not op.data.get("contested"):
-            yield "lease-ended-early", f"{op} had a term until {owed[token]:.3f}"
+        elif token and op.outcome == "55L01" and not op.data.get("contested"):
+            if op.end < min(owed[token], revocable[token]):
+                yield "lease-ended-early", f"{op} had a term until {owed[token]:.3f}"
 
     by_key = defaultdict(list)
     for op in grants:
@@ -121,8 +127,22 @@ def check_grants(record: Record) -> Violations:
             last = honoured[token]
             if rival and rival.end < (last.commit_sent or last.start):
                 yield "doubled-grant", f"{last} succeeded after the grant of {rival}"
-            elif rival and rival.end < min(owed[token], released.get(token, math.inf)):
+            elif rival and rival.end < min(owed[token], revocable[token], released.get(token, math.inf)):
                 yield "doubled-grant", f"{rival} was granted within the term of {lease}"
+
+
+def revocations(record: Record) -> tuple[dict[int, float], dict[int, float]]:
+    """For each token, from when a revocation may have ended its lease, and from when one must have."""
+    by_key = defaultdict(list)
+    for op in record.of("revoke"):
+        for key in op["keys"]:
+            by_key[key].append(op)
+    may, must = {}, {}
+    for lease in record.ok("acquire"):
+        token, rivals = lease["token"], [op for key in lease["keys"] for op in by_key[key]]
+        may[token] = min((op.start for op in rivals if op.end + LINGER * (not op.ok) > lease.start), default=math.inf)
+        must[token] = min((op.end for op in rivals if op.ok and op.start > lease.end), default=math.inf)
+    return may, must
 
 
 def check_tokens(leases: list[Op]) -> Violations:

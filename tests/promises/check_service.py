@@ -13,6 +13,7 @@ def documented(op: Op, faults: list[Op]) -> bool:
         or op.outcome[:2] in ("53", "54")
         or (op.outcome == "23505" and op.kind in ("claim", "rename"))
         or (op.outcome == "23505" and op.data.get("duplicate", False))
+        or (op.outcome == "57014" and op.data.get("cancelled", False))
         or (op.outcome == "55000" and op.data.get("shared", False))
     )
 
@@ -30,5 +31,9 @@ def check(record: Record) -> Violations:
             yield "no-progress", f"{op} was never answered"
         elif not op.ok and not documented(op, faults):
             yield "undocumented-error", str(op)
+        elif op.outcome == "53000" and op.kind in ("renew", "release"):
+            yield "holder-turned-away", str(op)
+        elif op.ok and not op.data.get("intact", True):
+            yield "wrong-answer", str(op)
         elif op.ok and not op.data.get("ordered", True):
             yield "wrong-order", str(op)

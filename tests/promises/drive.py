@@ -16,7 +16,6 @@ from client import Client
 from cluster import Cluster, Lab
 from faults import Faults
 from mixes import Mix, Workload
-from record import Record
 
 PATIENCE = 90  # seconds to recover from a fault; the documented waits are 20 s each
 THINK = 0.01
@@ -85,18 +84,38 @@ def spawn(workload: Workload, client: Client, stop: threading.Event) -> threadin
     return thread
 
 
-def drive(cluster: Cluster, faults: Faults, record: Record, mix: Mix, seconds: float, seed: int) -> None:
-    cluster.start()
-    admin = Client("admin", cluster.urls(), record, seed)
-    admin.connect()
-    for statement in chains.SCHEMA + ledger.SCHEMA + cargo.SCHEMA + names.SCHEMA + tide.SCHEMA:
-        admin.sql(statement)
-    admin.close()
+class Load:
+    """Makes the tables, and starts the clients."""
 
-    stop = threading.Event()
-    workloads = [workload for workload, count in mix.clients.items() for _ in range(count)]
-    threads = [spawn(workload, Client(str(i), admin.urls, record, seed), stop) for i, workload in enumerate(workloads)]
-    links.watch(record, cluster.pids, faults.mbit, mix.calm)
+    def __init__(self, cluster: Cluster, mix: Mix, seed: int) -> None:
+        self.record, self.mix, self.stop = cluster.record, mix, threading.Event()
+        self.admin = Client("admin", cluster.urls(), self.record, seed)
+        self.admin.connect()
+        for statement in chains.SCHEMA + ledger.SCHEMA + cargo.SCHEMA + names.SCHEMA + tide.SCHEMA + mix.schema:
+            self.admin.sql(statement)
+        self.admin.close()
+        workloads = [workload for workload, count in mix.clients.items() for _ in range(count)]
+        clients = [Client(str(i), self.admin.urls, self.record, seed) for i in range(len(workloads))]
+        self.threads = [spawn(*pair, self.stop) for pair in zip(workloads, clients, strict=True)]
+
+    def finish(self) -> None:
+        """Stops the clients, and reads what is left."""
+        self.stop.set()
+        deadline = time.monotonic() + PATIENCE
+        for thread in self.threads:
+            thread.join(max(0, deadline - time.monotonic()))
+        for workload in (read_final_state, *self.mix.endings):
+            final = self.record.begin("ending")
+            reader = spawn(workload, self.admin.sibling(""), threading.Event())
+            reader.join(PATIENCE)
+            if not reader.is_alive():
+                final.finish("ok")
+
+
+def drive(cluster: Cluster, faults: Faults, mix: Mix, seconds: float, seed: int) -> None:
+    cluster.start()
+    load = Load(cluster, mix, seed)
+    links.watch(cluster.record, cluster.pids, faults.mbit, mix.calm)
     plan, deadline = faults.plan(isinstance(cluster, Lab), mix.often), time.monotonic() + seconds
     while recover(cluster, mix) and time.monotonic() < deadline:
         faults.linger(0, 3)
@@ -105,14 +124,5 @@ def drive(cluster: Cluster, faults: Faults, record: Record, mix: Mix, seconds: f
         if not op.ok:
             break
         plan = plan or faults.plan(isinstance(cluster, Lab), mix.often)
-
-    stop.set()
-    deadline = time.monotonic() + PATIENCE
-    for thread in threads:
-        thread.join(max(0, deadline - time.monotonic()))
-    final = record.begin("ending")
-    reader = spawn(read_final_state, admin, threading.Event())
-    reader.join(PATIENCE)
-    if not reader.is_alive():
-        final.finish("ok")
+    load.finish()
     cluster.note_exits()

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import NODES, Cluster
@@ -40,7 +41,10 @@ class Faults:
         op = self.cluster.record.begin("fault", name=fault.__name__, nodes=nodes, ended=[])
         try:
             fault(op)
-        except RuntimeError as error:  # a violation, but the rest of the record still deserves its checks
+        except (
+            RuntimeError,
+            subprocess.TimeoutExpired,
+        ) as error:  # a violation, but the rest of the record still deserves its checks
             op.finish("stuck", str(error))
         else:
             op.finish("ok")
@@ -102,6 +106,18 @@ class Faults:
             self.linger(0, 0.8)
             self.cluster.send([paused], signal.SIGCONT)
             self.cluster.start()
+
+    def drain(self, op: Op) -> None:
+        """One node's tablets and shards move away, and meanwhile another node is killed and started."""
+        drained, killed, asked, *_ = op["nodes"]
+        with ThreadPoolExecutor() as pool:
+            draining = pool.submit(self.cluster.ask, asked, "drain", str(drained))
+            self.linger(0.2, 1.5)
+            self.end(op, [killed])
+            self.linger(0, 2)
+            self.cluster.start()
+            draining.result()
+        self.cluster.ask(asked, "drain", str(drained), "--cancel")
 
     def fill(self, op: Op) -> None:
         """The nodes' shared disk is left with a twentieth of its space, or with none."""

@@ -8,15 +8,21 @@ from pathlib import Path
 from record import Op, Record, Violations
 
 FULL = 0.8  # of the rate, on at least one link, for a whole sample
+PERIOD = 0.5  # seconds between samples
 ENOUGH = 300  # renewals, for a 99th percentile
+
+
+def counters(process: int | str) -> dict[str, tuple[int, int]]:
+    """The bytes received and sent on each device that a process sees."""
+    rows = [line.replace(":", " ").split() for line in Path(f"/proc/{process}/net/dev").read_text().splitlines()[2:]]
+    return {row[0]: (int(row[1]), int(row[9])) for row in rows if row[0] != "lo"}
 
 
 def gauge(record: Record, pids: dict[int, int], mbit: int) -> None:
     """Records the bytes that each machine has received and sent. The nodes must all be running."""
     op = record.begin("gauge", bytes=[], rate=mbit * 1e6 / 8)
     for _, pid in sorted(pids.items()):
-        devices = [line.replace(":", " ").split() for line in Path(f"/proc/{pid}/net/dev").read_text().splitlines()[2:]]
-        op["bytes"].extend(sum(int(row[column]) for row in devices if row[0] != "lo") for column in (1, 9))
+        op["bytes"].extend(map(sum, zip(*counters(pid).values(), strict=True)))
     op.finish("ok")
 
 
@@ -24,7 +30,7 @@ def watch(record: Record, pids: dict[int, int], mbit: int, seconds: float) -> No
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
         gauge(record, pids, mbit)
-        time.sleep(0.5)
+        time.sleep(PERIOD)
 
 
 def samples(record: Record) -> list[tuple[float, float, list[float]]]:

@@ -7,6 +7,7 @@ definitions must not reach the table's predecessor.
 import itertools
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from client import Client
@@ -30,12 +31,14 @@ def change(client: Client, state: int, *statements: str) -> Op:
     return op
 
 
-def fill(client: Client, number: int) -> None:
+def fill(client: Client, number: int, sizes: list[int] = SIZES, shuffled: bool = False) -> Op:
     """Some loads are rolled back, and some repeat their first key in their last line."""
-    size = client.random.choice(SIZES)
+    size = client.random.choice(sizes)
     ending = client.random.choice(["alone", "alone", "alone", "COMMIT", "COMMIT", "ROLLBACK", "duplicate"])
     duplicate = ending == "duplicate" and size > 1
     ids = [*range(1, size + 1), *[1] * duplicate]
+    if shuffled:
+        client.random.shuffle(ids)
     lines = "".join(f"{key}\t{number}\t{-line}\n" for line, key in enumerate(ids, 1))
     with client.op("load", state=number, size=size, duplicate=duplicate) as op:
         if ending in ("COMMIT", "ROLLBACK"):
@@ -51,6 +54,7 @@ def fill(client: Client, number: int) -> None:
             client.commit(op)
         elif ending == "ROLLBACK":
             client.sql("ROLLBACK")
+    return op
 
 
 def look(client: Client, whole: bool, opening: tuple[str, ...] = ()) -> Op:
@@ -91,6 +95,39 @@ def loader(client: Client) -> Iterator[None]:
             look(random.choice(crew), whole=True)
         random.choice(crew).close()
         time.sleep(random.choice([0, 0, 1]))
+        yield
+
+
+def probe(client: Client, load: Op) -> None:
+    """Reads a load's first and last rows, some between them, and the key after them."""
+    size = load["size"]
+    low = client.random.choice([1, client.random.randrange(1, size - 50), size - 49])
+    scattered = sorted({1, size, *client.random.sample(range(1, size), 20)})
+    where, keys = client.random.choice(
+        [
+            (f"id = {size}", [size]),
+            (f"id IN {(*scattered, size + 1)}", scattered),
+            (f"id >= {low} AND id < {low + 50}", range(low, low + 50)),
+        ]
+    )
+    with client.op("probe", where=where, state=load["state"]) as op:
+        rows = client.sql(f"SELECT id, load FROM loads WHERE {where} ORDER BY id")
+        op.data["intact"] = rows == [(key, load["state"]) for key in keys]
+
+
+def lander(client: Client) -> Iterator[None]:
+    """Takes the loader's place. The moment a large load is acknowledged, six connections read it by key."""
+    crew, random = [client.sibling(name) for name in "abcdef"], client.random
+    for number in itertools.count(1):
+        if change(client, EMPTY, "DROP TABLE IF EXISTS loads", random.choice([CREATE, CREATE_PLAIN, CREATE_PLAIN])).ok:
+            for member in crew:
+                member.close()
+                look(member, whole=False)
+            load = fill(client, number, [100_001, 150_000], shuffled=random.random() < 0.3)
+            with ThreadPoolExecutor(len(crew)) as pool:
+                for _ in range(5 if load.ok and load.may_be_saved else 0):
+                    list(pool.map(probe, crew, itertools.repeat(load)))
+            look(client, whole=True)
         yield
 
 

@@ -4,11 +4,14 @@ import dataclasses
 from collections.abc import Callable, Iterator
 from typing import Literal
 
+import archive
 import cargo
 import chains
+import drums
 import ledger
 import loads
 import names
+import parcels
 import tide
 from client import Client
 
@@ -20,7 +23,10 @@ class Mix:
     clients: dict[Workload, int]
     work: list[str]  # the operations that must succeed again after each fault
     calm: float = 0  # seconds before the first fault, in which the lab's links are watched
-    often: Literal["fill", "kill"] | None = None  # a fault that strikes all nodes before each of the others
+    often: Literal["fill", "kill", "drain"] | None = None  # a fault that comes before each of the others
+    schema: list[str] = dataclasses.field(default_factory=list)  # tables that other mixes lack
+    endings: list[Workload] = dataclasses.field(default_factory=list)  # read those tables at the end
+    node_flags: list[str] = dataclasses.field(default_factory=list)
 
     @property
     def small_disk(self) -> bool:
@@ -50,6 +56,7 @@ RISING: dict[Workload, int] = {
     tide.surveyor: 1,
 }
 BULK: dict[Workload, int] = {loads.loader: 1, loads.onlooker: 2, cargo.sorter: 2, cargo.peeker: 2, cargo.restamper: 2}
+PARCELS: dict[Workload, int] = {parcels.courier: 4, chains.revoker: 1, chains.holder: 6}
 MIXES = {
     "contended": Mix(CONTENDED, WORK),
     "rising": Mix(FEW | RISING | {tide.flooder: 1}, [*WORK, "plant", "sweep"]),
@@ -57,5 +64,30 @@ MIXES = {
     "full": Mix(FEW | RISING | BULK | {tide.flooder: 1}, [*WORK, "plant", "sweep", "load", "look"], often="fill"),
     "bulk": Mix(FEW | BULK, [*WORK, "load", "look", "scan", "peek"]),
     "cold": Mix(FEW | {loads.loader: 1, loads.latecomer: 12}, [*WORK, "load", "look"], often="kill"),
-    "flood": Mix(FEW | {cargo.shuffler: 4, chains.keeper: 4}, WORK, calm=30),
+    "flood": Mix(
+        FEW | {cargo.shuffler: 4, drums.roller: 4, drums.spinner: 4, chains.keeper: 4},
+        [*WORK, "shuffle"],
+        calm=30,
+        schema=drums.SCHEMA,
+    ),
+    "archive": Mix(
+        FEW | {archive.archivist: 1, archive.visitor: 12, archive.meter: 1},
+        [*WORK, "refile", "fetch"],
+        often="drain",
+        schema=archive.SCHEMA,
+        endings=[archive.read_all],
+        node_flags=archive.NODE_FLAGS,
+    ),
+    "parcels": Mix(
+        FEW | PARCELS | {loads.lander: 1, loads.onlooker: 1},
+        [*WORK, "post", "revoke", "probe"],
+        schema=parcels.SCHEMA,
+        endings=[parcels.read_all],
+    ),
+    "crush": Mix(
+        FEW | RISING | PARCELS | {tide.mob: 1},
+        [*WORK, "plant", "sweep", "post", "revoke"],
+        schema=parcels.SCHEMA,
+        endings=[parcels.read_all],
+    ),
 }

@@ -4,11 +4,13 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
+import check_archive
 import check_cargo
 import check_chains
 import check_ledger
 import check_loads
 import check_names
+import check_parcels
 import check_service
 import check_tide
 import links
@@ -22,6 +24,8 @@ def violations(record: Record) -> Violations:
     yield from check_service.check(record)
     yield from check_cargo.check(record)
     yield from check_loads.check(record)
+    yield from check_archive.check(record)
+    yield from check_parcels.check(record)
     yield from links.check(record)
     if {op["table"] for op in record.ok("final")} != FINAL_TABLES:
         yield "no-progress", "the final state could not be read, so most checks did not run"
@@ -46,9 +50,22 @@ def print_reach(record: Record) -> None:
         print(f"tide: {len(cuts)} cuts seen, {len(ahead)} of them ahead of the keys; {len(merged)} undone by merges")
     if large := Counter(op.outcome for op in record.of("load") if op["size"] > 100_000):
         print("loads of over 100,000 rows:", dict(large))
+    if meters := record.ok("meter"):
+        owners = [dict(op["owners"]) for op in meters]
+        moves = sum(a.get(start, owner) != owner for a, b in itertools.pairwise(owners) for start, owner in b.items())
+        counted: Counter[str] = Counter()
+        for node in {op.node for op in meters}:
+            counts = [Counter(op["counts"]) for op in meters if op.node == node and op["counts"]]
+            counted += sum((after - before for before, after in itertools.pairwise(counts)), Counter())
+        print(f"archive: {moves} changes of owner seen; the nodes counted at least {dict(counted)}")
+    if revokes := record.ok("revoke"):
+        print(f"revocations that found a lease: {sum(op['found'] for op in revokes)}")
     if samples := [shares for _, _, shares in links.samples(record)]:
         mean, full = sum(map(sum, samples)) / sum(map(len, samples)), sum(max(s) >= links.FULL for s in samples)
         print(f"links: {mean:.0%} used on average, and one was full in {full} of {len(samples)} samples")
+        busiest = sum(map(max, samples)) / len(samples)
+        crowded = sum(sum(shares) / len(shares) >= links.FULL for shares in samples)
+        print(f"the busiest was {busiest:.0%} used on average, and their mean was full in {crowded} samples")
         print("renewals meanwhile:", latency(links.saturated_renewals(record)))
 
 
@@ -68,7 +85,7 @@ def report(record: Record) -> bool:
 
     # A 55L01 is a prompt answer to a holder that overslept on purpose.
     renewals = [op for op in record.of("renew") if op.outcome != "55L01"]
-    troubled = [(fault.start, recovery.end) for fault, recovery in zip(faults, recoveries[1:], strict=False)]
+    troubled = [(f.start, min((op.end for op in recoveries if op.end > f.end), default=math.inf)) for f in faults]
     calm = [op for op in renewals if not any(op.start < end and start < op.end for start, end in troubled)]
     print(f"renewals between faults: {latency(calm)}; at all times: {latency(renewals)}")
 

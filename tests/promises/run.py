@@ -10,7 +10,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from cluster import NODE_FLAGS, Cluster, Lab
+from cluster import Cluster, Lab
 from drive import drive
 from faults import Faults, link
 from mixes import MIXES
@@ -41,14 +41,7 @@ def arguments() -> argparse.Namespace:
 
 def run_and_check(cluster: Cluster, out: Path, args: argparse.Namespace) -> bool:
     try:
-        drive(
-            cluster,
-            Faults(cluster, out, args.seed, args.mbit),
-            cluster.record,
-            MIXES[args.mix],
-            args.seconds,
-            args.seed,
-        )
+        drive(cluster, Faults(cluster, out, args.seed, args.mbit), MIXES[args.mix], args.seconds, args.seed)
     finally:
         cluster.record.save(out / "record.jsonl")
     return report(Record.load(out / "record.jsonl"))
@@ -69,7 +62,8 @@ def small_disk(directory: Path) -> Iterator[None]:
 
 def main() -> bool:
     args = arguments()
-    lab = Lab(args.program, LABS / os.environ.setdefault("LEASEGRID_LAB", "promises"), 0, Record())
+    flags = MIXES[args.mix].node_flags
+    lab = Lab(args.program, LABS / os.environ.setdefault("LEASEGRID_LAB", "promises"), 0, Record(), flags)
     if args.inside_lab:
         return run_and_check(lab, args.out, args)
 
@@ -80,7 +74,7 @@ def main() -> bool:
         if lab.directory.exists():
             sys.exit(f"{lab.directory} is in use; set LEASEGRID_LAB to another name")
         try:
-            lab.command("up", *link(args.mbit), *NODE_FLAGS)
+            lab.command("up", *link(args.mbit), *lab.flags)
             inner = [sys.executable, *sys.argv, "--inside-lab", "--out", str(out)]
             passed = subprocess.run([args.program, "lab", "exec", "--", *inner]).returncode == 0
             kept = ["*.log"] if passed else ["*.log", "node-?", "secrets"]
@@ -90,7 +84,7 @@ def main() -> bool:
         finally:
             lab.command("down")
     else:
-        cluster = Cluster(args.program, out / "cluster", args.port, Record())
+        cluster = Cluster(args.program, out / "cluster", args.port, Record(), flags)
         with small_disk(cluster.directory) if MIXES[args.mix].small_disk else contextlib.nullcontext():
             try:
                 passed = run_and_check(cluster, out, args)

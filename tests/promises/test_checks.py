@@ -1,5 +1,6 @@
 """An honest record passes, and each doctored copy of it fails the check that it should."""
 
+import json
 from collections.abc import Callable
 from typing import Any
 
@@ -10,6 +11,7 @@ from feeder import key_at
 from ledger import ACCOUNTS
 from loads import ABSENT, EMPTY
 from record import Op, Record
+from remote import add_outside_events
 from report import violations
 
 Ops = dict[str, Op]
@@ -54,9 +56,25 @@ def flood(renewal_seconds: float, share: float = 1) -> Callable[[Ops], object]:
     return lambda ops: ops.update({f"flood {index}": added for index, added in enumerate(extra)})
 
 
+def fetch(start: float, version: int, *keys: int) -> Op:
+    """Asks for keys 5 to 7. Version 0 lacks key 7, version 1 key 6, and version 2 key 5."""
+    return op("fetch", start, block=0, keys=[5, 6, 7], rows=[[key, version] for key in keys], intact=True)
+
+
 def honest() -> Ops:
     transfer: dict[str, Any] = {"number": 1, "payer": 0, "payee": 0, "amount": 5}
     return {
+        "refile": op("refile", 1, block=0, version=1),
+        "unsure refile": op("refile", 3, "40003", block=0, version=2),
+        "fetch": fetch(5, 2, 6, 7),
+        "post": op("post", 1, id="p", digest="1"),
+        "cancelled post": op("post", 2, "57014", id="q", digest="2", cancelled=True),
+        "inventory": op("inventory", 99, rows=[["p", "1"]]),
+        "grant 7": op("acquire", 0, keys=[7, 8], mode="exclusive", ttl=9, token=7),
+        "renew 7": op("renew", 1, key=7, token=7),
+        "revoke": op("revoke", 2, keys=[8], found=True),
+        "revoked renewal": op("renew", 3, "55L01", key=7, token=7),
+        "grant 8": op("acquire", 4, keys=[7], mode="exclusive", ttl=3, token=8),
         "grant 1": op("acquire", 0, keys=[0, 1], mode="exclusive", ttl=3, token=1),
         "write a": op("append", 1, key=0, token=1, mark="a"),
         "grant 2": op("acquire", 5, keys=[0], mode="exclusive", ttl=3, token=2),
@@ -214,6 +232,20 @@ DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
     ("stale-read", change("last look", state=ABSENT)),
     ("unique-index", change("bad load", outcome="ok")),
     ("undocumented-error", change("bad load", duplicate=False)),
+    ("stale-read", add(fetch(2, 0, 5, 6))),
+    ("stale-read", add(fetch(6, 1, 5, 7))),
+    ("partial-or-duplicate-rows", add(fetch(6, 2, 6))),
+    ("partial-or-duplicate-rows", add(fetch(6, 2, 5, 6, 7))),
+    ("refused-write-saved", change("unsure refile", outcome="40001")),
+    ("wrong-answer", change("fetch", intact=False)),
+    ("lost-write", change("inventory", rows=[])),
+    ("invented-data", change("inventory", rows=[["p", "1"], ["p", "9"]])),
+    ("refused-write-saved", change("inventory", rows=[["p", "1"], ["q", "2"]])),
+    ("undocumented-error", change("cancelled post", cancelled=False)),
+    ("revoked-lease-honoured", change("revoked renewal", outcome="ok")),
+    ("lease-ended-early", change("revoke", keys=[9])),
+    ("doubled-grant", change("revoke", keys=[9])),
+    ("holder-turned-away", change("renew 7", outcome="53000")),
     ("slow-renewals", flood(0.21)),
     ("links-not-saturated", flood(0.01, share=0.5)),
 ]
@@ -235,3 +267,22 @@ def test_a_doctored_record_fails(check: str, doctor: Callable[[Ops], object]) ->
     ops = honest()
     doctor(ops)
     assert check in failed_checks(ops)
+
+
+@pytest.mark.parametrize(
+    ("ended", "busy", "expected"),
+    [([1], 1, set()), ([2], 1, {"undocumented-error"}), ([1], 0.5, {"links-not-saturated"})],
+)
+def test_outside_faults_and_gauges_are_checked(ended: list[int], busy: float, expected: set[str]) -> None:
+    ops = honest()
+    flood(0.01)(ops)
+    kept = [
+        each for each in ops.values() if each.kind not in ("gauge", "fault", "recovery") and each.outcome != "broken"
+    ]
+    record = Record(
+        [*kept, op("clock", 0, offset=1000), op("recovery", 19), op("recovery", 40), op("echo", 31, "broken")]
+    )
+    fault = {"name": "power", "nodes": ended, "ended": ended, "start": 1030, "end": 1035}
+    samples = [json.dumps([1000 + tick / 2, 0, tick * 62_500 * busy]) for tick in range(100)]
+    add_outside_events(record, [json.dumps(fault)], [samples], mbit=1)
+    assert {name for name, _ in violations(record)} == expected
