@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use lg_types::say;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -47,7 +48,7 @@ impl Report {
         self.promises.push((promise.to_string(), held));
     }
 
-    pub fn print(&self, as_json: bool) -> ExitCode {
+    pub fn print(&self, as_json: bool) -> std::io::Result<ExitCode> {
         let held = self.promises.iter().all(|(_, held)| *held);
         if as_json {
             let promises: Vec<_> = self
@@ -55,20 +56,18 @@ impl Report {
                 .iter()
                 .map(|(promise, held)| json!({ "promise": promise, "held": held }))
                 .collect();
-            println!(
-                "{}",
-                json!({ "held": held, "figures": Map::from_iter(self.figures.clone()), "promises": promises })
-            );
+            let figures = Map::from_iter(self.figures.clone());
+            say(json!({ "held": held, "figures": figures, "promises": promises }))?;
         } else {
             for (name, value) in &self.figures {
                 let text = if value.is_null() { "unanswered".into() } else { value.to_string() };
-                println!("{:<40} {}", name.replace('_', " "), text.trim_matches('"'));
+                say(format!("{:<40} {}", name.replace('_', " "), text.trim_matches('"')))?;
             }
             for (promise, held) in &self.promises {
-                println!("{} {promise}", if *held { "held:  " } else { "BROKEN:" });
+                say(format!("{} {promise}", if *held { "held:  " } else { "BROKEN:" }))?;
             }
         }
-        if held { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+        Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 

@@ -13,12 +13,12 @@ mod shape;
 mod tool;
 
 use std::ffi::OsString;
-use std::io::{Write, stdout};
 use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use lg_types::say;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Cluster, Layout};
@@ -108,7 +108,7 @@ impl Lab {
             Command::Down => Network::find(name).destroy()?,
             Command::Urls => {
                 let cluster = Cluster::open(Network::open(name)?)?;
-                cluster.all().try_for_each(|node| writeln!(stdout(), "{}", cluster.url(node)))?;
+                cluster.all().try_for_each(|node| say(cluster.url(node)))?;
             }
             Command::Status => return status(&Cluster::open(Network::open(name)?)?),
             Command::Run(options) => {
@@ -141,9 +141,7 @@ impl Lab {
                 let (machines, shape) = (options.machines(), options.shape);
                 return in_passing_lab(machines, shape, json, move |network| flood::run(&options, network));
             }
-            Command::Peer(options) => {
-                println!("{}", serde_json::to_string(&runtime()?.block_on(peer::run(options))?)?)
-            }
+            Command::Peer(options) => say(serde_json::to_string(&runtime()?.block_on(peer::run(options))?)?)?,
             Command::DelayLine { device, delay, jitter } => delay_line::run(&device, delay, jitter)?,
         }
         Ok(ExitCode::SUCCESS)
@@ -162,13 +160,13 @@ fn up(name: &str, layout: Layout) -> Result<()> {
         Network::find(name).destroy()?;
     }
     let cluster = started?;
-    println!("The lab is up: {} nodes on {} machines.", cluster.nodes, cluster.network.machines);
+    say(format!("The lab is up: {} nodes on {} machines.", cluster.nodes, cluster.network.machines))?;
     if !is_new {
-        println!(
-            "It was already running, so its machines and links are as they were. `lab shape` changes links."
-        );
+        say(
+            "It was already running, so its machines and links are as they were. `lab shape` changes links.",
+        )?;
     }
-    println!("  leasegrid lab --name {name} exec -- psql {}", cluster.url(1));
+    say(format!("  leasegrid lab --name {name} exec -- psql {}", cluster.url(1)))?;
     Ok(())
 }
 
@@ -177,10 +175,10 @@ fn status(cluster: &Cluster) -> Result<ExitCode> {
         let process =
             cluster.pid(node).map_or("not running".into(), |pid| format!("pid {}", pid.as_raw_nonzero()));
         let log = cluster.file(node, ".log");
-        writeln!(stdout(), "node {node}, machine {}, {process}, {}", cluster.machine(node), log.display())?;
+        say(format!("node {node}, machine {}, {process}, {}", cluster.machine(node), log.display()))?;
     }
     let output = cluster.ask(&["status"])?;
-    stdout().write_all(&[output.stdout, output.stderr].concat())?;
+    say(String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim_end())?;
     Ok(if output.status.success() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -195,7 +193,7 @@ fn in_passing_lab(
     let own_name = name.clone();
     let report = interruptible(move || experiment(&Network::create(&own_name, machines, &shape)?));
     Network::find(&name).destroy()?;
-    Ok(report?.print(json))
+    Ok(report?.print(json)?)
 }
 
 /// Returns early with an error on Ctrl-C, or when asked to terminate, so that the caller can clean up.

@@ -35,8 +35,8 @@ const DEADLINE: Duration = Duration::from_secs(10);
 const INSERT_DEADLINE: Duration = Duration::from_secs(120);
 /// For each thread, so that it computes one login's keys while the node answers another.
 const LOGINS_AT_ONCE: usize = 4;
-/// A thread that has worked this long rests as long before it waits for more. Answers that come meanwhile share
-/// one wake-up. The rest counts against the cluster, as part of each latency.
+/// A thread that has worked for a quarter of this rests before it waits for more. Answers that come meanwhile
+/// share one wake-up. The rest counts against the cluster, as part of each latency.
 const NAP: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -66,6 +66,17 @@ async fn the_checker_catches_a_duplicate_row() {
 }
 
 #[test]
+fn the_verdict_does_not_need_a_reader() {
+    let (cluster, (reader, writer)) = (Cluster::start(), std::io::pipe().unwrap());
+    drop(reader);
+    let small = "--shipments 10000 --rate 50 --seconds 1 --warmup 0 --connections 4 --long-leases 0";
+    let mut bench = std::process::Command::new(PROGRAM);
+    bench.args(["bench", "main-job", "--url", cluster.url(1)]).args(small.split(' '));
+    let bench = bench.stdout(writer).output().unwrap();
+    assert!(bench.status.success(), "{}", String::from_utf8_lossy(&bench.stderr));
+}
+
+#[test]
 fn the_demo_refuses_a_frozen_holders_write() {
     // Two cores keep it small, and are the least that it promises to run on.
     let port = free_ports().to_string();

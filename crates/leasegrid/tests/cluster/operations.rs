@@ -194,5 +194,8 @@ async fn metrics_are_public_and_the_console_data_is_not() {
     let mut status = std::process::Command::new(crate::common::PROGRAM);
     let status = status.args(["status", "--json", "--url", cluster.url(2)]).output().unwrap();
     assert!(status.status.success());
-    assert_eq!(voters(&serde_json::from_slice(&status.stdout).unwrap()).len(), 5);
+    let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap();
+    assert_eq!(voters(&status).len(), 5);
+    let owned = status["nodes"].as_array().unwrap().iter().map(|node| node["tablets"].as_u64().unwrap());
+    assert!(owned.sum::<u64>() > 0);
 }
