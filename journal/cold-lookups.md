@@ -36,6 +36,14 @@ a successor with a slow clock would break, so a range read reports itself as new
 
 On a busy machine a lookup went from 1,070 to 340 µs of CPU over all nodes, where a read by key took 140 to 180.
 
+Entries with equal values are a range, and every range still started a fetch and built arrays, even for one entry in a cached block.
+Up to four are now decoded in place (`4f9da53`). A lookup took 2.4 and 2.5 times the core threads' time of a read by key before, and 1.5
+to 2.2 times after, on a busy machine. Two requests make 2 the natural figure. Both need authority: the first shows that no other entry
+exists, and the second that the row is current. Storing rows in the index would save one, and double every write. It was not built.
+
+The ratios to PostgreSQL rose from 0.6 to 1.1–1.5 by key and from 0.3 to 0.8 by index, but mostly not for that change. The earlier
+runs stopped at 256 clients, on six cores of a busy machine, and reads share their confirmations only in a crowd.
+
 ## Memory that grew
 
 In a first long run six nodes grew from 1.8 to 2.7 GB in 27 minutes, with caches of 16 MiB. jemalloc purges an arena only when one of

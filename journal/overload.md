@@ -22,8 +22,41 @@ the noise.
 - **Count requests in flight.** A request that waits for a lease, or for a paused owner, looks the same as one that is
   slow. 10,000 waiters would shut the gateway. So a place is taken back after 30 to 60 ms.
 
+The first design had 256 places at each gateway, and took each back after 30 to 60 ms.
+
+## When one owner is slow
+
+Those runs were too short. For 12 to 16 s on an idle 32-core machine, with 2 million rows, 16,000 connections and 100,000 updates a second offered,
+throughput swung between 3,500 and 47,000, where 2,048 connections kept 53,000. One core thread was full while the others were half
+idle. Opening a moved tablet took up to 3.5 s, tablets were taken from a live node, and hundreds of leases expired.
+
+The hot range moves, so some owner is always about to have too much. Once its answers took over 60 ms, every place was taken back
+unanswered, and all 16,000 requests piled onto it. That slowed the moves that would have relieved it. The limit vanished just when it
+was needed.
+
+Each owner now has its own places at each gateway. A place is taken back only when a probe, which queues at the owner as any request
+does, has overtaken its request (`875705a`). One run of each, without joins, on 4 million rows:
+
+| Nodes' cores | Places; least round | Peak, 2,048 connections | Connections; offered | A second | Of peak | Refused | Renewal p99 |
+|--:|---|--:|---|--:|--:|--:|--:|
+| 32, shared with the generators | **128; 15 ms** | 56,800 and 54,900 | 20,000; 110,000 | 57,000 | 100% | 0 | 18 ms |
+| 16 of their own | **128; 15 ms** | 40,700 | 16,000; 90,000 | 35,900 | 88% | 0 | 40 ms |
+| 16 of their own | 64; 60 ms | 38,600 | 16,000; 90,000 | 35,000 | 91% | 52,700 | 35 ms |
+
+The runs lasted 10 to 15 s. No answer was wrong and no long lease was lost. The eight nodes took 3.2 to 4.0 GB together, against 2.4 to
+3.2 at the peak, with a brief 4.6 GB at the start and 5.6 GB just after the first run. The first row used two assistants, and other
+changes to the transport landed between the collapse and these runs. Before those changes, 24 to 128 places gave 44,000 to
+60,000 in six of seven periods of 3 s, and 11,000 in one with refusals switched off. The first design's rule then gave 59,000 for a last
+period, so it is the collapse that the probe prevents, and it adds no speed.
+
 ## Why we chose
 
-New work queues for a place, and holders of leases never do. Only a line that has been long for a second refuses, and only
-while answers are coming back. The costs: a burst of waiters enters a gateway at about 4,000 a second, and on a machine so
-slow that most requests outlast their place, the limit does little.
+New work queues for a place, and holders of leases never do. Only lines that have been long for a second refuse, and only while
+answers are coming back. We kept the larger setting, since the smaller lets waiters for a lease in at only 500 a second.
+
+**The excess is hardly refused.** The last row refused about 2% of what was offered, and the others nothing. The rest waited in the
+clients' pools. We think that the crowd then stands in the session threads' own queues, where the probe does not wait. Refusing all of it
+would about double those threads' round trips, so it cannot go together with keeping the throughput; that is argued, not measured.
+
+A tablet that does not answer can fill its owner's places. Its neighbours on that node then get 128 requests from each gateway
+in half a second, at worst.

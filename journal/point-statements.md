@@ -77,6 +77,32 @@ that code. The kernel now takes more than all the rest.
 Once sessions had several threads, each got its own copy of a plan, so that reference counts stay on one core. The SQL crates went from
 4.2–4.9 to 3.4–3.8 µs in three pairs of runs. The kernel's share fell by as much, which the change cannot explain, so it may be noise.
 
+## Under the main job
+
+At 22,000 updates a second through four gateways, on an idle 32-core machine, their session threads took 217 µs an update, or 41 µs a
+round trip. The kernel has about 45% of that, and no function of ours has more than 1.6%. Each setting below was switched on for half a
+second in turn, six times in one run. Cells are the median ratio to the unchanged code, and the noise is about 4%.
+
+| Change | Sessions | Generator | Kept |
+|---|--:|--:|---|
+| No prefetch | 1.05 | 0.97 | No |
+| Prefetch only 1 KiB of each structure | 1.03 | 0.96 | No |
+| No watch on the map while a request waits, as a bound on what a cheaper one could save | 1.00 | 0.99 | No |
+| No turns | 1.00 | 0.97 | No |
+| No admission | 1.02 | 0.96 | No |
+| `send` in place of `writev` under TLS, at both ends | 1.02 | 0.95 | No |
+| Sessions hardly nap | 1.05 | 1.01 | No |
+| Sessions nap for 0.4 ms, not at most 0.2 | 0.96 | 0.98 | No; it lengthens every hold of a lease |
+| The generator naps for 0.3 ms | 0.99 | **0.86** | Yes, for 0.2 ms and only after some work |
+
+Three more were measured in other ways. Running all of a pass's reads, then its statements and then its writes, to keep code warm, left
+the saturated cost at 179 and 185 µs against 180 to 191. Half of the nodes with their code on huge pages took 242 and 227 µs against the
+others' 247 and 223. A gateway without TLS took 13% less than one with it.
+
+We had guessed that each connection's state was the cost. But a gateway with 96 connections took 45 µs a round trip, beside one with 512
+that took 42. What is left is probably code and shared state that go cold between turns, which only a shorter path would help. Nothing here
+made sessions cheaper.
+
 ## Reading a whole table
 
 `COPY table TO` and `SELECT * FROM table` were lookups, which page through each owner in turn: 110,000 to 150,000 rows a second for

@@ -13,7 +13,7 @@ These were argued; only the last was built.
   ([point-statements.md](point-statements.md)).
 - **A closure for each large step**, on a pool. Parsing, planning, decoding, checking, encoding and freeing each need one, each must own
   its inputs, and each needs a second, inline form for small inputs.
-- **Move the connection.** A connection is one future. It says `lane.heavy().await`, and its driver polls it on a worker thread until the
+- **Move the connection.** A connection is one future. It says `venue.heavy().await`, and its driver polls it on a worker thread until the
   request ends. There is one form of each step. Tasks and timers that it starts there still belong to the core runtime.
 
 ## Result

@@ -58,7 +58,7 @@ otherwise. The generator keeps off them too, which an ordinary client on the sam
 - Pinning alone seemed to lift pgbench from 22,000 to 44,000 a second, and we landed it (`38c0525`). Alternated against
   the old build, it gave 3%. The machine had merely gone quiet.
 - We added a mailbox for replies to session threads (`2717d0d`), to save a system call for each. Tokio makes none for a
-  thread that is awake, as its source shows. Removed in `7ffdd72`.
+  thread that is awake, as its source shows. Removed in `fdd5dc0`.
 - The first full-size run with seats sustained only 16,000 a second, and we blamed the seats. But in a few idle seconds
   between trials, control had gathered the hot range on one node to merge it, and kept it there for 30 s. A local run showed
   33,000 of 48,000 requests a second at one owner. A table now keeps its shape through a pause (`1f5ae2b`).
