@@ -42,6 +42,7 @@ struct Seat {
 enum Mark {
     Taken,
     Full,
+    Visited,
 }
 
 struct Watched {
@@ -54,7 +55,8 @@ struct Watched {
 /// Seats each of `threads` whenever it is busy, and returns when one has ended.
 pub fn keep(threads: &[Pid]) -> io::Result<()> {
     let all = sched_getaffinity(Some(getpid()))?;
-    let (mut seats, mut period) = (seats_among(&all)?, PERIOD);
+    let (mut seats, mut period) = (quietest_first(&all)?, PERIOD);
+    seats.truncate(most_seats(seats.len()));
     let watch = |&thread| Watched { thread, times: [Duration::ZERO; 2], seat: None, crowded_periods: 0 };
     let mut watched: Vec<_> = threads.iter().map(watch).collect();
     loop {
@@ -87,9 +89,7 @@ impl Watched {
             && let Some((place, lock)) =
                 (0..seats.len()).find_map(|place| Some((place, claim(seats[place], Mark::Taken)?)))
         {
-            let mut one = CpuSet::new();
-            one.set(seats[place]);
-            sched_setaffinity(Some(self.thread), &one)?;
+            sched_setaffinity(Some(self.thread), &only(seats[place]))?;
             self.seat = Some(Seat { core: seats[place], _taken: lock, full: None });
             self.crowded_periods = 0;
             // Should this one prove crowded, the next try starts after it.
@@ -99,14 +99,34 @@ impl Watched {
     }
 }
 
-/// Moves the calling thread to the cores that are nobody's seat just now.
-pub fn keep_off() -> io::Result<()> {
-    Ok(sched_setaffinity(None, &without(Mark::Taken, sched_getaffinity(Some(getpid()))?))?)
+/// Where one thread of a load generator runs, on a machine that it shares with nodes.
+#[derive(Default)]
+pub struct Visitor(Option<(usize, File)>);
+
+impl Visitor {
+    /// Keeps the calling thread off the seats, and off other visitors' cores while there are enough. With
+    /// queries filling every core, the kernel leaves two busy threads on one for 200 ms at a time.
+    pub fn keep_off(&mut self) -> io::Result<()> {
+        let all = sched_getaffinity(Some(getpid()))?;
+        let free = without(Mark::Taken, all);
+        self.0.take_if(|(core, _)| free == all || !free.is_set(*core));
+        if self.0.is_none() && free != all {
+            let visit = |core| Some((core, claim(core, Mark::Visited)?));
+            self.0 = quietest_first(&free)?.into_iter().find_map(visit);
+        }
+        Ok(sched_setaffinity(None, &self.0.as_ref().map_or(free, |(core, _)| only(*core)))?)
+    }
 }
 
-/// The cores that have had the fewest interrupts. On the one that serves the disk, a core thread was a third
+fn only(core: usize) -> CpuSet {
+    let mut one = CpuSet::new();
+    one.set(core);
+    one
+}
+
+/// By the interrupts that they have had. On the one that serves the disk, a core thread was a third
 /// slower than the others, and delayed every fsync.
-fn seats_among(all: &CpuSet) -> io::Result<Vec<usize>> {
+fn quietest_first(all: &CpuSet) -> io::Result<Vec<usize>> {
     let text = fs::read_to_string("/proc/interrupts")?;
     let mut lines = text.lines().map(str::split_whitespace);
     let cores = lines.next().into_iter().flatten().filter_map(|name| name.strip_prefix("CPU")?.parse().ok());
@@ -118,8 +138,7 @@ fn seats_among(all: &CpuSet) -> io::Result<Vec<usize>> {
         }
     }
     counts.sort_unstable();
-    let allowed = counts.into_iter().map(|(_, core)| core).filter(|&core| all.is_set(core));
-    Ok(allowed.take(most_seats(all.count() as usize)).collect())
+    Ok(counts.into_iter().map(|(_, core)| core).filter(|&core| all.is_set(core)).collect())
 }
 
 fn without(mark: Mark, mut all: CpuSet) -> CpuSet {

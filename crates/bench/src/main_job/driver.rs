@@ -99,7 +99,8 @@ pub struct Traffic {
 pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
     let cores = std::thread::available_parallelism()?.get() as u32;
     let (first, connections) = (job.connections.start, job.connections.len() as u32);
-    let threads = job.options.threads.unwrap_or(cores.div_ceil(4)).min(connections);
+    // Nodes leave a quarter of the cores, and on a large machine the disk's interrupts need one of those.
+    let threads = job.options.threads.unwrap_or(cores.div_ceil(4) - u32::from(cores > 16)).min(connections);
     let pace = pace.shared_by(threads as usize);
     let mut traffic = Traffic { signals: Arc::default(), threads: Vec::new() };
     let mut connected = Vec::new();
@@ -145,7 +146,8 @@ fn runtime_with_naps() -> std::io::Result<Runtime> {
 
 /// A generator that shares a machine with the nodes leaves their busiest threads alone.
 async fn keep_off_seats() {
-    while seat::keep_off().is_ok() {
+    let mut visitor = seat::Visitor::default();
+    while visitor.keep_off().is_ok() {
         sleep(seat::PERIOD).await;
     }
 }

@@ -65,7 +65,7 @@ pub struct Options {
     /// Connections of the order service.
     #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     pub connections: u32,
-    /// Threads that generate the load. By default one for every four cores.
+    /// Threads that generate the load. By default about one for every four cores.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,
     /// Analysts who each run joins back to back.
