@@ -22,6 +22,9 @@ whole files, freely while there is room and otherwise about once in 4,000 misses
 Our first version loaded a file's index and then its block while the client waited. A test with two paused stores caught that
 it waited for two hedges in a row. The first lookup now goes to the store, and the index is loaded behind it.
 
+Fetching blocks on demand was still wrong: after a move it filled the link that grants travel on. Files are now copied whole and in the
+background ([the-tail.md](the-tail.md)).
+
 ## From the disk
 
 With the page cache dropped, a lookup waited for its fourteen pages in turn. A small program that reads the same pattern took

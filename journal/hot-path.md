@@ -26,7 +26,7 @@ tables. The machines have no performance counters to confirm it.
 
 | Change | On 8 shared cores | On 32 cores | Kept |
 |---|---|---|---|
-| Huge pages for the heap | pgbench 19,800 → 24,600 and 25,800 | No gain seen | Yes, once a node passes 24 MiB |
+| Huge pages for the heap | pgbench 19,800 → 24,600 and 25,800 | No gain seen | Until they proved to cause stalls: see [the-tail.md](the-tail.md) |
 | A nap of up to 0.3 ms before waiting, with 400 tasks a turn | pgbench 13,300 → 17,000; main job at 7,000 a second, p50 44 → 22 ms twice | p50 at 2,000 a second **9 → 15 ms** with it, and 11 → 14 ms without; same peak | Only with under two cores a node |
 | 400 tasks a turn without the nap | p50 37 ms twice, against 34 and 68 | | No |
 | A nap of 1 ms | p50 21 ms, against 14 for 0.3 ms | | No |
