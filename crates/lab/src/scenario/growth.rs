@@ -88,7 +88,10 @@ async fn load(cluster: Cluster, table: u64, rows: u64) -> Result<()> {
     for first in (0..rows).step_by(ROWS_A_COPY as usize) {
         let piece = freight::piece(first..rows.min(first + ROWS_A_COPY), rows);
         while let Err(error) = client.copy_in(&format!("COPY {name} FROM STDIN"), [Ok(piece.clone())]).await {
-            ensure!(error.state == SqlState::SERIALIZATION_FAILURE, error);
+            // Tiny segments flush slowly, so the stores may push back.
+            let is_passing =
+                [SqlState::SERIALIZATION_FAILURE, SqlState::INSUFFICIENT_RESOURCES].contains(&error.state);
+            ensure!(is_passing, error);
         }
     }
     Ok(())
