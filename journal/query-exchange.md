@@ -42,6 +42,41 @@ on the benchmark's manifests in pieces of 48 KB, best of 30 on one core of a bus
 The last needs its own decoder too, for 15% more. The join of 10 million shipments now sends 0.88 GB among 16 nodes. With
 zstd switching on and off it had sent 1.0 to 1.6 GB.
 
+The loop was still a sixth of the join. Its tables took 300 KB, so we indexed them by one-byte codes, and branched on the rare escape so
+that every step writes one byte. Medians of 60 on a busy machine, against 710 to 750 MB/s for the loop before:
+
+| Stretches at once | 5 | **6** | 8 | 10 | 8, putting escapes in afterwards |
+|---|--:|--:|--:|--:|--:|
+| MB/s on manifests | 890 | **1,060** | 940 | 900 | 510 |
+
+## Stretches of keys
+
+From here on, figures are for 10 million shipments on 32 cores. Beside 25,000 updates a second the join gets only the cores that are left,
+so its processor time sets its speed. After FSST its profile was copies, page faults, piles and cache misses, all from scattering rows
+that had come in key order.
+
+| Option | Verdict |
+|---|---|
+| Send the built side to where the probing rows are stored | Argued. It would move a quarter of the bytes, but only for a join on a leading key, and the main job would no longer be a 2 to 5 GB shuffle |
+| Store text in FSST and pass the codes through | Argued. Segments would stop being Parquet |
+| Pass the stored LZ4 pages through | Argued. More bytes would cross the core thread, which is the main job's limit |
+| **Give neighbouring keys the same worker** | Chosen (0b47589). The same bytes move, but a frame is a slice of the scan's batch, encoded while it is in the cache |
+
+The danger is keys that crowd into a few stretches, so the sample sets their length. It first allowed only 256 keys, because a sample comes
+from 16 parts and makes a leading key look crowded, and the profile hardly moved. A nearly unique leading key is now judged by its count.
+With stretches of 4,096 and the new loop, alternating runs gave 7.8 and 8.3 processor-seconds on query threads against 11.1 and 11.8, and
+0.35 to 0.38 s against 0.47 to 0.54. We did not time the two apart.
+
+We expected TPC-H to gain too, from stretches, from hashing a batch's repeated group keys once, and from join filters without repeats. At
+scale 3 it did not: 19.6 and 20.0 processor-seconds against 19.3 and 22.2. Query 1 gained at least 12%. The profile is flat: a quarter
+decoding pages, and 30% the kernel and the core threads, for 4,096 small frames a shuffle.
+
+## Scans beside updates
+
+A scan of 0.08 s took 0.45 s beside 20,000 updates a second, on under 3 processor-seconds. We suspected the hot rows, but the newest 2% alone
+took a tenth as long as the rest. Every part asks its owner for newer rows, through two busy core threads. A worker now opens up to eight
+parts ahead while one waits, which gave 0.37 s, in one run each. That is far less than we hoped, and the rest of the wait is not explained.
+
 ## Join filters
 
 At first each worker sent a Bloom filter of its own keys, sized as it liked, and a scan picked the filter by the hash that

@@ -22,8 +22,16 @@ first and 0.2 to 0.6 s after it.
 Each node also had a thread for every core of the machine, each with an allocator arena of its own. With 16 nodes on one machine,
 page faults were 4 of a join's 20 processor-seconds. Nodes that share a machine now start twice their share.
 
-## Still open
+## A reserve that was not one
 
-That was not enough for a large join. On 8 cores with 16 busy loops, the 5 GB join had not finished after about 4 minutes. We
-have not confirmed why. We think that a step of 10 to 100 ms takes a starved thread many seconds, and that every task risks one
-each time the 10 s run out. The next thing to try is to stay on the reserve until an empty probe runs promptly on an idle thread.
+That was not enough for a large join. On 8 cores with 16 busy loops, the 5 GB join had not finished after about 4 minutes. We guessed
+that its tasks went back to the idle threads every 10 s and stuck there, and made the move to the reserve last for the rest of
+the query (0b47589). Two joins of half a second still had not finished after a minute.
+
+So we printed each pool's processor time every 3 s. The tasks were on the reserve, whose threads got 0.15% of a core each, which is an
+idle thread's share. The pool starts on first use, its first user is an idle thread, and a new thread inherits that class. It had never
+had its priority, and so it cannot have caused the gain above. It now starts before the idle threads do (1a603d0), and a test checks its class.
+Beside 64 busy loops on 32 cores, a join of 0.15 s then took 8.5 s, most of it to get off the idle threads, and the next two 2.7 and 2.2 s.
+
+We kept the one-way move, which bounds a query to one stall on each node. A probe on an idle thread, to tell when to go back, was argued
+and not built: the reserve's own threads would starve it. A stall is now 500 ms, not 200, since the reserve does take cores from updates.
