@@ -21,7 +21,7 @@ p50 and p99 in ms, over four periods.
 | A 51 kB append took 740 ms, with every request to that node behind it | The kernel stamps only the last packet of a read. On a busy node an earlier report's wait passed for a queue, and the budget fell to 5 kB a round | Each write carries a report while bulk is under way. Large calls and replies wait aside from small ones |
 | One node, a different one after each start, had turns of 15 to 34 ms and all the slow keys | Its core thread had the core that takes the disk's 10,000 interrupts a second. We had assumed that low cores take them, and filled seats from the top | Seats go by the count of interrupts |
 | Turns of 10 to 20 ms, inside the kernel's clearing of a page | The first touch of a huge page, in a virtual machine | No huge pages. Such turns fell from 63 to 4 in a run of 20 s, and from 26 to 3 with mimalloc |
-| Turns of up to 187 ms, asleep on one address in several of the allocator's arenas | The core thread freed a query thread's buffer, while that thread was preempted with its arena locked | The sender keeps a reference until the message has left. Such turns went from 40 to about 10 a run, and to none in the last runs |
+| Turns of up to 187 ms, asleep on one address in several of the allocator's arenas | The core thread freed a query thread's buffer, while that thread was preempted with its arena locked | The sender keeps a reference until the message has left. Such turns went from 40 in a run to between 1 and 19 |
 
 Cutting the moving hot range twice as finely also helped: with three busy tablets a node, owners had 13,000 to 24,000 requests a second,
 and with nine, 15,000 to 20,000. We kept six, since each costs two moves.
