@@ -90,3 +90,13 @@ the medians. Separate runs on the shared machine differed by a factor of two, wh
 Under zipf 0.99 one key gets 6.5% of the transactions, so throughput is set by how long its lease is held: two client round
 trips, four hops between nodes and an fsync. PostgreSQL has two hops fewer. Handing the key on before the commit is saved
 would win, but would show a value that may yet be lost. One-statement updates avoid all this by sharing a record.
+
+Every hop of that hand-over also paid for a nap. On 12 cores, with one thread a node, in pgbench runs of 2 s:
+
+| A second | With naps | Without |
+|---|--:|--:|
+| zipf, 32 and 64 clients, five runs | 6,700 to 7,100 | 8,700 to 9,700, and once 5,900 |
+| The same, with no wait between a store's requests, four runs | 7,000 to 7,600 | 9,600 to 9,900 |
+| Uniform, with 64, 256 and 1,024 clients | 14,500; 36,300; 45,700 | 17,600; 41,400; 42,200 |
+
+So a node of one thread now naps only if it has no more than one core.

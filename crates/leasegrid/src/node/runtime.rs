@@ -64,7 +64,9 @@ pub fn run<F: Future<Output: Send + 'static>>(
 
 fn build(config: &Config) -> io::Result<Runtime> {
     let mut builder = Builder::new_current_thread();
-    if threads::cores() / config.local_nodes < AMPLE_CORES {
+    // Measured: with one thread and over a core for it, naps slow a hot key by a quarter and gain little.
+    let is_lone = config.threads == 1 && threads::cores() > config.local_nodes;
+    if threads::cores() / config.local_nodes < AMPLE_CORES && !is_lone {
         thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
         builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(|| {
             let worked = WOKE.get().elapsed();
