@@ -23,6 +23,7 @@ const CEILING: f64 = 1.2;
 const MAX_IDLE_MICROS: f64 = 10_000.0;
 /// Delay that persists while the limit allows well under the best rate seen is not of this node's making.
 /// A path whose delay varies by itself would drive the limit to its floor, so up to this much is borne.
+/// Nodes on one machine divide it, since each gets under its best rate whenever their link is full.
 const MAX_NOISE_MICROS: f64 = 8000.0;
 /// A share costs three writes whatever its size. This one is a full 60 kB packet at 1 Gbit/s.
 const BURST_MICROS: f64 = 480.0;
@@ -133,7 +134,8 @@ impl Limit {
             if self.is_serving { (SERVING_TARGET_MICROS, 0.0) } else { (TARGET_MICROS, self.idle) };
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + round_trip * TARGET_OF_PATH
-            + MAX_NOISE_MICROS * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
+            + MAX_NOISE_MICROS / lg_types::threads::local_nodes() as f64
+                * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
             + idle;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
         if ideal < 1.0 {

@@ -22,10 +22,14 @@ pub fn share_cores_among(local_nodes: usize) {
     let _ = LOCAL_NODES.set(local_nodes.max(1));
 }
 
+pub fn local_nodes() -> usize {
+    LOCAL_NODES.get().copied().unwrap_or(1)
+}
+
 /// Twice this node's share, since nodes are not all busy at once. More threads would only each keep
 /// memory of their own, and wake to find nothing to do.
 pub fn own_cores() -> usize {
-    (2 * cores()).div_ceil(LOCAL_NODES.get().copied().unwrap_or(1)).max(2).min(cores())
+    (2 * cores()).div_ceil(local_nodes()).max(2).min(cores())
 }
 
 /// Every thread that a node starts begins with this. The main thread is never confined, so it has them all.
