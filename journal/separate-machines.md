@@ -21,6 +21,9 @@ shrank, and a cold row's block or a move's log then held up every grant behind i
 Budgets then stayed near 200 kB, but **that alone did not help**: straight after a restart, with cold caches, the cluster did worse.
 With large replies also out of the grants' way, it did 20,000 a second and lost no lease.
 
+The bound was also too loose. Nodes behind one full link *all* get under their best rate, so all took the 8 ms, and the lab's 200 nodes
+on 200 Mbit/s links went from a renewal p99 of 87 ms to 324. A machine's nodes now divide it, which gave 110.
+
 ## A balancer that chased the hot range
 
 On 50 machines renewal p99 was 201 ms at 40,000 a second. The tablets with the long leases moved two or three times a second, for 50
