@@ -24,7 +24,8 @@ p50 and p99 in ms, over four periods.
 | Turns of up to 187 ms, asleep on one address in several of the allocator's arenas | The core thread freed a query thread's buffer, while that thread was preempted with its arena locked | The sender keeps a reference until the message has left. Such turns went from 40 in a run to between 1 and 19 |
 
 Cutting the moving hot range twice as finely also helped: with three busy tablets a node, owners had 13,000 to 24,000 requests a second,
-and with nine, 15,000 to 20,000. We kept six, since each costs two moves.
+and with nine, 15,000 to 20,000. We kept six, since each costs two moves. The model test of the shaper now allows 220 tablets
+where it allowed 160, and a busiest node of 1.25 times the mean where it allowed 1.4.
 
 ## What a join costs an update
 
@@ -75,6 +76,8 @@ machine has it still.
 
 ## Wrong guesses
 
+- Our first queue for large calls let one overtake an earlier small call of its type, and let a cancellation overtake what it cancelled.
+  A review found both. No test had put a small call first.
 - We had kept huge pages for a gain of a quarter on eight shared cores, which we did not measure again. On 32 cores they gave no more throughput.
 - We spent a long time looking for a lost wake-up in the budget, because slow openings came in near multiples of its 250 ms probe. It was chance.
 - We took the first fix for the whole cure. The hedges made the same 8 kB replies, and had been hidden behind it.

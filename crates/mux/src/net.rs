@@ -15,9 +15,12 @@ use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, R
 /// never run a handler or callback themselves.
 ///
 /// Calls, notifications, replies and stream openings arrive in the order they were queued, for each
-/// peer and lane, also when the peer is this node. But a reply of over 4 KiB may be overtaken, and so may
-/// such a call and the later ones of its type, by anything else. When a connection breaks, what was queued on it
-/// is lost and its calls fail; the next message dials again. Callers own timeouts and retries.
+/// peer and lane, also when the peer is this node. There are two exceptions, for messages of over 4 KiB.
+/// Such a reply may be overtaken by anything. Such a request, and those that wait for it, may be overtaken by
+/// anything but a notification or a call of the same type.
+///
+/// When a connection breaks, what was queued on it is lost and its calls fail; the next message dials
+/// again. Callers own timeouts and retries.
 #[derive(Clone)]
 pub struct Net(Arc<Inner>);
 

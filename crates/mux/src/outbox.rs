@@ -37,8 +37,10 @@ struct LaneQueue {
     messages: VecDeque<Message>,
     /// How many messages have left whole.
     departed: u64,
-    /// Large calls and replies, and later calls of the same methods.
+    /// Large calls and replies, and what must follow those calls.
     aside: VecDeque<Message>,
+    /// The methods of the calls in `aside`, in order.
+    methods_aside: VecDeque<u16>,
     aside_goes_next: bool,
     /// Streams with data, in order of turn.
     turns: VecDeque<u64>,
@@ -56,6 +58,8 @@ struct Message {
     sent: usize,
     paced: bool,
     aside: bool,
+    /// It must follow this many of the lane's messages that are not aside.
+    after: u64,
     queued_at: u64,
 }
 
@@ -102,13 +106,19 @@ impl Outbox {
         let (queue, most) = (&mut self.lanes[lane as usize], UNPACED_BYTES[lane as usize]);
         let paced = !body.is_empty() && (body.len() > most || queue.unpaced_bytes > 4 * most);
         *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();
-        let follows = |method| queue.aside.iter().any(|earlier| earlier.kind.method() == Some(method));
+        let is_large = body.len() > most;
         let aside = switches().lanes
-            && match kind.method() {
-                Some(method) => body.len() > most || follows(method),
-                None => body.len() > most && matches!(kind, Kind::Reply { .. }),
+            && match kind {
+                Kind::Call { method, .. } => is_large || queue.methods_aside.contains(&method),
+                // It may cancel any of them.
+                Kind::Notify { .. } => is_large || !queue.methods_aside.is_empty(),
+                Kind::Reply { .. } => is_large,
+                _ => false,
             };
-        queue.line(aside).push_back(Message { kind, body, sent: 0, paced, aside, queued_at: now });
+        let method = kind.method().filter(|_| aside);
+        queue.methods_aside.extend(method);
+        let after = method.map_or(0, |_| queue.pushed());
+        queue.line(aside).push_back(Message { kind, body, sent: 0, paced, aside, after, queued_at: now });
     }
 
     /// Adds a stream, whose opening message is already queued or came from the peer.
@@ -137,7 +147,15 @@ impl Outbox {
         }
         // An empty message is charged one byte, so that it asks for a turn like any other.
         queue.paced_bytes += body.len().max(1);
-        stream.messages.push_back(Message { kind, body, sent: 0, paced: true, aside: false, queued_at: now });
+        stream.messages.push_back(Message {
+            kind,
+            body,
+            sent: 0,
+            paced: true,
+            aside: false,
+            after: 0,
+            queued_at: now,
+        });
     }
 
     /// Ends a stream: after its data if it finished, at once if it failed.
@@ -191,7 +209,7 @@ impl Outbox {
     /// The lane of the first message that may leave at once, and whether it is aside.
     pub fn next_unpaced(&self) -> Option<(usize, bool)> {
         self.lanes.iter().enumerate().find_map(|(lane, queue)| {
-            let mut fronts = queue.aside.front().into_iter().chain(queue.messages.front());
+            let mut fronts = queue.next_aside().into_iter().chain(queue.messages.front());
             fronts.find(|message| !message.paced).map(|message| (lane, message.aside))
         })
     }
@@ -214,7 +232,7 @@ impl Outbox {
         let queue = &mut self.lanes[lane as usize];
         queue.aside_goes_next ^= true;
         let is_alone = queue.messages.is_empty() && queue.turns.is_empty();
-        if !queue.aside.is_empty() && (queue.aside_goes_next || is_alone) {
+        if queue.next_aside().is_some() && (queue.aside_goes_next || is_alone) {
             return queue.write_message(lane, true, out, most, now);
         }
         queue.streams_go_next ^= true;
@@ -268,6 +286,10 @@ impl LaneQueue {
         self.departed + self.messages.len() as u64
     }
 
+    fn next_aside(&self) -> Option<&Message> {
+        self.aside.front().filter(|message| message.after <= self.departed)
+    }
+
     fn line(&mut self, aside: bool) -> &mut VecDeque<Message> {
         if aside { &mut self.aside } else { &mut self.messages }
     }
@@ -277,6 +299,7 @@ impl LaneQueue {
         let taken = self.write_piece(lane, &mut message, out, most, now);
         if message.unsent() == 0 {
             self.departed += u64::from(!aside);
+            self.methods_aside.pop_front_if(|_| aside && message.kind.method().is_some());
         } else {
             self.line(aside).push_front(message);
         }

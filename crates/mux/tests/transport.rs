@@ -167,6 +167,25 @@ async fn a_large_call_or_reply_holds_up_no_other_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn calls_of_one_type_keep_their_order_and_a_notification_follows_them_whatever_their_sizes() {
+    for seed in 0..20 {
+        let ((_network, one, two), mut rng) = (memory_pair(seed), fastrand::Rng::with_seed(seed));
+        let (seen, mut order) = mpsc::unbounded_channel();
+        let last = seen.clone();
+        two.serve::<Numbered>(move |_, Numbered(number, _), _| seen.send(number).unwrap());
+        two.serve::<Echo>(move |_, _, _| last.send(100).unwrap());
+        for number in 0..100 {
+            let size = if number > 3 * seed as u32 && rng.u8(..10) == 0 { 50_000 } else { rng.usize(..8000) };
+            drop(one.call(TWO, Lane::Commit, &Numbered(number, noise(size))));
+        }
+        one.notify(TWO, Lane::Commit, &Echo(noise(1)));
+        for expected in 0..=100 {
+            assert_eq!(order.recv().await, Some(expected), "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_chore_runs_after_all_the_messages_of_its_turn() {
     let (_network, one, two) = memory_pair(2);
     let ((seen, mut order), net) = (mpsc::unbounded_channel(), two.clone());

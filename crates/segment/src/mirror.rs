@@ -105,9 +105,10 @@ impl Segments {
     /// Should this fail or find no turn, a later lookup tries again.
     fn start_mirror(self: &Arc<Self>, segment: &Arc<Segment>, file: usize) {
         let mut copying = self.copying.lock();
-        if copying.len() == MAX_COPIES || copying.insert(segment.shard(file), true).is_some() {
+        if copying.len() == MAX_COPIES || copying.contains_key(&segment.shard(file)) {
             return;
         }
+        copying.insert(segment.shard(file), true);
         let (this, segment) = (self.clone(), segment.clone());
         let (shard, place) = (segment.shard(file), segment.bodies[file]);
         let copy = self.host.upkeep_runtime().spawn(async move {

@@ -87,11 +87,12 @@ async fn load(cluster: Cluster, table: u64, rows: u64) -> Result<()> {
     client.run(&format!("CREATE TABLE {name} (id bigint PRIMARY KEY, pair bigint, cargo text)")).await?;
     for first in (0..rows).step_by(ROWS_A_COPY as usize) {
         let piece = freight::piece(first..rows.min(first + ROWS_A_COPY), rows);
+        let mut refusals = 0;
         while let Err(error) = client.copy_in(&format!("COPY {name} FROM STDIN"), [Ok(piece.clone())]).await {
-            // Tiny segments flush slowly, so the stores may push back.
-            let is_passing =
-                [SqlState::SERIALIZATION_FAILURE, SqlState::INSUFFICIENT_RESOURCES].contains(&error.state);
-            ensure!(is_passing, error);
+            // Tiny segments flush slowly, so the stores may push back, each time after a wait of their own.
+            let is_refused = error.state == SqlState::INSUFFICIENT_RESOURCES;
+            refusals += u32::from(is_refused);
+            ensure!((is_refused && refusals <= 3) || error.state == SqlState::SERIALIZATION_FAILURE, error);
         }
     }
     Ok(())

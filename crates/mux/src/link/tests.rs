@@ -23,12 +23,12 @@ fn header() -> impl Strategy<Value = Header> {
         [calls, streams].concat()[kind]
     });
     prop_oneof![
-        (0..4usize, kind, any::<bool>(), prop_oneof![5 => 0..3u32, 1 => any::<u32>()]).prop_map(
-            |(lane, kind, paced, rest)| Header::Piece {
+        (0..4usize, kind, any::<(bool, bool)>(), prop_oneof![5 => 0..3u32, 1 => any::<u32>()]).prop_map(
+            |(lane, kind, (paced, aside), rest)| Header::Piece {
                 lane: Lane::ALL[lane],
                 kind,
                 paced,
-                aside: rest % 3 == 0,
+                aside,
                 rest
             }
         ),
