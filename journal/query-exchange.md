@@ -71,6 +71,10 @@ We expected TPC-H to gain too, from stretches, from hashing a batch's repeated g
 scale 3 it did not: 19.6 and 20.0 processor-seconds against 19.3 and 22.2. Query 1 gained at least 12%. The profile is flat: a quarter
 decoding pages, and 30% the kernel and the core threads, for 4,096 small frames a shuffle.
 
+On links of 250 Mbit/s the 5 GB join takes 1.38 times its wire time. With piles it had taken 1.47 times, but on 8 cores of another machine; a run
+of both on one machine was spoilt by other load. We had expected uneven placement to be the cause, but the links' counters show them evenly used and
+only 82% full (68% at 1 Gbit/s). Whether the transport's budget or a producer waiting on one stream holds them back is not known.
+
 ## Scans beside updates
 
 A scan of 0.08 s took 0.45 s beside 20,000 updates a second, on under 3 processor-seconds. We suspected the hot rows, but the newest 2% alone
