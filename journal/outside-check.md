@@ -133,3 +133,74 @@ table. The checker is unchanged, and each seed ran once, four at a time, while t
 That is 220,000 operations. The missing table, seen in 4 of 44 cold starts before the fix, was seen in none of 40.
 
 After the last fix, the same eight runs passed on a74de30, with 228,000 operations. The `flood` mix was not repeated on either commit.
+
+## Round 6
+
+The checker gained the mixes `archive`, `parcels` and `crush`, a `drain` fault, and `remote.py` for separate machines. The `flood`
+mix gained eight joins on wide, random keys. That is more load, but it also makes `links-not-saturated` easier to pass. No limit changed.
+The early builds were from the hour before 924bd6a; their commits were not recorded.
+
+**Filling 50 Mbit/s.** At load averages of 60 to 90 the old flood used 12% of the links, and two heavier drafts 34% and 44%. All three
+failed `links-not-saturated` (seeds 40, 43, 46). With 16 cores to itself, the first draft kept one link full and 36% of all (seed 44): the
+node with most of the table set the pace. So half the new joins make their own rows.
+
+**The checker's own mistakes.** Seed 46 overflowed an `integer`. Seed 48 ran `drain` from outside the node's machine, which is refused.
+The run then stopped with a node down, and asked about its transaction within that lease's 3 s, which was reported as `xact-status`. With
+the command corrected, seed 48 passed. So did 41, 42, 45, 47, 49, 50 and 52: 120,389 operations and 34 faults in all eight.
+
+### On one machine, at 924bd6a
+
+Each seed ran once, for 130 s, up to five at a time on 16 cores. The flood ran alone, for 120 s.
+
+| Seed | Mix | Where | Faults | Operations | Reached | Result |
+|---|---|---|--:|--:|---|---|
+| 60 | `flood` | Lab | 3 | 26,032 | A link full in 59 of 59 samples; the busiest 96% used, all 67%; renewal p99 18 ms | Passed |
+| 61 | `crush` | Loopback | 15 | 64,154 | 1,187 of `53000`; 153 cancelled writes | Passed |
+| 62 | `archive` | Loopback | 16 | 57,080 | 36,737 cold lookups; 9,713 rebuilt reads; 328 changes of owner | Passed |
+| 63 | `contended` | Lab | 7 | 36,265 | | Passed |
+| 64 | `parcels` | Loopback | 13 | 36,120 | 193 cancelled writes; 399 revocations; 47 large loads | Passed |
+| 65 | `rising` | Loopback | 13 | 26,540 | 96 cuts ahead; 56 merged | Passed |
+| 66 | `archive` | Lab | 8 | 61,805 | 38,482 cold lookups; 190 changes of owner | Passed |
+| 67 | `cold` | Loopback | 13 | 18,836 | | Passed |
+| 68 | `mob` | Loopback | 15 | 47,230 | 852 of `53000` | Passed |
+| 69 | `bulk` | Loopback | 12 | 19,500 | 28 large loads | Passed |
+| 70 | `parcels` | Lab | 5 | 48,767 | 748 revocations | **Failed**: two queries hung |
+| 71 | `full` | Loopback | 8 | 23,572 | 494 of `53100` | Passed |
+| 72 | `contended` | Loopback | 14 | 28,461 | | Passed |
+| 73 | `bulk` | Lab | 5 | 26,083 | 13 large loads | Passed |
+
+**Two queries neither ended nor failed.** In seed 70, node 8 was cut off from 6 and 7 for 7 s. Two grouped queries began at node 5 within
+about 0.3 s of the cut. Over two minutes later the cluster was healthy, a new query of that table worked, and those two were still running.
+`leasegrid.links` showed their streams open between the gateway and its workers, and none between 8 and the other two. That fits workers
+waiting for exchange streams that were lost with the connection before they arrived; it is inferred from outside.
+
+### On separate machines
+
+Eight virtual machines of 2 cores, and one for the clients. Their links are tunnels with 60 kB packets. A power loss drops unsynced writes.
+
+| Seed | Build | Mix, Mbit/s | Power lost by | Other faults | Operations | Result |
+|---|---|---|---|--:|--:|---|
+| 51 | Early | `flood`, 50 | 1, 2 | 2 | 22,227 | **Failed**: `no-progress`. Renewal p99 22 ms on a full link |
+| 53 | Early | `flood`, 200 | 1, 2, 8 | 3 | 35,445 | **Failed**: `links-not-saturated` |
+| 54 | Early | `archive`, 200 | 2, 8, 1, 8 | 2 | 83,177 | Passed |
+| 55 | Early | `parcels`, 200 | 8, 2, 8, 4, 8 | 2 | 33,666 | Passed |
+| 56 | Early | `crush`, 200 | 8, 2 | 2 | 58,414 | Passed, but met no `53000` and cancelled no write, so both workloads were made harder |
+| 57 | Early | `crush`, 200 | | 0 | 22,222 | Passed |
+| 81 | 924bd6a | `flood`, 50 | 1, 2 | 2 | 46,559 | **Failed**: `no-progress`. Renewal p99 18 ms on a full link |
+| 81 | 924bd6a | `flood`, 50 | 2, 8 | 1 | 49,765 | **Failed**: `links-not-saturated` |
+| 82 | 924bd6a | `archive`, 200 | | | | Void; see below |
+| 82 | 924bd6a | `archive`, 200 | 2, 8, 1, 8 | 2 | 77,210 | Passed |
+
+Each failed flood passed every other check: no write was lost and no answer was wrong.
+
+**Joins did not finish between faults.** Twelve joins that share 50 Mbit/s take 10 to 50 s each, and a fault starts them again. With a fault every 25 s
+(seed 51), and then every 50 s (seed 81), no join of `cargo` finished for 90 s. That ended the load before the later faults. In both runs the joins
+finished within 40 s of the last fault that they met. The local driver waits for recovery before it strikes again, and these fixed
+plans did not, so the plans were wrong. With the checker unchanged and 96 s between faults, the slowest recovery took 73 s.
+
+**Joins leave these links half empty.** They used 42 to 48% of 50 Mbit/s, and 37% of 200, with cores to spare. Plain TCP between all pairs
+got 99% of 200. The cause is not known; the transport may take the tunnels' jitter or large packets for a queue. So on separate machines,
+only 1,679 renewals in two runs, and 29 in each of two others, were timed on a link that was 80% full.
+
+**The void run** looked like the loss of every table. The previous run's plan had not ended, and it restarted the nodes on another directory
+before the clients began. This run's first cold start then went back to its own, empty directories. The nodes' logs show both starts.

@@ -85,7 +85,7 @@ MIXES = {
         endings=[parcels.read_all],
     ),
     "crush": Mix(
-        FEW | RISING | PARCELS | {tide.mob: 1},
+        FEW | RISING | PARCELS | {tide.horde: 1},
         [*WORK, "plant", "sweep", "post", "revoke"],
         schema=parcels.SCHEMA,
         endings=[parcels.read_all],

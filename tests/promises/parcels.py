@@ -14,6 +14,8 @@ from client import Client
 from record import Op
 
 SCHEMA = ["CREATE TABLE parcels (id text PRIMARY KEY, body text NOT NULL)"]
+# The second takes long enough for a cancel to arrive before it has written.
+SOURCES = ["VALUES ('{}', %s)", "SELECT '{}', %s::text FROM generate_series(1, 500000) AS n WHERE mod(n, 500000) = 0"]
 
 
 def digest(text: str) -> str:
@@ -55,7 +57,7 @@ def courier(client: Client) -> Iterator[None]:
         if step == "post":
             with risky(client, "post", id=name, digest=digest(text)) as op:
                 op.committing()
-                send(client, f"INSERT INTO parcels VALUES ('{name}', %s)", text)
+                send(client, f"INSERT INTO parcels {random.choice(SOURCES).format(name)}", text)
             if op.ok:
                 posted.append(op)
         elif step == "collect" and posted:

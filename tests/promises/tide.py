@@ -45,6 +45,11 @@ def mob(client: Client) -> Iterator[None]:
     return flooder(client, connections=3000, gateways=1, muster=15)
 
 
+def horde(client: Client) -> Iterator[None]:
+    """As many as can log in within 25 s. A node with cores of its own served the mob without refusing any."""
+    return flooder(client, connections=6000, gateways=1, muster=25)
+
+
 def planter(client: Client) -> Iterator[None]:
     while True:
         client.connect()
