@@ -174,6 +174,9 @@ about 0.3 s of the cut. Over two minutes later the cluster was healthy, a new qu
 `leasegrid.links` showed their streams open between the gateway and its workers, and none between 8 and the other two. That fits workers
 waiting for exchange streams that were lost with the connection before they arrived; it is inferred from outside.
 
+It needs no other load. Make a table of 150,000 rows, start `SELECT g, count(*) FROM t GROUP BY g` through node 5 ten times a second, and
+run `lab partition 8 --from 6,7` for 6 s. All 42 queries that began in the cut's first 4.2 s hung. On separate machines, 28 of 240 did.
+
 ### On separate machines
 
 Eight virtual machines of 2 cores, and one for the clients. Their links are tunnels with 60 kB packets. A power loss drops unsynced writes.
@@ -190,6 +193,7 @@ Eight virtual machines of 2 cores, and one for the clients. Their links are tunn
 | 81 | 924bd6a | `flood`, 50 | 2, 8 | 1 | 49,765 | **Failed**: `links-not-saturated` |
 | 82 | 924bd6a | `archive`, 200 | | | | Void; see below |
 | 82 | 924bd6a | `archive`, 200 | 2, 8, 1, 8 | 2 | 77,210 | Passed |
+| 83 | 924bd6a | `parcels`, 200 | 8, 2, 8, 4, 8 | 2 | 32,917 | Passed |
 
 Each failed flood passed every other check: no write was lost and no answer was wrong.
 
