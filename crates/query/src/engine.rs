@@ -109,7 +109,8 @@ impl Engine {
             own.detach(|engine| site::serve(engine, assign, reports, orders))
         });
         let own = engine.clone();
-        engine.net.accept(move |from, Channel { site, exchange, sorter }, _, stream| {
+        engine.net.accept(move |from, Channel { site, exchange, sorter }, receipt, stream| {
+            receipt.finish();
             own.at_site(site, move |site| {
                 site.clone().spawn(async move { site.inboxes[&exchange].fill(from, sorter, stream).await })
             })

@@ -123,6 +123,37 @@ fn a_waiting_client_notices_that_its_servers_machine_has_gone_silent() {
 
 #[test]
 #[ignore = "needs root"]
+fn a_query_ends_though_its_workers_are_cut_off_from_each_other() {
+    let lab = Named(format!("cut-workers-{}", std::process::id()));
+    lab.run("up --machines 8 -- --split-kib 512");
+    let url = lab.run("urls").lines().nth(4).unwrap().parse().unwrap();
+    let group_across_the_cut = async {
+        let mut client = Client::connect(&url).await?;
+        client.run("CREATE TABLE parcels (id int8 PRIMARY KEY)").await?;
+        client.run("INSERT INTO parcels SELECT generate_series(1, 150000)").await?;
+        client.run("SET leasegrid.workers = 8").await?;
+        let query = "SELECT count(*) FROM parcels GROUP BY id % 2";
+        client.run(query).await?;
+        lab.run("partition 8 --from 6,7");
+        let heal = async {
+            tokio::time::sleep(Duration::from_secs(6)).await;
+            lab.run("heal");
+        };
+        let (answer, _) = tokio::join!(timeout(Duration::from_secs(120), client.query(query, &[])), heal);
+        let answer = answer.expect("it would wait for ever")?;
+        answer.rows.iter().map(|row| row.get::<i64>(0)).collect::<lg_types::Result<Vec<_>>>()
+    };
+    let machine = std::fs::File::open(format!("/run/netns/leasegrid.{}.5", lab.0)).unwrap();
+    move_into_link_name_space(machine.as_fd(), None).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    match runtime.block_on(group_across_the_cut) {
+        Ok(counts) => assert_eq!(counts, [75_000; 2]),
+        Err(error) => assert_eq!(error.state, SqlState::SYSTEM_ERROR, "{error}"),
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
 fn a_flood_stays_under_the_cap_and_fails_when_renewals_do() {
     let capped = report("flood incast --workers 8 --rate 10mbit --seconds 3");
     let mbit_s = capped["figures"]["shuffled_mbit_s"].as_f64().unwrap();

@@ -30,7 +30,7 @@ pub use self::inbox::Inbox;
 pub use self::outbox::{Outbox, produce};
 use crate::site::SiteId;
 
-/// Opens one exchange's stream to one node.
+/// Opens one exchange's stream to one node, which ends its own side at once, as a receipt.
 #[derive(Serialize, Deserialize)]
 pub struct Channel {
     pub site: SiteId,

@@ -49,11 +49,14 @@ struct Link {
 }
 
 impl Outbox {
-    pub fn open(site: &Site, exchange: &Plan, producers: usize, sorter: Option<usize>) -> Outbox {
+    pub fn open(site: &Arc<Site>, exchange: &Plan, producers: usize, sorter: Option<usize>) -> Outbox {
         let destinations = if exchange.spread { site.roster.worker_sites() } else { 0..1 };
         let link = |index| {
             let header = Channel { site: SiteId { index, ..site.id }, exchange: exchange.number, sorter };
-            let (stream, _) = site.engine.net.open(site.roster.nodes[index], Lane::Exchange, &header);
+            let to = site.roster.nodes[index];
+            let (stream, mut receipt) = site.engine.net.open(to, Lane::Exchange, &header);
+            // A few rows are sent without waiting, and a node that never hears of the stream cannot miss them.
+            site.spawn(async move { receipt.recv().await.map(drop).map_err(|cause| lost(to, cause)) });
             Mutex::new(Link { stream, rows: 0, has_symbols: false })
         };
         let is_remote = |index| destinations.contains(&index) && index != site.id.index;
