@@ -56,3 +56,6 @@ ten minutes instead of 2.0. Both runs were on an overloaded machine, and the sec
 That was not all of it. In the thirty-minute run the total still rose by 1 GB, one node at a time. `khugepaged` also works through one
 process at a time, was collapsing 80 MB a minute on that machine, and fills a huge page however little of it is in use. Without huge pages the nodes were half the size and
 grew by 10 MiB a minute, while inserts added 5. So we believe that the growth ends at the size of the mapped heap, but did not run long enough to see it.
+
+That belief was wrong, or not the whole story. With huge pages off, eight nodes still went from 2.2 to 3.4 GB in thirty minutes, while the table
+and its joins nearly tripled. The heap has not been profiled.

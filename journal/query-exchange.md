@@ -110,3 +110,15 @@ even keys). A side with hot keys is now built only if it is 8 times smaller, and
 2.6 s against 2.3 to 2.4 s without it, so we dropped it. What did help was not to hash at all. Scans deliver
 close keys together, so a table of dense integers keeps them in order among its buckets, and both passes walk memory.
 `Probe::next` fell from 1.1 to 0.55 processor-seconds.
+
+## A stream that never arrived
+
+A small stream counted as sent once it was queued. If the connection then broke before its opening got through, the sender had finished, the receiver
+had never heard of it, and the query waited for ever. The [outside check](outside-check.md) found it under a partial partition, where the gateway can still reach
+both. The receiver now ends its own side of the stream as a receipt, and a sender that gets an error there fails the query. Of 177 queries
+across three such cuts, 150 were then answered and 27 failed with `58000`; before, 42 hung in the first cut alone.
+
+## The budget is not what leaves 1 Gbit/s links idle
+
+The main job's join, with 0.93 GB on the wire, took 1.62 to 1.67 times what full links would need, after a first run to warm up. With a fixed budget of 1 MB it was 1.54 to
+1.56, with none 1.60 to 1.62, and with no credits 1.61 to 1.62. So the time goes in the query's own phases.

@@ -65,6 +65,15 @@ a core for 200 ms, since with query threads everywhere the kernel sees no idle c
 This is a change to the measuring, and none to the database. A client on another machine has no such trouble, and an ordinary one on the same
 machine has it still.
 
+## What it came to
+
+Less than those runs promised. With 7 generator threads we saw a p99 of 49 ms at 36,000 and at 42,000. Half an hour later, on fresh data, the release build had 324 and 2,179.
+The earlier build, run again beside it on 5 million rows, was no better at 36,000 (92 against 75), so the code had not regressed; we suspect the host. What held up is that the
+collapses are gone: past 30,000 a backlog grows and drains, and no request fails.
+
+The low rates may have paid for the faster join. On loopback at 10,000 a second, p50 and p99 were 10.5 and 26 ms at `0d04ae9`, and are 12.8 and 35 now, on different
+machines on which `first-version` had 27 and 83, and 25 and 79.
+
 ## What did not help
 
 | Tried | Result |
