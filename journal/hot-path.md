@@ -100,3 +100,7 @@ Every hop of that hand-over also paid for a nap. On 12 cores, with one thread a 
 | Uniform, with 64, 256 and 1,024 clients | 14,500; 36,300; 45,700 | 17,600; 41,400; 42,200 |
 
 So a node of one thread now naps only if it has no more than one core.
+
+## A ratio that was too good
+
+One comparison gave 11 to 13 times etcd, where we had had 4. An older etcd, 3.4.16, had come first on the path, and does a third of what 3.5.16 does.

@@ -208,3 +208,9 @@ only 1,679 renewals in two runs, and 29 in each of two others, were timed on a l
 
 **The void run** looked like the loss of every table. The previous run's plan had not ended, and it restarted the nodes on another directory
 before the clients began. This run's first cold start then went back to its own, empty directories. The nodes' logs show both starts.
+
+### After the fix
+
+`83c11b1` fixes the hang ([query-exchange.md](query-exchange.md)). On it, with the checker unchanged, the small reproduction hung nothing in three cuts,
+and seed 70 passed. So did one run of each other mix (seeds 81 to 89), `flood` on 50 Mbit/s included: 292,637 operations in all. These runs were made by
+the author of the fix, and none was on separate machines.
