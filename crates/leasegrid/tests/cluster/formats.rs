@@ -3,46 +3,108 @@
 use std::fs;
 
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Config, NoTls};
+use tokio_postgres::{Client, Config, NoTls};
 
 use crate::common::Cluster;
 use crate::queries::lines;
 
 const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-1.tar.gz");
 
+fn recorded(archive: &Cluster, name: &str) -> String {
+    fs::read_to_string(archive.dir().join(name)).unwrap().trim().into()
+}
+
+async fn refusal(client: &Client, sql: &str) -> SqlState {
+    client.batch_execute(sql).await.unwrap_err().code().unwrap().clone()
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_of_version_1_keeps_its_rows_index_role_and_tokens() {
+async fn a_cluster_of_version_1_opens_whole() {
     let cluster = Cluster::start_from(VERSION_1, 6);
-    let recorded = |name| fs::read_to_string(cluster.dir().join(name)).unwrap();
     let client = cluster.connect(1).await;
 
-    let rows = lines(&client, "SELECT * FROM things ORDER BY id").await.unwrap();
-    assert_eq!(rows.len(), 588);
-    assert_eq!(rows, recorded("rows.txt").lines().collect::<Vec<_>>());
-    for row in &rows {
-        let name = row.split('|').nth(1).unwrap();
-        let by_index = format!("SELECT * FROM things WHERE name = '{name}'");
-        assert_eq!(lines(&client, &by_index).await.unwrap(), [row.as_str()]);
+    let lease = recorded(&cluster, "lease.txt");
+    assert_eq!(lines(&client, "SELECT lease_try_acquire('orders', 5) IS NULL").await.unwrap(), ["t"]);
+    for call in ["lease_renew", "lease_release"] {
+        assert_eq!(lines(&client, &format!("SELECT {call}('orders', 5, {lease})")).await.unwrap(), ["t"]);
     }
-    // One name is in a segment and one in the log. The log also freed the last two.
-    let insert = async |id: u32, name: &str| {
-        client.batch_execute(&format!("INSERT INTO things (id, name) VALUES ({id}, '{name}')")).await
-    };
-    for name in ["thing 3", "thing 600"] {
-        assert_eq!(insert(1000, name).await.unwrap_err().code(), Some(&SqlState::UNIQUE_VIOLATION));
+
+    // Row 1 was prepared at the first two tables. Row 2 was prepared at the first, but not at the third.
+    let states = [["new", "old"], ["new", "old"], ["old", "old"]];
+    for (table, states) in recorded(&cluster, "sides.txt").split(' ').zip(states) {
+        let locking = format!("SELECT state FROM {table} ORDER BY id FOR UPDATE");
+        assert_eq!(lines(&client, &locking).await.unwrap(), states, "{table}");
     }
-    insert(1000, "thing 1").await.unwrap();
-    insert(1001, "thing 2").await.unwrap();
+
+    check_contents(&cluster, &cluster).await;
+
+    // Whatever the first start migrated opens again.
+    cluster.kill_all();
+    cluster.up();
+    let client = cluster.connect(3).await;
+    assert_eq!(lines(&client, "SELECT count(*) FROM large").await.unwrap(), ["4"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_version_1_restores_whole() {
+    let (archive, cluster) = (Cluster::start_from(VERSION_1, 6), Cluster::start_with(6, &[]));
+    cluster.succeed("restore", &[archive.dir().join("backup").to_str().unwrap()]);
+    check_contents(&cluster, &archive).await;
+}
+
+async fn check_contents(cluster: &Cluster, archive: &Cluster) {
+    let client = cluster.connect(1).await;
+    check_rows_and_index(&client, &recorded(archive, "rows.txt")).await;
+    check_definitions(&client).await;
 
     let token: i64 = client.query_one("SELECT lease_acquire('things', 1)", &[]).await.unwrap().get(0);
-    assert!(token > recorded("token.txt").trim().parse().unwrap());
+    assert!(token > recorded(archive, "lease.txt").parse().unwrap());
+    assert!(token > recorded(archive, "token.txt").parse().unwrap());
 
     let mut login: Config = cluster.url(2).parse().unwrap();
     let (reader, connection) = login.user("reader").password("only-for-tests").connect(NoTls).await.unwrap();
     tokio::spawn(connection);
     assert_eq!(lines(&reader, "SELECT count(*) FROM things").await.unwrap(), ["590"]);
-    let refusal = reader.batch_execute("DELETE FROM things WHERE id = 3").await.unwrap_err();
-    assert_eq!(refusal.code(), Some(&SqlState::INSUFFICIENT_PRIVILEGE));
+    assert_eq!(lines(&reader, "SELECT count(*) FROM large").await.unwrap(), ["4"]);
+    for sql in ["DELETE FROM things WHERE id = 3", "SELECT * FROM orders"] {
+        assert_eq!(refusal(&reader, sql).await, SqlState::INSUFFICIENT_PRIVILEGE);
+    }
+}
+
+async fn check_rows_and_index(client: &Client, recorded: &str) {
+    let rows = lines(client, "SELECT * FROM things ORDER BY id").await.unwrap();
+    assert_eq!(rows.len(), 588);
+    assert_eq!(rows, recorded.lines().collect::<Vec<_>>());
+    for row in &rows {
+        let name = row.split('|').nth(1).unwrap();
+        let by_index = format!("SELECT * FROM things WHERE name = '{name}'");
+        assert_eq!(lines(client, &by_index).await.unwrap(), [row.as_str()]);
+    }
+    // One name is in a segment and one in the log. The log also freed the last two.
+    let insert = |id: u32, name: &str| format!("INSERT INTO things (id, name) VALUES ({id}, '{name}')");
+    for name in ["thing 3", "thing 600"] {
+        assert_eq!(refusal(client, &insert(1000, name)).await, SqlState::UNIQUE_VIOLATION);
+    }
+    client.batch_execute(&insert(1000, "thing 1")).await.unwrap();
+    client.batch_execute(&insert(1001, "thing 2")).await.unwrap();
+}
+
+async fn check_definitions(client: &Client) {
+    let large = async || lines(client, "SELECT * FROM large ORDER BY total").await.unwrap();
+    assert_eq!(large().await, ["thing 8|8", "thing 10|10", "thing 12|12"]);
+
+    // Ten orders have taken ids from 1, and tickets from 100 in steps of 5.
+    let defaults = "INSERT INTO orders (thing) VALUES (3)
+        RETURNING id > 10, ticket > 145, ticket % 5, amount, note, placed = now()";
+    assert_eq!(lines(client, defaults).await.unwrap(), ["t|t|0|1|it's new|t"]);
+    for change in ["amount = 0", "placed = '2019-12-31 23:59Z'"] {
+        let update = format!("UPDATE orders SET {change} WHERE id = 1");
+        assert_eq!(refusal(client, &update).await, SqlState::CHECK_VIOLATION);
+    }
+    assert_eq!(refusal(client, "DROP VIEW ordered").await, SqlState::DEPENDENT_OBJECTS_STILL_EXIST);
+
+    client.batch_execute("INSERT INTO orders (thing, amount) VALUES (4, 5)").await.unwrap();
+    assert_eq!(large().await, ["thing 8|8", "thing 4|9", "thing 10|10", "thing 12|12"]);
 }
 
 #[test]
