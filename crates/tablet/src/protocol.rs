@@ -189,6 +189,8 @@ pub struct Locked {
     /// Positions in `spans`.
     pub skipped: Vec<u32>,
     pub page: Page,
+    /// No change of a row's key has become visible in this tablet since then.
+    pub rekeyed: Timestamp,
 }
 
 /// Ends a transaction's unprepared leases, and fails its queued requests with `QUERY_CANCELED`.
@@ -222,6 +224,8 @@ pub struct Writes {
     pub rows: Vec<(Key, Option<Row>)>,
     /// A new layout, under an exclusive lease on the whole tablet. A tablet takes no rows before its first.
     pub layout: Option<Layout>,
+    /// The transaction changed the key of some row in this table.
+    pub rekeys: bool,
 }
 
 /// Commits a transaction that involves only this tablet, and ends its transaction leases, on failure too.

@@ -69,6 +69,10 @@ pub struct Tablet {
     pub urgent: bool,
     /// Stores may refuse a new lease with a token below this.
     pub floor: Token,
+    /// See [`Locked::rekeyed`](crate::protocol::Locked::rekeyed). It is not logged, so a new owner assumes the worst.
+    pub rekeyed: Timestamp,
+    /// The undecided or unsaved writers that may change a row's key.
+    pub rekeying: Vec<Holder>,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
     expired: BTreeMap<(NodeId, Option<Arc<str>>), u32>,
     /// What is left of its [`SLICE`]. Only a tick or news from the log renews it, and those run in tasks of
@@ -97,6 +101,8 @@ impl Tablet {
     pub fn new(host: Arc<Host>, log: Log, from: Inheritance, flush_after: u64) -> Tablet {
         host.clock.observe(from.ledger.ceiling);
         let mut tablet = Tablet {
+            rekeyed: host.clock.now(),
+            rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             host,
             range: from.range,
             saved_ceiling: from.ledger.ceiling,
@@ -310,6 +316,10 @@ impl Tablet {
 
     /// Frees a holder's keys. `by_save` says that a saved record is the cause.
     pub fn free(&mut self, holder: Holder, by_save: bool) {
+        if self.rekeying.contains(&holder) {
+            self.rekeying.retain(|other| *other != holder);
+            self.rekeyed = self.host.clock.now();
+        }
         self.locks.end(holder);
         self.parked.wake_for(holder, by_save);
         self.wake_granted(by_save);

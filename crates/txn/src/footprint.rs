@@ -16,6 +16,7 @@ pub(crate) struct Footprint {
     pub explicit: BTreeMap<Token, Hold>,
     pub writes: BTreeMap<Key, Option<Row>>,
     pub layout: Option<Layout>,
+    pub rekeys: bool,
 }
 
 pub(crate) struct HeldKey {
@@ -80,6 +81,7 @@ impl Footprint {
             holds: keys.chain(ranges).chain(explicit).collect(),
             rows: self.writes.range(tablet).map(|(key, row)| (key.clone(), row.clone())).collect(),
             layout: self.layout.clone(),
+            rekeys: self.rekeys,
         }
     }
 }

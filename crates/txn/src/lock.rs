@@ -171,7 +171,8 @@ impl Session {
         locking: Locking,
         progress: &mut Progress,
     ) {
-        let Grant { token, skipped, page } = grant;
+        let Grant { token, skipped, page, rekeyed } = grant;
+        self.txn.rekeyed = self.txn.rekeyed.max(rekeyed);
         self.txn.leased_requests += 1;
         progress.newest = progress.newest.max(page.newest);
         let footprint = self.txn.tables.entry(table.id).or_default();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
-use lg_types::{Key, KeyRange, Result, Span, TableId, Token, TxnId, error};
+use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, error};
 use lg_value::{Layout, Row};
 
 use crate::attached::Attached;
@@ -43,6 +43,8 @@ pub(crate) struct Transaction {
     pub tables: BTreeMap<TableId, Footprint>,
     /// Requests that relied on a lease. A lone one vouches for itself; several need a last check.
     pub leased_requests: usize,
+    /// The latest change of a row's key that a grant has told of.
+    pub rekeyed: Timestamp,
     pub borrowed: Vec<Token>,
     /// Explicit leases to release when the transaction ends.
     pub releases: Vec<(TableId, Span, Token)>,
@@ -98,6 +100,16 @@ impl Session {
             (None, None) => {}
         }
         Ok(())
+    }
+
+    /// Notes that a row of `table` has moved to another key. Its waiters would otherwise take it for deleted.
+    pub fn note_key_change(&mut self, table: TableId) {
+        self.txn.tables.entry(table).or_default().rekeys = true;
+    }
+
+    /// Whether a row may have changed its key after `time`, in a tablet where this transaction has leased since.
+    pub fn keys_changed_since(&self, time: Timestamp) -> bool {
+        self.txn.rekeyed > time
     }
 
     /// Buffers a new layout. The whole table must have been locked exclusively.

@@ -80,6 +80,7 @@ impl Tablet {
             self.check_writable(progress.fences.iter().all(explicit), adds)?;
         }
         self.locks.set_term(holder, Term::Pinned { at, prepared });
+        self.rekeying.extend(writes.rekeys.then_some(holder));
         if progress.fences.len() > MAX_FENCES && writes.holds.iter().all(|hold| hold.user.is_none()) {
             progress.fences = self.widen(holder, &writes.rows, Token(at.0));
         }

@@ -39,7 +39,7 @@ impl Serve for Lock {
             tablet.page(&taken, None, self.window, progress)?
         };
         let skipped = std::mem::take(&mut progress.skipped);
-        Ok((Locked { token: Token(fresh.0), skipped, page }, After::Confirmed))
+        Ok((Locked { token: Token(fresh.0), skipped, page, rekeyed: tablet.rekeyed }, After::Confirmed))
     }
 
     fn txn(&self) -> Option<TxnId> {

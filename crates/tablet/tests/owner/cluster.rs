@@ -212,8 +212,11 @@ impl Cluster {
     }
 
     pub fn commit(&self, txn: TxnId, hold: &Hold, id: i64, value: i64) -> Commit {
-        let writes =
-            Writes { holds: vec![hold.clone()], rows: vec![(key(id), Some(row(id, value)))], layout: None };
+        let writes = Writes {
+            holds: vec![hold.clone()],
+            rows: vec![(key(id), Some(row(id, value)))],
+            ..Writes::default()
+        };
         Commit { once: self.once(), txn, writes }
     }
 
