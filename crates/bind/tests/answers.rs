@@ -32,7 +32,7 @@ fn bind(sql: &str) -> Result<(Expr, Vec<Type>)> {
 }
 
 fn answer(sql: &str) -> Result<String> {
-    let context = Context { now: 0, zone: Zone::parse("America/New_York")? };
+    let context = Context { zone: Zone::parse("America/New_York")?, ..Context::default() };
     let (expr, _) = bind(sql)?;
     let sent: Expr = postcard::from_bytes(&postcard::to_stdvec(&expr).unwrap()).unwrap();
     let value = sent.eval(&Inputs { row: &[], params: &[], context: &context })?;

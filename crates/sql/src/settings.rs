@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lg_types::{Error, Result, error};
-use lg_value::Zone;
+use lg_value::{DateOrder, Zone};
 
 /// The PostgreSQL release whose behaviour clients may expect.
 pub const SERVER_VERSION: &str = "16.0";
@@ -57,7 +57,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("check_function_bodies", "on", Rule::Hint),
     ("client_encoding", "UTF8", Rule::Fixed(&["utf-8", "'utf-8'", "unicode", "sql_ascii"])),
     ("client_min_messages", "notice", Rule::Acts),
-    ("DateStyle", "ISO, MDY", Rule::Fixed(&["iso", "iso,mdy"])),
+    ("DateStyle", "ISO, MDY", Rule::Acts),
     ("default_table_access_method", "heap", Rule::Fixed(&[])),
     ("default_tablespace", "", Rule::Fixed(&[])),
     ("default_transaction_deferrable", "off", OFF),
@@ -125,6 +125,7 @@ pub struct Settings {
     /// What has been set, by name in lower case.
     values: BTreeMap<String, String>,
     pub zone: Zone,
+    pub date_order: DateOrder,
     pub isolation: Isolation,
     pub read_only: bool,
     pub statement_timeout: Option<Duration>,
@@ -142,7 +143,7 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Rule)> {
 }
 
 pub fn unknown(name: &str) -> Error {
-    error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+    lg_value::missing::setting(name)
 }
 
 pub fn invalid(name: &str, value: &str) -> Error {
@@ -184,6 +185,28 @@ fn timeout(name: &str, value: &str) -> Result<(Option<Duration>, String)> {
         Some((name, unit)) => (Some(Duration::from_millis(millis)), format!("{}{name}", millis / unit)),
         None => (None, "0".into()),
     })
+}
+
+/// The order that a value of `DateStyle` names, if it names one.
+fn date_order(value: &str) -> Result<Option<DateOrder>> {
+    let mut named = None;
+    for word in value.split(',').map(|word| word.trim().to_ascii_lowercase()) {
+        let order = match word.as_str() {
+            "iso" => continue,
+            "mdy" | "us" | "noneuro" | "noneuropean" | "default" => DateOrder::Mdy,
+            "dmy" | "euro" | "european" => DateOrder::Dmy,
+            "ymd" => DateOrder::Ymd,
+            "sql" | "postgres" | "german" => {
+                return Err(Error::unsupported(format_args!("writing dates in the style \"{word}\""))
+                    .with_detail("To read dates that have the day first, SET DateStyle = 'DMY'."));
+            }
+            _ => return Err(invalid("DateStyle", value)),
+        };
+        if named.replace(order).is_some_and(|earlier| earlier != order) {
+            return Err(invalid("DateStyle", value));
+        }
+    }
+    Ok(named)
 }
 
 impl Settings {
@@ -245,6 +268,10 @@ impl Settings {
             "timezone" => {
                 self.zone = Zone::parse(value)?;
                 shown = self.zone.to_string();
+            }
+            "datestyle" => {
+                self.date_order = date_order(value)?.unwrap_or(self.date_order);
+                shown = format!("ISO, {}", self.date_order);
             }
             "default_transaction_isolation" => {
                 self.isolation = Isolation::parse(value).ok_or_else(|| invalid(name, value))?;

@@ -1,13 +1,13 @@
 //! Which conversions between types exist, and what each does to a value.
 
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive};
-use lg_types::{Error, Result, error};
+use lg_types::{Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::arithmetic::{float, integer};
 use crate::json::Json;
 use crate::time::{self, DAY};
-use crate::{Context, Interval, Type, Value, numeric, text};
+use crate::{Context, Interval, Type, Value, missing, numeric, text};
 
 const NAME_BYTES: usize = 63;
 
@@ -75,10 +75,6 @@ fn needed(from: &Type, to: &Type) -> Option<Coercion> {
     })
 }
 
-pub(crate) fn impossible(from: &Type, to: &Type) -> Error {
-    error!(CANNOT_COERCE, "cannot cast type {} to {}", from.base(), to.base())
-}
-
 /// The result depends on the session's zone or clock, so it cannot be worked out while planning.
 pub(crate) fn needs_context(value: &Value, from: &Type, to: &Type) -> bool {
     let (from, to) = (from.element().unwrap_or(from), to.element().unwrap_or(to));
@@ -102,7 +98,7 @@ impl Value {
                 Value::Array(items.into_iter().map(convert).collect::<Result<_>>()?)
             }
             (Value::Array(fields), Type::Record(types)) => {
-                let Type::Record(own) = from else { return Err(impossible(from, to)) };
+                let Type::Record(own) = from else { return Err(missing::cast(from, to)) };
                 let convert = |(field, (from, to)): (Value, _)| field.convert(from, to, context);
                 Value::Array(
                     fields.into_iter().zip(own.iter().zip(types)).map(convert).collect::<Result<_>>()?,
@@ -163,7 +159,7 @@ impl Value {
                 Value::Time(micros.rem_euclid(DAY))
             }
             (Value::Time(micros), Type::Interval) => Interval { micros, ..Interval::default() }.into(),
-            _ => return Err(impossible(from, to)),
+            _ => return Err(missing::cast(from, to)),
         })
     }
 

@@ -98,7 +98,7 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
             time::parse::parse(text, ty, context)?
         }
-        Type::Interval => Interval::parse(text, "second")?.into(),
+        Type::Interval => Interval::qualified(text, "", None)?.into(),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid(ty, text))?),
         Type::Json => Json::parse(text).map(|_| text.into())?,
         Type::Jsonb => Json::parse(text)?.into(),

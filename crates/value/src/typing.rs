@@ -4,7 +4,7 @@
 use lg_types::{Error, Result, SqlState, error};
 
 use crate::cast::{self, rank};
-use crate::{Arithmetic, Coercion, Comparison, Context, Expr, Kind, Type, Value, function, numeric};
+use crate::{Arithmetic, Coercion, Comparison, Context, DateOrder, Expr, Kind, Type, Value, function, missing, numeric};
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMS: usize = u16::MAX as usize;
@@ -91,7 +91,7 @@ impl Typer {
             return Ok(expr);
         }
         if !how.allows(&expr.ty, to) {
-            return Err(cast::impossible(&expr.ty, to));
+            return Err(missing::cast(&expr.ty, to));
         }
         let item_types: Option<Box<dyn Iterator<Item = &Type>>> = match (&expr.kind, to) {
             (Kind::List, Type::Array(element)) => Some(Box::new(std::iter::repeat(&**element))),
@@ -103,7 +103,12 @@ impl Typer {
             return Ok(Expr::new(Kind::List, to.clone(), items.collect::<Result<_>>()?));
         }
         if let Kind::Const(value) = &expr.kind {
-            match value.clone().cast(&expr.ty, to, how, &Context::default()) {
+            let convert = |order| value.clone().cast(&expr.ty, to, how, &Context { order, ..Context::default() });
+            let converted = convert(DateOrder::default());
+            let is_dated = matches!(to.element().unwrap_or(to), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
+            let differs = |order: &DateOrder| convert(*order).ok().as_ref() != converted.as_ref().ok();
+            match converted {
+                _ if is_dated && DateOrder::ALL[1..].iter().any(differs) => {}
                 Ok(converted) if !cast::needs_context(value, &expr.ty, to) => {
                     return Ok(Expr::constant(converted, to.clone()));
                 }
@@ -212,7 +217,7 @@ impl Typer {
     fn arithmetic(&mut self, op: Arithmetic, left: Expr, right: Expr) -> Result<Expr> {
         let (a, b) = operand_types(op.symbol(), &left.ty, &right.ty)?;
         if op == Arithmetic::Modulo && matches!(a, Type::Float4 | Type::Float8) {
-            return Err(function::no_match("%", &[&left.ty, &right.ty], true, false));
+            return Err(missing::operator("%", &[&left.ty, &right.ty]));
         }
         let (left, right) = (self.operand(left, &a)?, self.operand(right, &b)?);
         let ty = match a {
@@ -348,7 +353,7 @@ fn are_numbers(a: &Type, b: &Type) -> bool {
 /// The types that the operands of a comparison, or of arithmetic on numbers, take.
 fn operand_types(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> {
     use Type::*;
-    let missing = || function::no_match(symbol, &[left, right], true, false);
+    let missing = || missing::operator(symbol, &[left, right]);
     let both = match (left.base(), right.base()) {
         (a, b) if a.is_integer() && b.is_integer() => return Ok((a, b)),
         (Json | Void, _) | (_, Json | Void) => return Err(missing()),

@@ -67,7 +67,7 @@ proptest! {
 
     #[test]
     fn text_and_binary_forms_read_back((ty, values) in typed_values(1)) {
-        let context = Context { now: 0, zone: Zone::parse("Europe/Amsterdam").unwrap() };
+        let context = Context { zone: Zone::parse("Europe/Amsterdam").unwrap(), ..Context::default() };
         for value in values.iter().filter(|value| !value.is_null()) {
             let mut binary = Vec::new();
             value.write_binary(&ty, &mut binary);

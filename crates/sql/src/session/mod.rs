@@ -111,7 +111,7 @@ impl Session {
 
     /// Enough to print values with, also once their transaction has ended.
     pub fn output_context(&self) -> Context {
-        Context { now: self.transaction.now, zone: self.settings.zone }
+        Context { now: self.transaction.now, zone: self.settings.zone, order: self.settings.date_order }
     }
 
     pub fn facts(&self) -> Facts {

@@ -21,6 +21,7 @@ pub const TABLE: Table = &[
         "json_extract_path(json, text..) json; jsonb_extract_path(jsonb, text..) jsonb; json_extract_path_text(json, text..) text; jsonb_extract_path_text(jsonb, text..) text",
         |c| follow(c, &c.args[1..], true),
     ),
+    ("subscript(jsonb, text) jsonb; subscript(jsonb, int4) jsonb", |c| follow(c, &[c.shown(1).into()], true)),
     ("jsonb_eq(jsonb, jsonb) bool", |c| Ok((parsed(c, 0)? == parsed(c, 1)?).into())),
     ("@>(jsonb, jsonb) bool", |c| contains(c, 0, 1)),
     ("<@(jsonb, jsonb) bool", |c| contains(c, 1, 0)),

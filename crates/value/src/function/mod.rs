@@ -22,7 +22,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 pub use string::{quote_identifier, quote_literal};
 
 use crate::typing::common_type;
-use crate::{Coercion, Context, Expr, Interval, Type, Value};
+use crate::{Coercion, Context, Expr, Interval, Type, Value, missing};
 
 /// The largest string that a function may build.
 const MAX_BYTES: usize = 64 << 20;
@@ -185,23 +185,15 @@ pub(crate) fn resolve(name: &str, args: &[&Type]) -> Result<Match> {
     matches.sort_by_cached_key(score);
     match (matches.pop(), matches.last()) {
         (Some(best), next) if next.is_none_or(|next| score(next) < score(&best)) => Ok(best),
-        (best, _) => Err(no_match(name, args, is_operator, best.is_some())),
+        (None, _) if is_operator => Err(missing::operator(name, args)),
+        (None, _) => Err(missing::function(name, args)),
+        _ if is_operator => failure(b"42725", format!("operator is not unique: {}", missing::spell_operator(name, args))),
+        _ => failure(b"42725", format!("function {} is not unique", missing::spell_function(name, args))),
     }
 }
 
 fn untyped(ty: &Type) -> bool {
     *ty == Type::Unknown
-}
-
-pub(crate) fn no_match(name: &str, args: &[&Type], is_operator: bool, ambiguous: bool) -> Error {
-    let types: Vec<String> = args.iter().map(|ty| ty.base().to_string()).collect();
-    let problem = if ambiguous { "is not unique" } else { "does not exist" };
-    let message = match (is_operator, &types[..]) {
-        (true, [left, right]) => format!("operator {problem}: {left} {name} {right}"),
-        (true, _) => format!("operator {problem}: {name} {}", types.concat()),
-        (false, _) => format!("function {name}({}) {problem}", types.join(", ")),
-    };
-    Error::new(if ambiguous { SqlState(*b"42725") } else { SqlState::UNDEFINED_FUNCTION }, message)
 }
 
 impl Function {

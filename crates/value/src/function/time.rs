@@ -88,6 +88,7 @@ pub const TABLE: Table = &[
                 (c.interval(0)?, i128::from(finite(c.micros(1)?)?), i128::from(finite(c.micros(2)?)?));
             match stride.span() {
                 _ if stride.months != 0 => Err(Error::unsupported("binning by months or years")),
+                span if span > i64::MAX.into() => Err(out_of_range("interval")),
                 ..=0 => Err(error!(DATETIME_OVERFLOW, "stride must be greater than zero")),
                 span => checked_timestamp(at - (at - origin).rem_euclid(span)).map(Value::Timestamp),
             }
@@ -110,15 +111,15 @@ pub const TABLE: Table = &[
         match (c.micros(0)?, c.text(1)?) {
             (at, pattern) if !is_finite(at) || pattern.is_empty() => Ok(Value::Null),
             (at, pattern) => {
-                format::by_pattern(local(c, 0)?, zone(c, 0).offset(at), pattern).map(Value::from)
+                pattern::write(local(c, 0)?, zone(c, 0).offset(at), pattern).map(Value::from)
             }
         }
     }),
     ("to_date(text, text) date", |c| {
-        format::read_by_pattern(c.text(0)?, c.text(1)?).map(|local| Value::Date(date_of(local)))
+        pattern::read(c.text(0)?, c.text(1)?).map(|local| Value::Date(date_of(local)))
     }),
     ("to_timestamp(text, text) timestamptz", |c| {
-        c.context.zone.to_instant(format::read_by_pattern(c.text(0)?, c.text(1)?)?).map(Value::Timestamp)
+        c.context.zone.to_instant(pattern::read(c.text(0)?, c.text(1)?)?).map(Value::Timestamp)
     }),
     ("make_date(int4, int4, int4) date", |c| checked_date(make_days(c)?).map(Value::Date)),
     ("make_time(int4, int4, float8) time", |c| make_time(c, 0).map(Value::Time)),
@@ -210,11 +211,23 @@ fn make_time(call: &Call, first: usize) -> Result<i64> {
     time.filter(|&time| time <= DAY).ok_or_else(|| out_of_range("time field value"))
 }
 
+/// What PostgreSQL can extract besides the units of intervals.
+#[rustfmt::skip]
+const OTHER_FIELDS: [&str; 13] = [
+    "epoch", "dow", "isodow", "doy", "isoyear", "timezone", "timezone_hour", "timezone_minute", "timezone_h",
+    "timezone_m", "julian", "j", "jd",
+];
+
 fn known_unit(call: &Call) -> Result<&'static str> {
     let word = call.text(0)?;
-    unit(word).ok_or_else(|| {
-        error!(INVALID_PARAMETER_VALUE, "unit \"{word}\" not recognized for type {}", call.ty(1))
+    unit(word).ok_or_else(|| match OTHER_FIELDS.iter().any(|name| name.eq_ignore_ascii_case(word)) {
+        true => unsupported_unit(call, word),
+        false => error!(INVALID_PARAMETER_VALUE, "unit \"{word}\" not recognized for type {}", call.ty(1)),
     })
+}
+
+fn unsupported_unit(call: &Call, word: &str) -> Error {
+    Error::unsupported(format!("unit \"{word}\" for type {}", call.ty(1)))
 }
 
 fn truncate(call: &Call, zone: Zone) -> Result<Value> {
@@ -236,10 +249,8 @@ fn truncate(call: &Call, zone: Zone) -> Result<Value> {
 }
 
 fn extract(call: &Call) -> Result<Option<BigDecimal>> {
-    const OTHERS: [&str; 8] =
-        ["epoch", "dow", "isodow", "doy", "isoyear", "timezone", "timezone_hour", "timezone_minute"];
     let word = call.text(0)?;
-    let field = OTHERS
+    let field = OTHER_FIELDS
         .into_iter()
         .find(|name| name.eq_ignore_ascii_case(word))
         .map_or_else(|| known_unit(call), Ok)?;
@@ -247,7 +258,7 @@ fn extract(call: &Call) -> Result<Option<BigDecimal>> {
     let of_date = |days| date_field(field, days).map(whole);
     let number = match (&call.args[1], field) {
         (Value::Date(i32::MIN | i32::MAX) | Value::Timestamp(i64::MIN | i64::MAX), _) => {
-            let unbounded = ["epoch", "year", "isoyear", "decade", "century", "millennium"].contains(&field);
+            let unbounded = ["epoch", "year", "isoyear", "decade", "century", "millennium", "julian", "j", "jd"].contains(&field);
             return if unbounded { Err(numeric::not_finite()) } else { Ok(None) };
         }
         (&Value::Date(days), "epoch") => Some(whole(i64::from(days) * 86_400)),
@@ -266,7 +277,7 @@ fn extract(call: &Call) -> Result<Option<BigDecimal>> {
         },
         _ => interval_field(field, call.interval(1)?),
     };
-    number.map(Some).ok_or_else(|| Error::unsupported(format!("unit \"{word}\" for type {}", call.ty(1))))
+    number.map(Some).ok_or_else(|| unsupported_unit(call, word))
 }
 
 fn date_field(field: &str, days: i64) -> Option<i64> {

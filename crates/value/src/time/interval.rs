@@ -1,18 +1,17 @@
 //! Intervals: months, days and microseconds, kept apart because their lengths vary.
 
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Error, Result, error};
 
-use super::parse::{Flaw, clock};
 use super::{
     Civil, DAY, HOUR, MINUTE, SECOND, Zone, checked_timestamp, format, is_finite, out_of_range, timestamp_at,
 };
-use crate::{Interval, Type};
+use crate::Interval;
 
 /// A unit of time, by its canonical name.
 pub fn unit(word: &str) -> Option<&'static str> {
     const SPELLINGS: [&str; 13] = [
-        "microsecond us usec usecs microseconds",
-        "millisecond ms msec msecs milliseconds",
+        "microsecond us usec usecs usecond useconds microseconds",
+        "millisecond ms msec msecs msecond mseconds milliseconds",
         "second s sec secs seconds",
         "minute m min mins minutes",
         "hour h hr hrs hours",
@@ -48,124 +47,21 @@ pub fn unit_size(unit: &str) -> (i64, i64, i64) {
     }
 }
 
-/// An interval's fields while they are summed, wide enough not to overflow.
-#[derive(Default)]
-struct Sum {
-    months: i128,
-    days: i128,
-    micros: i128,
-}
-
-impl Sum {
-    /// A fraction of a year spills into months; of a month, week or day, into days and then time.
-    fn add(&mut self, amount: &str, unit: &str) -> Result<(), Flaw> {
-        let (whole, fraction) = amount.find('.').map_or((amount, ""), |point| amount.split_at(point));
-        let value: f64 = amount.parse().map_err(|_| Flaw::Syntax)?;
-        let whole =
-            if value.abs() < 1.0 { 0 } else { i128::from(whole.parse::<i64>().map_err(|_| Flaw::Range)?) };
-        let fraction = fraction.parse::<f64>().unwrap_or(0.0).copysign(value);
-        let (months, days, micros) = unit_size(unit);
-        self.months += whole * i128::from(months);
-        self.days += whole * i128::from(days);
-        self.micros += whole * i128::from(micros) + (fraction * micros as f64).round_ties_even() as i128;
-        if months > 1 {
-            self.months += (fraction * months as f64).round_ties_even() as i128;
-        } else {
-            let days = fraction * (months * 30 + days) as f64;
-            self.days += days as i128;
-            self.micros += (days.fract() * DAY as f64).round_ties_even() as i128;
-        }
-        Ok(())
-    }
-
-    /// `P1Y2M3DT4H5M6S`, without its `P`.
-    fn read_iso(&mut self, text: &str) -> Result<(), Flaw> {
-        let (date, time) = text.split_once('T').unwrap_or((text, ""));
-        for (part, letters, units) in [
-            (date, "YMWD", &["year", "month", "week", "day"][..]),
-            (time, "HMS", &["hour", "minute", "second"]),
-        ] {
-            for item in part.split_inclusive(|c: char| c.is_ascii_uppercase()) {
-                let unit = letters.find(|letter| item.ends_with(letter)).ok_or(Flaw::Syntax)?;
-                let amount = &item[..item.len() - 1];
-                self.add(
-                    Some(amount).filter(|amount| amount.chars().all(is_numeric)).ok_or(Flaw::Syntax)?,
-                    units[unit],
-                )?;
-            }
-        }
-        Ok(())
-    }
-
-    /// `1 year 2 mons -3 days 04:05:06 ago`, `10s`, `1-2`.
-    fn read_words(&mut self, text: &str, bare_unit: &str) -> Result<(), Flaw> {
-        let mut rest = text.trim_start_matches('@').trim_start();
-        if rest.is_empty() {
-            return Err(Flaw::Syntax);
-        }
-        while !rest.is_empty() {
-            let (amount, after) = split_while(rest, |c| is_numeric(c) || c == ':');
-            let (word, after) = split_while(after.trim_start(), |c| c.is_ascii_alphabetic());
-            rest = after.trim_start_matches([' ', ',']);
-            let (sign, size) = (
-                if amount.starts_with('-') { -1 } else { 1 },
-                amount.strip_prefix(['+', '-']).unwrap_or(amount),
-            );
-            let years_and_months =
-                size.split_once('-').and_then(|(y, m)| y.parse::<u32>().ok().zip(m.parse::<u8>().ok()));
-            match (word, years_and_months) {
-                ("", _) if size.contains(':') => self.micros += sign * clock(size)?,
-                ("", Some((years, months @ ..12))) => {
-                    self.months += sign * (i128::from(years) * 12 + i128::from(months))
-                }
-                ("", _) if rest.is_empty() => self.add(amount, bare_unit)?,
-                ("", _) if rest.split(' ').next().is_some_and(|next| next.contains(':')) => {
-                    self.add(amount, "day")?
-                }
-                _ => self.add(amount, unit(word).filter(|&unit| unit != "quarter").ok_or(Flaw::Syntax)?)?,
-            }
-        }
-        Ok(())
-    }
-
-    fn finish(self, sign: i128) -> Result<Interval> {
-        let fields = || {
-            Some(Interval {
-                months: (sign * self.months).try_into().ok()?,
-                days: (sign * self.days).try_into().ok()?,
-                micros: (sign * self.micros).try_into().ok()?,
-            })
-        };
-        fields().ok_or_else(|| out_of_range("interval"))
-    }
-}
-
-fn is_numeric(c: char) -> bool {
-    matches!(c, '0'..='9' | '+' | '-' | '.')
-}
-
-fn split_while(text: &str, test: impl Fn(char) -> bool) -> (&str, &str) {
-    text.split_at(text.find(|c| !test(c)).unwrap_or(text.len()))
+pub fn infinite() -> Error {
+    Error::unsupported("an infinite interval")
 }
 
 impl Interval {
     /// A number without a unit counts `bare_unit`s, which are seconds unless SQL names another.
     pub fn parse(text: &str, bare_unit: &str) -> Result<Interval> {
-        let trimmed = text.trim_ascii();
-        if trimmed.trim_start_matches(['+', '-']).eq_ignore_ascii_case("infinity") {
-            return Err(Error::unsupported("an infinite interval"));
-        }
-        let (words, sign) = trimmed.strip_suffix(" ago").map_or((trimmed, 1), |words| (words.trim_end(), -1));
-        let mut sum = Sum::default();
-        let read = match trimmed.strip_prefix('P').filter(|iso| !iso.is_empty()) {
-            Some(iso) => sum.read_iso(iso),
-            None => sum.read_words(words, unit(bare_unit).unwrap_or("second")),
-        };
-        match read.and_then(|()| sum.finish(sign).map_err(|_| Flaw::Range)) {
-            Err(Flaw::Range) => {
-                Err(Error::new(SqlState(*b"22015"), format!("interval field value out of range: \"{text}\"")))
-            }
-            other => other.map_err(|flaw| flaw.error(&Type::Interval, text)),
+        Interval::qualified(text, bare_unit, None)
+    }
+
+    /// Refuses the two extremes, which PostgreSQL takes for the infinities.
+    pub(crate) fn finite(self) -> Result<Interval> {
+        match (self.months, self.days, self.micros) {
+            (i32::MIN, i32::MIN, i64::MIN) | (i32::MAX, i32::MAX, i64::MAX) => Err(infinite()),
+            _ => Ok(self),
         }
     }
 
@@ -192,7 +88,10 @@ impl Interval {
     }
 
     pub(crate) fn new(months: i128, days: i128, micros: i128) -> Result<Interval> {
-        Sum { months, days, micros }.finish(1)
+        let fields = || {
+            Interval { months: months.try_into().ok()?, days: days.try_into().ok()?, micros: micros.try_into().ok()? }.finite().ok()
+        };
+        fields().ok_or_else(|| out_of_range("interval"))
     }
 
     /// Adds `other` times `sign`.
@@ -213,6 +112,9 @@ impl Interval {
         let spilt_days = to_micro(months.fract() * 30.0);
         let seconds = to_micro((days.fract() + spilt_days.fract()) * 86_400.0);
         let micros = (scale(self.micros as f64) + seconds % 86_400.0 * 1e6).round_ties_even();
+        if scale(1.0).is_infinite() && scale(0.0).is_nan() && self.span() != 0 {
+            return Err(infinite());
+        }
         if !(months + days + micros).is_finite() {
             return Err(out_of_range("interval"));
         }

@@ -1,9 +1,15 @@
 //! Dates and times: the calendar here, and zones, intervals, reading and writing in submodules.
 
+mod flaw;
 pub mod format;
 pub mod interval;
 pub mod parse;
+mod parse_interval;
+pub mod pattern;
+mod token;
 mod zone;
+
+use std::fmt;
 
 use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
@@ -45,6 +51,30 @@ pub struct Context {
     /// The start of the transaction, in microseconds since 1970: `now()`.
     pub now: i64,
     pub zone: Zone,
+    pub order: DateOrder,
+}
+
+/// How a date such as `01/02/03` is read: the second half of `DateStyle`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum DateOrder {
+    #[default]
+    Mdy,
+    Dmy,
+    Ymd,
+}
+
+impl DateOrder {
+    pub const ALL: [DateOrder; 3] = [DateOrder::Mdy, DateOrder::Dmy, DateOrder::Ymd];
+
+    fn in_words(self) -> &'static str {
+        ["month, day, year", "day, month, year", "year, month, day"][self as usize]
+    }
+}
+
+impl fmt::Display for DateOrder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(["MDY", "DMY", "YMD"][*self as usize])
+    }
 }
 
 pub fn out_of_range(what: &str) -> Error {
@@ -64,9 +94,13 @@ pub fn checked_date(days: i64) -> Result<i32> {
 }
 
 pub fn checked_timestamp(micros: i128) -> Result<i64> {
-    let valid =
-        i64::try_from(micros).ok().filter(|micros| (FIRST_DAY * DAY..=LAST_TIMESTAMP).contains(micros));
-    valid.ok_or_else(|| out_of_range("timestamp"))
+    // PostgreSQL counts from 2000, so it goes on for 30 more years.
+    const END_OF_294276: i128 = 9_224_318_016_000_000_000;
+    match i64::try_from(micros) {
+        Ok(micros) if (FIRST_DAY * DAY..=LAST_TIMESTAMP).contains(&micros) => Ok(micros),
+        _ if (0..END_OF_294276).contains(&micros) => Err(Error::unsupported("a timestamp after the year 294246")),
+        _ => Err(out_of_range("timestamp")),
+    }
 }
 
 pub fn timestamp_at(days: i64, time: i64) -> Result<i64> {

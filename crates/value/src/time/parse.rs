@@ -1,34 +1,15 @@
-//! Reads dates and times: ISO 8601, month names, and `month/day/year`.
+//! Reads dates and times, in the forms that PostgreSQL reads.
 
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Error, Result, error};
 
+use super::flaw::Flaw;
+use super::token::{Token, clock, share, split_fraction, tokens, whole};
 use super::zone::parse_offset;
-use super::{Civil, Context, DAY, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, checked_date, timestamp_at};
-use crate::text::invalid;
+use super::{
+    Civil, Context, DAY, DateOrder, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, checked_date,
+    timestamp_at,
+};
 use crate::{Type, Value};
-
-/// Why a text is no date.
-pub enum Flaw {
-    Syntax,
-    Range,
-    Other(Error),
-}
-
-impl Flaw {
-    pub fn error(self, ty: &Type, text: &str) -> Error {
-        match self {
-            Flaw::Syntax => Error { state: SqlState::INVALID_DATETIME_FORMAT, ..invalid(ty, text) },
-            Flaw::Range => error!(DATETIME_OVERFLOW, "date/time field value out of range: \"{text}\""),
-            Flaw::Other(error) => error,
-        }
-    }
-}
-
-impl From<Error> for Flaw {
-    fn from(error: Error) -> Flaw {
-        Flaw::Other(error)
-    }
-}
 
 /// Its meaning depends on when it is read.
 pub fn is_relative(text: &str) -> bool {
@@ -38,42 +19,72 @@ pub fn is_relative(text: &str) -> bool {
 
 /// `ty` is a date, a time or either timestamp.
 pub fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
-    convert(text.trim_ascii(), ty, context).map_err(|flaw| flaw.error(ty, text))
+    convert(text, ty, context).map_err(|flaw| {
+        let error = flaw.error(ty, text);
+        let fits = |order: &DateOrder| convert(text, ty, &Context { order: *order, ..*context }).is_ok();
+        match DateOrder::ALL.into_iter().find(fits) {
+            Some(other) => Error {
+                message: format!("{}: DateStyle is {}", error.message, context.order),
+                ..error.with_detail(format!("If the order is {}, SET DateStyle = '{other}'.", other.in_words()))
+            },
+            None => error,
+        }
+    })
 }
 
 fn convert(text: &str, ty: &Type, context: &Context) -> Result<Value, Flaw> {
-    if text.strip_prefix(['+', '-']).unwrap_or(text).eq_ignore_ascii_case("infinity") {
-        let negative = text.starts_with('-');
+    let tokens = tokens(text, |word| {
+        ["t", "j"].iter().any(|own| own.eq_ignore_ascii_case(word))
+            || position(&MONTHS, word).is_some()
+            || ["am", "pm", "today", "tomorrow", "yesterday"].iter().any(|own| own.eq_ignore_ascii_case(word))
+    })?;
+    if let [Token::Word(word) | Token::Signed { text: word, .. }] = tokens[..]
+        && word.eq_ignore_ascii_case("infinity")
+    {
+        let negative = matches!(tokens[0], Token::Signed { negative: true, .. });
         return match ty {
             Type::Time => Err(Flaw::Syntax),
             Type::Date => Ok(Value::Date(if negative { i32::MIN } else { i32::MAX })),
             _ => Ok(Value::Timestamp(if negative { i64::MIN } else { i64::MAX })),
         };
     }
-    let mut parts = Parts::default();
-    for word in text.split([' ', ',', '\t', '\n', '\r']).filter(|word| !word.is_empty()) {
-        parts.read(word, context)?;
-    }
+    let dated = matches!(tokens[..], [Token::Joined(_), Token::Clock(_) | Token::Word("t" | "T"), ..]);
+    let mut parts = Parts { context: *context, only_time: *ty == Type::Time && !dated, ..Parts::default() };
+    tokens.iter().try_for_each(|&token| parts.read(token))?;
+    let time = parts.time_of_day()?;
     if *ty == Type::Time {
-        return parts.time.map(Value::Time).ok_or(Flaw::Syntax);
+        // Without a date, a zone that has summer time names no offset.
+        let is_placed = if dated { parts.days().map(|_| true)? } else { parts.zone.is_none_or(Zone::is_fixed) };
+        return time.filter(|_| is_placed).map(Value::Time).ok_or(Flaw::Syntax);
     }
-    let local = |days| timestamp_at(days, parts.time.unwrap_or(0));
-    Ok(match (ty, parts.days()?) {
-        (Type::Date, days) => Value::Date(checked_date(days)?),
-        (Type::Timestamp, days) => Value::Timestamp(local(days)?),
-        (_, days) => Value::Timestamp(parts.zone.unwrap_or(context.zone).to_instant(local(days)?)?),
+    let (days, time) = (parts.days()?, time.unwrap_or(0));
+    Ok(match (ty, parts.zone.unwrap_or(context.zone)) {
+        (Type::Date, _) => Value::Date(checked_date(days)?),
+        (Type::Timestamp, _) => Value::Timestamp(timestamp_at(days, time)?),
+        (_, zone @ Zone::Fixed(_)) => Value::Timestamp(timestamp_at(days, time - zone.offset(0))?),
+        (_, zone) => Value::Timestamp(zone.to_instant(timestamp_at(days, time)?)?),
     })
 }
 
 #[derive(Default)]
 struct Parts {
-    /// The date's numbers in the order written, each with its count of digits.
-    numbers: smallvec::SmallVec<[(i64, usize); 3]>,
-    named_month: Option<i64>,
-    named_day: Option<i64>,
-    before_christ: bool,
+    context: Context,
+    /// Numbers cannot be a date's.
+    only_time: bool,
+    year: Option<i64>,
+    month: Option<i64>,
+    day: Option<i64>,
+    /// The year has at most two digits.
+    short_year: bool,
+    named_month: bool,
+    /// `day` counts from the start of the year.
+    ordinal: bool,
+    before_christ: Option<bool>,
     time: Option<i64>,
+    afternoon: Option<bool>,
     zone: Option<Zone>,
+    /// A `T` was read, so a time must follow.
+    awaits_time: bool,
 }
 
 fn set<T>(slot: &mut Option<T>, value: T) -> Result<(), Flaw> {
@@ -81,131 +92,180 @@ fn set<T>(slot: &mut Option<T>, value: T) -> Result<(), Flaw> {
 }
 
 fn number(digits: &str) -> Result<i64, Flaw> {
-    if digits.is_empty() || !digits.bytes().all(|b| b.is_ascii_digit()) {
-        return Err(Flaw::Syntax);
-    }
-    digits.parse::<u32>().map(i64::from).map_err(|_| Flaw::Range)
+    whole::<i32>(digits).map(i64::from)
 }
 
-/// Finds a whole name, or its first three letters.
-fn position(names: &[&str], word: &str) -> Option<usize> {
-    names.iter().position(|name| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word))
-}
-
-/// Reads `H:M[:S[.F]]` or `M:S.F` as microseconds, with any number of hours.
-pub fn clock(text: &str) -> Result<i128, Flaw> {
-    let (whole, fraction) = text.find('.').map_or((text, ""), |point| text.split_at(point));
-    let mut fields = whole.split(':').map(number);
-    let (hours, minutes, seconds) = match (fields.next(), fields.next(), fields.next(), fields.next()) {
-        (Some(hours), Some(minutes), Some(seconds), None) => (hours?, minutes?, seconds?),
-        (Some(hours), Some(minutes), None, _) if fraction.is_empty() => (hours?, minutes?, 0),
-        (Some(minutes), Some(seconds), None, _) => (0, minutes?, seconds?),
-        _ => return Err(Flaw::Syntax),
-    };
-    let micros = match fraction {
-        "" | "." => 0,
-        _ if !fraction[1..].bytes().all(|b| b.is_ascii_digit()) => return Err(Flaw::Syntax),
-        _ => (fraction.parse::<f64>().map_err(|_| Flaw::Syntax)? * 1e6).round_ties_even() as i64,
-    };
-    if minutes > 59 || seconds > 60 {
-        return Err(Flaw::Range);
-    }
-    Ok(i128::from(hours) * i128::from(HOUR) + i128::from(minutes * MINUTE + seconds * SECOND + micros))
+/// Finds a whole name, or its usual short forms.
+fn position(names: &[&str], word: &str) -> Option<i64> {
+    let longer = ["sept", "tues", "weds", "thur", "thurs"].iter().any(|own| own.eq_ignore_ascii_case(word));
+    let word = if longer { &word[..3] } else { word };
+    let found = names.iter().position(|name| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word));
+    found.map(|index| index as i64)
 }
 
 impl Parts {
-    fn read(&mut self, word: &str, context: &Context) -> Result<(), Flaw> {
-        match word.as_bytes()[0] {
-            b'+' | b'-' => set(&mut self.zone, Zone::Fixed(parse_offset(word).ok_or(Flaw::Syntax)?)),
-            b'0'..=b'9' => match word.split_once(['T', 't']).filter(|(date, _)| date.len() >= 8) {
-                Some((date, time)) => self.read_date(date).and_then(|()| self.read_time(time, context)),
-                None if word.contains(':') => self.read_time(word, context),
-                None => self.read_date(word),
-            },
-            _ => self.read_name(word, context),
+    fn has_date(&self) -> bool {
+        self.only_time || self.year.is_some() && self.month.is_some() && self.day.is_some()
+    }
+
+    fn read(&mut self, token: Token) -> Result<(), Flaw> {
+        let must_be_time = std::mem::take(&mut self.awaits_time);
+        let starts_date = !self.only_time && self.year.or(self.month).or(self.day).is_none();
+        match token {
+            Token::Clock(text) => set(&mut self.time, clock(text, false)?.try_into().map_err(|_| Flaw::Range)?),
+            Token::Number(text) if must_be_time => self.read_packed_time(text),
+            Token::Joined(text) if self.only_time || self.month.and(self.day).is_some() => {
+                if text.starts_with(|c: char| c.is_ascii_alphabetic()) {
+                    return set(&mut self.zone, Zone::find(text)?);
+                }
+                let (time, offset) = text.split_once('-').ok_or(Flaw::Syntax)?;
+                self.read_packed_time(time).and_then(|()| self.read(Token::Signed { negative: true, text: offset }))
+            }
+            _ if must_be_time => Err(Flaw::Syntax),
+            Token::Joined(text) => self.read_date(text),
+            Token::Number(text) if starts_date && text.contains('.') => self.read_date(text),
+            Token::Number(text) if text.contains('.') || self.has_date() => self.read_packed_time(text),
+            Token::Number(text) if text.len() >= 6 && (starts_date || self.time.is_none()) => {
+                let (year, rest) = text.split_at(text.len() - 4);
+                self.short_year = year.len() == 2;
+                self.set_date(Civil { year: number(year)?, month: number(&rest[..2])?, day: number(&rest[2..])? })
+            }
+            Token::Number(text) => self.read_number(text),
+            Token::Signed { negative, text } => {
+                set(&mut self.zone, Zone::Fixed(parse_offset(text)? * if negative { -1 } else { 1 }))
+            }
+            Token::Word(word) => self.read_word(word),
         }
     }
 
-    fn read_date(&mut self, word: &str) -> Result<(), Flaw> {
-        if let (8, Ok(packed)) = (word.len(), number(word)) {
-            self.numbers.extend([(packed / 10_000, 4), (packed / 100 % 100, 2), (packed % 100, 2)]);
+    fn set_date(&mut self, date: Civil) -> Result<(), Flaw> {
+        set(&mut self.year, date.year).and(set(&mut self.month, date.month)).and(set(&mut self.day, date.day))
+    }
+
+    fn read_date(&mut self, text: &str) -> Result<(), Flaw> {
+        let parts = || text.split(['-', '/', '.']).filter(|part| !part.is_empty());
+        let is_word = |part: &&str| part.starts_with(|c: char| c.is_ascii_alphabetic());
+        for word in parts().filter(is_word) {
+            set(&mut self.month, position(&MONTHS, word).ok_or(Flaw::Syntax)? + 1)?;
+            self.named_month = true;
+        }
+        parts().filter(|part| !is_word(part)).try_for_each(|part| self.read_number(part))?;
+        if !self.has_date() {
+            return Err(Flaw::Syntax);
+        }
+        // Those who write dates with points put the day first, so the default order would mislead them.
+        if self.context.order == DateOrder::Mdy && !self.named_month && matches!(text.find('.'), Some(..=2)) {
+            let cause = "is ambiguous, as the day may come first";
+            return Err(error!(INVALID_DATETIME_FORMAT, "the date \"{text}\" {cause}").into());
+        }
+        Ok(())
+    }
+
+    /// One field of a date. Which one follows from those before it, its length and the session's order.
+    fn read_number(&mut self, digits: &str) -> Result<(), Flaw> {
+        let (value, long) = (number(digits)?, digits.len() > 2);
+        let may_lead_as_year = long || self.context.order == DateOrder::Ymd;
+        let is_year = match (self.year, self.month, self.day) {
+            (None, None, None) => may_lead_as_year,
+            (None, Some(_), None) => self.named_month && may_lead_as_year,
+            (None, Some(_), Some(_)) => true,
+            // What was taken for the year of `05-Jan-2027` is its day.
+            (Some(day), Some(_), None) if self.named_month && long && self.short_year => {
+                (self.year, self.day) = (None, Some(day));
+                true
+            }
+            _ => false,
+        };
+        match (self.year, self.month, self.day) {
+            _ if is_year => (self.year, self.short_year) = (Some(value), !long),
+            (Some(_), None, None) if digits.len() == 3 && (1..=366).contains(&value) => {
+                (self.month, self.day, self.ordinal) = (Some(1), Some(value), true)
+            }
+            (None, None, None) if self.context.order == DateOrder::Dmy => self.day = Some(value),
+            (_, None, _) => self.month = Some(value),
+            _ => set(&mut self.day, value)?,
+        }
+        Ok(())
+    }
+
+    /// `1030`, `103015.5`
+    fn read_packed_time(&mut self, text: &str) -> Result<(), Flaw> {
+        let (digits, fraction) = split_fraction(text)?;
+        let packed = match digits.len() {
+            4 => number(digits)? * 100,
+            6 => number(digits)?,
+            _ => return Err(Flaw::Syntax),
+        };
+        let (hours, minutes, seconds) = (packed / 10_000, packed / 100 % 100, packed % 100);
+        if minutes > 59 || seconds > 60 {
+            return Err(Flaw::Range);
+        }
+        set(&mut self.time, hours * HOUR + minutes * MINUTE + seconds * SECOND + share(fraction, SECOND))
+    }
+
+    fn read_word(&mut self, word: &str) -> Result<(), Flaw> {
+        if word.eq_ignore_ascii_case("t") && self.has_date() {
+            self.awaits_time = true;
             return Ok(());
         }
-        if word.contains('.') && word.split('.').next().is_some_and(|first| first.len() <= 2) {
-            let ambiguous = "is ambiguous, as the day may come first: write it as year-month-day";
-            return Err(error!(INVALID_DATETIME_FORMAT, "the date \"{word}\" {ambiguous}").into());
-        }
-        word.splitn(3, ['-', '/', '.']).try_for_each(|part| match number(part) {
-            Ok(_) if self.numbers.len() == 3 => Err(Flaw::Syntax),
-            Ok(value) => {
-                self.numbers.push((value, part.len()));
-                Ok(())
-            }
-            Err(flaw) => set(&mut self.named_month, position(&MONTHS, part).ok_or(flaw)? as i64 + 1),
-        })
-    }
-
-    fn read_time(&mut self, word: &str, context: &Context) -> Result<(), Flaw> {
-        let end = word.find(|c| !matches!(c, '0'..='9' | ':' | '.')).unwrap_or(word.len());
-        let (digits, rest) = word.split_at(end);
-        let time = match digits.len() >= 6 && !digits.contains(':') {
-            true => clock(&format!("{}:{}:{}", &digits[..2], &digits[2..4], &digits[4..]))?,
-            false => clock(digits)?,
-        };
-        set(&mut self.time, i64::try_from(time).ok().filter(|&time| time <= DAY).ok_or(Flaw::Range)?)?;
-        if rest.is_empty() { Ok(()) } else { self.read(rest, context) }
-    }
-
-    fn read_name(&mut self, word: &str, context: &Context) -> Result<(), Flaw> {
-        let now = context.zone.to_local(context.now);
+        let Context { now, zone, .. } = self.context;
+        let today = || zone.to_local(now).div_euclid(DAY);
         match word.to_ascii_lowercase().as_str() {
-            "ad" | "t" | "at" => Ok(()),
-            "bc" => {
-                self.before_christ = true;
-                Ok(())
-            }
-            half @ ("am" | "pm") => {
-                let time = self.time.as_mut().ok_or(Flaw::Syntax)?;
-                let hour = Some(*time).filter(|&time| time < 13 * HOUR).ok_or(Flaw::Range)?;
-                *time = hour % (12 * HOUR) + if half == "pm" { 12 * HOUR } else { 0 };
-                Ok(())
-            }
-            "epoch" => set(&mut self.named_day, 0).and(set(&mut self.zone, Zone::Fixed(0))),
-            "today" => set(&mut self.named_day, now.div_euclid(DAY)),
-            "tomorrow" => set(&mut self.named_day, now.div_euclid(DAY) + 1),
-            "yesterday" => set(&mut self.named_day, now.div_euclid(DAY) - 1),
-            "now" => {
-                set(&mut self.named_day, now.div_euclid(DAY))?;
-                set(&mut self.zone, Zone::Fixed(((now - context.now) / SECOND) as i32))?;
-                set(&mut self.time, now.rem_euclid(DAY))
-            }
+            "at" | "on" => Ok(()),
+            era @ ("ad" | "bc") => set(&mut self.before_christ, era == "bc"),
+            half @ ("am" | "pm") => set(&mut self.afternoon, half == "pm"),
+            "now" => self.set_instant(now, Zone::Fixed((zone.offset(now) / SECOND) as i32)),
+            "allballs" => set(&mut self.time, 0).and(set(&mut self.zone, Zone::Fixed(0))),
+            "j" | "jd" | "julian" => Err(Error::unsupported("a Julian day as input").into()),
+            "dst" => Err(Error::unsupported("DST after a time zone").into()),
+            "epoch" if !self.only_time => self.set_instant(0, Zone::Fixed(0)),
+            "today" => self.set_date(Civil::from_days(today())),
+            "tomorrow" => self.set_date(Civil::from_days(today() + 1)),
+            "yesterday" => self.set_date(Civil::from_days(today() - 1)),
             _ if position(&WEEKDAYS, word).is_some() => Ok(()),
-            _ if word.split('-').next().is_some_and(|name| position(&MONTHS, name).is_some()) => {
-                self.read_date(word)
+            _ if let Some(index) = position(&MONTHS, word) => {
+                // What was taken for the month of `5 Jan` is its day.
+                if !std::mem::replace(&mut self.named_month, true) && self.day.is_none() {
+                    self.day = self.month.take_if(|day| (1..=31).contains(day));
+                }
+                set(&mut self.month, index + 1)
             }
-            _ => {
-                let zone = Zone::find(word)
-                    .map_err(|error| if word.contains('/') { error.into() } else { Flaw::Syntax });
-                set(&mut self.zone, zone?)
-            }
+            _ => match Zone::find(word) {
+                Ok(zone) => set(&mut self.zone, zone),
+                Err(error) if error.state == lg_types::SqlState::FEATURE_NOT_SUPPORTED => Err(error.into()),
+                Err(_) => Err(Flaw::Syntax),
+            },
+        }
+    }
+
+    fn set_instant(&mut self, instant: i64, zone: Zone) -> Result<(), Flaw> {
+        let local = zone.to_local(instant);
+        self.set_date(Civil::from_days(local.div_euclid(DAY)))?;
+        set(&mut self.time, local.rem_euclid(DAY)).and(set(&mut self.zone, zone))
+    }
+
+    fn time_of_day(&self) -> Result<Option<i64>, Flaw> {
+        match (self.time, self.afternoon) {
+            _ if self.awaits_time => Err(Flaw::Syntax),
+            (None, Some(_)) => Err(Flaw::Syntax),
+            (Some(time), Some(pm)) if time < 13 * HOUR => Ok(Some(time % (12 * HOUR) + i64::from(pm) * 12 * HOUR)),
+            (None | Some(..=DAY), None) => Ok(self.time),
+            _ => Err(Flaw::Range),
         }
     }
 
     fn days(&self) -> Result<i64, Flaw> {
-        let ((year, digits), month, day) = match (self.named_day, self.named_month, &self.numbers[..]) {
-            (Some(days), None, []) => return Ok(days),
-            (None, None, &[year @ (_, 3..), month, day]) | (None, None, &[month, day, year]) => {
-                (year, month.0, day.0)
-            }
-            (None, Some(month), &[year @ (_, 3..), day] | &[day, year]) => (year, month, day.0),
-            _ => return Err(Flaw::Syntax),
+        let (Some(year), Some(month), Some(day)) = (self.year, self.month, self.day) else {
+            return Err(Flaw::Syntax);
         };
-        let year = match year {
-            1.. if self.before_christ => 1 - year,
-            _ if digits <= 2 => year + if year < 70 { 2000 } else { 1900 },
-            0 => return Err(Flaw::Range),
-            _ => year,
+        let year = match (year, self.before_christ == Some(true)) {
+            (_, false) if self.short_year => year + if year < 70 { 2000 } else { 1900 },
+            (0, _) => return Err(Flaw::Range),
+            (_, true) => 1 - year,
+            (_, false) => year,
         };
-        Some(Civil { year, month, day }).filter(|date| date.is_valid()).map(Civil::days).ok_or(Flaw::Range)
+        let date = Civil { year, month, day };
+        let is_valid = if self.ordinal { Civil::from_days(date.days()).year == year } else { date.is_valid() };
+        if is_valid { Ok(date.days()) } else { Err(Flaw::Range) }
     }
 }

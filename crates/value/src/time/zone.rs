@@ -4,9 +4,12 @@ use std::fmt;
 
 use chrono::{DateTime, Offset, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz};
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
+use super::flaw::Flaw;
+use super::token::whole;
+use crate::missing;
 use super::{Civil, DAY, SECOND, checked_timestamp, is_finite, weekday};
 
 /// A value of the `TimeZone` setting. Displays as `SHOW` reports it.
@@ -18,7 +21,8 @@ pub enum Zone {
 }
 
 /// Abbreviations name one offset all year, also where a zone has the same name. In hours.
-const ABBREVIATIONS: [(&str, i32); 17] = [
+const ABBREVIATIONS: [(&str, i32); 23] = [
+("ut", 0), ("uct", 0), ("zulu", 0), ("wet", 0), ("met", 1), ("hst", -10),
     ("utc", 0),
     ("z", 0),
     ("gmt", 0),
@@ -56,14 +60,37 @@ impl Zone {
 
     /// Reads a zone as a timestamp or `AT TIME ZONE` names it.
     pub(crate) fn find(name: &str) -> Result<Zone> {
-        let known = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-        let posix = || {
-            let offset = name.rsplit('>').next()?.trim_start_matches(|c: char| c.is_ascii_alphabetic());
-            Some(Zone::Fixed(-parse_offset(offset)?))
+        if let Some((_, hours)) = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)) {
+            return Ok(Zone::Fixed(hours * 3600));
+        }
+        if missing::is_zone_abbreviation(name) {
+            return Err(Error::unsupported(format_args!("the time zone abbreviation \"{name}\""))
+                .with_detail("Give the offset, or a name such as Europe/Oslo."));
+        }
+        Zone::named(name).map_or_else(|| Zone::posix(name), Ok)
+    }
+
+    /// `UTC+3` or `<+03>-3`, which count westwards.
+    fn posix(name: &str) -> Result<Zone> {
+        let signed = match name.strip_prefix('<').and_then(|quoted| quoted.split_once('>')) {
+            Some((_, rest)) => rest,
+            None => name.trim_start_matches(|c: char| c.is_ascii_alphabetic()),
         };
-        let zone =
-            known.map(|(_, hours)| Zone::Fixed(hours * 3600)).or_else(|| Zone::named(name)).or_else(posix);
-        zone.ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"))
+        let size = signed.strip_prefix(['+', '-']).unwrap_or(signed);
+        let (offset, summer) = size.split_at(size.find(|c| !matches!(c, '0'..='9' | ':')).unwrap_or(size.len()));
+        let hours = offset.split(':').next().and_then(|hours| hours.parse::<u8>().ok()).filter(|&hours| hours < 168);
+        match (hours, parse_offset(offset), summer.chars().next()) {
+            (Some(..16), Ok(seconds), None) => Ok(Zone::Fixed(if signed.starts_with('-') { seconds } else { -seconds })),
+            (Some(16..), _, None) | (Some(_), _, Some('<' | 'a'..='z' | 'A'..='Z')) => {
+                Err(Error::unsupported(format_args!("the POSIX time zone \"{name}\"")))
+            }
+            _ => Err(error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized")),
+        }
+    }
+
+    /// It has always had one offset.
+    pub(crate) fn is_fixed(self) -> bool {
+        self.offset(super::FIRST_DAY * DAY / 2) == self.offset(0)
     }
 
     fn named(name: &str) -> Option<Zone> {
@@ -107,20 +134,15 @@ fn within_rules(instant: i64) -> i64 {
     twin.map_or(instant, |twin| instant - (new_year(year) - new_year(twin)) * DAY)
 }
 
-/// Reads `+5`, `-0330` or `+05:30:15` as seconds.
-pub fn parse_offset(text: &str) -> Option<i32> {
-    let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
-    let parts: Vec<&str> = match digits.len() {
-        length @ (3 | 4) if !digits.contains(':') => {
-            vec![digits.get(..length - 2)?, digits.get(length - 2..)?]
-        }
-        _ => digits.splitn(3, ':').collect(),
+/// Reads `5`, `0330` or `05:30:15` as seconds.
+pub fn parse_offset(text: &str) -> Result<i32, Flaw> {
+    let mut fields = text.splitn(3, ':').map(whole::<i32>);
+    let mut next = || fields.next().unwrap_or(Ok(0));
+    let (hours, minutes, seconds) = match next()? {
+        packed if text.len() > 2 && !text.contains(':') => (packed / 100, packed % 100, 0),
+        hours => (hours, next()?, next()?),
     };
-    let mut seconds = 0;
-    for (part, (unit, limit)) in parts.iter().zip([(3600, 16), (60, 60), (1, 60)]) {
-        seconds += unit * i32::from(part.parse::<u8>().ok().filter(|&part| part < limit)?);
-    }
-    Some(if text.starts_with('-') { -seconds } else { seconds })
+    if hours < 16 && minutes < 60 && seconds < 60 { Ok(hours * 3600 + minutes * 60 + seconds) } else { Err(Flaw::Offset) }
 }
 
 impl fmt::Display for Zone {
