@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lg_types::{Error, Result, error};
+use lg_types::{Error, HashSet, Result, SqlState, error};
 use lg_value::{Context, Value};
 
 use crate::fields::Fields;
@@ -11,6 +11,8 @@ use crate::options::{Column, Header};
 use crate::{Format, MAX_ROW_BYTES, Options};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+const END_MARKER: &[u8] = b"\\.";
 
 /// Far more rows than can be on their way to being saved.
 const MAX_JUMPS: usize = 1 << 20;
@@ -38,6 +40,18 @@ enum Stage {
     Rows,
     /// Past the end marker.
     Ended,
+}
+
+/// psql before version 18 sends such a line and drops the rest of its file, so not even a last one is harmless.
+fn marker_in_csv() -> Error {
+    error!(BAD_COPY_FORMAT, "a line of only \\. would cut the CSV data short").with_detail(
+        "Remove the line, or quote it if it is a value. To end CSV rows inside a script with it, use psql 18 or later.",
+    )
+}
+
+/// A header's word for a column, without what people and spreadsheets add: capitals, spaces and punctuation.
+fn plain_name(name: &str) -> String {
+    name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
 impl Reader {
@@ -110,7 +124,10 @@ impl Reader {
         let starting = self.stage == Stage::Start;
         match std::mem::replace(&mut self.stage, Stage::Rows) {
             Stage::Start => {}
-            _ if row == if binary { &b""[..] } else { b"\\." } => self.stage = Stage::Ended,
+            _ if row == END_MARKER && self.options.format == Format::Csv => {
+                return Err(self.locate(marker_in_csv(), None));
+            }
+            _ if row == if binary { &b""[..] } else { END_MARKER } => self.stage = Stage::Ended,
             Stage::Header => self.check_header(row)?,
             // Editors and spreadsheets leave blank lines, which cannot be rows of several columns.
             _ if self.options.columns.len() > 1
@@ -160,14 +177,19 @@ impl Reader {
             Ok(())
         });
         let columns = &self.options.columns;
-        if !strict && (read.is_err() || !columns.iter().all(|column| names.contains(&column.name))) {
-            return Ok(());
-        }
-        read?;
-        let Some((column, name)) = columns.iter().zip(&names).find(|(column, name)| column.name != **name)
-        else {
-            return Ok(());
+        let misplaced = if strict {
+            read?;
+            columns.iter().zip(&names).position(|(column, name)| column.name != *name)
+        } else {
+            let in_place = |at: usize| {
+                names.get(at).is_some_and(|name| plain_name(name) == plain_name(&columns[at].name))
+            };
+            let unnamed = (0..columns.len()).filter(|&at| !in_place(at));
+            let unnamed: HashSet<String> =
+                unnamed.map(|at| plain_name(&columns[at].name)).filter(|name| !name.is_empty()).collect();
+            (0..names.len()).find(|&at| !in_place(at) && unnamed.contains(&plain_name(&names[at])))
         };
+        let Some((column, name)) = misplaced.map(|at| (&columns[at], &names[at])) else { return Ok(()) };
         let error = error!(BAD_COPY_FORMAT, "the header has \"{name}\" in this column's place");
         Err(self.locate(
             error.with_detail("List the columns after the table's name, in the file's order."),
@@ -186,6 +208,11 @@ impl Reader {
             ) {
                 Err(error) if bytes.is_empty() && format == Format::Csv => Err(error
                     .with_detail("If an empty field means NULL even in quotes, add the FORCE_NULL option.")),
+                Err(error) if error.state == SqlState::INVALID_ENCODING && format != Format::Binary => {
+                    let likely = if bytes.contains(&0) { "UTF-16" } else { "Windows-1252 or Latin-1" };
+                    let message = format!("{}: the data may be {likely}: save it as UTF-8", error.message);
+                    Err(Error { message, ..error })
+                }
                 value => value,
             };
         let mut values = Vec::with_capacity(self.options.columns.len());
@@ -232,10 +259,10 @@ impl Reader {
                 char::from(*other)
             ));
         }
-        let text = String::from_utf8_lossy(row).to_lowercase();
+        let text = plain_name(&String::from_utf8_lossy(row));
         let is_header = self.line == 1
             && *header == Header::Absent
-            && columns.iter().all(|column| text.contains(&column.name));
+            && columns.iter().all(|column| text.contains(&plain_name(&column.name)));
         is_header.then(|| "If the first line names the columns, add the HEADER option.".into())
     }
 

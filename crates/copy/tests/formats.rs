@@ -51,7 +51,6 @@ fn csv_loads_as_people_save_it() {
         ("", "1,a b\r2,\r"),
         ("", "\u{feff}1,a b\n2,"),
         ("", "\"1\",\"a b\"\n  \n2,\n\n\r\n"),
-        ("", "1,a b\n2,\n\\.\n"),
         ("header=match", "\u{feff}\"id\",name\r\n1,a b\r\n2,\r\n"),
         ("header delimiter=; null=NA", "Nr;Name\n1;a b\n2;NA\n"),
         ("force_null=name", "1,a b\n2,\"\"\n"),
@@ -80,7 +79,11 @@ fn errors_name_the_line_the_column_and_the_cause() {
         (b"1,a\n2,b\rc\n", "line 2: a carriage return"),
         (b"1,caf\xe9\n", "line 1, column name: invalid byte sequence for encoding \"UTF8\": 0xe9"),
         (b"\xff\xfe1\0", "the data is UTF-16"),
-        (b"1,a\n\\.\n2,b\n", "line 3: data follows the end-of-data marker"),
+        (b"1,caf\xe9\n", "may be Windows-1252"),
+        (b"1\0,\0a\0", "may be UTF-16"),
+        (b"1,a\n\\.\n2,b\n", "line 2: a line of only \\."),
+        (b"1,a\r\n\\.\r\n", "line 2: a line of only \\."),
+        (b"ID,Name\n1,a\n", "add the HEADER option"),
         (b"\"\",a\n", "add the FORCE_NULL option"),
         (b"1;a\n", "If ';' separates the fields"),
         (b"id,name\n1,a\n", "add the HEADER option"),
@@ -88,7 +91,27 @@ fn errors_name_the_line_the_column_and_the_cause() {
         let error = read("format=csv", input).unwrap_err();
         assert!(format!("{} {:?}", error.message, error.detail).contains(expected), "{error:?}");
     }
-    assert!(read("format=csv header", "name,id\n").unwrap_err().message.contains("header has \"name\""));
+    assert!(
+        read("", "1\ta\n\\.\n2\tb\n").unwrap_err().message.contains("line 3: data follows the end-of-data")
+    );
+}
+
+#[test]
+fn a_header_that_puts_a_column_elsewhere_is_refused() {
+    for header in ["name,id", "NAME,ID", " name , id ", "\"Name:\",I_D", "Name,Number", "label,id"] {
+        let error = read("format=csv header", format!("{header}\n1,2\n")).unwrap_err();
+        assert!(error.message.contains("the header has"), "{header}: {error}");
+    }
+    for header in ["ID, Name", "number,label", "id,id", ",", "id"] {
+        assert_eq!(read("format=csv header", format!("{header}\n1,a\n")), rows(&[Some("a")]), "{header}");
+    }
+}
+
+#[test]
+fn a_date_in_another_order_names_the_setting() {
+    let error = read_as("format=csv", &[Type::Date], b"01/01/2027\n13/01/2027", 1).unwrap_err();
+    assert!(error.message.ends_with("\"13/01/2027\": DateStyle is MDY"), "{error}");
+    assert!(error.detail.unwrap().ends_with("SET DateStyle = 'DMY'."));
 }
 
 #[test]

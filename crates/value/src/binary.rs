@@ -181,7 +181,9 @@ fn read(bytes: &[u8], ty: &Type, context: &Context) -> Result<Value> {
             micros if time::is_finite(micros) => time::timestamp_at(EPOCH.into(), micros)?,
             infinite => infinite,
         }),
-        Type::Interval => Interval { micros: input.i64()?, days: input.i32()?, months: input.i32()? }.finite()?.into(),
+        Type::Interval => {
+            Interval { micros: input.i64()?, days: input.i32()?, months: input.i32()? }.finite()?.into()
+        }
         Type::Uuid => Value::Uuid(input.chunk()?),
         Type::Array(element) => input.array(element, context)?,
         Type::Byte if bytes == [0] => return Ok("".into()),

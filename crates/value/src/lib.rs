@@ -13,6 +13,7 @@ pub mod key;
 mod layout;
 pub mod missing;
 mod numeric;
+mod regex;
 mod row;
 mod shared_plan;
 mod text;

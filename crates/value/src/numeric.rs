@@ -94,8 +94,12 @@ pub fn shape(ty: &Type) -> Option<(i64, i64)> {
 
 pub fn parse(text: &str) -> Result<BigDecimal> {
     let trimmed = text.trim_ascii();
-    if let Some(integer) = parse_integer(trimmed).filter(|n| n.unsigned_abs() < 1 << 100) {
-        return Ok(integer.into());
+    match parse_integer(trimmed) {
+        Some(integer) if integer.unsigned_abs() < i128::MAX as u128 => return Ok(integer.into()),
+        Some(_) if trimmed.contains(char::is_alphabetic) => {
+            return Err(Error::unsupported("a number of more than 126 bits that is not decimal"));
+        }
+        _ => {}
     }
     let unsigned = trimmed.strip_prefix(['+', '-']).unwrap_or(trimmed);
     let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
@@ -104,7 +108,9 @@ pub fn parse(text: &str) -> Result<BigDecimal> {
         part.is_empty()
             || part.split('_').all(|run| !run.is_empty() && run.bytes().all(|b| b.is_ascii_digit()))
     };
-    let exponent = exponent.parse::<i64>().ok().filter(|_| well_formed(whole) && well_formed(fraction));
+    let exponent = parse_integer(exponent).filter(|_| !exponent.contains(char::is_alphabetic));
+    let exponent = exponent.map(|n| n.clamp(i32::MIN.into(), i32::MAX.into()) as i64);
+    let exponent = exponent.filter(|_| well_formed(whole) && well_formed(fraction));
     let Some(exponent) = exponent.filter(|_| whole.len() + fraction.len() > 0) else {
         let special = ["nan", "inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word));
         return Err(if special { not_finite() } else { invalid(&Type::Numeric(None), text) });
@@ -250,7 +256,8 @@ fn exponential(exponent: &BigDecimal, least_scale: i64) -> Result<BigDecimal> {
     const HALVINGS: u32 = 20;
     let magnitude = exponent.to_f64().unwrap_or(f64::MAX) * std::f64::consts::LOG10_E;
     if magnitude > 2600.0 {
-        return Err(overflow());
+        let too_slow = || Error::unsupported("an inexact power of more than 2,600 digits");
+        return Err(if magnitude < MAX_WHOLE_DIGITS as f64 { too_slow() } else { overflow() });
     }
     let shown = chosen_scale(magnitude.max(-2600.0) as i64, least_scale);
     if magnitude < -2600.0 {

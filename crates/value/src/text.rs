@@ -83,9 +83,13 @@ impl fmt::Display for Value {
 /// Reads a value without fitting it.
 pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
     Ok(match ty {
-        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::Byte | Type::Unknown => {
-            text.into()
-        }
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::Unknown => text.into(),
+        Type::Byte => match text.as_bytes() {
+            [b'\\', b'0'..=b'7', b'0'..=b'7', b'0'..=b'7'] | [0x80..=0xff, ..] => {
+                return Err(Error::unsupported("a \"char\" in octal or beyond ASCII"));
+            }
+            _ => text.into(),
+        },
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => {
             let plain = text.parse::<i64>().ok().map(i128::from);
             let n = plain.or_else(|| parse_integer(text.trim_ascii())).ok_or_else(|| invalid(ty, text))?;
@@ -122,7 +126,7 @@ pub(crate) fn parse_integer(text: &str) -> Option<i128> {
         [b'0', b'b' | b'B', ..] => (2, &unsigned[2..]),
         _ => (10, unsigned),
     };
-    let mut number = 0i128;
+    let (mut number, digits) = (0i128, digits.strip_prefix('_').filter(|_| radix != 10).unwrap_or(digits));
     for run in digits.split('_') {
         for digit in Some(run).filter(|run| !run.is_empty())?.chars() {
             number = number.saturating_mul(radix.into()).saturating_add(digit.to_digit(radix)?.into());
@@ -143,7 +147,12 @@ fn parse_bool(text: &str) -> Option<bool> {
 fn parse_float(text: &str, ty: &Type) -> Result<f64> {
     let trimmed = text.trim_ascii();
     let parsed = if *ty == Type::Float4 { trimmed.parse::<f32>().map(f64::from) } else { trimmed.parse() };
-    let x = parsed.map_err(|_| invalid(ty, text))?;
+    let x = parsed.map_err(|_| match trimmed.trim_start_matches(['+', '-']).as_bytes() {
+        [b'0', b'x' | b'X', digit, ..] if digit.is_ascii_hexdigit() => {
+            Error::unsupported("a hexadecimal float")
+        }
+        _ => invalid(ty, text),
+    })?;
     let nonzero = || trimmed.bytes().take_while(|b| !b"eE".contains(b)).any(|b| matches!(b, b'1'..=b'9'));
     if (x.is_infinite() || x == 0.0) && nonzero() { Err(out_of_range(ty, text)) } else { Ok(x) }
 }
@@ -226,6 +235,10 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
 
 fn parse_array(text: &str, element: &Type, context: &Context) -> Result<Value> {
     let malformed = || error!(INVALID_TEXT, "malformed array literal: \"{text}\"");
+    let bounds = text.trim_ascii().strip_prefix('[').and_then(|rest| rest.split_once('='));
+    if bounds.is_some_and(|(bounds, _)| bounds.chars().all(|c| "0123456789+-:[] ".contains(c))) {
+        return Err(Error::unsupported("an array with explicit bounds"));
+    }
     let inner = text.trim_ascii().strip_prefix('{').and_then(|inner| inner.strip_suffix('}'));
     let mut rest = inner.ok_or_else(malformed)?.trim_ascii();
     if rest.starts_with('{') {

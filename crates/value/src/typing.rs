@@ -4,7 +4,9 @@
 use lg_types::{Error, Result, SqlState, error};
 
 use crate::cast::{self, rank};
-use crate::{Arithmetic, Coercion, Comparison, Context, DateOrder, Expr, Kind, Type, Value, function, missing, numeric};
+use crate::{
+    Arithmetic, Coercion, Comparison, Context, DateOrder, Expr, Kind, Type, Value, function, missing, numeric,
+};
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMS: usize = u16::MAX as usize;
@@ -103,9 +105,13 @@ impl Typer {
             return Ok(Expr::new(Kind::List, to.clone(), items.collect::<Result<_>>()?));
         }
         if let Kind::Const(value) = &expr.kind {
-            let convert = |order| value.clone().cast(&expr.ty, to, how, &Context { order, ..Context::default() });
+            let convert =
+                |order| value.clone().cast(&expr.ty, to, how, &Context { order, ..Context::default() });
             let converted = convert(DateOrder::default());
-            let is_dated = matches!(to.element().unwrap_or(to), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
+            let is_dated = matches!(
+                to.element().unwrap_or(to),
+                Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz
+            );
             let differs = |order: &DateOrder| convert(*order).ok().as_ref() != converted.as_ref().ok();
             match converted {
                 _ if is_dated && DateOrder::ALL[1..].iter().any(differs) => {}

@@ -94,7 +94,7 @@ fn found<'a>(call: &Call<'a>, wanted: usize, among: usize) -> Result<impl Iterat
     Ok(wanted.iter().map(|item| !item.is_null() && among.iter().any(|other| other.compare(item).is_eq())))
 }
 
-fn few_enough(items: usize) -> Result<()> {
+pub fn few_enough(items: usize) -> Result<()> {
     if items > MAX_ITEMS {
         Err(error!(LIMIT_EXCEEDED, "an array would pass {MAX_ITEMS} items"))
     } else {

@@ -70,10 +70,20 @@ pub const TABLE: Table = &[
         |c| {
             let member = |index: usize| match c.args.get(index + 1) {
                 None => failure(b"22023", "argument list must have even number of elements"),
-                Some(_) if c.args[index].is_null() => {
-                    failure(b"22004", "null value not allowed for object key")
+                Some(_) if c.args[index].is_null() => failure(
+                    if c.expr.ty == Type::Jsonb { b"22023" } else { b"22004" },
+                    "null value not allowed for object key",
+                ),
+                Some(_)
+                    if matches!(c.ty(index), Type::Array(_) | Type::Record(_) | Type::Json | Type::Jsonb) =>
+                {
+                    failure(b"22023", "key value must be scalar, not array, composite, or json")
                 }
-                Some(_) => Ok(format!("{} : {}", quote(&c.shown(index)), argument(c, index + 1))),
+                Some(_) => {
+                    let key = argument(c, index);
+                    let key = if key.starts_with('"') { key } else { quote(&key) };
+                    Ok(format!("{key} : {}", argument(c, index + 1)))
+                }
             };
             built(
                 c,
@@ -114,9 +124,13 @@ fn position(index: i64, length: usize) -> Option<usize> {
 fn follow(call: &Call, steps: &[Value], is_path: bool) -> Result<Value> {
     let mut document = call.text(0)?;
     for step in steps {
-        let members = members(document)?;
+        let (members, scalar) = (members(document)?, (None, document));
         let found = match members.first() {
             Some((Some(_), _)) => members.iter().rfind(|(name, _)| name.as_deref() == step.as_str()),
+            // PostgreSQL holds a jsonb scalar as an array of one.
+            None if !is_path && *call.ty(0) == Type::Jsonb && !document.starts_with(['[', '{']) => {
+                step.as_int().and_then(|index| position(index, 1)).map(|_| &scalar)
+            }
             _ => {
                 let index = step.as_int().or_else(|| step.as_str().filter(|_| is_path)?.parse().ok());
                 index.and_then(|index| position(index, members.len())).map(|at| &members[at])

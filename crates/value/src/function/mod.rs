@@ -187,7 +187,9 @@ pub(crate) fn resolve(name: &str, args: &[&Type]) -> Result<Match> {
         (Some(best), next) if next.is_none_or(|next| score(next) < score(&best)) => Ok(best),
         (None, _) if is_operator => Err(missing::operator(name, args)),
         (None, _) => Err(missing::function(name, args)),
-        _ if is_operator => failure(b"42725", format!("operator is not unique: {}", missing::spell_operator(name, args))),
+        _ if is_operator => {
+            failure(b"42725", format!("operator is not unique: {}", missing::spell_operator(name, args)))
+        }
         _ => failure(b"42725", format!("function {} is not unique", missing::spell_function(name, args))),
     }
 }
@@ -244,7 +246,7 @@ fn within_limit(bytes: usize) -> Result<()> {
     }
 }
 
-fn affordable(steps: usize) -> Result<()> {
+pub(crate) fn affordable(steps: usize) -> Result<()> {
     match steps {
         ..=MAX_STEPS => Ok(()),
         _ => Err(error!(LIMIT_EXCEEDED, "a search would take more than {MAX_STEPS} comparisons")),

@@ -1,53 +1,47 @@
 //! `LIKE`, `SIMILAR TO` and regular expressions.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
-use lg_types::{Error, HashMap, Result};
-use regex::{Captures, Regex, RegexBuilder};
+use lg_types::Result;
 
+use super::array::few_enough;
 use super::{Call, Table, affordable, failure, within_limit};
+use crate::regex::{Flags, Regex};
 use crate::{Type, Value};
 
 pub const TABLE: Table = &[
     ("~~(text, text) bool; ~~*(text, text) bool", |c| {
         Ok(like(&subject(c)?, c.text(1)?, c.name.ends_with('*'))?.into())
     }),
-    ("~(text, text) bool", |c| Ok(compile(c.text(1)?, "")?.is_match(&subject(c)?).into())),
-    ("~*(text, text) bool", |c| Ok(compile(c.text(1)?, "i")?.is_match(&subject(c)?).into())),
+    ("~(text, text) bool", |c| Ok(compile(c, "")?.is_match(&subject(c)?).into())),
+    ("~*(text, text) bool", |c| Ok(compile(c, "i")?.is_match(&subject(c)?).into())),
     ("like_escape(text, text) text", |c| {
-        let plain = |x, out: &mut String| out.extend((x == '\\').then_some('\\').into_iter().chain([x]));
-        rewrite(c, plain).map(Value::from)
+        let mut out = String::new();
+        for (x, escaped) in escaped(c, 0)? {
+            out.extend((escaped || x == Some('\\')).then_some('\\').into_iter().chain(x));
+        }
+        Ok(out.into())
     }),
-    ("similar_to_escape(text) text; similar_to_escape(text, text) text", |c| {
-        let mut in_class = false;
-        let body = rewrite(c, |x, out| {
-            in_class = x == '[' || in_class && x != ']';
-            match x {
-                '%' if !in_class => out.push_str(".*"),
-                '_' if !in_class => out.push('.'),
-                '.' | '^' | '$' | '\\' if !in_class => out.extend(['\\', x]),
-                _ => out.push(x),
-            }
-        })?;
-        Ok(format!("^(?:{body})$").into())
-    }),
+    ("similar_to_escape(text) text; similar_to_escape(text, text) text", |c| similar(c, 0).map(Value::from)),
     ("regexp_like(text, text) bool; regexp_like(text, text, text) bool", |c| {
-        Ok(compile(c.text(1)?, c.text_or(2, ""))?.is_match(c.text(0)?).into())
+        Ok(compile(c, c.text_or(2, ""))?.is_match(c.text(0)?).into())
     }),
-    ("substring(text, text) text", |c| {
-        Ok(compile(c.text(1)?, "")?.captures(c.text(0)?).map(|found| groups(&found).swap_remove(0)).into())
+    ("substring(text, text) text", |c| first_group(&*compile(c, "")?, c.text(0)?)),
+    ("substring(text, text, text) text", |c| {
+        first_group(&*Regex::cached(&similar(c, 1)?, Flags::default())?, c.text(0)?)
     }),
     ("regexp_match(text, text) text[]; regexp_match(text, text, text) text[]", |c| {
-        Ok(compile(c.text(1)?, c.text_or(2, ""))?.captures(c.text(0)?).map(|found| groups(&found)).into())
+        Ok(groups(&*compile(c, c.text_or(2, ""))?, c.text(0)?)?.into())
     }),
     ("regexp_replace(text, text, text) text; regexp_replace(text, text, text, text) text", replace),
     ("regexp_split_to_array(text, text) text[]", |c| {
-        let (text, mut start, mut parts) = (c.text(0)?, 0, Vec::new());
-        for found in compile(c.text(1)?, "")?.find_iter(text) {
-            if found.end() > start && found.start() < text.len() {
-                parts.push(text[start..found.start()].into());
-                start = found.end();
+        let (text, regex) = (c.text(0)?, compile(c, "")?);
+        let (mut search, mut start, mut parts) = (regex.search(text), 0, Vec::new());
+        while let Some(found) = search.next_match()? {
+            if found.end > start && found.start < text.len() {
+                parts.push(text[start..found.start].into());
+                few_enough(parts.len())?;
+                start = found.end;
             }
         }
         parts.push(text[start..].into());
@@ -92,98 +86,92 @@ fn like(text: &str, pattern: &str, any_case: bool) -> Result<bool> {
     }
 }
 
-/// Turns the call's escape character into a backslash, and passes the other characters to `plain`.
-fn rewrite(call: &Call, mut plain: impl FnMut(char, &mut String)) -> Result<String> {
-    let mut escapes = call.text_or(1, "\\").chars();
+/// The characters of the argument `index`, each with whether it follows the escape that the next argument names.
+fn escaped<'a>(call: &Call<'a>, index: usize) -> Result<impl Iterator<Item = (Option<char>, bool)> + 'a> {
+    let mut escapes = call.text_or(index + 1, "\\").chars();
     let (escape, None) = (escapes.next(), escapes.next()) else {
         return failure(b"22025", "invalid escape string");
     };
-    let (mut chars, mut out) = (call.text(0)?.chars(), String::new());
-    while let Some(c) = chars.next() {
-        if Some(c) == escape {
-            out.extend(['\\'].into_iter().chain(chars.next()))
-        } else {
-            plain(c, &mut out)
-        }
-    }
-    Ok(out)
+    let mut chars = call.text(index)?.chars();
+    Ok(std::iter::from_fn(move || {
+        chars.next().map(|c| if Some(c) == escape { (chars.next(), true) } else { (Some(c), false) })
+    }))
 }
 
-/// A statement uses its few patterns on every row, so each thread keeps the latest ones compiled.
-fn compile(pattern: &str, flags: &str) -> Result<Rc<Regex>> {
-    const KEPT: usize = 32;
-    thread_local! {
-        static COMPILED: RefCell<[HashMap<String, Rc<Regex>>; 2]> = RefCell::default();
-    }
-    if let Some(flag) = flags.chars().find(|flag| !"ic".contains(*flag)) {
-        return Err(Error::unsupported(format!("the regular expression option \"{flag}\"")));
-    }
-    let any_case = flags.ends_with('i');
-    COMPILED.with_borrow_mut(|compiled| {
-        let compiled = &mut compiled[usize::from(any_case)];
-        if let Some(regex) = compiled.get(pattern) {
-            return Ok(regex.clone());
+/// A pattern of `SIMILAR TO` as a regular expression. Two escaped quotes mark its only group.
+fn similar(call: &Call, index: usize) -> Result<String> {
+    let (mut out, mut markers) = (String::from("^(?:"), ["){1,1}?(", "){1,1}(?:"].into_iter());
+    // Where the open bracket's members start, and how deep in brackets we are.
+    let (mut members, mut depth) = (0, 0);
+    for (c, escaped) in escaped(call, index)? {
+        match c {
+            None => {}
+            Some('"') if escaped && depth == 0 => match markers.next() {
+                Some(marker) => out.push_str(marker),
+                None => {
+                    return failure(b"2200C", "a pattern may not have more than two escaped double quotes");
+                }
+            },
+            Some(c) if escaped || c == '\\' || depth == 0 && ".^$".contains(c) => out.extend(['\\', c]),
+            Some('%') if depth == 0 => out.push_str(".*"),
+            Some('_') if depth == 0 => out.push('.'),
+            Some('(') if depth == 0 => out.push_str("(?:"),
+            Some(c) => {
+                match c {
+                    '[' if depth == 0 => (members, depth) = (out.len() + 1, 1),
+                    '[' => depth += 1,
+                    ']' if depth > 0 && !matches!(&out[members..], "" | "^") => depth -= 1,
+                    _ => {}
+                }
+                out.push(c);
+            }
         }
-        let built = RegexBuilder::new(&translate(pattern))
-            .case_insensitive(any_case)
-            .dot_matches_new_line(true)
-            .build();
-        let regex = Rc::new(
-            built.or_else(|cause| failure(b"2201B", format!("invalid regular expression: {cause}")))?,
-        );
-        if compiled.len() == KEPT {
-            compiled.clear();
-        }
-        compiled.insert(pattern.into(), regex.clone());
-        Ok(regex)
-    })
+    }
+    Ok(out + ")$")
 }
 
-/// Respells the escapes that mean something else to the `regex` crate.
-fn translate(pattern: &str) -> String {
-    let (mut chars, mut out) = (pattern.chars(), String::new());
-    while let Some(c) = chars.next() {
-        match (c == '\\').then(|| chars.next()).flatten() {
-            Some('y') => out.push_str("\\b"),
-            Some('Y') => out.push_str("\\B"),
-            Some('m') => out.push_str("\\<"),
-            Some('M') => out.push_str("\\>"),
-            Some('Z') => out.push_str("\\z"),
-            Some('b') => out.push('\u{8}'),
-            Some(literal @ ('<' | '>')) => out.push(literal),
-            escaped => out.extend([c].into_iter().chain(escaped)),
-        }
-    }
-    out
+/// The pattern is the second argument.
+fn compile(call: &Call, flags: &str) -> Result<Rc<Regex>> {
+    let letters = flags.chars().filter(|&letter| letter != 'g' || call.name != "regexp_replace");
+    Regex::cached(call.text(1)?, Flags::default().with(letters)?)
 }
 
-/// The parenthesised groups, or the whole match if there are none.
-fn groups(found: &Captures) -> Vec<Value> {
-    found
-        .iter()
-        .skip(usize::from(found.len() > 1))
-        .map(|group| group.map(|group| group.as_str()).into())
-        .collect()
+/// The groups of the first match, or the whole match if the pattern has none.
+fn groups(regex: &Regex, text: &str) -> Result<Option<Vec<Value>>> {
+    let mut search = regex.search(text);
+    let Some(found) = search.next_match()? else { return Ok(None) };
+    let groups = search.groups(found.clone())?;
+    Ok(Some(if groups.is_empty() {
+        vec![text[found].into()]
+    } else {
+        groups.into_iter().map(Value::from).collect()
+    }))
+}
+
+fn first_group(regex: &Regex, text: &str) -> Result<Value> {
+    Ok(groups(regex, text)?.map(|mut groups| groups.swap_remove(0)).into())
 }
 
 fn replace(call: &Call) -> Result<Value> {
-    let (text, flags) = (call.text(0)?, call.text_or(3, ""));
-    let regex = compile(call.text(1)?, &flags.replace('g', ""))?;
-    let (mut out, mut copied) = (String::new(), 0);
-    for found in regex.captures_iter(text).take(if flags.contains('g') { usize::MAX } else { 1 }) {
-        let whole = found.get_match();
-        out.push_str(&text[std::mem::replace(&mut copied, whole.end())..whole.start()]);
-        let mut template = call.text(2)?.chars();
+    let (text, template, flags) = (call.text(0)?, call.text(2)?, call.text_or(3, ""));
+    let regex = compile(call, flags)?;
+    let uses_groups = template.as_bytes().windows(2).any(|pair| matches!(pair, [b'\\', b'1'..=b'9']));
+    let (mut search, mut out, mut copied) = (regex.search(text), String::new(), 0);
+    while let Some(found) = search.next_match()? {
+        out.push_str(&text[std::mem::replace(&mut copied, found.end)..found.start]);
+        let groups = if uses_groups { search.groups(found.clone())? } else { Vec::new() };
+        let mut template = template.chars();
         while let Some(c) = template.next() {
             match (c == '\\').then(|| template.next()).flatten() {
-                Some('&') => out.push_str(whole.as_str()),
-                Some(n @ '1'..='9') => {
-                    out.extend(found.get(n as usize - '0' as usize).map(|group| group.as_str()))
-                }
+                Some('&') => out.push_str(&text[found.clone()]),
+                Some(n @ '1'..='9') => out.extend(groups.get(n as usize - '1' as usize).copied().flatten()),
                 None | Some('\\') => out.push(c),
                 Some(other) => out.extend([c, other]),
             }
             within_limit(out.len())?;
+        }
+        if !flags.contains('g') {
+            break;
         }
     }
     Ok((out + &text[copied..]).into())

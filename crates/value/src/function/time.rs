@@ -110,9 +110,7 @@ pub const TABLE: Table = &[
     ("to_char(timestamp, text) text; to_char(timestamptz, text) text", |c| {
         match (c.micros(0)?, c.text(1)?) {
             (at, pattern) if !is_finite(at) || pattern.is_empty() => Ok(Value::Null),
-            (at, pattern) => {
-                pattern::write(local(c, 0)?, zone(c, 0).offset(at), pattern).map(Value::from)
-            }
+            (at, pattern) => pattern::write(local(c, 0)?, zone(c, 0).offset(at), pattern).map(Value::from),
         }
     }),
     ("to_date(text, text) date", |c| {
@@ -258,7 +256,9 @@ fn extract(call: &Call) -> Result<Option<BigDecimal>> {
     let of_date = |days| date_field(field, days).map(whole);
     let number = match (&call.args[1], field) {
         (Value::Date(i32::MIN | i32::MAX) | Value::Timestamp(i64::MIN | i64::MAX), _) => {
-            let unbounded = ["epoch", "year", "isoyear", "decade", "century", "millennium", "julian", "j", "jd"].contains(&field);
+            let unbounded =
+                ["epoch", "year", "isoyear", "decade", "century", "millennium", "julian", "j", "jd"]
+                    .contains(&field);
             return if unbounded { Err(numeric::not_finite()) } else { Ok(None) };
         }
         (&Value::Date(days), "epoch") => Some(whole(i64::from(days) * 86_400)),

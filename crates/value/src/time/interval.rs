@@ -89,7 +89,13 @@ impl Interval {
 
     pub(crate) fn new(months: i128, days: i128, micros: i128) -> Result<Interval> {
         let fields = || {
-            Interval { months: months.try_into().ok()?, days: days.try_into().ok()?, micros: micros.try_into().ok()? }.finite().ok()
+            Interval {
+                months: months.try_into().ok()?,
+                days: days.try_into().ok()?,
+                micros: micros.try_into().ok()?,
+            }
+            .finite()
+            .ok()
         };
         fields().ok_or_else(|| out_of_range("interval"))
     }

@@ -98,7 +98,9 @@ pub fn checked_timestamp(micros: i128) -> Result<i64> {
     const END_OF_294276: i128 = 9_224_318_016_000_000_000;
     match i64::try_from(micros) {
         Ok(micros) if (FIRST_DAY * DAY..=LAST_TIMESTAMP).contains(&micros) => Ok(micros),
-        _ if (0..END_OF_294276).contains(&micros) => Err(Error::unsupported("a timestamp after the year 294246")),
+        _ if (0..END_OF_294276).contains(&micros) => {
+            Err(Error::unsupported("a timestamp after the year 294246"))
+        }
         _ => Err(out_of_range("timestamp")),
     }
 }

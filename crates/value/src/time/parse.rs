@@ -6,8 +6,7 @@ use super::flaw::Flaw;
 use super::token::{Token, clock, share, split_fraction, tokens, whole};
 use super::zone::parse_offset;
 use super::{
-    Civil, Context, DAY, DateOrder, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, checked_date,
-    timestamp_at,
+    Civil, Context, DAY, DateOrder, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, checked_date, timestamp_at,
 };
 use crate::{Type, Value};
 
@@ -25,7 +24,8 @@ pub fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
         match DateOrder::ALL.into_iter().find(fits) {
             Some(other) => Error {
                 message: format!("{}: DateStyle is {}", error.message, context.order),
-                ..error.with_detail(format!("If the order is {}, SET DateStyle = '{other}'.", other.in_words()))
+                ..error
+                    .with_detail(format!("If the order is {}, SET DateStyle = '{other}'.", other.in_words()))
             },
             None => error,
         }
@@ -54,7 +54,8 @@ fn convert(text: &str, ty: &Type, context: &Context) -> Result<Value, Flaw> {
     let time = parts.time_of_day()?;
     if *ty == Type::Time {
         // Without a date, a zone that has summer time names no offset.
-        let is_placed = if dated { parts.days().map(|_| true)? } else { parts.zone.is_none_or(Zone::is_fixed) };
+        let is_placed =
+            if dated { parts.days().map(|_| true)? } else { parts.zone.is_none_or(Zone::is_fixed) };
         return time.filter(|_| is_placed).map(Value::Time).ok_or(Flaw::Syntax);
     }
     let (days, time) = (parts.days()?, time.unwrap_or(0));
@@ -99,7 +100,8 @@ fn number(digits: &str) -> Result<i64, Flaw> {
 fn position(names: &[&str], word: &str) -> Option<i64> {
     let longer = ["sept", "tues", "weds", "thur", "thurs"].iter().any(|own| own.eq_ignore_ascii_case(word));
     let word = if longer { &word[..3] } else { word };
-    let found = names.iter().position(|name| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word));
+    let found =
+        names.iter().position(|name| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word));
     found.map(|index| index as i64)
 }
 
@@ -112,14 +114,17 @@ impl Parts {
         let must_be_time = std::mem::take(&mut self.awaits_time);
         let starts_date = !self.only_time && self.year.or(self.month).or(self.day).is_none();
         match token {
-            Token::Clock(text) => set(&mut self.time, clock(text, false)?.try_into().map_err(|_| Flaw::Range)?),
+            Token::Clock(text) => {
+                set(&mut self.time, clock(text, false)?.try_into().map_err(|_| Flaw::Range)?)
+            }
             Token::Number(text) if must_be_time => self.read_packed_time(text),
             Token::Joined(text) if self.only_time || self.month.and(self.day).is_some() => {
                 if text.starts_with(|c: char| c.is_ascii_alphabetic()) {
                     return set(&mut self.zone, Zone::find(text)?);
                 }
                 let (time, offset) = text.split_once('-').ok_or(Flaw::Syntax)?;
-                self.read_packed_time(time).and_then(|()| self.read(Token::Signed { negative: true, text: offset }))
+                self.read_packed_time(time)
+                    .and_then(|()| self.read(Token::Signed { negative: true, text: offset }))
             }
             _ if must_be_time => Err(Flaw::Syntax),
             Token::Joined(text) => self.read_date(text),
@@ -128,7 +133,11 @@ impl Parts {
             Token::Number(text) if text.len() >= 6 && (starts_date || self.time.is_none()) => {
                 let (year, rest) = text.split_at(text.len() - 4);
                 self.short_year = year.len() == 2;
-                self.set_date(Civil { year: number(year)?, month: number(&rest[..2])?, day: number(&rest[2..])? })
+                self.set_date(Civil {
+                    year: number(year)?,
+                    month: number(&rest[..2])?,
+                    day: number(&rest[2..])?,
+                })
             }
             Token::Number(text) => self.read_number(text),
             Token::Signed { negative, text } => {
@@ -248,7 +257,9 @@ impl Parts {
         match (self.time, self.afternoon) {
             _ if self.awaits_time => Err(Flaw::Syntax),
             (None, Some(_)) => Err(Flaw::Syntax),
-            (Some(time), Some(pm)) if time < 13 * HOUR => Ok(Some(time % (12 * HOUR) + i64::from(pm) * 12 * HOUR)),
+            (Some(time), Some(pm)) if time < 13 * HOUR => {
+                Ok(Some(time % (12 * HOUR) + i64::from(pm) * 12 * HOUR))
+            }
             (None | Some(..=DAY), None) => Ok(self.time),
             _ => Err(Flaw::Range),
         }
@@ -265,7 +276,8 @@ impl Parts {
             (_, false) => year,
         };
         let date = Civil { year, month, day };
-        let is_valid = if self.ordinal { Civil::from_days(date.days()).year == year } else { date.is_valid() };
+        let is_valid =
+            if self.ordinal { Civil::from_days(date.days()).year == year } else { date.is_valid() };
         if is_valid { Ok(date.days()) } else { Err(Flaw::Range) }
     }
 }

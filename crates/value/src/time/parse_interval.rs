@@ -80,7 +80,8 @@ impl Sum {
                         None => self.add(1, amount.strip_prefix('+').unwrap_or(amount), units[unit])?,
                     },
                     _ if is_numeric => {
-                        let form = "an ISO 8601 interval with an exponent, or without a letter after each number,";
+                        let form =
+                            "an ISO 8601 interval with an exponent, or without a letter after each number,";
                         return Err(Error::unsupported(form).into());
                     }
                     _ => return Err(Flaw::Syntax),
@@ -99,7 +100,9 @@ impl Sum {
         for token in tokens.into_iter().rev() {
             let (negative, text) = match token {
                 Token::Signed { negative, text } => (negative, text),
-                Token::Number(text) | Token::Clock(text) | Token::Joined(text) | Token::Word(text) => (false, text),
+                Token::Number(text) | Token::Clock(text) | Token::Joined(text) | Token::Word(text) => {
+                    (false, text)
+                }
             };
             let sign = if negative == ago { 1 } else { -1 };
             let awaited = std::mem::replace(&mut awaits_amount, matches!(token, Token::Word(_)));

@@ -17,7 +17,11 @@ const FIELDS: [&str; 54] = [
 ];
 
 enum Piece<'a> {
-    Field { name: &'static str, written: &'a str, padded: bool },
+    Field {
+        name: &'static str,
+        written: &'a str,
+        padded: bool,
+    },
     /// A space or punctuation, outside quotes.
     Separator(char),
     Text(char),
@@ -38,7 +42,8 @@ fn field_at(text: &str) -> Option<&'static str> {
 fn pieces(mut pattern: &str) -> Result<Vec<Piece<'_>>> {
     let (mut pieces, mut quoted) = (Vec::new(), false);
     loop {
-        let prefix = ["FM", "fm", "TM", "tm"].into_iter().find(|prefix| !quoted && pattern.starts_with(prefix));
+        let prefix =
+            ["FM", "fm", "TM", "tm"].into_iter().find(|prefix| !quoted && pattern.starts_with(prefix));
         pattern = &pattern[prefix.map_or(0, str::len)..];
         if let Some(name) = field_at(pattern).filter(|_| !quoted) {
             let written;
@@ -199,12 +204,22 @@ fn assemble(field: impl Fn(&str) -> i64, twelve_hours: bool) -> Result<i64> {
     let hour = match field("hour") {
         hour if !twelve_hours => hour,
         hour @ 1..=12 => hour % 12 + 12 * field("half"),
-        hour => return Err(error!(INVALID_DATETIME_FORMAT, "hour \"{hour}\" is invalid for the 12-hour clock")),
+        hour => {
+            return Err(error!(INVALID_DATETIME_FORMAT, "hour \"{hour}\" is invalid for the 12-hour clock"));
+        }
     };
     let or_first = |slot| if field(slot) == 0 { 1 } else { field(slot) };
-    let date = Civil { year: field("year") + i64::from(field("year") < 0), month: or_first("month"), day: or_first("DD") };
-    let parts =
-        [(hour, 24, HOUR), (field("MI"), 60, MINUTE), (field("SS"), 60, SECOND), (field("MS") * 1000 + field("US"), SECOND, 1)];
+    let date = Civil {
+        year: field("year") + i64::from(field("year") < 0),
+        month: or_first("month"),
+        day: or_first("DD"),
+    };
+    let parts = [
+        (hour, 24, HOUR),
+        (field("MI"), 60, MINUTE),
+        (field("SS"), 60, SECOND),
+        (field("MS") * 1000 + field("US"), SECOND, 1),
+    ];
     if !date.is_valid() || parts.iter().any(|(count, limit, _)| !(0..*limit).contains(count)) {
         return Err(out_of_range("date/time field value"));
     }
@@ -232,7 +247,8 @@ impl Input<'_> {
     }
 
     fn word<const N: usize>(&mut self, words: [&str; N]) -> Option<i64> {
-        let starts = |word: &&str| self.rest.get(..word.len()).is_some_and(|own| own.eq_ignore_ascii_case(word));
+        let starts =
+            |word: &&str| self.rest.get(..word.len()).is_some_and(|own| own.eq_ignore_ascii_case(word));
         let index = words.iter().position(starts)?;
         self.rest = &self.rest[words[index].len()..];
         Some(index as i64)

@@ -16,7 +16,10 @@ pub enum Token<'a> {
     Joined(&'a str),
     Word(&'a str),
     /// What follows a sign: `+05:30`, `- 1.5`, `-infinity`.
-    Signed { negative: bool, text: &'a str },
+    Signed {
+        negative: bool,
+        text: &'a str,
+    },
 }
 
 /// A word for which `stands_alone` holds is not joined with digits that follow it, as in `T1030` or `1h30m`.
@@ -91,7 +94,9 @@ pub fn split_fraction(number: &str) -> Result<(&str, Option<f64>), Flaw> {
     let Some(point) = number.find('.') else { return Ok((number, None)) };
     let fraction = match &number[point..] {
         "." => 0.0,
-        digits if digits[1..].bytes().all(|b| b.is_ascii_digit()) => digits.parse().map_err(|_| Flaw::Syntax)?,
+        digits if digits[1..].bytes().all(|b| b.is_ascii_digit()) => {
+            digits.parse().map_err(|_| Flaw::Syntax)?
+        }
         _ => return Err(Flaw::Syntax),
     };
     Ok((&number[..point], Some(fraction)))

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::flaw::Flaw;
 use super::token::whole;
-use crate::missing;
 use super::{Civil, DAY, SECOND, checked_timestamp, is_finite, weekday};
+use crate::missing;
 
 /// A value of the `TimeZone` setting. Displays as `SHOW` reports it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,7 +22,12 @@ pub enum Zone {
 
 /// Abbreviations name one offset all year, also where a zone has the same name. In hours.
 const ABBREVIATIONS: [(&str, i32); 23] = [
-("ut", 0), ("uct", 0), ("zulu", 0), ("wet", 0), ("met", 1), ("hst", -10),
+    ("ut", 0),
+    ("uct", 0),
+    ("zulu", 0),
+    ("wet", 0),
+    ("met", 1),
+    ("hst", -10),
     ("utc", 0),
     ("z", 0),
     ("gmt", 0),
@@ -77,10 +82,14 @@ impl Zone {
             None => name.trim_start_matches(|c: char| c.is_ascii_alphabetic()),
         };
         let size = signed.strip_prefix(['+', '-']).unwrap_or(signed);
-        let (offset, summer) = size.split_at(size.find(|c| !matches!(c, '0'..='9' | ':')).unwrap_or(size.len()));
-        let hours = offset.split(':').next().and_then(|hours| hours.parse::<u8>().ok()).filter(|&hours| hours < 168);
+        let (offset, summer) =
+            size.split_at(size.find(|c| !matches!(c, '0'..='9' | ':')).unwrap_or(size.len()));
+        let hours =
+            offset.split(':').next().and_then(|hours| hours.parse::<u8>().ok()).filter(|&hours| hours < 168);
         match (hours, parse_offset(offset), summer.chars().next()) {
-            (Some(..16), Ok(seconds), None) => Ok(Zone::Fixed(if signed.starts_with('-') { seconds } else { -seconds })),
+            (Some(..16), Ok(seconds), None) => {
+                Ok(Zone::Fixed(if signed.starts_with('-') { seconds } else { -seconds }))
+            }
             (Some(16..), _, None) | (Some(_), _, Some('<' | 'a'..='z' | 'A'..='Z')) => {
                 Err(Error::unsupported(format_args!("the POSIX time zone \"{name}\"")))
             }
@@ -142,7 +151,11 @@ pub fn parse_offset(text: &str) -> Result<i32, Flaw> {
         packed if text.len() > 2 && !text.contains(':') => (packed / 100, packed % 100, 0),
         hours => (hours, next()?, next()?),
     };
-    if hours < 16 && minutes < 60 && seconds < 60 { Ok(hours * 3600 + minutes * 60 + seconds) } else { Err(Flaw::Offset) }
+    if hours < 16 && minutes < 60 && seconds < 60 {
+        Ok(hours * 3600 + minutes * 60 + seconds)
+    } else {
+        Err(Flaw::Offset)
+    }
 }
 
 impl fmt::Display for Zone {

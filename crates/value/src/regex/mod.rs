@@ -1,0 +1,211 @@
+//! PostgreSQL's regular expressions in the C locale, without back-references or look-around.
+//!
+//! A library finds where a match starts. Its length and its groups follow PostgreSQL's rules, which [`tree`] has.
+
+mod automaton;
+mod bracket;
+mod parse;
+mod tree;
+
+use std::cell::{Cell, RefCell};
+use std::ops::{ControlFlow, Range};
+use std::rc::Rc;
+
+use lg_types::{Error, HashMap, Result, SqlState};
+use regex_automata::{Input, meta};
+
+use automaton::Automaton;
+pub use parse::Flags;
+use tree::{Node, Prefer, Shape};
+
+use crate::function::affordable;
+
+/// Bounds each automaton, and also the sum of those that find a pattern's groups.
+const MAX_COMPILED_BYTES: usize = 10 << 20;
+
+fn invalid(cause: &str) -> Error {
+    Error::new(SqlState(*b"2201B"), format!("invalid regular expression: {cause}"))
+}
+
+fn too_complex() -> Error {
+    invalid("regular expression is too complex")
+}
+
+pub struct Regex {
+    finder: meta::Regex,
+    root: Node,
+    groups: usize,
+    compiled_bytes: Cell<usize>,
+}
+
+impl Regex {
+    /// A statement uses its few patterns on every row, so each thread keeps the latest ones compiled.
+    pub fn cached(pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
+        const KEPT: usize = 32;
+        thread_local! {
+            static COMPILED: RefCell<HashMap<String, (Flags, Rc<Regex>)>> = RefCell::default();
+        }
+        COMPILED.with_borrow_mut(|compiled| {
+            if let Some((_, regex)) = compiled.get(pattern).filter(|(own, _)| *own == flags) {
+                return Ok(regex.clone());
+            }
+            let (root, groups) = parse::parse(pattern, flags)?;
+            let config = meta::Config::new().nfa_size_limit(Some(MAX_COMPILED_BYTES));
+            let finder = meta::Builder::new()
+                .configure(config)
+                .build_from_hir(&root.hir)
+                .map_err(|_| too_complex())?;
+            let regex = Rc::new(Regex { finder, root, groups, compiled_bytes: Cell::new(0) });
+            if compiled.len() == KEPT {
+                compiled.clear();
+            }
+            compiled.insert(pattern.into(), (flags, regex.clone()));
+            Ok(regex)
+        })
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        self.finder.is_match(text)
+    }
+
+    pub fn search<'a>(&'a self, text: &'a str) -> Search<'a> {
+        Search { regex: self, text, from: 0, steps: 0 }
+    }
+}
+
+/// The matches in one text.
+pub struct Search<'a> {
+    regex: &'a Regex,
+    text: &'a str,
+    from: usize,
+    steps: usize,
+}
+
+impl<'a> Search<'a> {
+    /// An empty match may follow right after one that is not empty.
+    pub fn next_match(&mut self) -> Result<Option<Range<usize>>> {
+        let Some(first) = self.regex.finder.find(Input::new(self.text).range(self.from..)) else {
+            return Ok(None);
+        };
+        let end = self.best_end(&self.regex.root, first.start()..self.text.len(), |_| true)?;
+        self.steps += first.end().saturating_sub(end);
+        let empty = end == first.start();
+        self.from = end + if empty { self.text[end..].chars().next().map_or(1, char::len_utf8) } else { 0 };
+        Ok(Some(first.start()..end))
+    }
+
+    /// What each parenthesised group took of a match.
+    pub fn groups(&mut self, found: Range<usize>) -> Result<Vec<Option<&'a str>>> {
+        let mut groups = vec![None; self.regex.groups];
+        self.divide(&self.regex.root, found, &mut groups).map(|()| groups)
+    }
+
+    /// `node` matches all of `span`.
+    fn divide(&mut self, node: &Node, span: Range<usize>, groups: &mut [Option<&'a str>]) -> Result<()> {
+        match &node.shape {
+            Shape::Plain => Ok(()),
+            Shape::Group(number, inner) => {
+                groups[*number] = Some(&self.text[span.clone()]);
+                self.divide(inner, span, groups)
+            }
+            Shape::Sequence(parts) => {
+                let ([first, rest], mut starts) = (&**parts, vec![false; span.len() + 1]);
+                self.scan(rest, true, span.clone(), |start| {
+                    starts[start - span.start] = true;
+                    ControlFlow::Continue(())
+                })?;
+                let middle = self.best_end(first, span.clone(), |end| starts[end - span.start])?;
+                self.divide(first, span.start..middle, groups)?;
+                self.divide(rest, middle..span.end, groups)
+            }
+            Shape::Choice(branches) => {
+                for branch in branches {
+                    if self.ends(branch, span.clone())?.last() == Some(&span.end) {
+                        return self.divide(branch, span, groups);
+                    }
+                }
+                Err(Error::internal("no branch of a pattern has its match"))
+            }
+            Shape::Repeat(inner, most) => match self.last_round(inner, *most, span)? {
+                Some(last) => self.divide(inner, last, groups),
+                None => Ok(()),
+            },
+        }
+    }
+
+    /// Cuts `span` into at most `most` matches of `inner`, each as it prefers while the rest can still be cut.
+    fn last_round(&mut self, inner: &Node, most: u32, span: Range<usize>) -> Result<Option<Range<usize>>> {
+        let shorter = inner.prefer == Some(Prefer::Shorter);
+        if span.is_empty() {
+            return Ok((!shorter && !self.ends(inner, span.clone())?.is_empty()).then_some(span));
+        }
+        // For each place, the fewest rounds with which it was reached. Coming back with no fewer cannot help.
+        let (mut tried, mut open) = (HashMap::default(), vec![(span.start..span.start, 0)]);
+        while let Some((round, count)) = open.pop() {
+            if round.end == span.end {
+                return Ok(Some(round));
+            }
+            if count == most
+                || tried.get(&round.end).is_some_and(|&fewest| most == u32::MAX || fewest <= count)
+            {
+                continue;
+            }
+            tried.insert(round.end, count);
+            let mut ends = self.ends(inner, round.end..span.end)?;
+            if shorter {
+                ends.reverse();
+            }
+            self.steps += 16 * ends.len();
+            open.extend(
+                ends.into_iter().filter(|&end| end > round.end).map(|end| (round.end..end, count + 1)),
+            );
+        }
+        Err(Error::internal("a repeated pattern does not have its match"))
+    }
+
+    /// The end that `node` prefers, among those that are `possible`. There must be one.
+    fn best_end(
+        &mut self,
+        node: &Node,
+        span: Range<usize>,
+        possible: impl Fn(usize) -> bool,
+    ) -> Result<usize> {
+        let mut best = None;
+        self.scan(node, false, span, |end| {
+            best = Some(end).filter(|&end| possible(end)).or(best);
+            let settled = best.is_some() && node.prefer == Some(Prefer::Shorter);
+            if settled { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        best.ok_or_else(|| Error::internal("a pattern does not have its match"))
+    }
+
+    fn ends(&mut self, node: &Node, span: Range<usize>) -> Result<Vec<usize>> {
+        let mut ends = Vec::new();
+        self.scan(node, false, span, |end| {
+            ends.push(end);
+            ControlFlow::Continue(())
+        })?;
+        Ok(ends)
+    }
+
+    fn scan(
+        &mut self,
+        node: &Node,
+        backwards: bool,
+        span: Range<usize>,
+        visit: impl FnMut(usize) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let slot = &node.automata[usize::from(backwards)];
+        let automaton = match slot.get() {
+            Some(automaton) => automaton,
+            None if self.regex.compiled_bytes.get() > MAX_COMPILED_BYTES => return Err(too_complex()),
+            None => {
+                let automaton = Automaton::new(&node.hir, backwards)?;
+                self.regex.compiled_bytes.update(|bytes| bytes + automaton.size());
+                slot.get_or_init(|| automaton)
+            }
+        };
+        self.steps += automaton.scan(self.text, span, visit)?;
+        affordable(self.steps)
+    }
+}
