@@ -119,7 +119,7 @@ impl Parts {
             }
             Token::Number(text) if must_be_time => self.read_packed_time(text),
             Token::Joined(text) if self.only_time || self.month.and(self.day).is_some() => {
-                if text.starts_with(|c: char| c.is_ascii_alphabetic()) {
+                if text.starts_with(|c: char| c.is_ascii_alphabetic()) && !must_be_time {
                     return set(&mut self.zone, Zone::find(text)?);
                 }
                 let (time, offset) = text.split_once('-').ok_or(Flaw::Syntax)?;

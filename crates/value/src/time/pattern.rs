@@ -136,7 +136,9 @@ pub fn write(local: i64, offset: i64, pattern: &str) -> Result<String> {
 pub fn read(text: &str, pattern: &str) -> Result<i64> {
     let (pieces, mut input) = (pieces(pattern)?, Input { rest: text, spaces: 0 });
     let (mut found, mut twelve_hours) = (HashMap::default(), false);
-    input.skip_spaces();
+    if !matches!(pieces.first(), Some(Piece::Field { .. })) {
+        input.skip_spaces();
+    }
     for (index, piece) in pieces.iter().enumerate() {
         let (name, padded) = match *piece {
             Piece::Field { name, padded, .. } => (name, padded),
