@@ -126,6 +126,9 @@ impl Value {
                     }
                 }
             }
+            (value @ Value::Text(_), _) if matches!(from, Type::Char(_)) && *to == Type::Bytea => {
+                text::parse(&value.to_text(from, context), to, context)?
+            }
             (Value::Text(text), _) => text::parse(&text, to, context)?,
             (Value::Bool(b), Type::Int4) => Value::Int(b.into()),
             (Value::Bool(b), Type::Text | Type::Varchar(_) | Type::Char(_)) => b.to_string().into(),

@@ -28,6 +28,7 @@ fn extremes(ty: &Type) -> Vec<Value> {
         Type::Vector => "|1 2",
         Type::Bytea => "|\\xff00",
         Type::Text => "|é|\\|%_(|a b|0|week|epoch|century|UTC+15|Asia/Tokyo|hex|YYYY é\"|DD Mon|%s%I|1:|+é1",
+        Type::Byte => "|a",
         _ => "|é",
     };
     let values = texts.split('|').map(|text| Value::parse(text, ty, &Context::default()).expect(text));

@@ -125,7 +125,11 @@ impl Definition {
                 _ => {}
             }
         }
-        let element = common_type(elements.iter().copied(), self.name).ok()?;
+        let mut element = common_type(elements.iter().copied(), self.name).ok()?;
+        // The length or scale of the other arguments must not cut or round an untyped one.
+        if slots().any(|(slot, arg)| untyped(arg) && matches!(slot, Slot::Element | Slot::Array)) {
+            element = element.base();
+        }
         let fill = |slot: &Slot, arg: &Type| match slot {
             Slot::Exact(ty) => Some(ty.clone()),
             Slot::Scalar if arg.element().is_some() => None,

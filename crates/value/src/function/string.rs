@@ -78,7 +78,7 @@ pub const TABLE: Table = &[
         |c| {
             let text = prefix(c.text(0)?, c.int(1)?);
             let missing = (c.int(1)? - count(text)).max(0) as usize;
-            within_limit(missing)?;
+            within_limit(missing * c.text_or(2, " ").len().min(1))?;
             let fill: String = c.text_or(2, " ").chars().cycle().take(missing).collect();
             Ok(if c.name == "lpad" { [&fill, text] } else { [text, &fill] }.concat().into())
         },
@@ -124,7 +124,9 @@ pub const TABLE: Table = &[
     ("to_hex(int8) text", |c| Ok(format!("{:x}", c.int(0)?).into())),
     ("quote_ident(text) text", |c| Ok(quote_identifier(c.text(0)?).into())),
     ("quote_literal(any) text", |c| Ok(quote_literal(&as_text(c, 0)?).into())),
-    ("quote_nullable(any) text lax", |c| Ok(nullable(c, 0).into())),
+    ("quote_nullable(any) text lax", |c| {
+        Ok(if c.args[0].is_null() { "NULL".into() } else { quote_literal(&as_text(c, 0)?).into() })
+    }),
     ("md5(text) text", |c| Ok(hex::encode(Md5::digest(c.text(0)?)).into())),
     ("md5(bytea) text", |c| Ok(hex::encode(Md5::digest(c.bytes(0)?)).into())),
     ("sha256(bytea) bytea", |c| {
