@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use lg_types::cluster::{ClusterMap, NodeInfo, TabletInfo};
-use lg_types::{Key, NodeId, TableId};
+use lg_types::{ClusterId, Key, NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,6 +23,7 @@ pub enum Edit {
     Tablet(Arc<TabletInfo>),
     DropTable(TableId),
     Voters(Vec<NodeId>),
+    Cluster(ClusterId),
 }
 
 impl Delta {
@@ -58,6 +59,7 @@ impl Edit {
             }
             Edit::DropTable(table) => drop(map.tables.remove(table)),
             Edit::Voters(voters) => map.voters.clone_from(voters),
+            Edit::Cluster(cluster) => map.cluster = Some(*cluster),
         }
     }
 }

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::delta::Delta;
+use crate::identity::Identity;
 use crate::protocol::{Fetch, Reign, Spread, Update};
 
 /// The leader sends to at most this many nodes, each of which passes the delta on to its share.
@@ -30,6 +31,7 @@ const LATEST: Duration = Duration::from_millis(200);
 pub struct Feed {
     host: Arc<Host>,
     net: Net,
+    pub identity: Arc<Identity>,
     map: watch::Sender<Arc<ClusterMap>>,
     reign: watch::Sender<Option<Reign>>,
     /// Raised when the map seems stale and no neighbour says so.
@@ -52,10 +54,11 @@ struct History {
 }
 
 impl Feed {
-    pub fn start(host: Arc<Host>, net: Net) -> Arc<Feed> {
+    pub fn start(host: Arc<Host>, net: Net, identity: Arc<Identity>) -> Arc<Feed> {
         let feed = Arc::new(Feed {
             host,
             net,
+            identity,
             map: watch::Sender::default(),
             reign: watch::Sender::default(),
             doubts: Notify::new(),
@@ -67,6 +70,10 @@ impl Feed {
         });
         let this = feed.clone();
         feed.net.serve::<Spread>(move |from, Spread { reign, delta, others }, _| {
+            // Until then, the sender could be of any cluster.
+            if this.identity.get().is_none() {
+                return;
+            }
             this.learn(reign);
             this.offer(&delta);
             this.notice(from, delta.version());
@@ -160,9 +167,10 @@ impl Feed {
         self.publish(map);
     }
 
+    /// Stores delete what the map does not name, so no other cluster's may ever get here.
     pub fn install(&self, map: &ClusterMap) {
         let mut history = self.history.lock();
-        if map.version > self.version() {
+        if map.version > self.version() && map.cluster.is_some() && map.cluster == self.identity.get() {
             *history = History::default();
             self.publish(map.clone());
         }

@@ -6,16 +6,21 @@
 //!
 //! | Module | Runs on | Job |
 //! |---|---|---|
-//! | `plane` | every node | Joining, and requests to the leader |
+//! | `plane` | every node | Requests to the leader |
+//! | `identity`, `join` | every node | Which cluster its disk belongs to, and joining that one |
+//! | `admin` | every node | Draining and removing nodes, and giving up what is lost |
 //! | `feed` | every node | The cached map, and passing changes on |
 //! | `witness` | every node | Watching three neighbours |
 //! | `report` | every node | Telling the leader of its tablets |
 //! | `raft` | voters | The log, elections, and distrust of one's own disk |
-//! | `leader` | the leader | Commits, verdicts on suspects, balancing, health |
+//! | `leader` | the leader | Commits, verdicts on suspects, balancing, health, removal |
 //! | `planner`, `placement` | the leader | The rules of the map |
 
+mod admin;
 mod delta;
 mod feed;
+mod identity;
+mod join;
 mod leader;
 mod local;
 mod placement;
@@ -24,10 +29,13 @@ mod planner;
 mod protocol;
 mod raft;
 mod report;
+mod unsettled;
 mod witness;
 
+pub use admin::AdminError;
 pub use local::LocalCluster;
 pub use placement::{GROUP_SIZE, MIN_NODES};
-pub use plane::{AdminError, Config, Plane};
+pub use plane::{Config, Exit, Plane};
+pub use protocol::Condition;
 #[cfg(feature = "fuzz")]
 pub use raft::replays;

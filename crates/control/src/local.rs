@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use lg_types::cluster::{
-    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodeState, TabletReport, Wish,
+    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodePlan, NodeState, TabletReport,
+    Wish,
 };
 use lg_types::{Host, NodeId, TabletId};
 use parking_lot::Mutex;
@@ -61,7 +62,7 @@ impl LocalCluster {
             peer_addr: String::new(),
             sql_addr: String::new(),
             http_addr: String::new(),
-            drain: false,
+            plan: NodePlan::Stay,
         };
         self.change(|planner| planner.join(node));
         control

@@ -31,7 +31,7 @@ struct Seat {
 impl Ring {
     pub fn new(map: &ClusterMap) -> Ring {
         let mut by_machine = BTreeMap::<&str, Vec<_>>::new();
-        for node in map.nodes.values().filter(|node| node.state != NodeState::Removed) {
+        for node in map.nodes.values().filter(|node| !node.state.is_written_off()) {
             by_machine.entry(&node.machine).or_default().push(node);
         }
         // Each machine's nodes are spaced evenly around the ring, however many it has.

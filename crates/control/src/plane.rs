@@ -1,6 +1,6 @@
 //! A node's handle on the control plane: it joins, stays joined, and carries requests to the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,23 +9,22 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lg_mux::{Lane, Net, NetError};
 use lg_shard::Disk;
-use lg_types::cluster::{
-    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodeState, Wish,
-};
-use lg_types::{Host, NodeId};
+use lg_types::cluster::{ClusterMap, Command, Control, ControlUnavailable, Health, NodeState, Wish};
+use lg_types::{BootId, Host, NodeId, TableId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::feed::Feed;
-use crate::protocol::{Answer, Ask, Reign, Reports, Request, Wished};
-use crate::raft::Voter;
+use crate::identity::Identity;
+use crate::protocol::{Answer, Ask, Condition, Reign, Reports, Request, Survey, WhichCluster, Wished};
+use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::Reporter;
 use crate::{leader, witness};
 
 /// Long enough for an election and a slow commit.
-const ASK_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a request waits before it is also sent by another route.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(40);
@@ -43,22 +42,29 @@ pub struct Config {
     pub remove_after: Duration,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub enum AdminError {
-    Unavailable,
-    Refused(String),
+/// Why a node must stop. It displays as words for an operator.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Exit {
+    #[error("node {0} was removed from the cluster; start again with an empty directory and a new id")]
+    Removed(NodeId),
+    #[error(
+        "this node's directory holds the data of another cluster: {0}. That data is untouched; to join, start with an empty directory"
+    )]
+    Foreign(String),
+    #[error("{0}")]
+    Failed(String),
 }
 
 pub struct Plane {
-    host: Arc<Host>,
-    net: Net,
-    config: Config,
-    feed: Arc<Feed>,
-    voter: Arc<Voter>,
+    pub(crate) host: Arc<Host>,
+    pub(crate) net: Net,
+    pub(crate) config: Config,
+    pub(crate) feed: Arc<Feed>,
+    pub(crate) voter: Arc<Voter>,
     reporter: Reporter,
     /// The node through which the leader last answered.
     route: Mutex<Option<(Reign, NodeId)>>,
-    fatal: watch::Sender<Option<String>>,
+    pub(crate) fatal: watch::Sender<Option<Exit>>,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -71,12 +77,14 @@ impl Plane {
         disk: Arc<dyn Disk>,
         config: Config,
     ) -> io::Result<Arc<Plane>> {
-        let feed = Feed::start(host.clone(), net.clone());
+        let identity = Identity::open(disk.clone(), net.clone()).await?;
+        let feed = Feed::start(host.clone(), net.clone(), identity.clone());
+        net.serve(move |_, WhichCluster, responder| responder.reply(&identity.get()));
         let fatal = watch::Sender::default();
         let voter =
             Voter::open(host.clone(), net.clone(), disk, feed.clone(), &config.seeds, fatal.clone()).await?;
         let reporter = Reporter::new(feed.clone());
-        reporter.serve(&net, || None);
+        reporter.serve(host.clone(), &net, Condition::default);
         let (route, tasks) = Default::default();
         let plane = Arc::new(Plane { host, net, config, feed, voter, reporter, route, fatal, tasks });
         let Plane { host, net, feed, voter, config, .. } = &*plane;
@@ -87,12 +95,11 @@ impl Plane {
     }
 
     /// Returns once the map shows this run of the node, or with the reason that it never will.
-    pub async fn join(self: &Arc<Self>) -> Result<(), String> {
+    pub async fn join(self: &Arc<Self>) -> Result<(), Exit> {
         tokio::select! {
             biased;
             reason = self.failed() => return Err(reason),
-            joined = self.announce() => joined?,
-            never = self.voter.recover() => match never {},
+            entered = self.enter() => entered.inspect_err(|exit| _ = self.fatal.send_replace(Some(exit.clone())))?,
         }
         self.spawn(witness::watch_neighbours(self.host.node, self.net.clone(), self.feed.clone()));
         self.spawn(self.clone().stay_joined());
@@ -101,16 +108,21 @@ impl Plane {
         Ok(())
     }
 
-    /// Lets `status` say what is wrong with this node's disk.
-    pub fn report_disk(&self, trouble: impl Fn() -> Option<String> + Send + 'static) {
-        self.reporter.serve(&self.net, trouble);
+    /// Says, before [`Plane::join`], what the stores found on the disk. That tells whose it is, if it has no id.
+    pub fn describe_disk(&self, boots: Vec<BootId>, tables: BTreeSet<TableId>, has_logs: bool) {
+        self.voter.shards.get_or_init(|| Shards { boots, tables, has_logs });
     }
 
-    /// Returns when this node must stop: it was removed, or its disk has failed.
-    pub async fn failed(&self) -> String {
+    /// Names where the leader's questions about this node are answered.
+    pub fn report_condition(&self, condition: impl Fn() -> Condition + Send + Sync + 'static) {
+        self.reporter.serve(self.host.clone(), &self.net, condition);
+    }
+
+    /// Returns when this node must stop.
+    pub async fn failed(&self) -> Exit {
         let mut fatal = self.fatal.subscribe();
-        let reason = fatal.wait_for(Option::is_some).await;
-        reason.ok().and_then(|reason| reason.clone()).unwrap_or_default()
+        let exit = fatal.wait_for(Option::is_some).await.ok().and_then(|exit| exit.clone());
+        exit.expect("the sender lives as long as the plane")
     }
 
     /// Ends every task, as the end of the process would.
@@ -135,26 +147,19 @@ impl Plane {
             .unwrap_or_else(|| "no leader answers: three of the five voters must be up".into())
     }
 
-    /// Moves the node's tablets and shards away, or with `drain` false lets it have work again.
-    pub async fn drain(&self, node: NodeId, drain: bool) -> Result<(), AdminError> {
-        self.administer(Request::Drain { node, drain }).await
+    /// Like [`Plane::obstacle`], but also asks the voters.
+    pub async fn diagnose(&self) -> String {
+        let lost = self.lost_voters().await;
+        if lost.is_empty() { self.obstacle() } else { lost_voters_obstacle(&lost) }
     }
 
-    /// Declares a node lost for good. A cold start that is waiting for it goes on without it.
-    ///
-    /// If control does not answer, this node goes on asking: others may have stopped waiting on its word.
-    pub async fn remove(self: &Arc<Self>, node: NodeId) -> Result<(), AdminError> {
-        self.voter.give_up_on(node);
-        let (this, (done, outcome)) = (self.clone(), tokio::sync::oneshot::channel());
-        self.spawn(async move {
-            let mut result = Err(AdminError::Unavailable);
-            while result == Err(AdminError::Unavailable) {
-                result = this.administer(Request::Remove(node)).await;
-            }
-            this.voter.end_recovery();
-            let _ = done.send(result);
-        });
-        timeout(ASK_TIMEOUT, outcome).await.ok().and_then(Result::ok).unwrap_or(Err(AdminError::Unavailable))
+    /// The voters that have lost their logs, if they are so many that control waits for an operator.
+    pub async fn lost_voters(&self) -> Vec<NodeId> {
+        self.voter.ask_about_lost_voters(false).await
+    }
+
+    pub async fn resume_without_lost_voters(&self) {
+        self.voter.ask_about_lost_voters(true).await;
     }
 
     /// Hands this node's tablets and leadership to others. Returns when it has none, or nobody can take them.
@@ -173,60 +178,8 @@ impl Plane {
         }
     }
 
-    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.lock().spawn(task);
-    }
-
-    async fn announce(&self) -> Result<(), String> {
-        let Config { machine, peer_addr, sql_addr, http_addr, .. } = self.config.clone();
-        let (id, boot) = (self.host.node, self.host.boot);
-        let me = NodeInfo {
-            id,
-            boot,
-            state: NodeState::Up,
-            machine,
-            peer_addr,
-            sql_addr,
-            http_addr,
-            drain: false,
-        };
-        loop {
-            match self.ask(Request::Join(me.clone())).await {
-                Ok(Answer::Joined(floor)) => {
-                    self.voter.trust(floor);
-                    self.voter.end_recovery();
-                    return Ok(());
-                }
-                Ok(Answer::Refused(reason)) => return Err(reason),
-                Ok(_) | Err(ControlUnavailable) => tracing::info!("waiting to join: {}", self.obstacle()),
-            }
-        }
-    }
-
-    /// Comes back after being taken for dead.
-    async fn stay_joined(self: Arc<Self>) {
-        let me = lg_types::cluster::Member { node: self.host.node, boot: self.host.boot };
-        let mut maps = self.feed.watch();
-        while maps.wait_for(|map| !map.is_live(me)).await.is_ok() {
-            let removed = self.map().nodes[&me.node].state == NodeState::Removed;
-            // A removed voter serves until it is replaced, or removing three in a row would end the majority.
-            let stay_out = match removed {
-                true => self.map().voters.contains(&me.node),
-                false => !witness::would_vouch(me.node, &self.net, &self.feed).await,
-            };
-            if stay_out {
-                sleep(HEDGE_AFTER / 4).await;
-                let _ = self.refresh().await;
-                continue;
-            }
-            if !removed {
-                tracing::warn!("the cluster took this node for dead; asking to rejoin");
-            }
-            if let Err(reason) = self.announce().await {
-                self.fatal.send_replace(Some(reason));
-                return;
-            }
-        }
     }
 
     async fn settle_doubts(self: Arc<Self>) {
@@ -252,17 +205,21 @@ impl Plane {
         }
     }
 
-    async fn administer(&self, request: Request) -> Result<(), AdminError> {
-        match self.ask(request).await {
-            Ok(Answer::Refused(reason)) => Err(AdminError::Refused(reason)),
-            Ok(_) => Ok(()),
-            Err(ControlUnavailable) => Err(AdminError::Unavailable),
+    pub(crate) async fn survey(&self) -> Result<Survey, ControlUnavailable> {
+        match self.ask(Request::Survey).await? {
+            Answer::Survey(survey) => Ok(survey),
+            _ => Err(ControlUnavailable),
         }
     }
 
     /// Returns the leader's answer, once the cached map shows the request's effect.
-    async fn ask(&self, request: Request) -> Result<Answer, ControlUnavailable> {
-        let ask = Ask { from: self.host.node, request, relayed: false };
+    pub(crate) async fn ask(&self, request: Request) -> Result<Answer, ControlUnavailable> {
+        let (cluster, is_identifying) = (self.feed.identity.get(), matches!(request, Request::Identify(_)));
+        if cluster.is_none() && !is_identifying {
+            sleep(HEDGE_AFTER / 4).await;
+            return Err(ControlUnavailable);
+        }
+        let ask = Ask { from: self.host.node, cluster, request, relayed: false };
         let attempts = async {
             let (mut reigns, mut sent) = (self.feed.watch_reign(), FuturesUnordered::new());
             let (mut next_at, mut route) = (Instant::now(), self.usual_route());
@@ -294,6 +251,9 @@ impl Plane {
         };
         let answered = async {
             let (via, outcome): (NodeId, crate::protocol::Outcome) = attempts.await;
+            if is_identifying {
+                return outcome.answer;
+            }
             if self.feed.reign() == Some(outcome.reign) && self.feed.version() > 0 {
                 *self.route.lock() = Some((outcome.reign, via));
             }
@@ -351,10 +311,7 @@ impl Control for Plane {
     }
 
     async fn reports(&self) -> Result<Reports, ControlUnavailable> {
-        match self.ask(Request::Reports).await? {
-            Answer::Reports(reports) => Ok(reports),
-            _ => Err(ControlUnavailable),
-        }
+        Ok(self.survey().await?.reports)
     }
 
     async fn health(&self) -> Result<Health, ControlUnavailable> {

@@ -3,13 +3,17 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use lg_types::cluster::{ClusterMap, Command, Heir, Member, NodeInfo, NodeState, TabletInfo};
+use lg_types::cluster::{ClusterMap, Command, Heir, Member, NodeInfo, NodePlan, NodeState, TabletInfo};
 use lg_types::{Epoch, HashMap, Key, KeyRange, NodeId, TableId, TabletId};
 
 use crate::delta::{Delta, Edit};
 use crate::placement::{MIN_NODES, Ring};
 
 const REMEMBERED_DROPS: usize = 4096;
+
+fn serving_state(plan: NodePlan) -> NodeState {
+    if plan == NodePlan::Stay { NodeState::Up } else { NodeState::Draining }
+}
 
 pub struct Planner {
     /// The committed map with `edits` applied.
@@ -123,14 +127,16 @@ impl Planner {
         Some(())
     }
 
-    /// A node has started, or has come back from being thought down. A removed one stays removed.
+    /// A node has started, or has come back from being thought down. One that was lost or removed comes back
+    /// only to give up its shards.
     pub fn join(&mut self, mut node: NodeInfo) {
-        let known = self.map.nodes.get(&node.id);
-        if known.is_some_and(|known| known.state == NodeState::Removed) || self.map.is_live(node.member()) {
+        if self.map.is_live(node.member()) {
             return;
         }
-        node.drain = known.is_some_and(|known| known.drain);
-        node.state = if node.drain { NodeState::Draining } else { NodeState::Up };
+        let plan =
+            |known: &Arc<NodeInfo>| if known.state.is_written_off() { NodePlan::Leave } else { known.plan };
+        node.plan = self.map.nodes.get(&node.id).map_or(NodePlan::Stay, plan);
+        node.state = serving_state(node.plan);
         self.edit(Edit::Node(Arc::new(node)));
     }
 
@@ -150,11 +156,13 @@ impl Planner {
         self.update_node(id, |node| node.state = state);
     }
 
-    pub fn set_drain(&mut self, id: NodeId, drain: bool) {
+    pub fn set_plan(&mut self, id: NodeId, plan: NodePlan) {
         self.update_node(id, |node| {
-            node.drain = drain;
-            if matches!(node.state, NodeState::Up | NodeState::Draining) {
-                node.state = if drain { NodeState::Draining } else { NodeState::Up };
+            node.plan = plan;
+            match node.state {
+                NodeState::Up | NodeState::Draining => node.state = serving_state(plan),
+                NodeState::Lost if plan != NodePlan::Leave => node.state = NodeState::Down,
+                _ => {}
             }
         });
     }

@@ -1,14 +1,15 @@
 //! What nodes say to each other about the map. Raft's own messages are in `raft::network`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lg_types::cluster::{Command, Health, Member, NodeInfo, TabletReport, Wish};
-use lg_types::{BootId, NodeId, TabletId};
+use lg_types::{BootId, ClusterId, NodeId, TabletId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::delta::Delta;
+use crate::identity::Marks;
 use crate::raft::Floor;
 
 pub type Reports = BTreeMap<TabletId, TabletReport>;
@@ -31,6 +32,7 @@ calls! {
     0x204 Accuse => (),
     0x205 Inspect => Inspected,
     0x206 Alarm => (),
+    0x207 WhichCluster => Option<ClusterId>,
     0x20f Wished => (),
 }
 
@@ -46,20 +48,33 @@ pub struct Reign {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ask {
     pub from: NodeId,
+    /// The transport cannot vouch for this, since a node that has no cluster yet relays for any.
+    pub cluster: Option<ClusterId>,
     pub request: Request,
     pub relayed: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
+    /// Asks for the cluster's id, with the marks of a disk that is not empty.
+    Identify(Option<Marks>),
     Join(NodeInfo),
     Command(Command),
     Refresh,
-    Drain { node: NodeId, drain: bool },
-    Remove(NodeId),
+    Drain {
+        node: NodeId,
+        drain: bool,
+    },
+    /// It is `lost` if it did not answer the node that asks.
+    Remove {
+        node: NodeId,
+        lost: bool,
+    },
+    /// Removes nodes that are away, whatever depends on them.
+    WriteOff(Vec<NodeId>),
     Stop(BootId),
     Report(Arc<Reports>),
-    Reports,
+    Survey,
     Health,
 }
 
@@ -74,10 +89,13 @@ pub struct Outcome {
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     Done,
+    Cluster(ClusterId),
     Joined(Floor),
-    Reports(Reports),
+    Survey(Survey),
     Health(Health),
     Refused(String),
+    /// To a node that asks to join.
+    Removed,
 }
 
 /// A committed change. The receiver passes it on to `others`.
@@ -126,16 +144,45 @@ pub struct Accuse {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct WhichCluster;
+
+#[derive(Serialize, Deserialize)]
 pub struct Wished(pub Wish);
 
-/// Asks an owner for an account of its tablets made after it saw this version of the map.
+/// Asks a node for an account of itself and its tablets, made after it saw this version of the map.
 #[derive(Serialize, Deserialize)]
 pub struct Inspect {
     pub version: u64,
+    pub tablets: Recency,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Recency {
+    /// For a node that owns no tablet, and so makes no reports.
+    Any,
+    SinceVersion,
+    SinceAsked,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Inspected {
     pub tablets: Arc<Reports>,
+    pub clock: Timestamp,
+    pub condition: Condition,
+}
+
+/// What a node's other services say of it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Condition {
+    /// Why its disk takes no writes, in words for an operator.
     pub disk_trouble: Option<String>,
+    /// The stores that it has sent shards to, which no manifest names yet.
+    pub writing_to: BTreeSet<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Survey {
+    pub reports: Reports,
+    /// The highest of the nodes' clocks, if every live node answered.
+    pub latest: Option<Timestamp>,
 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::Net;
+use lg_types::Host;
 use lg_types::cluster::TabletReport;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::feed::Feed;
-use crate::protocol::{Inspect, Inspected, Reports};
+use crate::protocol::{Condition, Inspect, Inspected, Recency, Reports};
 
 /// Owners report a few times a second.
 const FRESH_WITHIN: Duration = Duration::from_millis(800);
@@ -28,16 +29,27 @@ impl Reporter {
         Reporter { feed, latest: watch::Sender::default(), notable: watch::Sender::default() }
     }
 
-    pub fn serve(&self, net: &Net, disk_trouble: impl Fn() -> Option<String> + Send + 'static) {
-        let latest = self.latest.subscribe();
-        net.serve::<Inspect>(move |_, Inspect { version }, responder| {
-            let (mut latest, disk_trouble) = (latest.clone(), disk_trouble());
-            tokio::spawn(async move {
-                let fresh = timeout(FRESH_WITHIN, latest.wait_for(|(seen, _)| *seen >= version)).await;
-                if let Ok(Ok(report)) = fresh {
-                    responder.reply(&Inspected { tablets: report.1.clone(), disk_trouble });
+    pub fn serve(
+        &self,
+        host: Arc<Host>,
+        net: &Net,
+        condition: impl Fn() -> Condition + Send + Sync + 'static,
+    ) {
+        let (maps, latest, condition) = (self.feed.watch(), self.latest.subscribe(), Arc::new(condition));
+        net.serve::<Inspect>(move |_, Inspect { version, tablets }, responder| {
+            let (mut maps, mut latest) = (maps.clone(), latest.clone());
+            let (host, condition) = (host.clone(), condition.clone());
+            latest.mark_unchanged();
+            tokio::spawn(timeout(FRESH_WITHIN, async move {
+                maps.wait_for(|map| map.version >= version).await.ok()?;
+                if tablets == Recency::SinceAsked {
+                    latest.changed().await.ok()?;
                 }
-            });
+                let is_recent = |(seen, _): &(u64, _)| tablets == Recency::Any || *seen >= version;
+                let tablets = latest.wait_for(is_recent).await.ok()?.1.clone();
+                responder.reply(&Inspected { tablets, clock: host.clock.now(), condition: condition() });
+                Some(())
+            }));
         });
     }
 

@@ -4,23 +4,23 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use lg_types::cluster::Health;
 use lg_types::{NodeId, say};
 
 use crate::http::client;
 use crate::local::{ClusterDir, LocalCluster};
-use crate::node::directory::Identity;
+use crate::node::directory::{self, Identity};
 use crate::secrets::Secrets;
 use crate::status::Status;
 
 /// Longer than a node waits for the leader.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Long enough for a cold start to finish once it stops waiting for a node.
 const RETRY_FOR: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
-pub struct NodeTarget {
+struct NodeTarget {
     /// The node's id, as `status` shows it
     id: u16,
     #[command(flatten)]
@@ -34,40 +34,59 @@ pub struct DrainArgs {
     /// Return at once, and leave `status` to say when it has finished
     #[arg(long)]
     no_wait: bool,
-    /// End a drain, so that the node takes work again
+    /// End a drain or an unfinished removal, so that the node takes work again
     #[arg(long, conflicts_with = "no_wait")]
     cancel: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RemoveArgs {
+    #[command(flatten)]
+    target: NodeTarget,
+    /// Return at once, and leave `status` to say when it has finished. Keep the node's disk until then
+    #[arg(long)]
+    no_wait: bool,
 }
 
 /// A node that answers, and the password to ask it things.
 pub struct Contact {
     pub address: String,
-    pub password: String,
+    pub secrets: Secrets,
 }
 
 impl Contact {
     /// `dir` is a local cluster's, or one node's. A node that is about to leave is a poor contact.
     pub fn find(dir: &Path, avoid: Option<u16>) -> Result<Contact> {
         match Identity::read(dir)? {
-            Some(node) => {
-                Ok(Contact { address: node.http_addr, password: Secrets::load(&node.secrets)?.password })
-            }
+            Some(node) => Ok(Contact { address: node.http_addr, secrets: Secrets::load(&node.secrets)? }),
             None => LocalCluster::open(dir)?.contact(avoid),
         }
     }
 
     pub fn status(&self) -> Result<Status> {
-        let response = self.call("GET", "/api/status")?;
+        let response = self.call("GET", "/api/status", CALL_TIMEOUT)?;
         serde_json::from_str(&response.body).with_context(|| format!("the node answered: {}", response.body))
     }
 
+    pub fn sql_url(&self) -> Result<lg_client::Url> {
+        let nodes = self.status()?.nodes;
+        let node =
+            nodes.iter().find(|node| node.http_addr == self.address).context("the node has not joined")?;
+        Ok(self.secrets.url(&node.sql_addr).parse()?)
+    }
+
     fn act(&self, id: u16, action: &str) -> Result<()> {
+        self.insist("POST", &format!("/api/nodes/{id}/{action}"), CALL_TIMEOUT).map(drop)
+    }
+
+    /// Asks again for a while if control does not answer.
+    pub fn insist(&self, method: &str, path: &str, limit: Duration) -> Result<String> {
         let started = Instant::now();
         loop {
-            match self.call("POST", &format!("/api/nodes/{id}/{action}"))? {
-                client::Response { code: 200, .. } => return Ok(()),
+            match self.call(method, path, limit)? {
+                client::Response { code: 200, body } => return Ok(body),
                 client::Response { code: 503, .. } if started.elapsed() < RETRY_FOR => {}
-                client::Response { code: 503, body } => {
+                client::Response { code: 503, body } if method == "POST" => {
                     bail!("not confirmed yet, and it may still take effect: {body}")
                 }
                 client::Response { body, .. } => bail!("{body}"),
@@ -75,8 +94,8 @@ impl Contact {
         }
     }
 
-    fn call(&self, method: &str, path: &str) -> Result<client::Response> {
-        client::request(&self.address, method, path, Some(&self.password), CALL_TIMEOUT)
+    fn call(&self, method: &str, path: &str, limit: Duration) -> Result<client::Response> {
+        client::request(&self.address, method, path, Some(&self.secrets.password), limit)
     }
 }
 
@@ -104,11 +123,56 @@ pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &Drai
     }
 }
 
-pub fn remove(NodeTarget { id, at }: &NodeTarget) -> Result<()> {
-    Contact::find(&at.dir, Some(*id))?.act(*id, "remove")?;
-    if Identity::read(&at.dir)?.is_none() {
-        LocalCluster::open_to_change(&at.dir)?.forget(*id)?;
+pub fn remove(RemoveArgs { target: NodeTarget { id, at }, no_wait }: &RemoveArgs) -> Result<()> {
+    let contact = || Contact::find(&at.dir, Some(*id));
+    contact()?.act(*id, "remove").with_context(|| format!("node {id} is not removed"))?;
+    say(format!(
+        "Node {id} is being removed. Keep its disk until that is done, which goes on without this command."
+    ))?;
+    if *no_wait {
+        return Ok(());
     }
-    say(format!("Node {id} is removed. Any shards that it held are being rebuilt on other nodes."))?;
-    Ok(())
+    let mut moved = Instant::now();
+    loop {
+        // Another command may be removing the contact itself.
+        let state = contact().and_then(|contact| contact.status()).map(|status| {
+            status.nodes.into_iter().find(|node| node.id == *id).map(|node| node.state).unwrap_or_default()
+        });
+        let obstacle = match state.as_deref() {
+            Ok("removed") => {
+                forget(&at.dir, *id)?;
+                return Ok(say(format!("Node {id} is removed. Nothing depends on its disk."))?);
+            }
+            Ok("up") => Err(anyhow!("its removal was cancelled")),
+            // The node that was asked has ended, as it does once it is removed.
+            Err(_) if Identity::read(&at.dir)?.is_some_and(|own| own.id == *id) => {
+                return confirm_removal(&at.dir, *id);
+            }
+            _ => contact().and_then(|contact| contact.act(*id, "check-removal")),
+        };
+        match obstacle {
+            Ok(()) => moved = Instant::now(),
+            Err(obstacle) if moved.elapsed() > RETRY_FOR => {
+                return Err(obstacle.context(format!("node {id} is not removed yet")));
+            }
+            Err(_) => {}
+        }
+        sleep(Duration::from_millis(250));
+    }
+}
+
+fn confirm_removal(dir: &Path, id: u16) -> Result<()> {
+    ensure!(
+        directory::was_removed(dir),
+        "node {id} has stopped; `status` on another node says whether it is removed"
+    );
+    Ok(say(format!("Node {id} is removed. Nothing depends on its disk."))?)
+}
+
+/// Keeps `up` from starting a node that was removed from a local cluster.
+pub fn forget(dir: &Path, id: u16) -> Result<()> {
+    match Identity::read(dir)? {
+        Some(_) => Ok(()),
+        None => LocalCluster::open_to_change(dir)?.forget(id),
+    }
 }

@@ -5,6 +5,7 @@ mod backup;
 mod demo;
 mod http;
 mod local;
+mod loss;
 mod node;
 mod secrets;
 mod status;
@@ -55,8 +56,10 @@ enum Command {
     Node(Box<node::NodeArgs>),
     /// Move a node's tablets and shards to other nodes
     Drain(admin::DrainArgs),
-    /// Declare a node lost for good, so that nothing waits for it
-    Remove(admin::NodeTarget),
+    /// Take a node out of the cluster, once no data depends on it. One that is down counts as lost for good
+    Remove(admin::RemoveArgs),
+    /// After the loss of more than two disks, show which keys are lost, and reopen the rest
+    AcceptLoss(loss::AcceptLossArgs),
     /// Write one consistent snapshot, with its schema and roles, as Parquet files
     Backup(backup::BackupArgs),
     /// Check a backup, and load it into a cluster that has none of its tables
@@ -99,7 +102,8 @@ fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Node(args) => return node::run(*args),
         Command::Drain(args) => admin::drain(&args)?,
-        Command::Remove(target) => admin::remove(&target)?,
+        Command::Remove(args) => admin::remove(&args)?,
+        Command::AcceptLoss(args) => return loss::accept_loss(&args),
         #[cfg(target_os = "linux")]
         Command::Lab(lab) => return lab.run(),
         Command::Completions { shell } => {

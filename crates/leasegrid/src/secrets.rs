@@ -17,6 +17,7 @@ const PASSWORD: &str = "password";
 const CERTIFICATE: &str = "server.crt";
 const KEY: &str = "server.key";
 
+#[derive(Clone)]
 pub struct Secrets {
     pub cluster_pem: String,
     pub password: String,

@@ -78,8 +78,10 @@ impl Status {
         });
         let leader = health.as_ref().map(|health| health.leader.0);
         let tablets_troubled = health.as_ref().map(|health| health.troubled_tablets);
-        let (problems, notes) =
-            health.map_or_else(|| (vec![plane.obstacle()], vec![]), |h| (h.problems, h.notes));
+        let (problems, notes) = match health {
+            Some(health) => (health.problems, health.notes),
+            None => (vec![plane.diagnose().await], Vec::new()),
+        };
         Status {
             healthy: problems.is_empty(),
             problems,

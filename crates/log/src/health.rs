@@ -58,7 +58,7 @@ impl Monitor {
         let mut left = self.members.len();
         for &Member { node, boot } in &self.members {
             let (change, is_gone) = match map.nodes.get(&node).map(|info| (info.state, info.boot)) {
-                None | Some((NodeState::Removed, _)) => ("was removed", true),
+                None | Some((NodeState::Lost | NodeState::Removed, _)) => ("was removed", true),
                 Some((_, current)) if current != boot => ("restarted", true),
                 Some((NodeState::Draining, _)) if !self.draining.contains(&node) => ("is draining", false),
                 Some(_) => continue,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use lg_mux::{Lane, Net};
-use lg_shard::protocol::{LogId, Origin, Page, Seal};
+use lg_shard::protocol::{LogId, Origin, Page, Seal, Standing};
 use lg_types::Host;
 use lg_types::cluster::{ClusterMap, Member, NodeState};
 use parking_lot::Mutex;
@@ -76,8 +76,17 @@ impl Recovery<'_> {
 
     fn witnesses(&self, holdings: &[Option<Holding>], map: &ClusterMap) -> Vec<(lg_types::NodeId, Witness)> {
         let witness = |(member, holding): (&Member, &Option<Holding>)| {
-            let is_removed = map.nodes.get(&member.node).is_none_or(|node| node.state == NodeState::Removed);
-            let absent = if is_removed { Witness::Removed } else { Witness::Silent };
+            let absent = match map.state(member.node) {
+                // A log names a removed node only if an operator has sworn that its disk is gone.
+                NodeState::Removed => Witness::Sealed(Holding {
+                    standing: Standing::Lost,
+                    saved: 0,
+                    trimmed: 0,
+                    pages: Vec::new(),
+                }),
+                NodeState::Lost => Witness::Removed,
+                _ => Witness::Silent,
+            };
             (member.node, holding.clone().map_or(absent, Witness::Sealed))
         };
         self.members.iter().zip(holdings).map(witness).collect()

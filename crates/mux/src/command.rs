@@ -1,11 +1,12 @@
 //! What the handles that other crates hold ask of the node's transport task.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use lg_types::NodeId;
+use lg_types::{ClusterId, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
@@ -20,6 +21,8 @@ pub(crate) enum Command {
     Stream { peer: NodeId, key: u64, command: StreamCommand },
     Serve { method: u16, handler: Handler },
     SetAddress { node: NodeId, address: String },
+    SetCluster(ClusterId),
+    Strangers(oneshot::Sender<BTreeMap<NodeId, ClusterId>>),
     Stats(oneshot::Sender<Vec<LinkStats>>),
     Totals(oneshot::Sender<[LaneStats; 4]>),
     Chore(Chore),

@@ -2,13 +2,13 @@
 //!
 //! A frame is a little-endian `u16` length, a postcard [`Header`], and a payload that fills the rest.
 
-use lg_types::NodeId;
+use lg_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
 
 /// Covers the frames, and every message that nodes send inside them.
-pub(crate) const VERSION: u16 = 2;
+pub(crate) const VERSION: u16 = 3;
 const MAGIC: [u8; 4] = *b"LGMX";
 /// A higher lane waits for at most one frame: 1.3 ms at 100 Mbit/s.
 pub(crate) const MAX_PAYLOAD: usize = 16 << 10;
@@ -30,6 +30,8 @@ pub(crate) struct Hello {
     pub from: NodeId,
     pub to: NodeId,
     pub boot: u64,
+    /// `None` until its disk belongs to one.
+    pub cluster: Option<ClusterId>,
     /// How many dials this run has begun, which tells a late greeting from a new one.
     pub dials: u64,
     /// In an answer: the pair has another connection, so this one closes.
@@ -44,8 +46,9 @@ impl Hello {
         let mut bytes = [0; Hello::BYTES];
         bytes[..4].copy_from_slice(&MAGIC);
         bytes[4..6].copy_from_slice(&VERSION.to_le_bytes());
-        let fields = (self.from, self.to, self.boot, self.dials, self.busy);
-        postcard::to_slice(&fields, &mut bytes[6..]).expect("the fields take at most 27 bytes");
+        let cluster = self.cluster.map(|cluster| cluster.0.to_le_bytes());
+        let fields = (self.from, self.to, self.boot.to_le_bytes(), cluster, self.dials, self.busy);
+        postcard::to_slice(&fields, &mut bytes[6..]).expect("the fields take at most 34 bytes");
         bytes
     }
 
@@ -56,9 +59,10 @@ impl Hello {
         } else if version != VERSION {
             return Err(Violation::Version(version));
         }
-        let (from, to, boot, dials, busy) =
+        let (from, to, boot, cluster, dials, busy) =
             postcard::from_bytes(&bytes[6..]).map_err(|_| Violation::Frame("a damaged greeting"))?;
-        Ok(Hello { from, to, boot, dials, busy })
+        let cluster = Option::map(cluster, |bytes| ClusterId(u64::from_le_bytes(bytes)));
+        Ok(Hello { from, to, boot: u64::from_le_bytes(boot), cluster, dials, busy })
     }
 }
 

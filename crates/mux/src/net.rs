@@ -1,10 +1,11 @@
 //! A node's handle on the network.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lg_types::NodeId;
+use lg_types::{ClusterId, NodeId};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
@@ -134,6 +135,18 @@ impl Net {
     /// Says where `node` listens, as `host:port`. Nothing is dialled until there is something to send.
     pub fn set_address(&self, node: NodeId, address: impl Into<String>) {
         self.send(Command::SetAddress { node, address: address.into() });
+    }
+
+    /// From now on, this node has no connection with a node of any other cluster.
+    pub fn set_cluster(&self, cluster: ClusterId) {
+        self.send(Command::SetCluster(cluster));
+    }
+
+    /// The nodes at whose address another cluster answered last.
+    pub async fn strangers(&self) -> BTreeMap<NodeId, ClusterId> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Command::Strangers(sender));
+        receiver.await.unwrap_or_default()
     }
 
     /// Changes of connections from now on, for failure detection.

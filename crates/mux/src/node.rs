@@ -5,13 +5,14 @@
 
 mod handshake;
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use lg_types::{HashMap, NodeId};
+use lg_types::{ClusterId, HashMap, NodeId};
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep};
@@ -38,6 +39,8 @@ const ROUNDS_BEFORE_WRITE: usize = 4;
 struct Node {
     id: NodeId,
     boot: u64,
+    cluster: Option<ClusterId>,
+    strangers: BTreeMap<NodeId, ClusterId>,
     started: Instant,
     wire: Box<dyn Wire>,
     peers: HashMap<NodeId, Box<Peer>>,
@@ -89,6 +92,8 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
     let node = Node {
         id,
         boot,
+        cluster: None,
+        strangers: BTreeMap::new(),
         started: Instant::now(),
         wire: Box::new(wire),
         peers: HashMap::default(),
@@ -260,6 +265,8 @@ impl Node {
             Command::Serve { method, handler } => drop(self.shared.handlers.insert(method, handler)),
             Command::Chore(chore) => self.chores.push(chore),
             Command::SetAddress { node, address } => drop(self.addresses.insert(node, address)),
+            Command::SetCluster(cluster) => self.set_cluster(cluster),
+            Command::Strangers(reply) => drop(reply.send(self.strangers.clone())),
             Command::Stats(reply) => {
                 let open = self.peers.values().filter(|peer| matches!(peer.phase, Phase::Open { .. }));
                 let mut links: Vec<_> = open.map(|peer| peer.link.stats(&self.shared)).collect();

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use lg_control::Plane;
+use lg_control::{Condition, Exit, Plane};
 use lg_log::Logs;
 use lg_mux::Net;
 use lg_rows::Storage;
@@ -42,10 +42,14 @@ impl Node {
         let store = Store::start(host.clone(), net.clone(), disk.clone(), control.watch(), config.store)
             .await
             .map_err(unreadable)?;
-        let watched = store.clone();
-        plane.report_disk(move || watched.trouble());
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
         let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), config.rows).await?;
+        plane.describe_disk(store.boots(), storage.stored_tables(), store.held_bytes() > 0);
+        let (logs_disk, rows) = (store.clone(), Arc::downgrade(&storage));
+        plane.report_condition(move || Condition {
+            disk_trouble: logs_disk.trouble(),
+            writing_to: rows.upgrade().map(|rows| rows.writing_to()).unwrap_or_default(),
+        });
         let tablets =
             Tablets::start(host.clone(), net.clone(), control.clone(), logs, storage.clone(), config.tablet);
         let gateway = Gateway::start(host.clone(), net.clone(), control);
@@ -53,11 +57,11 @@ impl Node {
     }
 
     /// Returns, with the reason, when the node cannot go on.
-    pub async fn failed(&self) -> String {
+    pub async fn failed(&self) -> Exit {
         tokio::select! {
             biased;
             reason = self.plane.failed() => reason,
-            reason = self.store.stopped() => reason,
+            reason = self.store.stopped() => Exit::Failed(reason),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use lg_mux::{Lane, NetError, Receiver, Sender};
-use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::cluster::ClusterMap;
 use lg_types::{Error, NodeId, Result, error};
 use tokio::sync::Semaphore;
 
@@ -178,9 +178,7 @@ async fn watch_site(
 async fn watch_map(site: Arc<Site>) -> Result<()> {
     let (mut maps, own) = (site.engine.control.watch(), site.engine.host.node);
     let down = |map: &ClusterMap| {
-        let is_down = |node: &NodeId| {
-            map.nodes.get(node).is_none_or(|node| matches!(node.state, NodeState::Down | NodeState::Removed))
-        };
+        let is_down = |node: &NodeId| map.nodes.get(node).is_none_or(|node| !node.state.is_live());
         site.roster.nodes.iter().copied().find(|node| *node != own && is_down(node))
     };
     let lost_node = maps.wait_for(|map| down(map).is_some()).await.ok().and_then(|map| down(&map));

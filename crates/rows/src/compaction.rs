@@ -4,15 +4,17 @@
 //! as far as it can while what it must rewrite of the oldest run is within a small multiple of all the
 //! newer ones. So each byte is rewritten a few times, and rows that arrive in key order hardly at all.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use lg_mux::Lane;
 use lg_segment::{Projection, Segment};
-use lg_types::{KeyRange, Result};
+use lg_types::{Key, KeyRange, Result};
 use lg_value::Layout;
 
 use crate::job::{Change, Output};
+use crate::loss::Broken;
 use crate::manifest::{Run, Source, pieces};
 use crate::merge;
 
@@ -32,6 +34,7 @@ pub(crate) struct Compaction {
     replaced: Range<usize>,
     steps: Vec<Step>,
     is_quiet: bool,
+    broken: Broken,
 }
 
 /// Segments that are neighbours in key order, each with the position of its run.
@@ -69,7 +72,8 @@ impl Compaction {
             // A lone run has only leftovers to rewrite, such as a segment shared since a split.
             let is_due =
                 if runs.len() == 1 { steps.iter().any(|step| step.rewrite) } else { cost <= ratio * newer };
-            is_due.then(|| Compaction { layout: layout.clone(), replaced: from..runs.len(), steps, is_quiet })
+            let (replaced, broken) = (from..runs.len(), Broken::new());
+            is_due.then(|| Compaction { layout: layout.clone(), replaced, steps, is_quiet, broken })
         })
     }
 
@@ -81,7 +85,21 @@ impl Compaction {
         segment_bytes: u64,
     ) -> Compaction {
         let steps = steps(runs, 0, range, segment_bytes, true);
-        Compaction { layout: layout.clone(), replaced: 0..runs.len(), steps, is_quiet: true }
+        Compaction {
+            layout: layout.clone(),
+            replaced: 0..runs.len(),
+            steps,
+            is_quiet: true,
+            broken: Broken::new(),
+        }
+    }
+
+    /// Also rewrites these segments, and goes on without whatever it cannot read of their missing shards.
+    pub fn without(mut self, broken: Broken) -> Compaction {
+        for step in &mut self.steps {
+            step.rewrite |= step.segments.iter().any(|(_, segment)| broken.contains_key(&segment.id));
+        }
+        Compaction { broken, ..self }
     }
 
     pub async fn run(self, tablet: &KeyRange, out: &mut Output<'_>) -> Result<Change> {
@@ -90,6 +108,9 @@ impl Compaction {
         let _turn = storage.compactions.acquire().await;
         let columns: Vec<usize> = (0..layout.columns.len()).collect();
         let wanted = Projection { layout, columns: &columns, keys: true, bounds: &[] };
+        let is_missing = |source: &Source| {
+            self.broken.get(&source.segment.id).is_some_and(|missing| missing.contains(&source.position))
+        };
         for Step { mut segments, rewrite } in self.steps {
             if !rewrite {
                 for (_, segment) in segments {
@@ -100,17 +121,28 @@ impl Compaction {
             segments.sort_by_key(|(run, _)| *run);
             let sources: Vec<_> =
                 segments.iter().flat_map(|(_, segment)| Source::all_in(segment, tablet)).collect();
-            for piece in pieces(&sources, tablet, storage.file_bytes()) {
-                let layers = piece.sources.iter().map(|source| {
-                    storage.segments.scan(
-                        &source.segment,
-                        source.position,
-                        &piece.range,
-                        wanted,
-                        Lane::Background,
-                    )
-                });
-                let layers = futures::future::try_join_all(layers).await?;
+            // Each piece lies wholly inside a missing file's keys, or wholly outside.
+            let missing = sources.iter().filter(|source| is_missing(source)).map(Source::file);
+            let edges = missing.flat_map(|file| [file.first.clone(), file.last.next()]);
+            let edges: BTreeSet<Key> =
+                edges.filter(|key| tablet.start < *key && tablet.contains(key)).collect();
+            let stretches = tablet.cut(&Vec::from_iter(edges));
+            for piece in stretches.iter().flat_map(|range| pieces(&sources, range, storage.file_bytes())) {
+                let scan = async |source: &Source| {
+                    let Source { segment, position } = source;
+                    match storage
+                        .segments
+                        .scan(segment, *position, &piece.range, wanted, Lane::Background)
+                        .await
+                    {
+                        Err(_) if is_missing(source) => Ok(None),
+                        scanned => scanned.map(Some),
+                    }
+                };
+                let layers = futures::future::try_join_all(piece.sources.iter().map(scan)).await?;
+                // What lies beneath a lost file goes with it, as that may have changed or deleted any of those rows.
+                let mut layers: Vec<_> = layers.into_iter().rev().map_while(|layer| layer).collect();
+                layers.reverse();
                 if !layers.is_empty() {
                     out.push(layout, &merge::ordered(&layers, self.replaced.start > 0)?).await?;
                 }

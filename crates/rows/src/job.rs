@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_segment::{Batch, Builder, Entry, Filter, Segment, SegmentId, ShardRef};
+use lg_segment::{Batch, Builder, Destinations, Entry, Filter, Segment, SegmentId, ShardRef};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
 use lg_value::Layout;
@@ -29,7 +29,7 @@ pub struct Job {
     storage: Arc<Storage>,
     table: TableId,
     range: KeyRange,
-    claim: Arc<Claim>,
+    pub(crate) claim: Arc<Claim>,
     work: Work,
 }
 
@@ -57,11 +57,14 @@ pub(crate) enum Change {
 }
 
 /// The segments that a job may write. They count as in use for as long as the job or its edit lives.
-pub(crate) struct Claim(Vec<RangeInclusive<u64>>);
+pub(crate) struct Claim {
+    segments: Vec<RangeInclusive<u64>>,
+    sent: Arc<Destinations>,
+}
 
 impl Claim {
     pub fn covers(&self, segment: SegmentId) -> bool {
-        self.0.iter().any(|ids| ids.contains(&segment.0))
+        self.segments.iter().any(|ids| ids.contains(&segment.0))
     }
 }
 
@@ -113,8 +116,8 @@ impl Rows {
         Some(job)
     }
 
-    fn job(&self, work: Work) -> Job {
-        let claim = match &work {
+    pub(crate) fn job(&self, work: Work) -> Job {
+        let segments = match &work {
             Work::Repair(repair) => repair.segments().map(|id| id.0..=id.0).collect(),
             _ => {
                 let first = self.storage.host.random() >> 2;
@@ -125,7 +128,7 @@ impl Rows {
             storage: self.storage.clone(),
             table: self.table,
             range: self.range.clone(),
-            claim: Arc::new(Claim(claim)),
+            claim: Arc::new(Claim { segments, sent: self.storage.segments.begin_writing() }),
             work,
         }
     }
@@ -191,7 +194,7 @@ impl Job {
     async fn work(self, group: Vec<NodeId>) -> Result<Edit> {
         let Job { storage, table, range, claim, work } = self;
         let map = storage.control.map();
-        let mut out = Output::new(&storage, table, &group, *claim.0[0].start());
+        let mut out = Output::new(&storage, table, &group, &claim.sent, *claim.segments[0].start());
         let change = match work {
             Work::Flush { layout, memtables, unflushed, is_first } => {
                 let _turn = storage.flushes.acquire().await;
@@ -205,9 +208,10 @@ impl Job {
             }
             Work::Compact(compaction) => compaction.run(&range, &mut out).await?,
             Work::Audit(audit) => Change::Audited(audit.run(&storage).await),
-            Work::Repair(repair) => Change::Repaired(repair.run(&storage, &group).await?),
+            Work::Repair(repair) => Change::Repaired(repair.run(&storage, &group, &claim.sent).await?),
         };
-        Ok(Edit { claim, map, filters: out.filters, change })
+        let filters = out.filters;
+        Ok(Edit { claim, map, filters, change })
     }
 }
 
@@ -218,6 +222,7 @@ pub(crate) struct Output<'a> {
     pub is_busy: bool,
     table: TableId,
     group: &'a [NodeId],
+    sent: &'a Destinations,
     next_id: u64,
     builder: Option<Builder>,
     segments: Vec<Arc<Segment>>,
@@ -225,9 +230,15 @@ pub(crate) struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(storage: &'a Storage, table: TableId, group: &'a [NodeId], next_id: u64) -> Output<'a> {
+    pub fn new(
+        storage: &'a Storage,
+        table: TableId,
+        group: &'a [NodeId],
+        sent: &'a Destinations,
+        next_id: u64,
+    ) -> Output<'a> {
         let (builder, segments, filters) = Default::default();
-        Output { storage, is_busy: true, table, group, next_id, builder, segments, filters }
+        Output { storage, is_busy: true, table, group, sent, next_id, builder, segments, filters }
     }
 
     pub async fn push_entries(&mut self, layout: &Layout, entries: Vec<Entry>) -> Result<()> {
@@ -277,7 +288,7 @@ impl<'a> Output<'a> {
         let Some(encoded) = self.builder.take().map(Builder::finish) else { return Ok(()) };
         let id = SegmentId(self.next_id);
         self.next_id += 1;
-        let segment = self.storage.segments.write(self.table, id, &encoded, self.group).await?;
+        let segment = self.storage.segments.write(self.table, id, &encoded, self.group, self.sent).await?;
         self.filters.extend(
             encoded.filters.into_iter().enumerate().map(|(file, filter)| (segment.shard(file), filter)),
         );

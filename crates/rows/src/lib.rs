@@ -10,6 +10,7 @@ mod compaction;
 mod fetch;
 mod job;
 mod load;
+mod loss;
 mod manifest;
 mod memtable;
 mod merge;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use lg_segment::SegmentId;
+use lg_segment::{Destinations, SegmentId};
+use lg_types::cluster::NodeState;
 use lg_types::{Error, Key, KeyRange, Result, TableId, Timestamp};
 use lg_value::{Layout, Row};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,21 @@ const LOADED: u64 = 1 << 63;
 pub struct Loaded {
     pub range: KeyRange,
     run: Run,
+    /// Keeps its stores in the cluster for as long as its writer keeps it.
+    #[serde(skip)]
+    _sent: Arc<Destinations>,
+}
+
+impl Loaded {
+    /// A writer that was taken for dead has kept no store from being removed.
+    pub fn names_a_removed_store(&self, rows: &Rows) -> bool {
+        let map = rows.storage.control.map();
+        self.run
+            .0
+            .iter()
+            .flat_map(|segment| segment.stores)
+            .any(|store| map.state(store) == NodeState::Removed)
+    }
 }
 
 impl Storage {
@@ -35,10 +51,11 @@ impl Storage {
             let range = KeyRange { start: rows[0].0.clone(), end: Some(rows[rows.len() - 1].0.next()) };
             let group = self.control.map().tablet_at(table, &range.start).map(|tablet| tablet.group.clone());
             let (group, first_id) = (group.unwrap_or_default(), LOADED | self.host.random() >> 2);
-            let mut out = Output::new(&self, table, &group, first_id);
+            let sent = self.segments.begin_writing();
+            let mut out = Output::new(&self, table, &group, &sent, first_id);
             out.is_busy = false;
             out.push_entries(&layout, rows.into_iter().map(|(key, row)| (key, Some(row))).collect()).await?;
-            Ok(Loaded { range, run: out.finish().await? })
+            Ok(Loaded { range, run: out.finish().await?, _sent: sent })
         };
         AbortOnDropHandle::new(runtime.spawn(write)).await.map_err(Error::internal)?
     }

@@ -90,7 +90,8 @@ impl Source {
 
 /// Cuts `range` where large files begin, so that a piece has about one file's worth of each run at most.
 pub(crate) fn pieces(sources: &[Source], range: &KeyRange, file_bytes: u64) -> Vec<Piece> {
-    let mut files: Vec<&File> = sources.iter().map(Source::file).collect();
+    let mut files: Vec<&File> =
+        sources.iter().map(Source::file).filter(|file| file.overlaps(range)).collect();
     files.sort_by_key(|file| &file.first);
     let (mut starts, mut gathered) = (vec![&range.start], 0);
     for file in files {

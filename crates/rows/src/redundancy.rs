@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_segment::{Segment, SegmentId, ShardRef};
+use lg_segment::{Destinations, Segment, SegmentId, ShardRef};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::{ClusterMap, NodeState};
-use lg_types::{BootId, NodeId, Result};
+use lg_types::{BootId, NodeId, Result, list};
 use tokio::time::Instant;
 
 use crate::job::Work;
@@ -109,7 +109,7 @@ impl Redundancy {
         stores.into_iter().filter(is_doubtful).collect()
     }
 
-    fn missing(&self, segment: &Segment, map: &ClusterMap) -> Vec<usize> {
+    pub fn missing(&self, segment: &Segment, map: &ClusterMap) -> Vec<usize> {
         let is_missing = |&position: &usize| {
             live_boot(map, segment.stores[position]).is_none() || self.lost.contains(&segment.shard(position))
         };
@@ -170,13 +170,13 @@ impl Redundancy {
         map: &ClusterMap,
         now: Instant,
     ) -> Option<Repair> {
-        let state = |store: NodeId| map.nodes.get(&store).map_or(NodeState::Removed, |node| node.state);
+        let state = |store: NodeId| map.state(store);
         let mut needy = Vec::new();
         for segment in manifest.segments() {
             let missing = self.missing(segment, map);
             let wait = storage.config.rebuild_after / if missing.len() < PARITY { 1 } else { 4 };
             let must_move = |store| match state(store) {
-                NodeState::Removed | NodeState::Draining => true,
+                NodeState::Removed | NodeState::Lost | NodeState::Draining => true,
                 _ => self.down_since.get(&store).is_some_and(|&since| now - since >= wait),
             };
             let mut moving: Vec<usize> =
@@ -218,11 +218,16 @@ impl Repair {
     }
 
     /// Fails only if no segment could be repaired.
-    pub async fn run(self, storage: &Storage, group: &[NodeId]) -> Result<Vec<(Segment, Vec<usize>)>> {
+    pub async fn run(
+        self,
+        storage: &Storage,
+        group: &[NodeId],
+        sent: &Destinations,
+    ) -> Result<Vec<(Segment, Vec<usize>)>> {
         let _turn = if self.is_urgent { &storage.urgent_repairs } else { &storage.repairs }.acquire().await;
         let (mut repaired, mut failure) = (Vec::new(), None);
         for (segment, positions) in self.segments {
-            match storage.segments.repair(&segment, &positions, group).await {
+            match storage.segments.repair(&segment, &positions, group, sent).await {
                 Ok(segment) => repaired.push((segment, positions)),
                 Err(error) => failure = Some(error),
             }
@@ -244,6 +249,12 @@ impl Rows {
             && self.tally().stores.iter().all(is_sound)
     }
 
+    /// Whether every store that is up has said which of its shards it still has.
+    pub fn is_audited(&self, map: &ClusterMap) -> bool {
+        self.is_undisturbed(map)
+            || self.redundancy.doubtful(&self.storage, &self.current().manifest, map).is_empty()
+    }
+
     /// Why its segments are not known to be at full redundancy.
     pub fn trouble(&self, map: &ClusterMap) -> Option<String> {
         if self.is_undisturbed(map) {
@@ -256,15 +267,13 @@ impl Rows {
             (short, worst) = (short + usize::from(!missing.is_empty()), worst.max(missing.len()));
             stores.extend(missing.into_iter().map(|position| segment.stores[position]));
         }
-        let list =
-            |stores: BTreeSet<NodeId>| stores.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
         let doubtful = self.redundancy.doubtful(&self.storage, manifest, map);
         let outlook = match worst {
             0 if doubtful.is_empty() => return None,
             0 => return Some(format!("its shards on nodes {} have yet to be checked", list(doubtful))),
             1 => "one more loss can be borne",
             2 => "no more losses can be borne",
-            _ => "some rows cannot be read",
+            _ => "some rows cannot be read until one returns, or `accept-loss` gives them up",
         };
         let all = manifest.segments().count();
         Some(format!("{short} of its {all} segments lack shards on nodes {}; {outlook}", list(stores)))

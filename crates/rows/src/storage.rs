@@ -1,5 +1,6 @@
 //! What a node's tablets and queries share: caches, limits, and the way to every segment.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use lg_mux::Net;
 use lg_segment::{Cache, Filter, Segments, ShardRef, Weighed};
 use lg_shard::Disk;
 use lg_types::cluster::Control;
-use lg_types::{Host, Key, Result};
+use lg_types::{Host, Key, NodeId, Result, TableId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -110,6 +111,16 @@ impl Storage {
             control,
             config,
         }))
+    }
+
+    /// The stores that this node's running jobs and loads have sent shards to.
+    pub fn writing_to(&self) -> BTreeSet<NodeId> {
+        self.segments.writing_to()
+    }
+
+    /// The tables that this node's own store has shards of.
+    pub fn stored_tables(&self) -> BTreeSet<TableId> {
+        self.segments.stored_tables()
     }
 
     /// The size of a full file, which is as much as a scan or a compaction takes from one run at a time.

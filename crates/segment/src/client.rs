@@ -1,15 +1,15 @@
 //! A node's way to every segment in the cluster.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::Control;
-use lg_types::{HashMap, Host, NodeId, Result, Span};
+use lg_types::{HashMap, Host, NodeId, Result, Span, TableId};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -19,7 +19,7 @@ use crate::mirror::Mirror;
 use crate::protocol::{Damaged, Lookup, Probe, Released, Restore};
 use crate::store::Store;
 use crate::upkeep::Upkeep;
-use crate::{Cache, Config, Filter, Found, Limit, Segment, ShardRef};
+use crate::{Cache, Config, Destinations, Filter, Found, Limit, Segment, ShardRef};
 
 /// When stores are slow because they are busy, more rebuilds than this would only make it worse.
 const MAX_HEDGES: usize = 32;
@@ -44,6 +44,7 @@ pub struct Segments {
     pub(crate) mirrors: Cache<ShardRef, Arc<Mirror>>,
     /// The files that are on their way into `mirrors`, and whether each is still wanted there.
     pub(crate) copying: parking_lot::Mutex<BTreeMap<ShardRef, bool>>,
+    pub(crate) destinations: parking_lot::Mutex<Vec<Weak<Destinations>>>,
     damage_reports: Arc<AtomicU64>,
     _upkeep: JoinSet<()>,
 }
@@ -87,6 +88,7 @@ impl Segments {
             last_answers: Default::default(),
             restores: Default::default(),
             copying: Default::default(),
+            destinations: Default::default(),
             scan_indexes,
             damage_reports,
             _upkeep: tasks,
@@ -161,6 +163,11 @@ impl Segments {
         let probe = Probe(shards);
         let sound = timeout(PROBE_PATIENCE, self.ask(store, Lane::Commit, &probe)).await.ok()?.ok()?;
         Some(probe.0.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
+    }
+
+    /// The tables that this node's own store has shards of.
+    pub fn stored_tables(&self) -> BTreeSet<TableId> {
+        self.store.files.load().values().map(|file| file.table).collect()
     }
 
     /// Rises whenever a store reports damage to a segment of one of this node's tablets.

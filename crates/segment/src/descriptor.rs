@@ -81,6 +81,10 @@ impl Segment {
 }
 
 impl File {
+    pub fn range(&self) -> KeyRange {
+        KeyRange { start: self.first.clone(), end: Some(self.last.next()) }
+    }
+
     pub fn overlaps(&self, range: &KeyRange) -> bool {
         range.start <= self.last && range.ends_after(&self.first)
     }

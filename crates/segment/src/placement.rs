@@ -1,7 +1,7 @@
 //! Which stores should take a segment's shards.
 
 use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::cluster::{ClusterMap, NodePlan, NodeState};
 
 use crate::{Filter, SegmentId};
 
@@ -18,7 +18,9 @@ pub(crate) fn choose(
 ) -> Option<NodeId> {
     let machines: Vec<_> =
         holders.iter().filter_map(|holder| Some(&map.nodes.get(holder)?.machine)).collect();
-    let free = map.nodes.values().filter(|node| node.state.is_live() && !holders.contains(&node.id));
+    // A node that is leaving is no last resort: it could be gone by the time that a manifest names it.
+    let able = map.nodes.values().filter(|node| node.state.is_live() && node.plan != NodePlan::Leave);
+    let free = able.filter(|node| !holders.contains(&node.id));
     let best = free.min_by_key(|node| {
         (
             shunned.iter().filter(|&&failed| failed == node.id).count(),

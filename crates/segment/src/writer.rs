@@ -15,7 +15,7 @@ use crate::descriptor::Extent;
 use crate::format::Label;
 use crate::protocol::{Put, Restore};
 use crate::rebuild::BULK_PATIENCE;
-use crate::{Encoded, Segment, SegmentId, Segments, placement};
+use crate::{Destinations, Encoded, Segment, SegmentId, Segments, placement};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -33,22 +33,29 @@ impl Segments {
         id: SegmentId,
         encoded: &Encoded,
         group: &[NodeId],
+        sent: &Destinations,
     ) -> Result<Segment> {
         let bodies = encoded.bodies.each_ref().map(|body| Extent::of(Label::BYTES, body));
         let files = encoded.files.as_slice().into();
         let segment = Segment { id, table, stores: [NodeId(0); SHARDS], bodies, files };
         self.host.meters.segment_bytes_written.add(segment.stored_bytes());
-        self.place(segment, encoded.bodies.iter().cloned().map(Some).enumerate().collect(), group).await
+        self.place(segment, encoded.bodies.iter().cloned().map(Some).enumerate().collect(), group, sent).await
     }
 
     /// Copies or rebuilds the shards at `positions` onto sound stores. The segment must count as in use
     /// on every store meanwhile. It blocks and computes, so poll it off the core thread.
-    pub async fn repair(&self, segment: &Segment, positions: &[usize], group: &[NodeId]) -> Result<Segment> {
+    pub async fn repair(
+        &self,
+        segment: &Segment,
+        positions: &[usize],
+        group: &[NodeId],
+        sent: &Destinations,
+    ) -> Result<Segment> {
         // After splits, every tablet that shares the segment comes here. Its new stores can do the work
         // once for all of them. Otherwise the owner does it, which spares those stores' links.
         if self.control.map().tablets_in(segment.table, &segment.range()).nth(1).is_some() {
             let bodies = positions.iter().map(|&position| (position, None)).collect();
-            return self.place(segment.clone(), bodies, group).await;
+            return self.place(segment.clone(), bodies, group, sent).await;
         }
         let read = |&position: &usize| async move {
             let body =
@@ -58,7 +65,7 @@ impl Segments {
         let bodies = futures::future::try_join_all(positions.iter().map(read)).await?;
         let bytes = bodies.iter().map(|(_, body)| body.len() as u64).sum();
         let bodies = bodies.into_iter().map(|(position, body)| (position, Some(body))).collect();
-        let repaired = self.place(segment.clone(), bodies, group).await?;
+        let repaired = self.place(segment.clone(), bodies, group, sent).await?;
         self.host.meters.segment_bytes_repaired.add(bytes);
         Ok(repaired)
     }
@@ -83,6 +90,7 @@ impl Segments {
         mut segment: Segment,
         mut bodies: BTreeMap<usize, Option<Bytes>>,
         group: &[NodeId],
+        sent: &Destinations,
     ) -> Result<Segment> {
         let mut stores = segment.stores.map(Some);
         bodies.keys().for_each(|&position| stores[position] = None);
@@ -99,7 +107,8 @@ impl Segments {
                 let holders: Vec<NodeId> = stores.iter().flatten().copied().collect();
                 // Tablets that share a segment have different groups, and must agree on the store.
                 let group = if body.is_some() { group } else { &labelled.stores[position..=position] };
-                let store = placement::choose(&self.control.map(), segment.id, group, &holders, &failed);
+                let store =
+                    sent.add(|| placement::choose(&self.control.map(), segment.id, group, &holders, &failed));
                 let store = store.filter(|_| failed.len() < MAX_FAILURES).ok_or_else(|| {
                     Error::new(state, format!("fewer than six nodes can store a segment{cause}"))
                 })?;

@@ -104,6 +104,10 @@ impl Shelf {
         self.bytes
     }
 
+    pub fn boots(&self) -> &[BootId] {
+        &self.boots
+    }
+
     pub fn confirms(&self, id: LogId) -> bool {
         let tablet = self.tablets.get(&id.tablet);
         tablet.and_then(|tablet| tablet.log(id.epoch)).is_some_and(|log| !log.sealed)

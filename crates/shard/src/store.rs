@@ -119,6 +119,11 @@ impl Store {
         cause.clone().unwrap_or_default()
     }
 
+    /// The runs that have written to this journal, latest first.
+    pub fn boots(&self) -> Vec<BootId> {
+        self.0.state.lock().shelf.boots().to_vec()
+    }
+
     /// The size of the untrimmed logs and their fences.
     pub fn held_bytes(&self) -> usize {
         self.0.state.lock().shelf.bytes()

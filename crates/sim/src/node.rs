@@ -65,7 +65,7 @@ pub async fn run(
     };
     tokio::select! {
         biased;
-        cause = node.failed() => Ok(cause),
+        cause = node.failed() => Ok(cause.to_string()),
         refused = join => refused,
     }
 }

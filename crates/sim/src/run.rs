@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lg_shard::disk::Image;
-use lg_types::cluster::{Control, NodeState};
+use lg_types::cluster::{Control, NodePlan, NodeState};
 use lg_types::{NodeId, SqlState};
 use tokio::task::JoinHandle;
 
@@ -108,13 +108,7 @@ impl Run {
             })?;
         }
         self.insist("ending drains", async |services| {
-            for node in services
-                .plane
-                .map()
-                .nodes
-                .values()
-                .filter(|node| node.drain && node.state != NodeState::Removed)
-            {
+            for node in services.plane.map().nodes.values().filter(|node| node.plan == NodePlan::Drain) {
                 services.plane.drain(node.id, false).await.map_err(|error| format!("{error:?}"))?;
             }
             Ok(())

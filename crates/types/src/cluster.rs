@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{BootId, Epoch, Key, KeyRange, NodeId, TableId, TabletId};
+use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, Timestamp};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -19,6 +19,8 @@ pub struct ClusterMap {
     pub voters: Vec<NodeId>,
     /// A table's tablets by their first key. Together they cover every key.
     pub tables: OrdMap<TableId, OrdMap<Key, Arc<TabletInfo>>>,
+    /// The first thing that the first leader commits.
+    pub cluster: Option<ClusterId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,8 +33,16 @@ pub struct NodeInfo {
     pub peer_addr: String,
     pub sql_addr: String,
     pub http_addr: String,
-    /// An operator asked to drain it. Unlike [`NodeState::Draining`], this outlasts a spell of being down.
-    pub drain: bool,
+    pub plan: NodePlan,
+}
+
+/// What an operator has asked for. Unlike [`NodeState::Draining`], it outlasts a spell of being down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodePlan {
+    Stay,
+    Drain,
+    /// It takes no new shard, and is removed once nothing depends on it.
+    Leave,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,8 +54,10 @@ pub enum NodeState {
     Draining,
     /// Serving, while its tablets move away before a restart. Its shards stay.
     Stopping,
-    /// Lost for good. Nobody waits for it, and its shards are rebuilt elsewhere.
+    /// Out of the cluster. Nothing depends on it, or an operator has given up what did.
     Removed,
+    /// Down, and declared lost for good. Nobody waits for it, and its shards are rebuilt elsewhere.
+    Lost,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,6 +141,29 @@ pub enum Wish {
     Join(Vec<TabletId>),
     /// Not to split these for load, which will have moved on before that could help.
     Keep(Vec<TabletId>),
+    /// To give up this loss, if it is still just that, and to issue no more tokens at or below this time.
+    Forfeit(Loss, Timestamp),
+}
+
+/// What one tablet cannot read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    pub table: TableId,
+    pub tablet: TabletId,
+    pub kind: LossKind,
+    /// In key order. There may be none, if a segment has lost too many shards, but none that had rows.
+    pub ranges: Vec<KeyRange>,
+    /// Those whose shards are missing, because they are away or have lost them.
+    pub nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LossKind {
+    /// Only the log knows which rows are current, so all of the tablet goes with it.
+    Log,
+    Segments,
+    /// It has been given up. The tablet refuses statements until its table's indexes are rebuilt.
+    Forfeited,
 }
 
 /// An owner's account of one tablet, for balancing and for `status`.
@@ -145,8 +180,9 @@ pub struct TabletReport {
     /// A save or a takeover has been waiting on stores for over a second. If control believes that
     /// enough of them are up, it blames the owner's links and gives the tablet to another node.
     pub stalled: bool,
-    /// Stores that hold shards of its segments. A drain is finished once no tablet names the node.
-    pub stores: Vec<NodeId>,
+    /// Stores that hold shards of its segments. `None` until it has opened, and has checked on them.
+    pub stores: Option<Vec<NodeId>>,
+    pub loss: Option<Loss>,
 }
 
 /// The state of the whole cluster, gathered from every owner.
@@ -197,6 +233,11 @@ impl NodeState {
         matches!(self, NodeState::Up | NodeState::Draining | NodeState::Stopping)
     }
 
+    /// Whether nobody counts on its return.
+    pub fn is_written_off(self) -> bool {
+        matches!(self, NodeState::Lost | NodeState::Removed)
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             NodeState::Up => "up",
@@ -204,6 +245,7 @@ impl NodeState {
             NodeState::Draining => "draining",
             NodeState::Stopping => "stopping",
             NodeState::Removed => "removed",
+            NodeState::Lost => "lost",
         }
     }
 }
@@ -214,7 +256,24 @@ impl NodeInfo {
     }
 }
 
+impl Loss {
+    pub fn of_log(tablet: &TabletInfo, nodes: Vec<NodeId>) -> Loss {
+        let ranges = vec![tablet.range.clone()];
+        Loss { table: tablet.table, tablet: tablet.id, kind: LossKind::Log, ranges, nodes }
+    }
+
+    /// The nodes that may yet bring their shards back.
+    pub fn awaited(&self, map: &ClusterMap) -> Vec<NodeId> {
+        let is_away = |node: &NodeId| matches!(map.state(*node), NodeState::Down | NodeState::Lost);
+        self.nodes.iter().copied().filter(is_away).collect()
+    }
+}
+
 impl ClusterMap {
+    pub fn state(&self, node: NodeId) -> NodeState {
+        self.nodes.get(&node).map_or(NodeState::Removed, |node| node.state)
+    }
+
     /// Whether this very run of a node is believed to be answering.
     pub fn is_live(&self, member: Member) -> bool {
         self.nodes.get(&member.node).is_some_and(|node| node.boot == member.boot && node.state.is_live())
@@ -245,6 +304,15 @@ impl TabletInfo {
     /// Whether the owner has finished taking it over.
     pub fn is_open(&self) -> bool {
         self.log.as_ref().is_some_and(|log| log.epoch == self.epoch)
+    }
+
+    pub fn log_stores(&self) -> impl Iterator<Item = NodeId> {
+        self.log.iter().flat_map(|log| &log.members).map(|member| member.node)
+    }
+
+    /// Whether the node owns it, holds its log, or may come to hold its next.
+    pub fn names(&self, node: NodeId) -> bool {
+        self.group.contains(&node) || self.log_stores().any(|store| store == node)
     }
 }
 

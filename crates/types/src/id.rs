@@ -23,6 +23,10 @@ id! {
     NodeId(u16), "{}"
 }
 id! {
+    /// One cluster, from its founding on. Random, since several may have the same secrets.
+    ClusterId(u64), "{:016x}"
+}
+id! {
     /// One run of a node's process. Random, so that a restart on an old disk cannot reuse it.
     BootId(u64), "{:016x}"
 }

@@ -138,6 +138,19 @@ impl KeyRange {
         starts.zip(ends).map(|(start, end)| KeyRange { start, end }).collect()
     }
 
+    /// The same keys, in ranges that ascend and do not touch.
+    pub fn union(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
+        ranges.sort_by(|a, b| a.start.cmp(&b.start));
+        ranges.dedup_by(|next, kept| {
+            let touches = kept.end.as_ref().is_none_or(|end| next.start <= *end);
+            if touches {
+                kept.end = kept.end.take().zip(next.end.take()).map(|(one, other)| one.max(other));
+            }
+            touches
+        });
+        ranges
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.ends_after(&self.start)
     }
@@ -272,6 +285,14 @@ mod tests {
     fn a_prefix_ends_at_the_next_prefix() {
         assert_eq!(KeyRange::with_prefix(key(b"a\xff")), range(b"a\xff", Some(b"b")));
         assert_eq!(KeyRange::with_prefix(key(b"\xff")), range(b"\xff", None));
+    }
+
+    #[test]
+    fn a_union_joins_what_overlaps_or_touches() {
+        let parts =
+            [range(b"x", None), range(b"a", Some(b"e")), range(b"b", Some(b"c")), range(b"e", Some(b"f"))];
+        let parts = [&parts[..], &[range(b"y", Some(b"z"))]].concat();
+        assert_eq!(KeyRange::union(parts), [range(b"a", Some(b"f")), range(b"x", None)]);
     }
 
     #[test]

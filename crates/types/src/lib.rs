@@ -14,10 +14,10 @@ pub mod threads;
 pub use clock::{Clock, Timestamp, Token};
 pub use error::{Error, Result, SqlState};
 pub use host::Host;
-pub use id::{BootId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
+pub use id::{BootId, ClusterId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
 pub use key::{Key, KeyRange, Mode, Span};
 pub use meters::{Latencies, Meters};
-pub use say::say;
+pub use say::{list, say};
 
 /// Iterates in the same order on every run, so that a simulator's seed replays exactly.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -11,3 +11,8 @@ pub fn say(line: impl Display) -> Result<()> {
         written => written,
     }
 }
+
+/// `1, 2, 3`.
+pub fn list(items: impl IntoIterator<Item: std::fmt::Display>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}

@@ -27,6 +27,8 @@ pub struct Column {
 impl Layout {
     /// The version of storage that one statement is still filling, and that nobody else can name.
     pub const FILLING: u32 = 0;
+    /// The version of a tablet that has given up lost rows, until its table's indexes are rebuilt.
+    pub const FORFEITED: u32 = u32::MAX;
 
     /// A value for every column, including those added since `row` was written.
     pub fn decode(&self, row: &Row) -> Result<Vec<Value>> {

@@ -1,84 +1,84 @@
 //! What `status` says. The leader asks every owner afresh, so a clean bill of health is never stale.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::join_all;
-use lg_mux::{Lane, Responder};
+use lg_mux::Responder;
 use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, Health, NodeState};
-use tokio::time::{sleep, timeout};
+use lg_types::cluster::{ClusterMap, Health, NodePlan, NodeState};
+use tokio::time::timeout;
 
 use super::Leader;
+use super::census::{Census, INSPECT_TIMEOUT};
+use super::departure::Finding;
 use crate::MIN_NODES;
 use crate::placement::Ring;
-use crate::protocol::{Answer, Inspect, Inspected, Outcome, Reports, Request};
+use crate::protocol::{Answer, Inspected, Outcome, Recency, Request};
 use crate::raft::VOTERS;
 
-const INSPECT_TIMEOUT: Duration = Duration::from_millis(950);
 /// Past this many kinds of problem, the rest are only counted.
 const MAX_PROBLEMS: usize = 20;
 
 impl Leader {
-    pub(super) async fn inspect(&self, request: Request, responder: Responder<Outcome>) {
-        let map = self.feed.map();
-        let owners: BTreeSet<_> = map.tablets().map(|tablet| tablet.owner.node).collect();
-        let ask = |node: NodeId| {
-            self.net.call(
-                node,
-                Lane::Commit,
-                &Inspect { version: if owners.contains(&node) { map.version } else { 0 } },
-            )
-        };
-        let linked: BTreeSet<_> = self.net.links().await.into_iter().map(|link| link.peer).collect();
-        let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
-        let mut asking = Vec::new();
-        for (index, node) in live.enumerate() {
-            // A thousand handshakes at once would keep the leader from its heartbeats.
-            if !linked.contains(&node) && index % 4 == 3 {
-                sleep(Duration::from_millis(1)).await;
-            }
-            asking.push(timeout(INSPECT_TIMEOUT, ask(node)).map(move |answer| (node, answer)));
-        }
-        let answers = join_all(asking).await;
-        let by_owner: BTreeMap<_, _> =
-            answers.into_iter().filter_map(|(node, a)| Some((node, a.ok()?.ok()?))).collect();
+    pub(super) async fn inspect(self: Arc<Self>, request: Request, responder: Responder<Outcome>) {
+        let census = self.take_census(Recency::SinceVersion).await;
         // A leader that has lost its majority must not report an old map as healthy.
         if timeout(INSPECT_TIMEOUT, self.confirm()).await.is_err() {
             return;
         }
-        let (leader, version) = (self.host.node, map.version);
-        let summarize = move || {
-            let current = map
-                .tablets()
-                .filter_map(|t| Some((t.id, by_owner.get(&t.owner.node)?.tablets.get(&t.id)?.clone())));
-            let reports: Reports = current.collect();
-            match request {
-                Request::Reports => Answer::Reports(reports),
-                _ => Answer::Health(assess(leader, &map, &reports, &by_owner)),
+        let (this, version) = (self.clone(), census.map.version);
+        let summarize = move || match request {
+            Request::Survey => Answer::Survey(census.survey()),
+            _ => {
+                let mut health = assess(this.host.node, &census);
+                health.notes.extend(this.absences(&census).chain(crowding(&census.map)));
+                Answer::Health(health)
             }
         };
         let answer = self.host.blocking(summarize).await;
         responder.reply(&Outcome { reign: self.reign(), version, answer });
     }
+
+    /// A note on each node that is away or on its way out.
+    fn absences(&self, census: &Census) -> impl Iterator<Item = String> {
+        let map = &census.map;
+        map.nodes.values().filter_map(move |node| {
+            let (id, finding) = (node.id, self.departures.lock().finding(node));
+            // A draining node is still a last resort for shards, so an old proof is not enough.
+            let is_used = || {
+                map.voters.contains(&id)
+                    || census.answers.values().any(|answer| answer.condition.writing_to.contains(&id))
+                    || map.tablets().any(|tablet| census.depends(tablet, id) == Some(true))
+            };
+            let left = match finding {
+                Finding::Tablets { left, .. } => format!("; {} may still need it", tablets(left)),
+                Finding::Unproved | Finding::Free => String::new(),
+            };
+            Some(match (node.state, node.plan) {
+                (NodeState::Removed, _) => return None,
+                (state, NodePlan::Leave) => {
+                    format!("node {id} is {}, and being removed{left}", state.as_str())
+                }
+                (NodeState::Down, _) => format!("node {id} is down{left}"),
+                (NodeState::Draining, _) if finding == Finding::Free && !is_used() => Health::drained(id),
+                (NodeState::Draining, _) => format!("node {id} is draining{left}"),
+                _ => return None,
+            })
+        })
+    }
 }
 
-fn assess(
-    leader: NodeId,
-    map: &ClusterMap,
-    reports: &Reports,
-    answered: &BTreeMap<NodeId, Inspected>,
-) -> Health {
-    let mut troubled = BTreeMap::<String, usize>::new();
-    let mut in_use = BTreeSet::new();
+fn tablets(count: usize) -> String {
+    format!("{count} tablet{}", if count == 1 { "" } else { "s" })
+}
+
+fn assess(leader: NodeId, census: &Census) -> Health {
+    let (Census { map, answers: answered }, mut troubled) = (census, BTreeMap::<String, usize>::new());
     for tablet in map.tablets() {
-        let (owner, report) = (tablet.owner.node, reports.get(&tablet.id));
-        let members = tablet.log.iter().flat_map(|log| &log.members);
-        let stores = report.iter().flat_map(|report| &report.stores).copied();
-        in_use.extend(members.clone().map(|member| member.node).chain(stores.clone()).chain([owner]));
-        let lost_log =
-            members.clone().find(|member| !map.is_live(**member) || !answered.contains_key(&member.node));
+        let (owner, report) = (tablet.owner.node, census.report(tablet));
+        let mut members = tablet.log.iter().flat_map(|log| &log.members);
+        let mut stores = report.iter().flat_map(|report| report.stores.iter().flatten());
+        let lost_log = members.find(|member| !map.is_live(**member) || !answered.contains_key(&member.node));
         let trouble = if let Some(trouble) = report.and_then(|report| report.trouble.clone()) {
             trouble
         } else if !tablet.is_open() {
@@ -87,7 +87,7 @@ fn assess(
             format!("no word from the owner, node {owner}")
         } else if let Some(member) = lost_log {
             format!("log shards on node {}, which is away or has restarted", member.node)
-        } else if let Some(store) = stores.clone().find(|store| !answered.contains_key(store)) {
+        } else if let Some(store) = stores.find(|store| !answered.contains_key(store)) {
             format!("segment shards on node {store}, which is away")
         } else {
             continue;
@@ -96,7 +96,7 @@ fn assess(
     }
 
     let disk = |(node, answer): (&NodeId, &Inspected)| {
-        Some(format!("node {node}: {}", answer.disk_trouble.as_ref()?))
+        Some(format!("node {node}: {}", answer.condition.disk_trouble.as_ref()?))
     };
     let disks: Vec<_> = answered.iter().filter_map(disk).collect();
     let mut problems = Vec::new();
@@ -108,42 +108,21 @@ fn assess(
         problems.push("the cluster is still being founded".into());
     }
     let unlisted: usize = troubled.values().skip(MAX_PROBLEMS).sum();
-    let tablets = |count: usize| format!("{count} tablet{}", if count == 1 { "" } else { "s" });
     problems
         .extend(troubled.iter().take(MAX_PROBLEMS).map(|(why, count)| format!("{}: {why}", tablets(*count))));
     problems.extend((unlisted > 0).then(|| format!("{} with other problems", tablets(unlisted))));
-    Health {
-        leader,
-        problems,
-        troubled_tablets: troubled.values().sum(),
-        notes: disks.into_iter().chain(notes(map, &in_use)).collect(),
-    }
+    Health { leader, problems, troubled_tablets: troubled.values().sum(), notes: disks }
 }
 
-fn notes(map: &ClusterMap, in_use: &BTreeSet<NodeId>) -> Vec<String> {
-    let mut notes = Vec::new();
-    for node in map.nodes.values() {
-        let id = node.id;
-        notes.extend(match node.state {
-            NodeState::Down => Some(format!("node {id} is down")),
-            NodeState::Draining if in_use.contains(&id) || map.voters.contains(&id) => {
-                Some(format!("node {id} is draining"))
-            }
-            NodeState::Draining => Some(Health::drained(id)),
-            _ => None,
-        });
-    }
+fn crowding(map: &ClusterMap) -> Option<String> {
     let ring = Ring::new(map);
     let groups: BTreeSet<_> = map.tablets().map(|tablet| &tablet.group).collect();
     let crowding = groups.into_iter().map(|group| ring.crowding(group)).max().unwrap_or(0);
     if crowding > 2 {
-        notes.push(format!(
-            "losing one machine could lose data: {crowding} stores of one group share a machine"
-        ));
+        Some(format!("losing one machine could lose data: {crowding} stores of one group share a machine"))
     } else if ring.crowding(&map.voters) > VOTERS / 2 {
-        notes.push("losing one machine could stop takeovers: most voters share a machine".into());
-    } else if crowding == 2 {
-        notes.push("data survives the loss of one machine, but not of two".into());
+        Some("losing one machine could stop takeovers: most voters share a machine".into())
+    } else {
+        (crowding == 2).then(|| "data survives the loss of one machine, but not of two".into())
     }
-    notes
 }

@@ -4,7 +4,9 @@
 //! it and answers. Balancing, health checks and changes of voters are slow, and run beside it.
 
 mod balance;
+mod census;
 mod court;
+mod departure;
 mod health;
 #[cfg(test)]
 mod scale;
@@ -15,13 +17,14 @@ mod voters;
 use std::sync::Arc;
 
 use lg_mux::{Lane, Net, Responder};
-use lg_types::cluster::Member;
-use lg_types::{Host, NodeId};
+use lg_types::cluster::{ClusterMap, Member, NodeInfo};
+use lg_types::{ClusterId, Host, NodeId};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::Config;
+use crate::delta::{Delta, Edit};
 use crate::feed::Feed;
 use crate::protocol::{Accuse, Ask, Outcome, Reign};
 use crate::raft::{Raft, Vote, Voter};
@@ -34,6 +37,8 @@ enum Event {
     Accused(NodeId, Accuse),
     Probed(Member, court::Probe),
     Moves(Vec<balance::Move>),
+    /// It is due to go, and no segment depends on it.
+    Free(Arc<NodeInfo>),
 }
 
 /// What the tasks of one term share.
@@ -47,6 +52,7 @@ struct Leader {
     vote: Vote,
     events: mpsc::Sender<Event>,
     accounts: Mutex<balance::Accounts>,
+    departures: Mutex<departure::Departures>,
 }
 
 /// Serves requests for the leader: by leading when Raft says so, and otherwise by passing them on.
@@ -79,9 +85,19 @@ pub async fn run(host: Arc<Host>, net: Net, feed: Arc<Feed>, voter: Arc<Voter>, 
         *inbox.lock() = Some(events.clone());
         let (host, net, feed, voter, config) =
             (host.clone(), net.clone(), feed.clone(), voter.clone(), config.clone());
-        let accounts = Mutex::default();
-        let leader =
-            Arc::new(Leader { host, net, feed, voter, config, raft: raft.clone(), vote, events, accounts });
+        let (accounts, departures) = Default::default();
+        let leader = Arc::new(Leader {
+            host,
+            net,
+            feed,
+            voter,
+            config,
+            raft: raft.clone(),
+            vote,
+            events,
+            accounts,
+            departures,
+        });
         tokio::select! {
             biased;
             _ = leadership(&raft, |now| now != Some(vote)) => {}
@@ -111,16 +127,32 @@ impl Leader {
     async fn lead(self: &Arc<Self>, queue: mpsc::Receiver<Event>) {
         // This also waits until every earlier leader's entries have been applied here.
         self.confirm().await;
-        let map = self.voter.machine.map();
+        let map = self.identified_map().await;
         self.feed.install(&map);
         self.feed.learn(self.reign());
-        self.feed
-            .spread(self.reign(), Arc::new(crate::delta::Delta { base: map.version, edits: Vec::new() }));
+        self.feed.spread(self.reign(), Arc::new(Delta { base: map.version, edits: Vec::new() }));
         tokio::select! {
             biased;
             () = term::Term::new(self.clone(), map).await.run(queue) => {}
             () = self.keep_balance() => {}
             () = self.keep_voters() => {}
+            () = self.see_nodes_off() => {}
+        }
+    }
+
+    /// Gives the cluster an id if it has none.
+    async fn identified_map(&self) -> ClusterMap {
+        loop {
+            let map = self.voter.machine.map();
+            if let Some(cluster) = map.cluster {
+                self.voter.adopt(cluster).await;
+                return map;
+            }
+            let cluster = self.feed.identity.get().unwrap_or_else(|| ClusterId(self.host.random()));
+            let delta = Delta { base: map.version, edits: vec![Edit::Cluster(cluster)] };
+            if self.raft.client_write(Arc::new(delta)).await.is_err() {
+                tokio::time::sleep(term::RETRY).await;
+            }
         }
     }
 

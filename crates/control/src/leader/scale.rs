@@ -28,7 +28,16 @@ fn cluster(tablets: u64) -> Planner {
     for id in 1..=NODES {
         let (machine, (peer_addr, sql_addr, http_addr)) = (format!("machine-{id}"), Default::default());
         let (id, boot, state) = (NodeId(id), BootId(fastrand::u64(..)), NodeState::Up);
-        planner.join(NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, drain: false });
+        planner.join(NodeInfo {
+            id,
+            boot,
+            state,
+            machine,
+            peer_addr,
+            sql_addr,
+            http_addr,
+            plan: lg_types::cluster::NodePlan::Stay,
+        });
     }
     planner.command(Command::CreateTable { table: TABLE, seen: u64::MAX });
     for index in 1..=tablets {

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::{Lane, NetError, Responder};
-use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodeState};
+use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodePlan, NodeState};
 use lg_types::{NodeId, TableId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::balance::{Action, Move};
 use super::court::{Court, Probe};
+use super::departure::Finding;
 use super::{Event, Leader};
+use crate::MIN_NODES;
+use crate::identity::Marks;
 use crate::planner::Planner;
 use crate::protocol::{Answer, Ask, Outcome, Ping, Request};
 use crate::raft::{Floor, voters_of};
-use crate::{GROUP_SIZE, MIN_NODES};
 
 pub const RETRY: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(500);
@@ -35,7 +37,6 @@ pub struct Term {
     /// Those to answer once the batch has committed.
     waiting: Vec<(Responder<Outcome>, Answer)>,
     cold_start: Option<ColdStart>,
-    down_since: BTreeMap<NodeId, Instant>,
     next_review: Instant,
 }
 
@@ -56,7 +57,6 @@ impl Term {
             court: Court::default(),
             waiting: Vec::new(),
             cold_start: cold.then(|| ColdStart { joins: BTreeMap::new(), last_arrival: Instant::now() }),
-            down_since: BTreeMap::new(),
             next_review: Instant::now(),
         }
     }
@@ -124,13 +124,26 @@ impl Term {
             }
             Event::Probed(member, probe) => self.court.probed(member, probe),
             Event::Moves(moves) => moves.into_iter().for_each(|step| self.start_move(step)),
+            Event::Free(node) => self.remove(&node),
         }
     }
 
-    fn request(&mut self, Ask { from, request, .. }: Ask, responder: Responder<Outcome>) {
+    fn request(&mut self, Ask { from, cluster, request, .. }: Ask, responder: Responder<Outcome>) {
+        if cluster != self.planner.map().cluster && !matches!(request, Request::Identify(_)) {
+            return;
+        }
         let result = match request {
+            Request::Identify(marks) => {
+                let map = self.planner.map();
+                let own = map.cluster.filter(|_| marks.is_none_or(|marks| marks.is_kin(&Marks::of(map))));
+                let answer = own.map_or_else(
+                    || Answer::Refused("its leader knows nothing of that data".into()),
+                    Answer::Cluster,
+                );
+                return responder.reply(&Outcome { reign: self.leader.reign(), version: 0, answer });
+            }
             Request::Join(node) => return self.join(node, responder),
-            Request::Health | Request::Reports => {
+            Request::Health | Request::Survey => {
                 let leader = self.leader.clone();
                 return drop(tokio::spawn(async move { leader.inspect(request, responder).await }));
             }
@@ -157,15 +170,28 @@ impl Term {
                 }
                 Ok(())
             }
-            Request::Drain { node, drain } => {
-                let allowed =
-                    if drain { self.may_leave(node, |other| !other.drain) } else { self.knows(node) };
-                allowed.map(|()| self.planner.set_drain(node, drain))
+            Request::Drain { node, drain: false } => {
+                self.knows(node).map(|()| self.planner.set_plan(node, NodePlan::Stay))
             }
-            Request::Remove(node) => self.may_leave(node, |_| true).map(|()| {
-                tracing::warn!("node {node} is removed, as an operator asked");
-                self.planner.set_state(node, NodeState::Removed);
-            }),
+            Request::Drain { node, drain: true } => {
+                self.may_leave(node, |other| other.plan == NodePlan::Stay).map(|()| {
+                    if self.planner.map().nodes[&node].plan == NodePlan::Stay {
+                        self.planner.set_plan(node, NodePlan::Drain);
+                    }
+                })
+            }
+            Request::Remove { node, lost } => {
+                self.may_leave(node, |other| other.plan != NodePlan::Leave).map(|()| {
+                    tracing::warn!(
+                        "node {node} will be removed once nothing depends on it, as an operator asked"
+                    );
+                    self.planner.set_plan(node, NodePlan::Leave);
+                    if lost {
+                        self.planner.set_state(node, NodeState::Lost);
+                    }
+                })
+            }
+            Request::WriteOff(nodes) => self.write_off(&nodes),
         };
         self.waiting.push((responder, result.map_or_else(Answer::Refused, |()| Answer::Done)));
     }
@@ -187,6 +213,31 @@ impl Term {
         }
     }
 
+    /// Logs are checked here, in the delta that removes it, since the map alone says where they are.
+    fn remove(&mut self, node: &Arc<NodeInfo>) {
+        let (id, map) = (node.id, self.planner.map());
+        let is_unchanged = map.nodes[&id] == *node && Arc::ptr_eq(&self.leader.feed.map().nodes[&id], node);
+        if is_unchanged
+            && !voters_of(&self.leader.raft).contains(&id)
+            && !map.tablets().any(|tablet| tablet.names(id))
+        {
+            tracing::warn!("node {id} is removed; nothing depends on it");
+            self.planner.set_state(id, NodeState::Removed);
+        }
+    }
+
+    fn write_off(&mut self, nodes: &[NodeId]) -> Result<(), String> {
+        nodes.iter().try_for_each(|node| self.knows(*node))?;
+        if let Some(node) = nodes.iter().find(|node| self.planner.map().state(**node).is_live()) {
+            return Err(format!("node {node} is up"));
+        }
+        for &node in nodes {
+            tracing::warn!("node {node} is removed with whatever it held, as an operator asked");
+            self.planner.set_state(node, NodeState::Removed);
+        }
+        Ok(())
+    }
+
     fn join(&mut self, node: NodeInfo, responder: Responder<Outcome>) {
         if let Some(cold_start) = &mut self.cold_start {
             if cold_start.joins.insert(node.id, (node, responder)).is_none() {
@@ -195,10 +246,17 @@ impl Term {
             return;
         }
         let (id, map) = (node.id, self.planner.map());
+        let finding = map.nodes.get(&id).filter(|known| known.state == NodeState::Removed).map(|_| {
+            let mut departures = self.leader.departures.lock();
+            departures.has_returned(id);
+            departures.finding(&self.leader.feed.map().nodes[&id])
+        });
         let answer = match map.nodes.get(&id) {
-            Some(known) if known.state == NodeState::Removed => Answer::Refused(format!(
-                "node {id} was removed from the cluster; start again with an empty directory and a new id"
-            )),
+            _ if finding == Some(Finding::Free) => Answer::Removed,
+            // A removed node comes back if its shards are wanted after all. It asks again until that is known.
+            _ if matches!(finding, Some(Finding::Unproved | Finding::Tablets { is_wanted: false, .. })) => {
+                return;
+            }
             // A node at a new address has to wait for its old self to be declared down.
             Some(known) if known.state.is_live() && known.peer_addr != node.peer_addr => {
                 tracing::warn!(
@@ -287,21 +345,5 @@ impl Term {
         let seen = self.planner.map().version;
         self.planner.command(Command::CreateTable { table: TableId::CATALOG, seen });
         self.planner.set_voters(voters_of(&self.leader.raft).into_iter().collect());
-
-        let nodes = self.planner.map().nodes.clone();
-        let down = nodes.values().filter(|node| node.state == NodeState::Down);
-        self.down_since =
-            down.map(|n| (n.id, *self.down_since.get(&n.id).unwrap_or(&Instant::now()))).collect();
-        // Many away at once looks like an outage that will end, and a small cluster has nowhere to rebuild.
-        let up = nodes.values().filter(|node| node.state == NodeState::Up).count();
-        if up < GROUP_SIZE || self.down_since.len() > (up / 20).max(2) {
-            return;
-        }
-        for (node, since) in &self.down_since {
-            if since.elapsed() >= self.leader.config.remove_after {
-                tracing::warn!("node {node} is removed, after {} s down", since.elapsed().as_secs());
-                self.planner.set_state(*node, NodeState::Removed);
-            }
-        }
     }
 }

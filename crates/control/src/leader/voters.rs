@@ -54,7 +54,7 @@ impl Leader {
             let keep = voters.iter().copied().filter(|node| match state(node) {
                 NodeState::Up | NodeState::Stopping => true,
                 NodeState::Down => now - *down_since.entry(*node).or_insert(now) < REPLACE_AFTER,
-                NodeState::Draining | NodeState::Removed => false,
+                NodeState::Draining | NodeState::Lost | NodeState::Removed => false,
             });
             let Some(wanted) = choose(&map, me, keep) else { continue };
             let membership = self.raft.metrics().borrow_watched().membership_config.membership().clone();

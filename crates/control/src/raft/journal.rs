@@ -16,10 +16,12 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::{Addresses, LogId, Types, Vote};
+use crate::Exit;
 use crate::delta::encode;
+use crate::identity::read_if_present;
 
 const FILE: &str = "control/journal";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 pub type Entry = EntryOf<Types>;
 pub type SnapshotMeta = SnapshotMetaOf<Types>;
@@ -54,7 +56,7 @@ struct Shared {
     writes: Mutex<Option<mpsc::UnboundedSender<Write>>>,
     writing_since: Mutex<Option<Instant>>,
     slow_write: Mutex<Duration>,
-    fatal: watch::Sender<Option<String>>,
+    fatal: watch::Sender<Option<Exit>>,
 }
 
 struct Write {
@@ -64,11 +66,8 @@ struct Write {
 }
 
 impl Journal {
-    pub async fn open(disk: Arc<dyn Disk>, fatal: watch::Sender<Option<String>>) -> io::Result<Journal> {
-        let bytes = match disk.read(FILE, 0, usize::MAX).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Bytes::new(),
-            result => result?,
-        };
+    pub async fn open(disk: Arc<dyn Disk>, fatal: watch::Sender<Option<Exit>>) -> io::Result<Journal> {
+        let bytes = read_if_present(&*disk, FILE).await?;
         let (saved, intact) = Saved::parse(&bytes)?;
         let (writes, queue) = mpsc::unbounded_channel();
         let journal = Journal(Arc::new(Shared {
@@ -124,7 +123,7 @@ impl Journal {
     }
 
     pub fn fail(&self, cause: impl std::fmt::Display) {
-        self.0.fatal.send_replace(Some(format!("{FILE} cannot be used: {cause}")));
+        self.0.fatal.send_replace(Some(Exit::Failed(format!("{FILE} cannot be used: {cause}"))));
     }
 
     pub fn close(&self) {
@@ -192,20 +191,24 @@ impl Saved {
         }
     }
 
-    /// Also says whether every byte was good.
+    /// Also says whether the file can be added to: every byte was good, and its version is current.
     fn parse(mut bytes: &[u8]) -> io::Result<(Saved, bool)> {
         let mut saved = Saved::default();
         let Some(version) = unframe(&mut bytes) else { return Ok((saved, false)) };
         let version: u32 = postcard::from_bytes(version).map_err(io::Error::other)?;
-        if version != VERSION {
+        if !(1..=VERSION).contains(&version) {
             return Err(io::Error::other(format!(
-                "{FILE} has format version {version}; this build reads {VERSION}"
+                "{FILE} has format version {version}; this build reads 1 to {VERSION}"
             )));
         }
         while let Some(record) = unframe(&mut bytes) {
             saved.apply(postcard::from_bytes(record).map_err(io::Error::other)?);
         }
-        Ok((saved, bytes.is_empty()))
+        if let Some((_, map)) = saved.snapshot.as_mut().filter(|_| version == 1) {
+            // The map has since gained a last field, its cluster, and this is `None`.
+            *map = [map, &[0][..]].concat().into();
+        }
+        Ok((saved, bytes.is_empty() && version == VERSION))
     }
 
     fn whole_file(&self) -> Vec<u8> {
@@ -270,9 +273,24 @@ mod tests {
     }
 
     #[test]
+    fn a_snapshot_of_version_1_is_read_as_a_map_without_a_cluster() {
+        let (mut file, empty) = (Vec::new(), [(); 0].as_slice());
+        frame(&mut file, &encode(&1u32));
+        let old_map = encode(&(41u64, empty, [NodeId(3)].as_slice(), empty));
+        frame(&mut file, &encode(&Record::Snapshot(SnapshotMeta::default(), old_map)));
+        let (upgraded, may_append) = Saved::parse(&file).unwrap();
+        assert!(!may_append);
+        for saved in [Saved::parse(&upgraded.whole_file()).unwrap().0, upgraded] {
+            let map: lg_types::cluster::ClusterMap =
+                postcard::from_bytes(&saved.snapshot.unwrap().1).unwrap();
+            assert_eq!((map.version, map.voters, map.cluster), (41, vec![NodeId(3)], None));
+        }
+    }
+
+    #[test]
     fn an_unknown_version_is_refused_by_name() {
         let mut file = Vec::new();
-        frame(&mut file, &encode(&2u32));
-        assert!(Saved::parse(&file).err().unwrap().to_string().contains("format version 2"));
+        frame(&mut file, &encode(&3u32));
+        assert!(Saved::parse(&file).err().unwrap().to_string().contains("format version 3"));
     }
 }

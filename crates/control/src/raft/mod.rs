@@ -4,6 +4,8 @@
 //! start a node stays out of Raft until it has a [`Floor`]: a vote and a log position at or above all
 //! that it could have promised before. `recovery` says where floors come from.
 
+mod account;
+mod cold_start;
 mod election;
 mod journal;
 mod network;
@@ -12,12 +14,12 @@ mod storage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lg_mux::Net;
 use lg_shard::Disk;
-use lg_types::{Host, NodeId};
+use lg_types::{ClusterId, Host, NodeId};
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::{BasicNode, SnapshotPolicy};
 use parking_lot::Mutex;
@@ -25,10 +27,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
+pub use self::account::Shards;
+pub use self::cold_start::lost_voters_obstacle;
 #[cfg(feature = "fuzz")]
 pub use self::journal::replays;
 use self::journal::{Journal, Record};
 pub use self::storage::Machine;
+use crate::Exit;
 use crate::delta::Delta;
 use crate::feed::Feed;
 
@@ -61,6 +66,7 @@ pub struct Voter {
     feed: Arc<Feed>,
     journal: Journal,
     pub machine: Machine,
+    pub shards: OnceLock<Shards>,
     seeds: Addresses,
     floor: Mutex<Option<Floor>>,
     starting: OnceCell<Raft>,
@@ -76,7 +82,7 @@ impl Voter {
         disk: Arc<dyn Disk>,
         feed: Arc<Feed>,
         seeds: &Addresses,
-        fatal: watch::Sender<Option<String>>,
+        fatal: watch::Sender<Option<Exit>>,
     ) -> io::Result<Arc<Voter>> {
         let journal = Journal::open(disk, fatal).await?;
         let machine = Machine::open(host.clone(), journal.clone(), feed.clone())?;
@@ -86,6 +92,7 @@ impl Voter {
             feed,
             journal,
             machine,
+            shards: OnceLock::new(),
             seeds: seeds.clone(),
             floor: Mutex::default(),
             starting: OnceCell::new(),
@@ -115,6 +122,14 @@ impl Voter {
     /// Nodes that are likely to know the leader.
     pub fn contacts(&self) -> Vec<NodeId> {
         self.journal.read(|saved| saved.contacts.keys().chain(self.seeds.keys()).copied().collect())
+    }
+
+    /// Never returns if the disk has failed, as the node is then stopping.
+    pub async fn adopt(&self, cluster: ClusterId) {
+        if let Err(error) = self.feed.identity.adopt(cluster).await {
+            self.journal.fail(error);
+            std::future::pending().await
+        }
     }
 
     pub fn trust(&self, floor: Floor) {

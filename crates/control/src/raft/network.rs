@@ -19,9 +19,10 @@ use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::account::Account;
 use super::election::PreVote;
 use super::journal::{Journal, SnapshotMeta};
-use super::recovery::{Account, Poll};
+use super::recovery::{LostVoters, Poll};
 use super::{LogId, Raft, STALLED_DISK, Types, Vote, Voter};
 use crate::feed::Feed;
 use crate::protocol::{Reign, calls};
@@ -58,6 +59,7 @@ calls! {
     0x213 Transfer => TransferLeaderResponse<Types>,
     0x214 Poll => Account,
     0x215 PreVote => bool,
+    0x216 LostVoters => Vec<NodeId>,
 }
 
 pub fn serve(voter: &Arc<Voter>) {
@@ -98,7 +100,9 @@ pub fn serve(voter: &Arc<Voter>) {
     let this = voter.clone();
     voter.net.serve::<PreVote>(move |_, request, responder| responder.reply(&this.would_vote(request)));
     let this = voter.clone();
-    voter.net.serve::<Poll>(move |_, poll, responder| responder.reply(&this.account(poll)));
+    voter.net.serve::<Poll>(move |_, poll, responder| responder.reply(&this.answer_poll(poll)));
+    let this = voter.clone();
+    voter.net.serve::<LostVoters>(move |_, request, responder| responder.reply(&this.lost_voters(request)));
 }
 
 /// A node that has no floor, or whose handler declines, seems unreachable.

@@ -3,12 +3,9 @@
 //! Usually from the leader, with the answer to its join. That entry was proposed after the node started
 //! and committed without it, so it lies above all that the node ever acknowledged.
 //!
-//! When too few voters are left for that, as at a cold start, the node polls every voter that has not
-//! been removed and takes the highest vote and log. A committed entry was on three disks, so it is still
-//! on one if at most two were lost. A majority would not do: it may hold the two bad disks and a third
-//! that never had the entry.
+//! When too few voters are left for that, the node polls the others, and `cold_start` decides.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,92 +13,48 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lg_mux::Lane;
-use lg_types::NodeId;
-use lg_types::cluster::NodeState;
-use openraft::EntryPayload;
+use lg_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Addresses, Floor, Voter, members};
-use crate::MIN_NODES;
+use super::account::Account;
+use super::cold_start::{self, Accounts, Decision, lost_voters_obstacle};
+use super::{Floor, Voter, members};
+use crate::identity::Marks;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub struct Poll {
-    pub given_up: BTreeSet<NodeId>,
+    cluster: Option<ClusterId>,
+    given_up: BTreeSet<NodeId>,
 }
 
-/// What one node's disk holds.
+/// Asks whether a node waits because too many voters have lost their logs, and which.
+#[derive(Serialize, Deserialize)]
+pub struct LostVoters {
+    accept: bool,
+}
+
+/// What the map cannot say until there is a leader. Nodes that wait for one learn it from each other's accounts.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Account {
-    reached: Floor,
-    /// The voters as of the end of its log.
-    voters: Addresses,
-    /// The voters that it last saw in the map. Empty if it has never been in a cluster.
-    contacts: Addresses,
-    /// It leads and a majority follows, so joining will work.
-    leading: bool,
-    given_up: BTreeSet<NodeId>,
-    /// A voter may have been removed, and not yet replaced.
-    removed: BTreeSet<NodeId>,
+pub struct Verdicts {
+    /// Nodes that an operator has declared lost.
+    pub given_up: BTreeSet<NodeId>,
+    /// Nodes in whose place another cluster's has answered.
+    pub strangers: BTreeSet<NodeId>,
+    /// An operator has said to go on although most voters have lost their logs.
+    pub accepts_loss: bool,
 }
 
 #[derive(Clone, Default)]
 pub struct Progress {
     /// Another node thinks that this one is a voter, whatever its own disk says.
     polled: bool,
-    /// Nodes that an operator has declared lost, though the map cannot say so yet.
-    given_up: BTreeSet<NodeId>,
+    verdicts: Verdicts,
     obstacle: Option<String>,
-}
-
-#[derive(Debug, PartialEq)]
-enum Decision {
-    JoinLeader,
-    Found,
-    Resume(Floor),
-    Wait(String),
-}
-
-fn decide(seeds: &Addresses, accounts: &BTreeMap<NodeId, Account>, given_up: &BTreeSet<NodeId>) -> Decision {
-    let removed =
-        |node: &NodeId| given_up.contains(node) || accounts.values().any(|a| a.removed.contains(node));
-    let silent = |nodes: &Addresses| {
-        let silent = nodes.keys().filter(|node| !accounts.contains_key(node) && !removed(node));
-        silent.map(NodeId::to_string).collect::<Vec<_>>().join(", ")
-    };
-    if accounts.values().any(|account| account.leading) {
-        return Decision::JoinLeader;
-    }
-    let longest =
-        accounts.values().filter(|account| !account.voters.is_empty()).max_by_key(|a| a.reached.last);
-    if let Some(longest) = longest {
-        let votes = accounts.values().filter_map(|account| account.reached.vote);
-        let vote = votes.reduce(|highest, vote| if vote > highest { vote } else { highest });
-        // A learner's log may be the longest. Its copy committed nothing, and it could not campaign.
-        let voting = accounts.iter().filter(|(node, account)| account.voters.contains_key(node));
-        let last = voting.filter_map(|(_, account)| account.reached.last).max();
-        return match silent(&longest.voters).as_str() {
-            "" => Decision::Resume(Floor { vote, last }),
-            silent => Decision::Wait(format!(
-                "a cold start needs every voter; start these nodes, or `remove` those lost for good: {silent}"
-            )),
-        };
-    }
-    if accounts.values().any(|account| !account.contacts.is_empty()) {
-        Decision::Wait("this cluster has run before, but no voter with a copy of its map answers".into())
-    } else if seeds.len() < MIN_NODES {
-        Decision::Wait(format!("no running cluster found, and founding one takes {MIN_NODES} peers or more"))
-    } else if seeds.keys().all(|seed| accounts.contains_key(seed)) {
-        Decision::Found
-    } else {
-        Decision::Wait(format!(
-            "founding the cluster needs every listed peer; waiting for: {}",
-            silent(seeds)
-        ))
-    }
+    lost_voters: Vec<NodeId>,
 }
 
 impl Voter {
@@ -109,72 +62,71 @@ impl Voter {
         self.recovery.lock().obstacle.clone().filter(|_| self.feed.version() == 0)
     }
 
-    /// Voters that are waiting for `node` learn of this from polls.
     pub fn give_up_on(&self, node: NodeId) {
-        self.recovery.lock().given_up.insert(node);
+        self.recovery.lock().verdicts.given_up.insert(node);
     }
 
-    /// Once a leader answers, the map says who is removed.
+    /// Once a leader answers, the map says who is lost.
     pub fn end_recovery(&self) {
         *self.recovery.lock() = Progress::default();
     }
 
-    pub(super) fn account(&self, poll: Poll) -> Account {
-        let leading = self.is_followed();
-        let applied = self.machine.map();
+    pub async fn ask_about_lost_voters(&self, accept: bool) -> Vec<NodeId> {
+        let voters = self.feed.map().voters.clone();
+        let nodes: BTreeSet<_> = self.contacts().into_iter().chain(voters).chain([self.host.node]).collect();
+        let ask = |node| timeout(POLL_TIMEOUT, self.net.call(node, Lane::Lease, &LostVoters { accept }));
+        let answers = join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().flatten();
+        BTreeSet::from_iter(answers.flatten()).into_iter().collect()
+    }
+
+    pub(super) fn lost_voters(&self, LostVoters { accept }: LostVoters) -> Vec<NodeId> {
+        let mut progress = self.recovery.lock();
+        if accept && !progress.lost_voters.is_empty() {
+            progress.verdicts.accepts_loss = true;
+            progress.lost_voters.clear();
+        }
+        progress.lost_voters.clone()
+    }
+
+    pub(super) fn answer_poll(&self, Poll { cluster, given_up }: Poll) -> Account {
         let mut progress = self.recovery.lock();
         progress.polled = true;
-        if self.feed.version() == 0 {
-            progress.given_up.extend(poll.given_up);
+        // An empty disk is polled by any cluster that has its address.
+        if self.feed.version() == 0 && cluster.is_none_or(|cluster| Some(cluster) == self.feed.identity.get())
+        {
+            progress.verdicts.given_up.extend(given_up);
         }
-        self.journal.read(|saved| {
-            let in_log = saved.entries.values().rev().find_map(|entry| match &entry.payload {
-                EntryPayload::Membership(membership)
-                    if Some(entry.log_id) > saved.snapshot.as_ref().and_then(|s| s.0.last_log_id) =>
-                {
-                    Some(membership)
-                }
-                _ => None,
-            });
-            let membership =
-                in_log.or(saved.snapshot.as_ref().map(|(meta, _)| meta.last_membership.membership()));
-            let voters = membership.iter().flat_map(|membership| {
-                membership.voter_ids().filter_map(|id| Some((id, membership.get_node(&id)?.addr.clone())))
-            });
-            let deltas = saved.entries.values().filter_map(|entry| match &entry.payload {
-                EntryPayload::Normal(delta) => Some(delta),
-                _ => None,
-            });
-            let nodes = deltas.flat_map(|delta| delta.nodes()).chain(applied.nodes.values());
-            Account {
-                removed: nodes.filter(|node| node.state == NodeState::Removed).map(|node| node.id).collect(),
-                reached: Floor { vote: saved.vote, last: saved.last() },
-                voters: voters.collect(),
-                contacts: saved.contacts.clone(),
-                leading,
-                given_up: progress.given_up.clone(),
-            }
-        })
+        self.account(progress.verdicts.clone())
     }
 
     /// Runs while the node is trying to join, in case there is no leader to join.
     pub async fn recover(self: &Arc<Self>) -> Infallible {
         let me = self.host.node;
-        let mut known: BTreeSet<NodeId> = self.contacts().into_iter().chain([me]).collect();
+        let (mut known, mut last_family) = (BTreeSet::new(), None::<Marks>);
         loop {
             sleep(POLL_EVERY).await;
             let has_log = self.journal.read(|saved| saved.last().is_some());
-            let Progress { polled, given_up, .. } = self.recovery.lock().clone();
-            if !(has_log || polled || self.seeds.contains_key(&me) || !given_up.is_empty()) {
+            let Progress { polled, verdicts, .. } = self.recovery.lock().clone();
+            if !(has_log || polled || self.seeds.contains_key(&me) || !verdicts.given_up.is_empty()) {
                 continue;
             }
-            let request = Poll { given_up };
+            known.extend(self.contacts().into_iter().chain([me]));
+            let request = Poll { cluster: self.feed.identity.get(), given_up: verdicts.given_up };
             let poll = |node: NodeId| {
                 let reply = timeout(POLL_TIMEOUT, self.net.call(node, Lane::Lease, &request));
                 reply.map(move |account| Some((node, account.ok()?.ok()?)))
             };
-            let accounts: BTreeMap<_, Account> =
+            let mut accounts: Accounts =
                 join_all(known.iter().copied().map(poll)).await.into_iter().flatten().collect();
+            let family = cold_start::family(me, &accounts);
+            let mut strangers = cold_start::expel_strangers(&mut accounts, family.as_ref());
+            strangers.extend(self.net.strangers().await.into_keys());
+            // An empty node may at first have heard only a stranger, and must forget whatever that told it.
+            if last_family.as_ref().zip(family.as_ref()).is_some_and(|(last, now)| !last.is_kin(now)) {
+                known = self.contacts().into_iter().collect();
+                self.end_recovery();
+            }
+            last_family = family.or(last_family);
             for (node, address) in
                 accounts.values().flat_map(|account| account.contacts.iter().chain(&account.voters))
             {
@@ -182,15 +134,7 @@ impl Voter {
                     self.net.set_address(*node, address);
                 }
             }
-            let decision = {
-                let mut progress = self.recovery.lock();
-                progress.given_up.extend(accounts.values().flat_map(|account| &account.given_up));
-                let decision = decide(&self.seeds, &accounts, &progress.given_up);
-                progress.obstacle =
-                    if let Decision::Wait(reason) = &decision { Some(reason.clone()) } else { None };
-                decision
-            };
-            match decision {
+            match self.conclude(&accounts, strangers) {
                 Decision::Found if self.seeds.keys().next() == Some(&me) => {
                     self.trust(Floor::default());
                     if let Some(raft) = self.raft().await {
@@ -199,57 +143,35 @@ impl Voter {
                     }
                 }
                 Decision::Resume(floor) => {
+                    if let Some(cluster) = accounts.values().find_map(|account| account.cluster) {
+                        self.adopt(cluster).await;
+                    }
                     self.trust(floor);
                     if has_log {
                         self.raft().await;
                     }
                 }
-                Decision::Found | Decision::JoinLeader | Decision::Wait(_) => {}
+                Decision::Found | Decision::JoinLeader | Decision::Wait(_) | Decision::AwaitOperator(_) => {}
             }
         }
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::raft::{LogId, Vote};
-
-    fn nodes(ids: impl IntoIterator<Item = u16>) -> Addresses {
-        ids.into_iter().map(|id| (NodeId(id), String::new())).collect()
-    }
-
-    fn voter(index: u64, voters: &Addresses) -> Account {
-        let vote = Vote::new_committed(3, NodeId(1));
-        let reached = Floor { vote: Some(vote), last: Some(LogId::new(vote.leader_id, index)) };
-        Account { reached, voters: voters.clone(), contacts: voters.clone(), ..Account::default() }
-    }
-
-    #[test]
-    fn a_cold_start_follows_the_longest_log_to_its_voters_and_waits_for_them_all() {
-        let (seeds, old, new) = (nodes(1..=6), nodes(1..=5), nodes(3..=7));
-        let mut accounts: BTreeMap<_, _> = (1..=6).map(|id| (NodeId(id), voter(10, &old))).collect();
-        accounts.insert(NodeId(5), voter(20, &new));
-        let waiting = decide(&seeds, &accounts, &BTreeSet::new());
-        assert!(matches!(&waiting, Decision::Wait(reason) if reason.ends_with(": 7")), "{waiting:?}");
-        assert_eq!(decide(&seeds, &accounts, &[NodeId(7)].into()), Decision::Resume(voter(20, &new).reached));
-    }
-
-    #[test]
-    fn a_learner_does_not_set_a_floor_that_no_voter_reaches() {
-        let voters = nodes(1..=5);
-        let accounts = (1..=6).map(|id| (NodeId(id), voter(id.into(), &voters))).collect();
-        assert_eq!(decide(&voters, &accounts, &BTreeSet::new()), Decision::Resume(voter(5, &voters).reached));
-    }
-
-    #[test]
-    fn a_cluster_is_founded_only_if_every_seed_is_new() {
-        let mut accounts: BTreeMap<_, _> = (1..=6).map(|id| (NodeId(id), Account::default())).collect();
-        let decide = |seeds, accounts: &_| decide(&nodes(1..=seeds), accounts, &BTreeSet::new());
-        assert_eq!(decide(6, &accounts), Decision::Found);
-        assert!(matches!(decide(5, &accounts), Decision::Wait(_)));
-        assert!(matches!(decide(7, &accounts), Decision::Wait(_)));
-        accounts.insert(NodeId(6), Account { contacts: nodes(1..=5), ..Account::default() });
-        assert!(matches!(decide(6, &accounts), Decision::Wait(_)));
+    fn conclude(&self, accounts: &Accounts, strangers: BTreeSet<NodeId>) -> Decision {
+        let Progress { verdicts, obstacle, lost_voters, .. } = &mut *self.recovery.lock();
+        verdicts.strangers.extend(strangers);
+        for account in accounts.values() {
+            verdicts.given_up.extend(&account.verdicts.given_up);
+            verdicts.accepts_loss |= account.verdicts.accepts_loss;
+            // An empty node that has heard only a stranger takes our nodes for the strangers.
+            verdicts.strangers.extend(account.verdicts.strangers.iter().filter(|_| account.marks.is_some()));
+        }
+        verdicts.strangers.retain(|node| !accounts.contains_key(node));
+        let decision = cold_start::decide(&self.seeds, accounts, verdicts);
+        (*obstacle, *lost_voters) = match &decision {
+            Decision::Wait(reason) => (Some(reason.clone()), Vec::new()),
+            Decision::AwaitOperator(lost) => (Some(lost_voters_obstacle(lost)), lost.clone()),
+            _ => Default::default(),
+        };
+        decision
     }
 }

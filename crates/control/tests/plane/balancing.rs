@@ -64,7 +64,7 @@ async fn a_drain_ends_when_nothing_names_the_node() {
     cluster.create_tables(2..=20).await;
     let (leader, plane) = (NodeId(cluster.leader().await), cluster.plane(7));
     let holder = cluster.map().tablets().next().unwrap().id;
-    cluster.reports.lock().entry(holder).or_default().stores = vec![leader];
+    cluster.reports.lock().entry(holder).or_default().stores = Some(vec![leader]);
     plane.drain(leader, true).await.unwrap();
     assert!(matches!(plane.drain(NodeId(7), true).await, Err(AdminError::Refused(_))));
     cluster

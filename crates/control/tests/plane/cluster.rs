@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use lg_control::{Config, Plane};
+use lg_control::{Config, Exit, Plane};
 use lg_mux::MemoryNetwork;
 use lg_shard::{Disk, MemoryDisk};
 use lg_types::cluster::{ClusterMap, Command, Control, Heir, LogRef, NodeState, TabletInfo, TabletReport};
-use lg_types::{Epoch, Host, Key, NodeId, TableId, TabletId};
+use lg_types::{BootId, Epoch, Host, Key, NodeId, TableId, TabletId};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,6 +22,8 @@ pub struct Cluster {
     pub disks: BTreeMap<u16, Arc<MemoryDisk>>,
     /// What owners say of each tablet.
     pub reports: Arc<Mutex<BTreeMap<TabletId, TabletReport>>>,
+    /// Owners open and hand over nothing.
+    pub owners_are_stuck: Arc<AtomicBool>,
     running: BTreeMap<u16, (Arc<Plane>, JoinHandle<()>)>,
     pub machines: u16,
     rng: fastrand::Rng,
@@ -50,6 +53,7 @@ impl Cluster {
             network,
             disks: BTreeMap::new(),
             reports: Arc::default(),
+            owners_are_stuck: Arc::default(),
             running: BTreeMap::new(),
             machines,
             rng,
@@ -73,8 +77,14 @@ impl Cluster {
             remove_after: Duration::from_secs(120),
         };
         let net = self.network.start(host.node);
-        let plane = Plane::start(host.clone(), net, disk as Arc<dyn Disk>, config).await.unwrap();
-        let owner = tokio::spawn(own_tablets(host, plane.clone(), self.reports.clone()));
+        let plane = Plane::start(host.clone(), net, disk.clone(), config).await.unwrap();
+        plane.describe_disk(note_boot(&*disk, host.boot).await, Default::default(), false);
+        let owner = tokio::spawn(own_tablets(
+            host,
+            plane.clone(),
+            self.reports.clone(),
+            self.owners_are_stuck.clone(),
+        ));
         assert!(self.running.insert(node, (plane, owner)).is_none());
     }
 
@@ -88,6 +98,37 @@ impl Cluster {
 
     pub fn wipe(&mut self, node: u16) {
         self.disks.remove(&node);
+    }
+
+    /// The disks of a cluster that ran before this one at the same addresses, and had many more elections.
+    pub async fn earlier_disks(nodes: u16) -> BTreeMap<u16, Arc<MemoryDisk>> {
+        let mut earlier = Cluster::start_on(nodes, nodes, 999).await;
+        earlier.create_tables(900..=905).await;
+        for _ in 0..4 {
+            earlier.restart_all(|_| ()).await;
+            earlier.settle().await;
+        }
+        earlier.disks.clone()
+    }
+
+    pub async fn restart_all(&mut self, between: impl FnOnce(&mut Cluster)) {
+        let nodes = self.nodes();
+        nodes.iter().for_each(|node| self.kill(*node));
+        between(self);
+        for node in nodes {
+            self.boot(node).await;
+            sleep(ms(100)).await;
+        }
+    }
+
+    /// Makes the owner of the first tablet say that its segments are on these nodes.
+    pub fn put_segments_on(&self, nodes: &[u16]) {
+        let tablet = self.map().tablets().next().unwrap().id;
+        self.reports.lock().entry(tablet).or_default().stores = Some(ids(nodes));
+    }
+
+    pub async fn exit_of(&self, node: u16) -> Exit {
+        timeout(ms(30_000), self.plane(node).failed()).await.expect("the node stops")
     }
 
     pub fn plane(&self, node: u16) -> Arc<Plane> {
@@ -169,10 +210,19 @@ impl Drop for Cluster {
     }
 }
 
+/// Keeps the node's runs on its disk, as a store's journal does.
+async fn note_boot(disk: &dyn Disk, boot: BootId) -> Vec<BootId> {
+    let earlier = disk.read("boots", 0, usize::MAX).await.unwrap_or_default();
+    let all = [&earlier[..], &boot.0.to_le_bytes()].concat();
+    disk.replace("boots", all.clone().into()).await.unwrap();
+    all.as_chunks().0.iter().map(|boot| BootId(u64::from_le_bytes(*boot))).collect()
+}
+
 async fn own_tablets(
     host: Arc<Host>,
     plane: Arc<Plane>,
     reports: Arc<Mutex<BTreeMap<TabletId, TabletReport>>>,
+    is_stuck: Arc<AtomicBool>,
 ) {
     if plane.join().await.is_err() {
         return;
@@ -181,10 +231,11 @@ async fn own_tablets(
     loop {
         let map = maps.borrow_and_update().clone();
         let mine: Vec<_> = map.tablets().filter(|tablet| tablet.owner.boot == host.boot).collect();
+        let bare = || TabletReport { stores: Some(Vec::new()), ..TabletReport::default() };
         plane.report(
-            mine.iter().map(|t| (t.id, reports.lock().get(&t.id).cloned().unwrap_or_default())).collect(),
+            mine.iter().map(|t| (t.id, reports.lock().get(&t.id).cloned().unwrap_or_else(bare))).collect(),
         );
-        let commands = mine.into_iter().filter_map(|info| {
+        let commands = mine.into_iter().filter(|_| !is_stuck.load(Relaxed)).filter_map(|info| {
             let (table, tablet, epoch) = (info.table, info.id, info.epoch);
             if info.is_open() {
                 return info.move_to.map(|to| Command::Reassign { table, tablet, epoch, to: Some(to) });

@@ -1,4 +1,6 @@
 mod balancing;
 mod cluster;
 mod failures;
+mod identity;
+mod removal;
 mod voters;

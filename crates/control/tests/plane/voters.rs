@@ -9,23 +9,13 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ids, ms};
 
-async fn restart_all(cluster: &mut Cluster, between: impl FnOnce(&mut Cluster)) {
-    let nodes = cluster.nodes();
-    nodes.iter().for_each(|node| cluster.kill(*node));
-    between(cluster);
-    for node in nodes {
-        cluster.boot(node).await;
-        sleep(ms(100)).await;
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_cold_start_gives_each_tablet_one_new_epoch_on_its_old_owner() {
     let mut cluster = Cluster::start(12).await;
     cluster.create_tables(2..=2500).await;
     sleep(ms(10_000)).await;
     let before = cluster.map();
-    restart_all(&mut cluster, |_| ()).await;
+    cluster.restart_all(|_| ()).await;
     cluster.settle().await;
     sleep(ms(10_000)).await;
     assert_eq!(cluster.map().tables.len(), 2500);
@@ -74,13 +64,28 @@ async fn remove_releases_a_cold_start() {
     cluster.create_tables(2..=9).await;
     cluster.kill(1);
     cluster.kill(4);
-    restart_all(&mut cluster, |_| ()).await;
+    cluster.restart_all(|_| ()).await;
     sleep(ms(5000)).await;
     assert_eq!(cluster.plane(2).remove(NodeId(1)).await, Err(AdminError::Unavailable));
     while cluster.plane(8).remove(NodeId(4)).await.is_err() {}
     cluster.settle().await;
     assert_eq!(cluster.map().tables.len(), 9);
-    assert_eq!((cluster.state(1), cluster.state(4)), (NodeState::Removed, NodeState::Removed));
+    cluster
+        .until("both removals", |map| [1, 4].map(|node| map.state(NodeId(node))) == [NodeState::Removed; 2])
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_empty_voters_wait_for_an_operator() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.create_tables(2..=9).await;
+    cluster.restart_all(|cluster| (1..=3).for_each(|node| cluster.wipe(node))).await;
+    sleep(ms(20_000)).await;
+    assert_eq!(cluster.map().version, 0);
+    assert_eq!(cluster.plane(8).lost_voters().await, ids(&[1, 2, 3]));
+    cluster.plane(8).resume_without_lost_voters().await;
+    cluster.settle().await;
+    assert_eq!(cluster.map().tables.len(), 9);
 }
 
 #[tokio::test(start_paused = true)]
@@ -92,7 +97,7 @@ async fn voters_are_replaced_until_none_of_the_founders_is_left() {
             .until("a new voter", |map| map.voters.len() == 5 && !map.voters.contains(&NodeId(node)))
             .await;
     }
-    restart_all(&mut cluster, |_| ()).await;
+    cluster.restart_all(|_| ()).await;
     cluster.settle().await;
 }
 
@@ -142,7 +147,7 @@ async fn no_acknowledged_change_is_lost_under_random_faults() {
                     &ids(&rng.choose_multiple((1..=8).filter(|other| *other != node), 5)),
                 ),
                 4 => cluster.network.block(NodeId(node), NodeId(node % 8 + 1)),
-                5 if rng.u8(..4) == 0 => restart_all(&mut cluster, |_| ()).await,
+                5 if rng.u8(..4) == 0 => cluster.restart_all(|_| ()).await,
                 _ => cluster.network.heal(),
             }
         }
@@ -171,7 +176,7 @@ async fn a_cold_start_does_not_wait_for_a_voter_that_was_removed_but_not_yet_rep
     cluster.kill(lost);
     cluster.plane(8).remove(NodeId(lost)).await.unwrap();
     assert!(cluster.map().voters.contains(&NodeId(lost)));
-    restart_all(&mut cluster, |_| ()).await;
+    cluster.restart_all(|_| ()).await;
     cluster.settle().await;
 }
 
@@ -183,6 +188,9 @@ async fn removed_voters_stop_only_once_they_are_replaced() {
     assert!(removals.iter().all(Result::is_ok));
     for node in 1..=4 {
         let reason = tokio::time::timeout(ms(10_000), cluster.plane(node).failed()).await.unwrap();
-        assert!(reason.contains("was removed") && !cluster.map().voters.contains(&NodeId(node)));
+        assert!(
+            reason == lg_control::Exit::Removed(NodeId(node))
+                && !cluster.map().voters.contains(&NodeId(node))
+        );
     }
 }

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 pub struct Response {
     pub code: u16,
@@ -33,6 +33,13 @@ pub fn request(
         anyhow::Ok(Response { code, body: body.trim_end().into() })
     };
     exchange().with_context(|| format!("no answer from the node at {address}"))
+}
+
+/// Fails, with the reason, unless the node should get clients.
+pub fn readiness(address: &str) -> Result<()> {
+    let response = request(address, "GET", "/readyz", None, Duration::from_secs(2))?;
+    ensure!(response.code == 200, "{}", response.body);
+    Ok(())
 }
 
 /// Tells a running node from a paused or dying one.

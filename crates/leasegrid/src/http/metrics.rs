@@ -164,8 +164,14 @@ impl Collector for Scrape {
         let by_lane = |values: [u64; 4]| Lane::ALL.map(|lane| (lane.name(), values[lane as usize]));
         metric(Counter, "sent_bytes", "Bytes sent to other nodes.", "lane", &by_lane(reading.bytes_sent))?;
         metric(Gauge, "queued_bytes", "Bytes waiting to be sent.", "lane", &by_lane(reading.bytes_queued))?;
-        let states =
-            [NodeState::Up, NodeState::Down, NodeState::Draining, NodeState::Stopping, NodeState::Removed];
+        let states = [
+            NodeState::Up,
+            NodeState::Down,
+            NodeState::Draining,
+            NodeState::Stopping,
+            NodeState::Lost,
+            NodeState::Removed,
+        ];
         let counts =
             states.map(|state| (state.as_str(), self.states.iter().filter(|s| **s == state).count() as u64));
         metric(Gauge, "nodes", "The cluster's nodes, as this node sees them.", "state", &counts)?;

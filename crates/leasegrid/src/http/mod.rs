@@ -1,5 +1,6 @@
 //! What a node serves over HTTP. Health checks and metrics hold no user data and need no login.
 
+mod admin;
 pub mod client;
 mod console;
 mod listener;
@@ -8,14 +9,13 @@ mod metrics;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{FromRequestParts, Path, State};
+use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use axum::routing::{get, post};
-use lg_control::AdminError;
+use axum::routing::get;
+use lg_types::TableId;
 use lg_types::cluster::{Control, Member, NodeState};
-use lg_types::{NodeId, TableId};
 use tokio::net::TcpListener;
 
 use crate::secrets::Secrets;
@@ -33,11 +33,11 @@ type Refusal = (StatusCode, String);
 pub fn serve(listener: TcpListener, tls: tokio_rustls::TlsAcceptor, site: Site) {
     metrics::serve_readings(&site.node);
     let routes = console::routes()
+        .merge(admin::routes())
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/metrics", get(scrape))
-        .route("/api/status", get(status))
-        .route("/api/nodes/{id}/{action}", post(administer));
+        .route("/api/status", get(status));
     tokio::spawn(listener::accept(listener, tls, routes.with_state(Arc::new(site))));
 }
 
@@ -65,23 +65,6 @@ async fn ready(State(site): Shared) -> Result<&'static str, Refusal> {
 
 async fn status(State(site): Shared, _: Admin) -> Json<Status> {
     Json(Status::gather(&site.node.plane).await)
-}
-
-async fn administer(
-    State(site): Shared,
-    _: Admin,
-    Path((id, action)): Path<(u16, String)>,
-) -> Result<(), Refusal> {
-    let result = match action.as_str() {
-        "drain" => site.node.plane.drain(NodeId(id), true).await,
-        "undrain" => site.node.plane.drain(NodeId(id), false).await,
-        "remove" => site.node.plane.remove(NodeId(id)).await,
-        _ => return Err((StatusCode::NOT_FOUND, "no such action".into())),
-    };
-    result.map_err(|error| match error {
-        AdminError::Refused(reason) => (StatusCode::CONFLICT, reason),
-        AdminError::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, site.node.plane.obstacle()),
-    })
 }
 
 /// A request that carries the administrator's password.

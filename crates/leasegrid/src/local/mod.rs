@@ -15,6 +15,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use lg_control::GROUP_SIZE;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +31,7 @@ const FORMAT: u32 = 1;
 
 #[derive(clap::Args)]
 pub struct ClusterDir {
-    /// The local cluster's directory. For `status`, `drain` and `remove`, a node's will do too
+    /// The local cluster's directory. For `status`, `drain`, `remove` and `accept-loss`, a node's will do too
     #[arg(long, default_value = ".leasegrid")]
     pub dir: PathBuf,
 }
@@ -115,9 +116,15 @@ impl LocalCluster {
 
     pub fn contact(&self, avoid: Option<u16>) -> Result<Contact> {
         let running = self.nodes().filter(|node| Some(node.id) != avoid && self.pid(node.id).is_some());
-        let address = running.map(|node| loopback(node.http_port)).find(|address| client::answers(address));
+        let mut answering = running
+            .map(|node| loopback(node.http_port))
+            .filter(|address| client::answers(address))
+            .peekable();
+        // One that has not joined knows only why not, and may have another cluster's disk.
+        let first = answering.peek().cloned();
+        let address = answering.take(GROUP_SIZE).find(|address| client::readiness(address).is_ok()).or(first);
         let address = address.context("no node is running; `leasegrid up` starts them")?;
-        Ok(Contact { address, password: self.secrets.password.clone() })
+        Ok(Contact { address, secrets: self.secrets.clone() })
     }
 
     /// What the cluster says of itself, with what only this machine knows.

@@ -6,7 +6,7 @@ use std::io::Write;
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -17,6 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::{ClusterDir, FILE, FORMAT, Layout, LocalCluster, LocalNode, loopback};
 use crate::http::client;
+use crate::node::{FOREIGN, PORT_TAKEN, REMOVED};
 use crate::secrets::{Secrets, create_private_dir, write_private};
 
 /// Peer ports come from the lower half and HTTP ports from the upper. Linux gives outgoing connections
@@ -186,8 +187,9 @@ impl LocalCluster {
             self.nodes().filter(|node| started.contains_key(&node.id)).copied().collect();
         unready.reverse();
         let (mut least, mut improved) = (usize::MAX, Instant::now());
+        let mut refused = Vec::new();
         loop {
-            self.reap(started)?;
+            self.reap(started, &mut refused)?;
             while unready.pop_if(|node| !started.contains_key(&node.id) || readiness(node).is_ok()).is_some()
             {
             }
@@ -201,6 +203,10 @@ impl LocalCluster {
                         && status.tablets > Some(0)
                         && status.tablets_opening == Some(0);
                     if writable {
+                        ensure!(
+                            refused.is_empty(),
+                            Stuck(format!("the others take writes, but {}", refused.join("\n")))
+                        );
                         return Ok(());
                     }
                     (status.tablets_opening.unwrap_or(usize::MAX / 2), Some(status.problems.join("; ")))
@@ -209,7 +215,11 @@ impl LocalCluster {
             if left < least {
                 (least, improved) = (left, Instant::now());
             } else if improved.elapsed() > PATIENCE {
-                bail!(Stuck(obstacle.unwrap_or_default()));
+                refused.insert(0, obstacle.unwrap_or_default());
+                bail!(Stuck(format!(
+                    "the nodes are running, but the cluster does not take writes: {}",
+                    refused.join("\n")
+                )));
             }
             sleep(Duration::from_millis(25));
         }
@@ -241,28 +251,31 @@ impl LocalCluster {
         Ok(child)
     }
 
-    /// Fails if a node has ended, unless that is because it was removed while it was away.
-    fn reap(&mut self, started: &mut BTreeMap<u16, Child>) -> Result<()> {
+    /// Fails if a node has ended, unless the cluster refused it: the others can do without that one.
+    fn reap(&mut self, started: &mut BTreeMap<u16, Child>, refused: &mut Vec<String>) -> Result<()> {
         let ended = started.iter_mut().filter_map(|(id, child)| Some((*id, child.try_wait().ok()??)));
         for (id, exit) in ended.collect::<Vec<_>>() {
-            if exit.code() == Some(crate::node::PORT_TAKEN.into()) {
-                bail!(PortTaken(id));
-            } else if exit.code() != Some(crate::node::REMOVED.into()) {
-                let path = self.run_file(id, "log");
-                let log = String::from_utf8_lossy(&fs::read(&path)?).into_owned();
-                let last = log
-                    .rsplit_once("\nerror: ")
-                    .map(|(_, error)| error)
-                    .filter(|error| !error.contains(" INFO "));
-                let last =
-                    last.or(log.strip_prefix("error: ")).or(log.lines().next_back()).unwrap_or_default();
-                bail!("node {id} ended ({exit}): {}\nIts log is {}", last.trim(), path.display());
+            match exit.code().and_then(|code| u8::try_from(code).ok()) {
+                Some(PORT_TAKEN) => bail!(PortTaken(id)),
+                Some(REMOVED) => {
+                    eprintln!("Node {id} was removed from the cluster, so it stays down.");
+                    self.forget(id)?;
+                }
+                Some(FOREIGN) => refused.push(self.last_words(id, exit)?),
+                _ => bail!(self.last_words(id, exit)?),
             }
-            eprintln!("Node {id} was removed from the cluster, so it stays down.");
             started.remove(&id);
-            self.forget(id)?;
         }
         Ok(())
+    }
+
+    fn last_words(&self, id: u16, exit: ExitStatus) -> Result<String> {
+        let path = self.run_file(id, "log");
+        let log = String::from_utf8_lossy(&fs::read(&path)?).into_owned();
+        let last =
+            log.rsplit_once("\nerror: ").map(|(_, error)| error).filter(|error| !error.contains(" INFO "));
+        let last = last.or(log.strip_prefix("error: ")).or(log.lines().next_back()).unwrap_or_default();
+        Ok(format!("node {id} ended ({exit}): {}\nIts log is {}", last.trim(), path.display()))
     }
 
     fn greet(&self, started: usize) -> Result<()> {
@@ -279,7 +292,7 @@ impl LocalCluster {
 struct PortTaken(u16);
 
 #[derive(Debug, thiserror::Error)]
-#[error("the nodes are running, but the cluster does not take writes: {0}")]
+#[error("{0}")]
 struct Stuck(String);
 
 fn create(dir: &Path, port: u16) -> Result<()> {
@@ -306,8 +319,5 @@ fn check_sql_ports(first: u16, offsets: impl Iterator<Item = usize>) -> Result<(
 }
 
 fn readiness(node: &LocalNode) -> Result<()> {
-    let response =
-        client::request(&loopback(node.http_port), "GET", "/readyz", None, Duration::from_secs(2))?;
-    ensure!(response.code == 200, "node {}: {}", node.id, response.body);
-    Ok(())
+    client::readiness(&loopback(node.http_port)).with_context(|| format!("node {}", node.id))
 }

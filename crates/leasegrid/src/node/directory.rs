@@ -11,6 +11,8 @@ use crate::secrets::{Secrets, create_private_dir, write_private};
 
 const FILE: &str = "node.toml";
 const FORMAT: u32 = 1;
+/// Left by a node that exits because it was removed, for a `remove` that was asking that very node.
+const REMOVED: &str = "removed";
 
 /// Whose directory this is, and how commands on this machine reach its node.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -53,7 +55,18 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
     if old.as_ref() != Some(&identity) {
         write_private(&dir.join(FILE), &toml::to_string(&identity)?)?;
     }
+    if was_removed(dir) {
+        fs::remove_file(dir.join(REMOVED))?;
+    }
     Ok(lock)
+}
+
+pub fn note_removal(dir: &Path) -> Result<()> {
+    write_private(&dir.join(REMOVED), "")
+}
+
+pub fn was_removed(dir: &Path) -> bool {
+    dir.join(REMOVED).exists()
 }
 
 #[derive(Debug, thiserror::Error)]

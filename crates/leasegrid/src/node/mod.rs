@@ -15,10 +15,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use lg_control::Exit;
 use lg_mux::{Credentials, Net};
 use lg_shard::RealDisk;
 use lg_types::Host;
-use lg_types::cluster::{Control, NodeState};
+use lg_types::cluster::Control;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -33,6 +34,8 @@ use crate::secrets::Secrets;
 pub const REMOVED: u8 = 3;
 /// The exit code of a node that found one of its ports in use.
 pub const PORT_TAKEN: u8 = 4;
+/// The exit code of a node whose directory holds another cluster's data.
+pub const FOREIGN: u8 = 5;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn run(args: NodeArgs) -> Result<ExitCode> {
@@ -117,8 +120,11 @@ async fn serve(config: Config, host: Arc<Host>, homes: Vec<Handle>) -> Result<Ex
     tokio::select! {
         reason = run => {
             tracing::error!("stopping: {reason}");
-            let removed = plane.map().nodes.get(&config.id).is_some_and(|me| me.state == NodeState::Removed);
-            return Ok(if removed { REMOVED.into() } else { ExitCode::FAILURE });
+            return Ok(match reason {
+                Exit::Removed(_) => directory::note_removal(&config.dir).map(|()| REMOVED)?.into(),
+                Exit::Foreign(_) => FOREIGN.into(),
+                Exit::Failed(_) => ExitCode::FAILURE,
+            });
         }
         () = stop => {}
         _ = interrupt.recv() => {}

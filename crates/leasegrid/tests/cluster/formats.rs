@@ -8,7 +8,7 @@ use tokio_postgres::{Client, Config, NoTls};
 use crate::common::Cluster;
 use crate::queries::lines;
 
-const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-1.tar.gz");
+pub const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-1.tar.gz");
 
 fn recorded(archive: &Cluster, name: &str) -> String {
     fs::read_to_string(archive.dir().join(name)).unwrap().trim().into()

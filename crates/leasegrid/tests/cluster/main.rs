@@ -13,6 +13,7 @@ mod lifecycle;
 mod limits;
 mod load;
 mod main_job;
+mod members;
 mod operations;
 mod protocol;
 mod queries;

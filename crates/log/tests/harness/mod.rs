@@ -84,7 +84,7 @@ impl Node {
             peer_addr: String::new(),
             sql_addr: String::new(),
             http_addr: String::new(),
-            drain: false,
+            plan: lg_types::cluster::NodePlan::Stay,
         };
         map.edit(|map| drop(map.nodes.insert(info.id, Arc::new(info))));
         Node { logs: Logs::start(host.clone(), net.clone(), map.0.subscribe()), host, net, store }

@@ -76,8 +76,14 @@ proptest! {
 
 #[test]
 fn a_greeting_of_another_version_or_program_is_refused_by_name() {
-    let hello =
-        Hello { from: NodeId(u16::MAX), to: NodeId(u16::MAX), boot: u64::MAX, dials: u64::MAX, busy: true };
+    let hello = Hello {
+        from: NodeId(u16::MAX),
+        to: NodeId(u16::MAX),
+        boot: u64::MAX,
+        cluster: Some(lg_types::ClusterId(u64::MAX)),
+        dials: u64::MAX,
+        busy: true,
+    };
     let mut bytes = hello.encode();
     assert_eq!(Hello::decode(&bytes), Ok(hello));
     bytes[4] = 9;

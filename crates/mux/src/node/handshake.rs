@@ -1,14 +1,15 @@
 //! How a pair of nodes comes to have exactly one connection, and what happens when it ends.
 //!
 //! A dialler sends no frame until its greeting is accepted, so the loser of a tie loses no message.
-//! When two greetings cross, the lower id's connection wins.
+//! When two greetings cross, the lower id's connection wins. Nodes of different clusters decline each other,
+//! and one that has no cluster yet may talk to any.
 
 use std::io;
 use std::sync::Arc;
 use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 
-use lg_types::NodeId;
+use lg_types::{ClusterId, NodeId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -116,6 +117,7 @@ impl Node {
     fn greeted(&mut self, socket: Socket, hello: Hello) {
         let id = hello.from;
         let acceptable = match self.peers.get(&id).map(|peer| &peer.phase) {
+            _ if self.cluster.zip(hello.cluster).is_some_and(|(own, other)| own != other) => false,
             _ if hello.to != self.id || id == self.id || id > NodeId::MAX => false,
             Some(Phase::Greeting { .. }) => id < self.id,
             // A newer dial means that the peer has lost the open connection.
@@ -143,6 +145,13 @@ impl Node {
         let Some((greeting, mut frames)) = input.split_first_chunk() else { return connection.keep(input) };
         match Hello::decode(greeting) {
             Err(violation) => self.disconnect(id, io::Error::other(violation)),
+            Ok(Hello { cluster: Some(other), .. }) if self.cluster.is_some_and(|own| own != other) => {
+                let message = format!("a node of another cluster, {other}, has its address");
+                if self.strangers.insert(id, other).is_none() {
+                    tracing::warn!("node {id} counts as down: {message}");
+                }
+                self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, message));
+            }
             Ok(hello) if hello.from != id => {
                 let message = format!("node {} has its address", hello.from);
                 self.disconnect(id, io::Error::new(io::ErrorKind::ConnectionRefused, message));
@@ -162,8 +171,7 @@ impl Node {
                 {
                     peer.phase = Phase::Open { connection, hello };
                 }
-                self.failed_dials.remove(&id);
-                self.announce(id, PeerChange::Connected);
+                self.connected(id);
                 if let Err(violation) = result {
                     self.disconnect(id, io::Error::other(violation));
                 }
@@ -175,8 +183,24 @@ impl Node {
         let nearby = connection.is_nearby();
         self.set_phase(id, Phase::Open { connection, hello });
         self.peers.get_mut(&id).expect("it was just added").link.connected(nearby);
+        self.connected(id);
+    }
+
+    fn connected(&mut self, id: NodeId) {
         self.failed_dials.remove(&id);
+        self.strangers.remove(&id);
         self.announce(id, PeerChange::Connected);
+    }
+
+    /// A peer that had no cluster when it greeted may have joined another since, so it must greet again too.
+    pub(super) fn set_cluster(&mut self, cluster: ClusterId) {
+        self.cluster = Some(cluster);
+        let is_unproved =
+            |phase: &Phase| matches!(phase, Phase::Open { hello, .. } if hello.cluster != Some(cluster));
+        let unproved = self.peers.iter().filter(|(_, peer)| is_unproved(&peer.phase)).map(|(id, _)| *id);
+        for id in unproved.collect::<Vec<_>>() {
+            self.disconnect(id, io::Error::other("this node has learnt its cluster"));
+        }
     }
 
     /// Ends a peer's connection or dial.
@@ -233,6 +257,7 @@ impl Node {
     }
 
     fn hello(&self, to: NodeId, busy: bool) -> [u8; Hello::BYTES] {
-        Hello { from: self.id, to, boot: self.boot, dials: self.counter, busy }.encode()
+        Hello { from: self.id, to, boot: self.boot, cluster: self.cluster, dials: self.counter, busy }
+            .encode()
     }
 }

@@ -6,20 +6,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_log::Health;
+use lg_log::{Delay, Health};
 use lg_rows::Rows;
 use lg_shard::coding::SHARDS;
 use lg_types::NodeId;
-use lg_types::cluster::{Command, Heir, TabletInfo};
+use lg_types::cluster::{Command, Heir, Loss, TabletInfo};
 use tokio::time::{Instant, sleep};
 
 use super::recut::recut;
 use super::slot::Slot;
 use super::upkeep::{self, Change};
-use super::{Node, resolve};
-use crate::record::replay;
+use super::{Node, forfeit, resolve};
+use crate::record::{Replayed, replay};
 use crate::snapshots::Snapshots;
-use crate::tablet::{Inheritance, SLICE, Tablet};
+use crate::tablet::{CEILING_LEAD, Inheritance, SLICE, Tablet};
 
 /// A log that ends at once, for want of stores, must not make epochs as fast as control can count them.
 const REOPEN_DELAY: Duration = Duration::from_millis(50);
@@ -51,15 +51,25 @@ pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
                 slot.settled().await;
             }
         }
-        if let Change::Move(to) = change {
-            hand_over(&node, &slot, to).await;
+        match &change {
+            Change::Move(to) => hand_over(&node, &slot, *to).await,
+            Change::Forfeit(loss) => {
+                match forfeit::segments(&node, &slot, loss).await {
+                    Ok(()) => tracing::warn!("tablet {} has given up its lost rows", slot.info.id),
+                    Err(error) => {
+                        tracing::warn!("tablet {} could not give up its lost rows: {error}", slot.info.id)
+                    }
+                }
+                hand_over(&node, &slot, node.host.node).await;
+            }
+            Change::Split(_) | Change::Merge(_) => {}
         }
         change
     };
     let heirs = match unless_over(&node, &slot, life).await {
         Some(Change::Split(cuts)) => recut(&node, std::slice::from_ref(&slot), cuts).await,
         Some(Change::Merge(all)) => recut(&node, &all, Vec::new()).await,
-        Some(Change::Move(_)) | None => Vec::new(),
+        Some(Change::Move(_) | Change::Forfeit(_)) | None => Vec::new(),
     };
     node.remove_slot(&slot);
     heirs
@@ -109,21 +119,45 @@ pub async fn log_ended(slot: &Arc<Slot>) -> String {
     }
 }
 
-async fn open(node: &Node, slot: &Arc<Slot>) {
-    let (info, started) = (&slot.info, Instant::now());
-    let Ok(recovered) = node.logs.recover(info, |delay| slot.set_trouble(delay.to_string())).await else {
+/// Returns what its last log held, and that log's size. Waits for ever if it cannot.
+async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
+    let (info, (give_up, mut given_up)) = (&slot.info, tokio::sync::mpsc::channel(1));
+    let delayed = |delay: Delay| {
+        let (map, Delay::Awaiting(nodes) | Delay::Lost(nodes)) = (node.control.map(), &delay);
+        let (loss, is_lost) = (Loss::of_log(info, nodes.clone()), matches!(delay, Delay::Lost(_)));
+        if let Some(above) = forfeit::is_wished(slot.wish().as_ref(), &loss, &map).filter(|_| is_lost) {
+            let _ = give_up.try_send(above);
+        }
+        slot.set_trouble(delay.to_string());
+        // A node that is up, and only slow to answer, is no loss.
+        slot.set_lost_log((is_lost || loss.awaited(&map) == *nodes).then_some(loss));
+    };
+    let recovered = tokio::select! {
+        biased;
+        recovered = node.logs.recover(info, delayed) => recovered,
+        Some(above) = given_up.recv() => {
+            tracing::warn!("tablet {} gives up its lost log, and starts empty", info.id);
+            return (forfeit::nothing(above.plus(CEILING_LEAD)), 0);
+        }
+    };
+    let Ok(recovered) = recovered else {
         let _ = node.control.refresh().await;
         return std::future::pending().await;
     };
     let bytes: usize = recovered.payloads.iter().map(|(_, payload)| payload.len()).sum();
-    let replayed = match node.host.blocking(|| replay(recovered.payloads)).await {
-        Ok(replayed) => replayed,
+    match node.host.blocking(|| replay(recovered.payloads)).await {
+        Ok(replayed) => (replayed, bytes),
         Err(error) => {
             tracing::error!("tablet {} cannot be opened: {}", info.id, error.message);
             slot.set_trouble(error.message);
-            return std::future::pending().await;
+            std::future::pending().await
         }
-    };
+    }
+}
+
+async fn open(node: &Node, slot: &Arc<Slot>) {
+    let (info, started) = (&slot.info, Instant::now());
+    let (replayed, bytes) = read_log(node, slot).await;
     let layout = replayed.ledger.layout.clone();
     let open_rows = |manifest| {
         let mut rows = Rows::open(node.storage.clone(), info.table, info.range.clone(), manifest);

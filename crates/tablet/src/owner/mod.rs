@@ -1,5 +1,6 @@
 //! A node's tablets: follows the map, routes requests to them, and reports on them.
 
+mod forfeit;
 mod lifecycle;
 mod recut;
 mod resolve;
@@ -78,6 +79,7 @@ impl Node {
         self.control.on_wish(Box::new(move |wish| {
             let ids = match &wish {
                 Wish::Cut(id, _) => std::slice::from_ref(id),
+                Wish::Forfeit(loss, _) => std::slice::from_ref(&loss.tablet),
                 Wish::Join(ids) | Wish::Keep(ids) => ids,
             };
             ids.iter().filter_map(|&id| node.upgrade()?.slot(id)).for_each(|slot| slot.hear(wish.clone()));

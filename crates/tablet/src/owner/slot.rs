@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lg_log::{Health, Progress};
 use lg_rows::Fetch;
-use lg_types::cluster::{ClusterMap, TabletInfo, TabletReport, Wish};
+use lg_types::cluster::{ClusterMap, Loss, TabletInfo, TabletReport, Wish};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -43,6 +43,8 @@ struct State {
     timer: Option<Instant>,
     /// Why it cannot open or save, and since when.
     trouble: Option<(String, Instant)>,
+    /// Why it cannot open, if that is for want of shards.
+    lost_log: Option<Loss>,
     /// What control last asked of it, and when.
     wish: Option<(Wish, Instant)>,
 }
@@ -150,16 +152,28 @@ impl Slot {
         self.state.lock().set_trouble(Some(&why));
     }
 
+    pub fn set_lost_log(&self, loss: Option<Loss>) {
+        self.state.lock().lost_log = loss;
+    }
+
     pub(super) fn report(&self, node: &Node, map: &ClusterMap) -> TabletReport {
         let state = self.state.lock();
         let stalled = state.trouble.as_ref().is_some_and(|(_, since)| since.elapsed() >= STALL);
         let trouble = state.trouble.as_ref().map(|(why, _)| why.clone());
         let Some(tablet) = &state.tablet else {
             let trouble = trouble.or_else(|| Some("it is changing owner".into()));
-            return TabletReport { trouble, stalled, ..TabletReport::default() };
+            return TabletReport {
+                trouble,
+                stalled,
+                loss: state.lost_log.clone(),
+                ..TabletReport::default()
+            };
         };
         let worn = || match tablet.saving.health() {
             Health::Worn(why) | Health::Full(why) => Some(why.clone()),
+            _ if tablet.is_forfeited() => {
+                Some("it has lost rows, and `accept-loss` has yet to finish".into())
+            }
             _ => tablet.cannot_flush.then(|| format!("it takes no more rows: {}", disks_full().message)),
         };
         TabletReport {
@@ -169,7 +183,8 @@ impl Slot {
             last_key: tablet.rows.last_key(),
             trouble: trouble.or_else(worn).or_else(|| tablet.rows.trouble(map)),
             stalled,
-            stores: tablet.rows.stores(),
+            stores: tablet.rows.is_audited(map).then(|| tablet.rows.stores()),
+            loss: tablet.loss(self, map),
         }
     }
 

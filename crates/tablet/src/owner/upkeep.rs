@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use lg_log::{Health, Lsn};
 use lg_rows::Job;
-use lg_types::cluster::{ClusterMap, NodeState, TabletInfo, Wish};
+use lg_types::cluster::{ClusterMap, Loss, NodeState, TabletInfo, Wish};
 use lg_types::{Key, NodeId, Result, SqlState, TableId};
 use tokio::time::sleep;
 
 use super::slot::Slot;
-use super::{Node, recut};
+use super::{Node, forfeit, recut};
 use crate::record::Entry;
 use crate::tablet::{SLICE, Tablet};
 
@@ -43,6 +43,7 @@ pub enum Change {
     Split(Vec<Key>),
     /// With the tablets that follow it. It comes first.
     Merge(Vec<Arc<Slot>>),
+    Forfeit(Loss),
 }
 
 /// Flushes whenever the log has grown, until the tablet should move, split or merge.
@@ -177,6 +178,10 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
     let (map, info) = (node.control.map(), node.current(&slot.info)?);
     if let Some(to) = info.move_to {
         return Some(Change::Move(to));
+    }
+    if let Some(Wish::Forfeit(..)) = wish {
+        let loss = tablet.rows.loss(info.id, &map)?;
+        return forfeit::is_wished(wish, &loss, &map).map(|_| Change::Forfeit(loss));
     }
     match tablet.saving.health() {
         Health::Sound => {}

@@ -49,7 +49,16 @@ fn cluster_with_a_table(nodes: u16) -> Planner {
     for id in 1..=nodes {
         let (machine, [peer_addr, sql_addr, http_addr]) = (id.to_string(), Default::default());
         let (id, boot, state) = (NodeId(id), BootId(1), NodeState::Up);
-        planner.join(NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, drain: false });
+        planner.join(NodeInfo {
+            id,
+            boot,
+            state,
+            machine,
+            peer_addr,
+            sql_addr,
+            http_addr,
+            plan: lg_types::cluster::NodePlan::Stay,
+        });
     }
     planner.command(Command::CreateTable { table: TABLE, seen: u64::MAX });
     planner
@@ -104,6 +113,7 @@ fn follow_rising_keys(nodes: u16, keys_a_round: u64, rounds_a_cut: u32, is_fine:
         let mut have_cut = HashSet::default();
         for (owner, wish) in shaper.wishes.drain(..) {
             match wish {
+                Wish::Forfeit(..) => panic!("only an operator asks for that"),
                 Wish::Cut(..) if round % rounds_a_cut > 0 || !have_cut.insert(owner) => {}
                 Wish::Cut(tablet, mut cuts) => {
                     cuts.retain(|cut| *cut != planner.tablet(tablet).unwrap().range.start);

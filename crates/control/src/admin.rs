@@ -1,0 +1,161 @@
+//! What an operator asks of control: draining and removing nodes, and giving up what is lost.
+//!
+//! The leader removes no node that something depends on. The checks here only spare the operator a wait
+//! that would not end.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_mux::Lane;
+use lg_shard::coding::PARITY;
+use lg_types::NodeId;
+use lg_types::cluster::{Control, ControlUnavailable, Loss, LossKind, NodePlan, NodeState, Wish};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::plane::ASK_TIMEOUT;
+use crate::protocol::{Answer, Ping, Request, Survey};
+use crate::unsettled::Unsettled;
+use crate::{MIN_NODES, Plane};
+
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+const LOOK_AGAIN: Duration = Duration::from_millis(200);
+/// Long enough for takeovers to end or to find that they cannot.
+const SETTLE_WITHIN: Duration = Duration::from_secs(20);
+
+#[derive(Debug, PartialEq)]
+pub enum AdminError {
+    Unavailable,
+    Refused(String),
+    /// These cannot be read without the node.
+    AtRisk(Vec<Loss>),
+}
+
+impl From<ControlUnavailable> for AdminError {
+    fn from(_: ControlUnavailable) -> AdminError {
+        AdminError::Unavailable
+    }
+}
+
+impl Plane {
+    /// Moves the node's tablets and shards away. With `drain` false, ends a drain or a removal.
+    pub async fn drain(&self, node: NodeId, drain: bool) -> Result<(), AdminError> {
+        self.administer(Request::Drain { node, drain }).await
+    }
+
+    /// Begins a removal, which ends once nothing depends on the node. One that does not answer is declared
+    /// lost, and a cold start that is waiting for it goes on without it.
+    ///
+    /// If control does not answer, this node goes on asking: others may have stopped waiting on its word.
+    pub async fn remove(self: &Arc<Self>, node: NodeId) -> Result<(), AdminError> {
+        let (this, (done, outcome)) = (self.clone(), tokio::sync::oneshot::channel());
+        self.spawn(async move {
+            let mut result = Err(AdminError::Unavailable);
+            while result == Err(AdminError::Unavailable) {
+                result = this.try_to_remove(node).await;
+            }
+            this.voter.end_recovery();
+            let _ = done.send(result);
+        });
+        timeout(PING_TIMEOUT + ASK_TIMEOUT, outcome)
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .unwrap_or(Err(AdminError::Unavailable))
+    }
+
+    async fn try_to_remove(&self, node: NodeId) -> Result<(), AdminError> {
+        let ping = self.net.call(node, Lane::Lease, &Ping { beats: 0 });
+        let lost = !matches!(timeout(PING_TIMEOUT, ping).await, Ok(Ok(_)));
+        if lost {
+            self.voter.give_up_on(node);
+        }
+        self.check_removal(node).await?;
+        self.administer(Request::Remove { node, lost }).await
+    }
+
+    /// Fails if a removal could not end before other nodes return.
+    pub async fn check_removal(&self, node: NodeId) -> Result<(), AdminError> {
+        let (Survey { reports, .. }, map) = (self.survey().await?, self.map());
+        if map.state(node) == NodeState::Removed {
+            return Ok(());
+        }
+        let logs = map.tablets().map(|tablet| {
+            Loss::of_log(tablet, tablet.log_stores().filter(|store| !map.state(*store).is_live()).collect())
+        });
+        let reported = reports.into_values().filter_map(|report| report.loss);
+        // A log may wait for one or two nodes, in case others have old disks. Removal is what ends that wait.
+        let is_at_risk = |loss: &Loss| loss.nodes.len() > PARITY && loss.awaited(&map).contains(&node);
+        let at_risk: BTreeMap<_, _> =
+            reported.chain(logs).filter(is_at_risk).map(|loss| (loss.tablet, loss)).collect();
+        if !at_risk.is_empty() {
+            return Err(AdminError::AtRisk(at_risk.into_values().collect()));
+        }
+        let others = map.nodes.values().filter(|other| other.id != node && other.plan == NodePlan::Stay);
+        match others.filter(|other| other.state.is_live()).count() {
+            MIN_NODES.. => Ok(()),
+            up => Err(AdminError::Refused(format!(
+                "without node {node}, only {up} would be up to hold shards, and they need {MIN_NODES}; \
+                 start one, or add one first"
+            ))),
+        }
+    }
+
+    /// Everything that cannot be read, by table and key.
+    pub async fn losses(&self) -> Result<Vec<Loss>, AdminError> {
+        let mut survey = self.survey().await?;
+        let (deadline, mut unsettled) = (Instant::now() + SETTLE_WITHIN, Unsettled::everything(&self.map()));
+        let mut losses = BTreeMap::new();
+        loop {
+            unsettled.narrow(&self.map(), |tablet| {
+                let Some(report) = survey.reports.remove(&tablet.id) else { return false };
+                let is_final = |loss: &Loss| loss.kind == LossKind::Log || report.stores.is_some();
+                let is_settled = report
+                    .loss
+                    .as_ref()
+                    .map_or(tablet.is_open() && report.stores.is_some() && !report.stalled, is_final);
+                losses.extend(
+                    report
+                        .loss
+                        .filter(|_| is_settled)
+                        .map(|loss| ((loss.table, tablet.range.start.clone()), loss)),
+                );
+                is_settled
+            });
+            match unsettled.count() {
+                0 => return Ok(losses.into_values().collect()),
+                left if Instant::now() > deadline => {
+                    return Err(AdminError::Refused(format!(
+                        "{left} tablets cannot say what they have lost; see `status`"
+                    )));
+                }
+                _ => sleep(LOOK_AGAIN).await,
+            }
+            survey = self.survey().await?;
+        }
+    }
+
+    /// Removes nodes that are away, whatever depends on them. They must not be running anywhere.
+    pub async fn write_off(&self, nodes: Vec<NodeId>) -> Result<(), AdminError> {
+        self.administer(Request::WriteOff(nodes)).await
+    }
+
+    /// Asks the owners to give up these, each only if it still has exactly that loss and awaits no node.
+    pub async fn forfeit(&self, losses: &[Loss]) -> Result<(), AdminError> {
+        // A lost log takes its ceiling with it. Whoever was handed one of its tokens has a clock above that token.
+        let above = self.survey().await?.latest.ok_or(AdminError::Unavailable)?;
+        for tablet in self.map().tablets() {
+            if let Some(loss) = losses.iter().find(|loss| loss.tablet == tablet.id) {
+                self.wish(tablet.owner.node, Wish::Forfeit(loss.clone(), above));
+            }
+        }
+        Ok(())
+    }
+
+    async fn administer(&self, request: Request) -> Result<(), AdminError> {
+        match self.ask(request).await? {
+            Answer::Refused(reason) => Err(AdminError::Refused(reason)),
+            _ => Ok(()),
+        }
+    }
+}

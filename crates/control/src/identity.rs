@@ -1,0 +1,141 @@
+//! Which cluster a disk belongs to.
+//!
+//! The first leader draws an id. A node saves it before it takes a map, and so before it stores or deletes
+//! anything, and from then on the transport keeps it apart from every other cluster.
+//!
+//! A disk that has data and no id was written before there were ids, or has lost the file. It shows where
+//! it belongs by its [`Marks`].
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lg_mux::Net;
+use lg_shard::Disk;
+use lg_types::cluster::ClusterMap;
+use lg_types::{BootId, ClusterId, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::delta::{Delta, Edit};
+
+const FILE: &str = "control/cluster";
+/// The file is written once and never repaired, so it must outlast scattered damage.
+const COPIES: usize = 16;
+const COPY_BYTES: usize = 12;
+
+pub struct Identity {
+    disk: Arc<dyn Disk>,
+    net: Net,
+    cluster: OnceLock<ClusterId>,
+    saving: tokio::sync::Mutex<()>,
+}
+
+impl Identity {
+    pub async fn open(disk: Arc<dyn Disk>, net: Net) -> io::Result<Arc<Identity>> {
+        let saved = decode(&read_if_present(&*disk, FILE).await?);
+        let identity = Identity { disk, net, cluster: OnceLock::new(), saving: Default::default() };
+        saved.into_iter().for_each(|cluster| identity.assume(cluster));
+        Ok(Arc::new(identity))
+    }
+
+    pub fn get(&self) -> Option<ClusterId> {
+        self.cluster.get().copied()
+    }
+
+    /// Does nothing if the disk has a cluster already.
+    pub async fn adopt(&self, cluster: ClusterId) -> io::Result<()> {
+        let _turn = self.saving.lock().await;
+        while self.get().is_none() {
+            match self.disk.replace(FILE, encode(cluster).repeat(COPIES).into()).await {
+                Ok(()) => self.assume(cluster),
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    tokio::time::sleep(Duration::from_millis(500)).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn assume(&self, cluster: ClusterId) {
+        tracing::info!("this node belongs to cluster {cluster}");
+        self.net.set_cluster(cluster);
+        self.cluster.get_or_init(|| cluster);
+    }
+}
+
+pub async fn read_if_present(disk: &dyn Disk, file: &str) -> io::Result<Bytes> {
+    match disk.read(file, 0, usize::MAX).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
+        result => result,
+    }
+}
+
+fn encode(cluster: ClusterId) -> Vec<u8> {
+    let id = cluster.0.to_le_bytes();
+    [&id[..], &crc32fast::hash(&id).to_le_bytes()].concat()
+}
+
+fn decode(file: &[u8]) -> Option<ClusterId> {
+    file.chunks_exact(COPY_BYTES).find_map(|copy| {
+        Some(ClusterId(u64::from_le_bytes(*copy.first_chunk()?))).filter(|cluster| encode(*cluster) == copy)
+    })
+}
+
+/// Random numbers that only one cluster can know: its id, its tables' and its nodes' boots. Two disks that
+/// have one in common are of the same cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Marks(BTreeSet<u64>);
+
+impl Marks {
+    pub fn of(map: &ClusterMap) -> Marks {
+        let mut marks = Marks::default();
+        marks.add(map.cluster, map.nodes.values().map(|node| node.boot), map.tables.keys().copied());
+        marks
+    }
+
+    pub fn add(
+        &mut self,
+        cluster: Option<ClusterId>,
+        boots: impl IntoIterator<Item = BootId>,
+        tables: impl IntoIterator<Item = TableId>,
+    ) {
+        let tables = tables.into_iter().filter(|table| *table != TableId::CATALOG).map(|table| table.0);
+        self.0.extend(
+            tables.chain(boots.into_iter().map(|boot| boot.0)).chain(cluster.map(|cluster| cluster.0)),
+        );
+    }
+
+    pub fn add_delta(&mut self, delta: &Delta) {
+        for edit in &delta.edits {
+            match edit {
+                Edit::Cluster(cluster) => self.add(Some(*cluster), None, None),
+                Edit::Node(node) => self.add(None, Some(node.boot), None),
+                Edit::Tablet(tablet) => self.add(None, None, Some(tablet.table)),
+                Edit::DropTable(_) | Edit::Voters(_) => {}
+            }
+        }
+    }
+
+    pub fn is_kin(&self, other: &Marks) -> bool {
+        !self.0.is_disjoint(&other.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_sound_copy_is_enough_and_a_damaged_one_is_never_believed() {
+        let mut file = encode(ClusterId(77)).repeat(COPIES);
+        for copy in 0..COPIES {
+            assert_eq!(decode(&file), Some(ClusterId(77)));
+            file[copy * COPY_BYTES + copy % COPY_BYTES] ^= 4;
+        }
+        assert_eq!(decode(&file), None);
+        assert_eq!(decode(&[0; COPY_BYTES]), None);
+    }
+}

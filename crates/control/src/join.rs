@@ -1,0 +1,111 @@
+//! Joining the cluster that the disk belongs to, and staying joined.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lg_mux::Lane;
+use lg_types::cluster::{Control, ControlUnavailable, Member, NodeInfo, NodePlan, NodeState};
+use lg_types::{ClusterId, list};
+use tokio::time::{sleep, timeout};
+
+use crate::protocol::{Answer, Request, WhichCluster};
+use crate::{Config, Exit, Plane, witness};
+
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
+const SEED_TIMEOUT: Duration = Duration::from_secs(1);
+/// A refused node stays this long, so that a cold start sees it and counts its disk as lost.
+const LINGER: Duration = Duration::from_secs(2);
+
+impl Plane {
+    pub(crate) async fn enter(&self) -> Result<(), Exit> {
+        tokio::select! {
+            biased;
+            entered = async { self.identify().await?; self.announce().await } => entered,
+            exit = self.outnumbered() => Err(exit),
+            never = self.voter.recover() => match never {},
+        }
+    }
+
+    async fn identify(&self) -> Result<(), Exit> {
+        while self.feed.identity.get().is_none() {
+            let marks = self.voter.marks();
+            match self.ask(Request::Identify(marks.clone())).await {
+                Ok(Answer::Cluster(cluster)) if marks.is_some() || self.prevails(cluster).await => {
+                    self.voter.adopt(cluster).await
+                }
+                Ok(Answer::Refused(reason)) => return Err(Exit::Foreign(reason)),
+                Ok(_) => sleep(LOOK_AGAIN).await,
+                Err(ControlUnavailable) => tracing::info!("waiting to join: {}", self.obstacle()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether no other cluster has as many of the seeds. One of them may have led an empty node to a stranger.
+    async fn prevails(&self, cluster: ClusterId) -> bool {
+        let ask = |seed: &_| timeout(SEED_TIMEOUT, self.net.call(*seed, Lane::Lease, &WhichCluster));
+        let mut counts = BTreeMap::<_, usize>::new();
+        for answer in
+            join_all(self.config.seeds.keys().map(ask)).await.into_iter().flatten().flatten().flatten()
+        {
+            *counts.entry(answer).or_default() += 1;
+        }
+        let own = counts.remove(&cluster).unwrap_or(0);
+        counts.into_values().all(|other| other < own)
+    }
+
+    /// Returns if most of the seeds turn out to be of another cluster.
+    async fn outnumbered(&self) -> Exit {
+        let seeds: BTreeSet<_> = self.config.seeds.keys().filter(|seed| **seed != self.host.node).collect();
+        loop {
+            sleep(LOOK_AGAIN).await;
+            let mut strangers = self.net.strangers().await;
+            strangers.retain(|node, _| seeds.contains(node));
+            if 2 * strangers.len() > seeds.len() {
+                sleep(LINGER).await;
+                let (nodes, theirs) = (list(strangers.keys()), list(BTreeSet::from_iter(strangers.values())));
+                let own = list(self.feed.identity.get());
+                return Exit::Foreign(format!("it is of cluster {own}, and nodes {nodes} are of {theirs}"));
+            }
+        }
+    }
+
+    async fn announce(&self) -> Result<(), Exit> {
+        let Config { machine, peer_addr, sql_addr, http_addr, .. } = self.config.clone();
+        let (id, boot, state, plan) = (self.host.node, self.host.boot, NodeState::Up, NodePlan::Stay);
+        let me = NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, plan };
+        loop {
+            match self.ask(Request::Join(me.clone())).await {
+                Ok(Answer::Joined(floor)) => {
+                    self.voter.trust(floor);
+                    self.voter.end_recovery();
+                    return Ok(());
+                }
+                Ok(Answer::Removed) => return Err(Exit::Removed(id)),
+                Ok(_) | Err(ControlUnavailable) => tracing::info!("waiting to join: {}", self.obstacle()),
+            }
+        }
+    }
+
+    /// Comes back after being taken for dead.
+    pub(crate) async fn stay_joined(self: Arc<Self>) {
+        let me = Member { node: self.host.node, boot: self.host.boot };
+        let mut maps = self.feed.watch();
+        while maps.wait_for(|map| !map.is_live(me)).await.is_ok() {
+            if self.map().state(me.node) != NodeState::Removed {
+                if !witness::would_vouch(me.node, &self.net, &self.feed).await {
+                    sleep(LOOK_AGAIN).await;
+                    let _ = self.refresh().await;
+                    continue;
+                }
+                tracing::warn!("the cluster took this node for dead; asking to rejoin");
+            }
+            if let Err(exit) = self.announce().await {
+                self.fatal.send_replace(Some(exit));
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Removes a node once nothing depends on it, and never before.
+//!
+//! A node that is away or leaving is given no new shard, so what depends on it can only shrink. That is
+//! proved in two steps, in this order. Every node has seen the map that says so, and has no job or load left
+//! that wrote to it earlier. Then every tablet is open, and names it in no manifest. Nothing of this is saved:
+//! a new leader starts the proof again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_types::NodeId;
+use lg_types::cluster::{ClusterMap, NodeInfo, NodePlan, NodeState};
+use tokio::time::{Instant, sleep};
+
+use super::census::Census;
+use super::{Event, Leader};
+use crate::GROUP_SIZE;
+use crate::protocol::Recency;
+use crate::unsettled::Unsettled;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// A census costs every node a message, so a large cluster takes fewer.
+const REST_PER_NODE: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Departures {
+    proofs: BTreeMap<NodeId, Proof>,
+    down_since: BTreeMap<NodeId, Instant>,
+    /// Removed nodes that have started again, and wait to hear whether their shards are wanted.
+    returned: BTreeSet<NodeId>,
+}
+
+#[derive(Clone)]
+struct Proof {
+    /// It holds only while the map has this very entry: a node that was up meanwhile may have taken shards.
+    node: Arc<NodeInfo>,
+    /// The nodes that may yet be writing to it. `None` before the first census.
+    writers: Option<BTreeSet<NodeId>>,
+    /// `None` until there are no writers.
+    tablets: Option<Unsettled>,
+    /// Some tablet is known to have a use for it.
+    is_wanted: bool,
+}
+
+/// How far it is proved that nothing depends on a node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Finding {
+    Unproved,
+    /// So many tablets use it, or cannot say.
+    Tablets {
+        left: usize,
+        is_wanted: bool,
+    },
+    Free,
+}
+
+impl Proof {
+    fn finding(&self) -> Finding {
+        match self.tablets.as_ref().map(Unsettled::count) {
+            None => Finding::Unproved,
+            Some(0) => Finding::Free,
+            Some(left) => Finding::Tablets { left, is_wanted: self.is_wanted },
+        }
+    }
+
+    fn advance(&mut self, census: &Census) {
+        let (id, map) = (self.node.id, &census.map);
+        let writers = self.writers.get_or_insert_with(|| map.nodes.keys().copied().collect());
+        if !writers.is_empty() {
+            // A writer that is down has lost its tablets, and those who take them over cannot say until they have.
+            let may_write = |writer: &NodeId| match census.answers.get(writer) {
+                Some(answer) => answer.condition.writing_to.contains(&id),
+                None => map.state(*writer).is_live(),
+            };
+            return writers.retain(may_write);
+        }
+        self.is_wanted = false;
+        self.tablets.get_or_insert_with(|| Unsettled::everything(map)).narrow(map, |tablet| {
+            let depends = census.depends(tablet, id);
+            self.is_wanted |= depends == Some(true);
+            depends == Some(false)
+        });
+    }
+}
+
+impl Departures {
+    pub fn finding(&self, node: &Arc<NodeInfo>) -> Finding {
+        let proof = self.proofs.get(&node.id).filter(|proof| Arc::ptr_eq(&proof.node, node));
+        proof.map_or(Finding::Unproved, Proof::finding)
+    }
+
+    pub fn has_returned(&mut self, node: NodeId) {
+        self.returned.insert(node);
+    }
+
+    /// Keeps a proof for each node that should have one, and returns those that are to go once it is done.
+    fn review(&mut self, map: &ClusterMap, remove_after: Duration, now: Instant) -> Vec<Arc<NodeInfo>> {
+        let in_state = |state| map.nodes.values().filter(move |node| node.state == state);
+        let (up, down) = (in_state(NodeState::Up).count(), in_state(NodeState::Down).count());
+        // Many away at once looks like an outage that will end, and a small cluster has nowhere to rebuild.
+        // Such time does not count, or the last to return from an outage would be removed.
+        let counts = up >= GROUP_SIZE && down <= (up / 20).max(2);
+        let since = |node: &Arc<NodeInfo>| (node.id, self.down_since.get(&node.id).copied().unwrap_or(now));
+        self.down_since = in_state(NodeState::Down).filter(|_| counts).map(since).collect();
+        self.returned.retain(|node| map.state(*node) == NodeState::Removed);
+
+        let is_due = |node: &NodeInfo| {
+            node.state != NodeState::Removed && node.plan == NodePlan::Leave
+                || self.down_since.get(&node.id).is_some_and(|since| now - *since >= remove_after)
+        };
+        let needs_proof = |node: &&Arc<NodeInfo>| {
+            is_due(node) || node.state == NodeState::Draining || self.returned.contains(&node.id)
+        };
+        let mut earlier = std::mem::take(&mut self.proofs);
+        for node in map.nodes.values().filter(needs_proof) {
+            let begun = earlier.remove(&node.id).filter(|proof| Arc::ptr_eq(&proof.node, node));
+            let new = || Proof { node: node.clone(), writers: None, tablets: None, is_wanted: false };
+            self.proofs.insert(node.id, begun.unwrap_or_else(new));
+        }
+        map.nodes.values().filter(|node| is_due(node)).cloned().collect()
+    }
+}
+
+impl Leader {
+    pub(super) async fn see_nodes_off(self: &Arc<Self>) {
+        loop {
+            sleep(REVIEW_EVERY).await;
+            let map = self.feed.map();
+            let due = self.departures.lock().review(&map, self.config.remove_after, Instant::now());
+            for node in due {
+                if self.departures.lock().finding(&node) == Finding::Free {
+                    let _ = self.events.send(Event::Free(node)).await;
+                }
+            }
+            if self.departures.lock().proofs.values().any(|proof| proof.finding() != Finding::Free) {
+                let (census, this) = (self.take_census(Recency::SinceAsked).await, self.clone());
+                let advance = move || {
+                    // The lock is for the core thread too, so the work is done on a copy.
+                    let mut proofs = this.departures.lock().proofs.clone();
+                    proofs.values_mut().for_each(|proof| proof.advance(&census));
+                    this.departures.lock().proofs = proofs;
+                };
+                self.host.blocking(advance).await;
+                sleep(REST_PER_NODE * map.nodes.len() as u32).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What one node's disk holds, as it tells those that poll it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lg_types::{BootId, ClusterId, NodeId, TableId};
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+
+use super::journal::Saved;
+use super::recovery::Verdicts;
+use super::{Addresses, Floor, Voter};
+use crate::delta::Delta;
+use crate::identity::Marks;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub cluster: Option<ClusterId>,
+    /// `None` if it has never been in a cluster.
+    pub marks: Option<Marks>,
+    pub reached: Floor,
+    /// The voters as of the end of its log.
+    pub voters: Addresses,
+    /// The voters that it last saw in the map.
+    pub contacts: Addresses,
+    /// It leads and a majority follows, so joining will work.
+    pub leading: bool,
+    /// As of the end of its log. A voter may have been declared lost, and not yet replaced.
+    pub written_off: BTreeSet<NodeId>,
+    pub verdicts: Verdicts,
+}
+
+/// What the node's stores found on its disk.
+pub struct Shards {
+    pub boots: Vec<BootId>,
+    pub tables: BTreeSet<TableId>,
+    pub has_logs: bool,
+}
+
+impl Voter {
+    pub fn marks(&self) -> Option<Marks> {
+        let (cluster, applied, shards) = (self.feed.identity.get(), self.machine.map(), self.shards.get());
+        let mut marks = Marks::of(&applied);
+        marks.add(cluster, None, None);
+        shards.iter().for_each(|shards| marks.add(None, shards.boots.clone(), shards.tables.clone()));
+        let has_joined = self.journal.read(|saved| {
+            deltas(saved).for_each(|delta| marks.add_delta(delta));
+            !saved.contacts.is_empty() || deltas(saved).any(|delta| delta.nodes().next().is_some())
+        });
+        let has_shards = shards.is_some_and(|shards| shards.has_logs || !shards.tables.is_empty());
+        (cluster.is_some() || has_joined || has_shards || !applied.nodes.is_empty()).then_some(marks)
+    }
+
+    pub(super) fn account(&self, verdicts: Verdicts) -> Account {
+        let (leading, applied, marks) = (self.is_followed(), self.machine.map(), self.marks());
+        self.journal.read(|saved| {
+            let in_log = saved.entries.values().rev().find_map(|entry| match &entry.payload {
+                EntryPayload::Membership(membership)
+                    if Some(entry.log_id) > saved.snapshot.as_ref().and_then(|s| s.0.last_log_id) =>
+                {
+                    Some(membership)
+                }
+                _ => None,
+            });
+            let membership =
+                in_log.or(saved.snapshot.as_ref().map(|(meta, _)| meta.last_membership.membership()));
+            let voters = membership.iter().flat_map(|membership| {
+                membership.voter_ids().filter_map(|id| Some((id, membership.get_node(&id)?.addr.clone())))
+            });
+            let nodes = applied.nodes.values().chain(deltas(saved).flat_map(Delta::nodes));
+            let states: BTreeMap<_, _> = nodes.map(|node| (node.id, node.state)).collect();
+            Account {
+                cluster: self.feed.identity.get(),
+                marks,
+                reached: Floor { vote: saved.vote, last: saved.last() },
+                voters: voters.collect(),
+                contacts: saved.contacts.clone(),
+                leading,
+                written_off: states
+                    .into_iter()
+                    .filter(|(_, state)| state.is_written_off())
+                    .map(|(id, _)| id)
+                    .collect(),
+                verdicts,
+            }
+        })
+    }
+}
+
+fn deltas(saved: &Saved) -> impl Iterator<Item = &Delta> {
+    saved.entries.values().filter_map(|entry| match &entry.payload {
+        EntryPayload::Normal(delta) => Some(&**delta),
+        _ => None,
+    })
+}

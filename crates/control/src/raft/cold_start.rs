@@ -1,0 +1,178 @@
+//! What a node that finds no leader concludes from its polls, free of I/O.
+//!
+//! It hears every voter that has not been declared lost, and takes the highest vote and log. A committed
+//! entry was on three disks, so it is still on one if at most two were lost. A majority would not do: it may
+//! hold the two bad disks and a third that never had the entry. Past two, only an operator can say to go on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lg_types::{NodeId, list};
+
+use super::account::Account;
+use super::recovery::Verdicts;
+use super::{Addresses, Floor, VOTERS};
+use crate::MIN_NODES;
+use crate::identity::Marks;
+
+pub type Accounts = BTreeMap<NodeId, Account>;
+
+#[derive(Debug, PartialEq)]
+pub enum Decision {
+    JoinLeader,
+    Found,
+    Resume(Floor),
+    Wait(String),
+    /// These voters have lost their logs, and they are too many.
+    AwaitOperator(Vec<NodeId>),
+}
+
+pub fn lost_voters_obstacle(lost: &[NodeId]) -> String {
+    format!(
+        "voters {} have none of this cluster's map. Bring back one of their disks, or see `accept-loss`. \
+         To found a new cluster instead, empty every node",
+        list(lost)
+    )
+}
+
+/// The marks of the cluster that `me` belongs to. An empty disk belongs with the most others.
+pub fn family(me: NodeId, accounts: &Accounts) -> Option<Marks> {
+    let all = || accounts.values().filter_map(|account| account.marks.as_ref());
+    let largest = || all().max_by_key(|marks| all().filter(|other| marks.is_kin(other)).count());
+    accounts.get(&me)?.marks.as_ref().or_else(largest).cloned()
+}
+
+/// Takes out the accounts of other clusters, and returns whose they were.
+pub fn expel_strangers(accounts: &mut Accounts, family: Option<&Marks>) -> BTreeSet<NodeId> {
+    let is_strange =
+        |account: &Account| account.marks.as_ref().zip(family).is_some_and(|(marks, own)| !marks.is_kin(own));
+    accounts.extract_if(.., |_, account| is_strange(account)).map(|(node, _)| node).collect()
+}
+
+/// `accounts` are of one cluster, or empty.
+pub fn decide(seeds: &Addresses, accounts: &Accounts, verdicts: &Verdicts) -> Decision {
+    let has_run = accounts.values().any(|account| !account.contacts.is_empty());
+    let longest =
+        accounts.values().filter(|account| !account.voters.is_empty()).max_by_key(|a| a.reached.last);
+    if accounts.values().any(|account| account.leading) {
+        Decision::JoinLeader
+    } else if let Some(longest) = longest {
+        resume(seeds, longest, accounts, verdicts, has_run)
+    } else if accounts.values().any(|account| account.marks.is_some()) {
+        let used = accounts.iter().filter(|(_, account)| account.marks.is_some()).map(|(node, _)| node);
+        Decision::Wait(format!(
+            "nodes {} have been in a cluster, but no voter with a copy of its map answers. \
+             To found a new cluster instead, empty every node",
+            list(used)
+        ))
+    } else if seeds.len() < MIN_NODES {
+        Decision::Wait(format!("no running cluster found, and founding one takes {MIN_NODES} peers or more"))
+    } else if seeds.keys().all(|seed| accounts.contains_key(seed)) {
+        Decision::Found
+    } else {
+        let silent = list(seeds.keys().filter(|seed| !accounts.contains_key(seed)));
+        Decision::Wait(format!("founding the cluster needs every listed peer; waiting for: {silent}"))
+    }
+}
+
+fn resume(
+    seeds: &Addresses,
+    longest: &Account,
+    accounts: &Accounts,
+    verdicts: &Verdicts,
+    has_run: bool,
+) -> Decision {
+    let voters = || longest.voters.keys().copied();
+    let absent: BTreeSet<_> = voters().filter(|node| !accounts.contains_key(node)).collect();
+    // Another cluster's disk counts as a lost one. Its own nodes would think the same of ours, so only the
+    // side that has most of the nodes may.
+    let peers: BTreeSet<_> = voters().chain(seeds.keys().copied()).collect();
+    let own = peers.iter().filter(|node| accounts.get(node).is_some_and(|account| account.marks.is_some()));
+    let prevails = 2 * own.count() > peers.len();
+    let is_excused = |node: &NodeId| {
+        verdicts.given_up.contains(node)
+            || longest.written_off.contains(node)
+            || prevails && verdicts.strangers.contains(node)
+    };
+    let awaited: BTreeSet<_> = absent.iter().copied().filter(|node| !is_excused(node)).collect();
+    let strangers = &awaited & &verdicts.strangers;
+    let lost: Vec<_> = voters()
+        .filter(|node| accounts.get(node).is_none_or(|account| account.reached.last.is_none()))
+        .collect();
+    if !strangers.is_empty() {
+        Decision::Wait(format!(
+            "voters {} hold the data of another cluster than this node's",
+            list(strangers)
+        ))
+    } else if !awaited.is_empty() {
+        Decision::Wait(format!(
+            "a cold start needs every voter; start these nodes, or `remove` those lost for good: {}",
+            list(awaited)
+        ))
+    } else if absent.len() > VOTERS / 2 {
+        Decision::Wait(format!(
+            "three of the five voters must be up; start one of these, with an empty directory if its disk is gone: {}",
+            list(absent)
+        ))
+    } else if has_run && lost.len() > VOTERS / 2 && !verdicts.accepts_loss {
+        Decision::AwaitOperator(lost)
+    } else {
+        let votes = accounts.values().filter_map(|account| account.reached.vote);
+        let vote = votes.reduce(|highest, vote| if vote > highest { vote } else { highest });
+        // A learner's log may be the longest. Its copy committed nothing, and it could not campaign.
+        let voting = accounts.iter().filter(|(node, account)| account.voters.contains_key(node));
+        Decision::Resume(Floor { vote, last: voting.filter_map(|(_, account)| account.reached.last).max() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::{LogId, Vote};
+
+    fn nodes(ids: impl IntoIterator<Item = u16>) -> Addresses {
+        ids.into_iter().map(|id| (NodeId(id), String::new())).collect()
+    }
+
+    fn voter(index: u64, voters: &Addresses) -> Account {
+        let vote = Vote::new_committed(3, NodeId(1));
+        let reached = Floor { vote: Some(vote), last: Some(LogId::new(vote.leader_id, index)) };
+        Account { reached, voters: voters.clone(), contacts: voters.clone(), ..Account::default() }
+    }
+
+    #[test]
+    fn a_cold_start_follows_the_longest_log_to_its_voters_and_waits_for_them_all() {
+        let (seeds, old, new) = (nodes(1..=6), nodes(1..=5), nodes(3..=7));
+        let mut accounts: BTreeMap<_, _> = (1..=6).map(|id| (NodeId(id), voter(10, &old))).collect();
+        accounts.insert(NodeId(5), voter(20, &new));
+        let waiting = decide(&seeds, &accounts, &Verdicts::default());
+        assert!(matches!(&waiting, Decision::Wait(reason) if reason.ends_with(": 7")), "{waiting:?}");
+        assert_eq!(
+            decide(&seeds, &accounts, &Verdicts { given_up: [NodeId(7)].into(), ..Verdicts::default() }),
+            Decision::Resume(voter(20, &new).reached)
+        );
+    }
+
+    #[test]
+    fn a_learner_does_not_set_a_floor_that_no_voter_reaches() {
+        let voters = nodes(1..=5);
+        let accounts = (1..=6).map(|id| (NodeId(id), voter(id.into(), &voters))).collect();
+        assert_eq!(
+            decide(&voters, &accounts, &Verdicts::default()),
+            Decision::Resume(voter(5, &voters).reached)
+        );
+    }
+
+    #[test]
+    fn a_cluster_is_founded_only_if_every_seed_is_new() {
+        let mut accounts: BTreeMap<_, _> = (1..=6).map(|id| (NodeId(id), Account::default())).collect();
+        let decide = |seeds, accounts: &_| decide(&nodes(1..=seeds), accounts, &Verdicts::default());
+        assert_eq!(decide(6, &accounts), Decision::Found);
+        assert!(matches!(decide(5, &accounts), Decision::Wait(_)));
+        assert!(matches!(decide(7, &accounts), Decision::Wait(_)));
+        accounts.insert(
+            NodeId(6),
+            Account { contacts: nodes(1..=5), marks: Some(Marks::default()), ..Account::default() },
+        );
+        assert!(matches!(decide(6, &accounts), Decision::Wait(_)));
+    }
+}

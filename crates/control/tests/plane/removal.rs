@@ -1,0 +1,142 @@
+//! A node is removed only once nothing depends on it.
+
+use std::collections::BTreeSet;
+
+use lg_control::{AdminError, Condition, Exit};
+use lg_types::NodeId;
+use lg_types::cluster::{ClusterMap, Control, LossKind, NodeState};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, ids, ms};
+
+fn removed(node: u16) -> impl Fn(&ClusterMap) -> bool {
+    move |map| map.state(NodeId(node)) == NodeState::Removed
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_holds_shards_stays_however_it_is_told_to_go_and_whoever_leads() {
+    let mut cluster = Cluster::start(14).await;
+    cluster.put_segments_on(&[11, 12, 13]);
+    cluster.kill(11);
+    cluster.kill(12);
+    sleep(ms(2000)).await;
+    for node in [12, 13] {
+        cluster.plane(14).remove(NodeId(node)).await.unwrap();
+    }
+    sleep(ms(150_000)).await;
+    let leader = cluster.leader().await;
+    cluster.kill(leader);
+    cluster.boot(leader).await;
+    sleep(ms(150_000)).await;
+    let states = [11, 12, 13].map(|node| cluster.state(node));
+    assert_eq!(states, [NodeState::Down, NodeState::Lost, NodeState::Draining]);
+
+    // The one that was declared lost returns, to give its shards up.
+    cluster.boot(12).await;
+    cluster.until("its return", |map| map.state(NodeId(12)) == NodeState::Draining).await;
+    cluster.put_segments_on(&[]);
+    for node in [11, 12, 13] {
+        cluster.until("removal", removed(node)).await;
+    }
+    assert_eq!(cluster.exit_of(12).await, Exit::Removed(NodeId(12)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_cannot_say_what_it_holds_delays_a_removal_and_a_drain() {
+    let cluster = Cluster::start(12).await;
+    let tablet = cluster.map().tablets().next().unwrap().id;
+    cluster.reports.lock().entry(tablet).or_default().stores = None;
+    cluster.plane(1).remove(NodeId(11)).await.unwrap();
+    cluster.plane(1).drain(NodeId(12), true).await.unwrap();
+    sleep(ms(60_000)).await;
+    let notes = cluster.plane(1).health().await.unwrap().notes;
+    assert_eq!(
+        notes,
+        [
+            "node 11 is draining, and being removed; 1 tablet may still need it",
+            "node 12 is draining; 1 tablet may still need it"
+        ]
+    );
+    cluster.put_segments_on(&[]);
+    cluster.until("removal", removed(11)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_that_no_manifest_names_yet_delay_a_removal() {
+    let cluster = Cluster::start(12).await;
+    let writing_to = |nodes| {
+        let writing_to = BTreeSet::from_iter(ids(nodes));
+        cluster
+            .plane(9)
+            .report_condition(move || Condition { writing_to: writing_to.clone(), ..Condition::default() });
+    };
+    writing_to(&[12]);
+    cluster.plane(1).remove(NodeId(12)).await.unwrap();
+    sleep(ms(30_000)).await;
+    cluster.put_segments_on(&[12]);
+    writing_to(&[]);
+    sleep(ms(30_000)).await;
+    assert_eq!(cluster.state(12), NodeState::Draining);
+    cluster.put_segments_on(&[]);
+    cluster.until("removal", removed(12)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removals_at_once_leave_six_nodes_and_can_be_cancelled() {
+    let cluster = Cluster::start(8).await;
+    cluster.put_segments_on(&[5, 6, 7, 8]);
+    let plane = cluster.plane(1);
+    let removals = futures::future::join_all((5..=8).map(|node| plane.remove(NodeId(node)))).await;
+    assert_eq!(removals.iter().filter(|removal| removal.is_ok()).count(), 2, "{removals:?}");
+    for node in 5..=8 {
+        plane.drain(NodeId(node), false).await.unwrap();
+    }
+    cluster.put_segments_on(&[]);
+    sleep(ms(30_000)).await;
+    assert!(cluster.map().nodes.values().all(|node| node.state == NodeState::Up));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_removal_of_a_node_without_which_a_log_is_lost_is_refused() {
+    let mut cluster = Cluster::start(14).await;
+    let tablet = cluster.map().tablets().next().unwrap().clone();
+    let three: Vec<_> = tablet.group.iter().copied().filter(|node| node.0 > 5).take(3).collect();
+    cluster.owners_are_stuck.store(true, std::sync::atomic::Ordering::Relaxed);
+    three.iter().for_each(|node| cluster.kill(node.0));
+    sleep(ms(3000)).await;
+    let Err(AdminError::AtRisk(losses)) = cluster.plane(1).remove(three[0]).await else { panic!() };
+    assert_eq!((losses[0].tablet, losses[0].kind, &losses[0].nodes), (tablet.id, LossKind::Log, &three));
+    assert_eq!(cluster.state(three[0].0), NodeState::Down);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_of_an_outage_does_not_count_against_the_last_to_return() {
+    let mut cluster = Cluster::start(14).await;
+    (11..=14).for_each(|node| cluster.kill(node));
+    sleep(ms(200_000)).await;
+    for node in 11..=14 {
+        cluster.boot(node).await;
+        sleep(ms(20_000)).await;
+    }
+    assert!(cluster.map().nodes.values().all(|node| node.state == NodeState::Up));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_node_comes_back_only_while_its_shards_are_wanted() {
+    let mut cluster = Cluster::start(12).await;
+    cluster.put_segments_on(&[12]);
+    cluster.kill(12);
+    sleep(ms(2000)).await;
+    cluster.plane(1).write_off(ids(&[12])).await.unwrap();
+    assert_eq!(cluster.state(12), NodeState::Removed);
+    cluster.boot(12).await;
+    cluster.until("its return", |map| map.state(NodeId(12)) == NodeState::Draining).await;
+    cluster.put_segments_on(&[]);
+    assert_eq!(cluster.exit_of(12).await, Exit::Removed(NodeId(12)));
+
+    let before = cluster.map().nodes[&NodeId(12)].clone();
+    cluster.kill(12);
+    cluster.boot(12).await;
+    assert_eq!(cluster.exit_of(12).await, Exit::Removed(NodeId(12)));
+    assert_eq!(cluster.map().nodes[&NodeId(12)], before);
+}

@@ -1,0 +1,69 @@
+//! What `drain`, `remove` and `accept-loss` ask of a node.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use lg_control::AdminError;
+use lg_types::NodeId;
+
+use super::{Admin, Refusal, Shared, Site};
+use crate::loss::{self, Assessment};
+
+pub fn routes() -> Router<Arc<Site>> {
+    Router::new()
+        .route("/api/nodes/{id}/{action}", post(administer))
+        .route("/api/losses", get(assess))
+        .route("/api/losses/{action}/{code}", post(accept))
+}
+
+async fn administer(
+    State(site): Shared,
+    _: Admin,
+    Path((id, action)): Path<(u16, String)>,
+) -> Result<(), Refusal> {
+    let (plane, node) = (&site.node.plane, NodeId(id));
+    let result = match action.as_str() {
+        "drain" => plane.drain(node, true).await,
+        "undrain" => plane.drain(node, false).await,
+        "remove" => plane.remove(node).await,
+        "check-removal" => plane.check_removal(node).await,
+        _ => return Err(no_such_action()),
+    };
+    explain(&site, result).await
+}
+
+async fn assess(State(site): Shared, _: Admin) -> Result<Json<Assessment>, Refusal> {
+    explain(&site, loss::assess(&site).await.map(Json)).await
+}
+
+async fn accept(
+    State(site): Shared,
+    _: Admin,
+    Path((action, code)): Path<(String, String)>,
+) -> Result<(), Refusal> {
+    let result = match action.as_str() {
+        "write-off" => loss::write_off(&site, &code).await,
+        "forfeit" => loss::forfeit(&site, &code).await,
+        _ => return Err(no_such_action()),
+    };
+    explain(&site, result).await
+}
+
+fn no_such_action() -> Refusal {
+    (StatusCode::NOT_FOUND, "no such action".into())
+}
+
+async fn explain<T>(site: &Site, result: Result<T, AdminError>) -> Result<T, Refusal> {
+    let reason = match result {
+        Ok(value) => return Ok(value),
+        Err(AdminError::Unavailable) => {
+            return Err((StatusCode::SERVICE_UNAVAILABLE, site.node.plane.diagnose().await));
+        }
+        Err(AdminError::Refused(reason)) => reason,
+        Err(AdminError::AtRisk(losses)) => loss::at_risk(site, &losses).await,
+    };
+    Err((StatusCode::CONFLICT, reason))
+}

@@ -1,0 +1,109 @@
+//! `leasegrid accept-loss`: shows what cannot be read, and gives it up when run again with that list's code.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lg_types::{list, say};
+
+use super::{Assessment, reindex};
+use crate::admin::{Contact, forget};
+use crate::local::ClusterDir;
+
+/// The node gives up by itself once nothing moves.
+const UNTIL_DONE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(clap::Args)]
+pub struct AcceptLossArgs {
+    #[command(flatten)]
+    at: ClusterDir,
+    /// Give up what a run without this flag has shown. That run prints the code
+    #[arg(long, value_name = "CODE")]
+    confirm: Option<String>,
+}
+
+pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<ExitCode> {
+    let contact = Contact::find(&at.dir, None)?;
+    let assess = || -> Result<Assessment> {
+        Ok(serde_json::from_str(&contact.insist("GET", "/api/losses", UNTIL_DONE)?)?)
+    };
+    let act = |action: &str, on: &Assessment| {
+        contact.insist("POST", &format!("/api/losses/{action}/{}", on.code), UNTIL_DONE)
+    };
+    let mut found = assess()?;
+    if found.is_empty() || confirm.is_none() {
+        return found.show();
+    }
+    ensure!(
+        *confirm == Some(found.code.clone()),
+        "that is not the code of what is lost now; run `accept-loss` without it"
+    );
+    if !found.lost_voters.is_empty() || !found.awaited.is_empty() {
+        act("write-off", &found)?;
+        found.awaited.iter().try_for_each(|node| forget(&at.dir, node.0))?;
+        say(match found.awaited.is_empty() {
+            true => "Control goes on from the copies that are left.".into(),
+            false => format!("Nodes {} are removed.", list(&found.awaited)),
+        })?;
+        // Logs that open now may show more, or less. The operator has agreed to neither.
+        std::thread::sleep(Duration::from_secs(1));
+        let now = assess()?;
+        if now.lines != found.lines || !now.awaited.is_empty() || now.is_empty() {
+            return now.show();
+        }
+        found = now;
+    }
+    act("forfeit", &found)?;
+    say(format!("Given up:\n  - {}", found.lines.join("\n  - ")))?;
+    crate::block_on(async {
+        let mut client = lg_client::Client::connect(&contact.sql_url()?).await?;
+        for table in reindex::tables_of(&mut client, &found.relations).await? {
+            say(format!(
+                "Reopening {}, which waits for the leases on it, and rebuilds its indexes.",
+                table.escape_debug()
+            ))?;
+            let rebuilt = reindex::reindex(&mut client, &table).await;
+            rebuilt.context("the table is not in use yet; run `accept-loss` again")?;
+        }
+        Ok(())
+    })?;
+    say("Everything else is in use again.")?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Assessment {
+    fn is_empty(&self) -> bool {
+        self.lost_voters.is_empty() && self.lines.is_empty()
+    }
+
+    /// Succeeds only if nothing is left to do.
+    fn show(&self) -> Result<ExitCode> {
+        if self.is_empty() {
+            say("Nothing is lost.")?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        if self.lost_voters.is_empty() {
+            say(format!("These cannot be read:\n  - {}", self.lines.join("\n  - ")))?;
+        } else {
+            say(format!(
+                "Voters {} have lost their copies of the cluster's map, and the other copies may lack its last changes.\n\
+                 Once control goes on from those, this command can say which rows are lost.",
+                list(&self.lost_voters)
+            ))?;
+        }
+        if !self.awaited.is_empty() {
+            say(format!(
+                "Nodes {} are away, and may have them. Start any whose disk is left. \
+                 The others will be removed, and must not be running anywhere.",
+                list(&self.awaited)
+            ))?;
+        } else if self.is_catalog_lost {
+            say(
+                "No table can be read without the catalog. Bring back one of the disks, or restore a backup into a new cluster.",
+            )?;
+            return Ok(ExitCode::FAILURE);
+        }
+        say(format!("To go on without them, for good, run this again with `--confirm {}`.", self.code))?;
+        Ok(ExitCode::FAILURE)
+    }
+}

@@ -1,0 +1,138 @@
+//! A loss of more than two disks: saying what it costs, and going on without it.
+//!
+//! This half runs on a node, and `command` in the operator's terminal. Each step that acts names the code of
+//! the assessment that the operator saw, and is refused if things have changed since.
+
+mod command;
+mod names;
+mod reindex;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lg_control::{AdminError, MIN_NODES};
+use lg_types::cluster::{Control, Loss, LossKind, NodeState};
+use lg_types::{NodeId, TableId, list};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+pub use self::command::{AcceptLossArgs, accept_loss};
+use self::names::Names;
+use crate::http::Site;
+
+const ASK_AGAIN: Duration = Duration::from_millis(300);
+/// `accept-loss` fails once no tablet has finished for this long, and can then be run again.
+const PATIENCE: Duration = Duration::from_secs(300);
+const MAX_LINES_AT_RISK: usize = 20;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Assessment {
+    /// Control waits, because more than two of its voters have lost their copies of the map.
+    pub lost_voters: Vec<NodeId>,
+    /// Nodes that are away, and whose disks may have what is missing.
+    pub awaited: Vec<NodeId>,
+    /// One for each range of keys, in words.
+    pub lines: Vec<String>,
+    /// Tables and indexes that have a loss, or have had one and are not yet in use again.
+    pub relations: BTreeSet<String>,
+    pub is_catalog_lost: bool,
+    /// Stands for all of this.
+    pub code: String,
+    #[serde(skip)]
+    losses: Vec<Loss>,
+}
+
+pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
+    let (plane, mut found) = (&site.node.plane, Assessment::default());
+    found.lost_voters = plane.lost_voters().await;
+    if found.lost_voters.is_empty() {
+        found.losses = plane.losses().await?;
+        found.is_catalog_lost =
+            found.losses.iter().any(|loss| loss.table == TableId::CATALOG && !loss.ranges.is_empty());
+        let names = match found.is_catalog_lost {
+            true => Names::default(),
+            false => Names::read(site).await.map_err(|error| AdminError::Refused(format!("{error:#}")))?,
+        };
+        let map = plane.map();
+        found.awaited = BTreeSet::from_iter(found.losses.iter().flat_map(|loss| loss.awaited(&map)))
+            .into_iter()
+            .collect();
+        found.lines = names.describe(&found.losses);
+        let changed =
+            found.losses.iter().filter(|loss| loss.kind == LossKind::Forfeited || !loss.ranges.is_empty());
+        found.relations = changed.filter_map(|loss| Some(names.of(loss.table)?.into())).collect();
+    }
+    let shown = format!("{:?}", (&found.lost_voters, &found.awaited, &found.lines));
+    found.code = hex::encode(&ring::digest::digest(&ring::digest::SHA256, shown.as_bytes()).as_ref()[..4]);
+    Ok(found)
+}
+
+async fn assess_as_agreed(site: &Site, code: &str) -> Result<Assessment, AdminError> {
+    let found = assess(site).await?;
+    let changed = || AdminError::Refused("things have changed; run `accept-loss` again to see how".into());
+    (found.code == code).then_some(found).ok_or_else(changed)
+}
+
+/// Stops waiting for disks. That destroys nothing, and may be enough to make a log readable.
+pub async fn write_off(site: &Site, code: &str) -> Result<(), AdminError> {
+    let (plane, found) = (&site.node.plane, assess_as_agreed(site, code).await?);
+    if !found.lost_voters.is_empty() {
+        plane.resume_without_lost_voters().await;
+        return Ok(());
+    }
+    let up = plane.map().nodes.values().filter(|node| node.state == NodeState::Up).count();
+    if up < MIN_NODES {
+        return Err(AdminError::Refused(format!(
+            "only {up} nodes are up, and a tablet needs {MIN_NODES} to reopen; add nodes first"
+        )));
+    }
+    plane.write_off(found.awaited).await
+}
+
+/// Returns once every tablet has given up what the assessment showed.
+pub async fn forfeit(site: &Site, code: &str) -> Result<(), AdminError> {
+    let (plane, found) = (&site.node.plane, assess_as_agreed(site, code).await?);
+    if found.is_catalog_lost {
+        return Err(AdminError::Refused(
+            "the catalog is lost, and without it no table can be read; no row was given up. \
+             Bring back one of the disks, or restore a backup into a new cluster"
+                .into(),
+        ));
+    }
+    let (mut left, mut progressed) = (found.losses, Instant::now());
+    left.retain(|loss| loss.kind != LossKind::Forfeited);
+    while !left.is_empty() {
+        if progressed.elapsed() > PATIENCE {
+            return Err(AdminError::Refused(format!(
+                "{} tablets have not reopened; see `status`",
+                left.len()
+            )));
+        }
+        let (before, now) = (left.len(), async {
+            plane.forfeit(&left).await?;
+            sleep(ASK_AGAIN).await;
+            plane.losses().await
+        });
+        if let Ok(now) = now.await {
+            left.retain(|loss| now.contains(loss));
+        }
+        if left.len() < before {
+            progressed = Instant::now();
+        }
+    }
+    Ok(())
+}
+
+/// Why a node cannot be removed.
+pub async fn at_risk(site: &Site, losses: &[Loss]) -> String {
+    let (names, map) = (Names::read(site).await.unwrap_or_default(), site.node.plane.map());
+    let mut lines = names.describe(losses);
+    let more = lines.split_off(lines.len().min(MAX_LINES_AT_RISK)).len();
+    lines.extend((more > 0).then(|| format!("and {more} more")));
+    format!(
+        "the node may hold the only way to read these:\n  - {}\n\
+         Start one of nodes {}. If their disks are gone for good, use `leasegrid accept-loss`.",
+        lines.join("\n  - "),
+        list(BTreeSet::from_iter(losses.iter().flat_map(|loss| loss.awaited(&map))))
+    )
+}

@@ -1,0 +1,85 @@
+//! Lost ranges in the words that a user knows: tables, indexes and keys.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lg_types::cluster::{Control, Loss, LossKind};
+use lg_types::{Key, KeyRange, TableId};
+use lg_value::key::{decode, display};
+
+use crate::http::Site;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Each storage's kind and name.
+#[derive(Default)]
+pub struct Names(BTreeMap<TableId, (&'static str, String)>);
+
+impl Names {
+    pub async fn read(site: &Site) -> Result<Names> {
+        let read = async {
+            let mut client = lg_client::Client::connect(&site.own_sql).await?;
+            let map = site.node.plane.map();
+            let tables: BTreeMap<_, _> =
+                map.tablets().map(|tablet| (tablet.id.to_string(), tablet.table)).collect();
+            let indexes = client.run("SELECT indexname FROM pg_indexes").await?.rows;
+            let mut names = Names::default();
+            for row in client.run("SELECT id, table_name FROM leasegrid.tablets").await?.rows {
+                let is_index = || indexes.iter().any(|index| index.text(0) == row.text(1));
+                if let Some(&table) =
+                    tables.get(&row.get::<String>(0)?).filter(|table| !names.0.contains_key(table))
+                {
+                    names.0.insert(table, (if is_index() { "index" } else { "table" }, row.get(1)?));
+                }
+            }
+            anyhow::Ok(names)
+        };
+        async { tokio::time::timeout(PATIENCE, read).await? }
+            .await
+            .context("the names of the tables cannot be read")
+    }
+
+    pub fn of(&self, table: TableId) -> Option<&str> {
+        self.0.get(&table).filter(|_| table != TableId::CATALOG).map(|(_, name)| name.as_str())
+    }
+
+    pub fn describe(&self, losses: &[Loss]) -> Vec<String> {
+        let mut by_table = BTreeMap::<TableId, Vec<&Loss>>::new();
+        losses.iter().for_each(|loss| by_table.entry(loss.table).or_default().push(loss));
+        let mut lines = Vec::new();
+        for (table, losses) in by_table {
+            let (kind, name) = match self.0.get(&table) {
+                _ if table == TableId::CATALOG => ("catalog", "the catalog".into()),
+                Some((kind, name)) => (*kind, format!("{kind} {name:?}")),
+                None => ("storage", format!("storage {table}")),
+            };
+            let ranges = KeyRange::union(losses.iter().flat_map(|loss| loss.ranges.clone()).collect());
+            if ranges.is_empty() && losses.iter().any(|loss| loss.kind == LossKind::Forfeited) {
+                lines.push(format!("{name}: no further rows; an earlier `accept-loss` has yet to finish"));
+            } else if ranges.is_empty() {
+                lines.push(format!("{name}: no rows, only their redundancy"));
+            } else if kind == "index" {
+                lines.push(format!("{name}: entries, which are rebuilt from its table"));
+            } else {
+                lines.extend(ranges.iter().map(|range| format!("{name}: {}", keys(range))));
+            }
+        }
+        lines
+    }
+}
+
+fn keys(range: &KeyRange) -> String {
+    let show = |key: &[u8]| display(key).escape_debug().to_string();
+    // A range that ends with a key has that key's successor for a bound, which is no key itself.
+    let end = |end: &Key| match end.strip_suffix(&[0]).filter(|_| decode(end).is_err()) {
+        Some(last) => format!("up to and including {}", show(last)),
+        None => format!("below {}", show(end)),
+    };
+    match (range.start.is_empty(), range.end.as_ref().map(end)) {
+        (true, None) => "all keys".into(),
+        (true, Some(end)) => format!("keys {end}"),
+        (false, None) => format!("keys from {} on", show(&range.start)),
+        (false, Some(end)) => format!("keys from {}, {end}", show(&range.start)),
+    }
+}

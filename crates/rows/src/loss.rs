@@ -1,0 +1,57 @@
+//! Segments that have fewer than four shards left: which keys that costs, and how to go on without them.
+//!
+//! The code is systematic, so the data shards that remain can still be read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use lg_segment::{Segment, SegmentId};
+use lg_shard::coding::PARITY;
+use lg_types::cluster::{ClusterMap, Loss, LossKind};
+use lg_types::{KeyRange, TabletId};
+
+use crate::compaction::Compaction;
+use crate::job::Work;
+use crate::{Job, Rows};
+
+/// The segments that cannot be repaired, each with the positions of the shards that it lacks.
+pub(crate) type Broken = BTreeMap<SegmentId, Vec<usize>>;
+
+impl Rows {
+    fn broken(&self, map: &ClusterMap) -> impl Iterator<Item = (&Arc<Segment>, Vec<usize>)> {
+        let segments = self.current().manifest.segments();
+        let missing = segments.map(|segment| (segment, self.redundancy.missing(segment, map)));
+        missing.filter(|(_, missing)| missing.len() > PARITY)
+    }
+
+    pub fn loss(&self, tablet: TabletId, map: &ClusterMap) -> Option<Loss> {
+        if self.is_undisturbed(map) {
+            return None;
+        }
+        let (mut ranges, mut nodes) = (Vec::new(), BTreeSet::new());
+        for (segment, missing) in self.broken(map) {
+            nodes.extend(missing.iter().map(|&position| segment.stores[position]));
+            let files = missing.iter().filter_map(|&position| segment.files.get(position));
+            ranges.extend(files.filter_map(|file| file.range().intersect(&self.range)));
+        }
+        let (ranges, nodes) = (KeyRange::union(ranges), Vec::from_iter(nodes));
+        (!nodes.is_empty()).then_some(Loss {
+            table: self.table,
+            tablet,
+            kind: LossKind::Segments,
+            ranges,
+            nodes,
+        })
+    }
+
+    /// A job that rewrites what is left of the broken segments. It replaces any other maintenance.
+    /// Reopen the tablet after installing it, since caches still have the rows that it drops.
+    pub fn forfeit(&mut self, map: &ClusterMap) -> Option<Job> {
+        let broken = self.broken(map).map(|(segment, missing)| (segment.id, missing)).collect();
+        let (runs, segment_bytes) = (&self.current().manifest.runs, self.storage.config.segment_bytes as u64);
+        let everything = Compaction::of_everything(runs, &self.range, self.layout.as_ref()?, segment_bytes);
+        let job = self.job(Work::Compact(everything.without(broken)));
+        self.maintaining = Arc::downgrade(&job.claim);
+        Some(job)
+    }
+}
