@@ -1,60 +1,49 @@
 //! Function calls.
 
-use lg_types::{Error, Result, error};
+use lg_syntax::ast;
+use lg_types::{Result, error};
 use lg_value::{Coercion, Expr, Kind, Type};
-use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
+use crate::Argument;
 use crate::expr::Binder;
-use crate::{Argument, function_name, identifier};
 
 const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
 
-/// The arguments of a call, each with its name if it has one.
-pub fn arguments(args: &[FunctionArg]) -> Result<Vec<(Option<String>, &ast::Expr)>> {
-    fn one(arg: &FunctionArg) -> Result<(Option<String>, &ast::Expr)> {
-        match arg {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Ok((None, value)),
-            FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. }
-            | FunctionArg::ExprNamed {
-                name: ast::Expr::Identifier(name),
-                arg: FunctionArgExpr::Expr(value),
-                ..
-            } => Ok((Some(identifier(name)), value)),
-            _ => Err(error!(SYNTAX_ERROR, "\"{arg}\" cannot be an argument here")),
-        }
-    }
-    args.iter().map(one).collect()
+/// A function's name, with its schema unless that is `pg_catalog`.
+pub fn function_name(call: &ast::Call) -> String {
+    call.name.builtin().map_or_else(|| call.name.to_string(), String::from)
 }
 
 impl Binder<'_> {
-    pub(crate) fn function(&mut self, function: &ast::Function) -> Result<Expr> {
-        let name = function_name(function);
-        if function.over.is_some() {
-            return Err(Error::new(lg_types::SqlState(*b"42P20"), "window functions are not allowed here"));
+    pub(crate) fn function(&mut self, call: &ast::Call) -> Result<Expr> {
+        let name = function_name(call);
+        if call.over.is_some() {
+            return Err(error!(WINDOWING_ERROR, "window functions are not allowed here"));
         }
         if AGGREGATES.contains(&name.as_str()) {
             return Err(error!(GROUPING_ERROR, "aggregate functions are not allowed here"));
         }
-        let plain = function.filter.is_none()
-            && function.within_group.is_empty()
-            && function.null_treatment.is_none();
-        let written = match &function.args {
-            FunctionArguments::None if plain => Vec::new(),
-            FunctionArguments::List(list)
-                if plain && list.duplicate_treatment.is_none() && list.clauses.is_empty() =>
-            {
-                arguments(&list.args)?
+        let bind =
+            |arg: &ast::Argument| Ok(Argument { name: arg.name.clone(), value: self.bind(&arg.value)? });
+        let args = call.args.iter().map(bind).collect::<Result<_>>()?;
+        let bound = self.call_with(&name, args)?;
+        let clauses = [
+            (call.star, "*"),
+            (call.distinct, "DISTINCT"),
+            (call.within_group, "WITHIN GROUP"),
+            (!call.order.is_empty(), "ORDER BY"),
+            (call.filter.is_some(), "FILTER"),
+        ];
+        match clauses.iter().find(|(present, _)| *present) {
+            Some((_, clause)) => {
+                Err(error!(WRONG_OBJECT_TYPE, "{clause} specified, but {name} is not an aggregate function"))
             }
-            FunctionArguments::Subquery(_) => return Err(Error::unsupported("a subquery here")),
-            _ => return Err(Error::unsupported(format!("this form of {name}()"))),
-        };
-        let args = written.into_iter().map(|(name, value)| Ok(Argument { name, value: self.bind(value)? }));
-        let args = args.collect::<Result<_>>()?;
-        self.call_with(&name, args)
+            None => Ok(bound),
+        }
     }
 
-    pub(crate) fn call_with(&mut self, name: &str, mut args: Vec<Argument>) -> Result<Expr> {
+    fn call_with(&mut self, name: &str, mut args: Vec<Argument>) -> Result<Expr> {
         if let Some(own) = self.scope.function(name, &mut args)? {
             return Ok(own);
         }

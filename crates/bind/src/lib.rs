@@ -7,21 +7,21 @@ mod call;
 mod expr;
 mod names;
 
+use lg_syntax::ast;
 use lg_types::Result;
 use lg_value::Expr;
 use lg_value::typing::Typer;
-use sqlparser::ast;
 
-pub use call::arguments;
-pub use names::{column_name, data_type, function_name, identifier};
+pub use call::function_name;
+pub use names::{column_name, data_type};
 
 /// What names mean in one clause of a statement.
 pub trait Scope {
     /// Shared by all of the statement's scopes.
     fn typer(&mut self) -> &mut Typer;
 
-    /// The column called `name`. `qualifier` is empty, a table, or a schema and a table.
-    fn column(&mut self, qualifier: &[String], name: &str) -> Result<Expr>;
+    /// The qualifier is empty, a table, or a schema and a table.
+    fn column(&mut self, name: &ast::Name) -> Result<Expr>;
 
     /// Is offered every expression before the binder looks at it, and may call [`bind`] on its parts.
     /// Subqueries, aggregates and window calls that it leaves are errors.

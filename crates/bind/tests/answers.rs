@@ -3,11 +3,10 @@
 //! Each line of `answers.txt` is an expression, ` => `, and its type and text, or its error's SQLSTATE.
 
 use lg_bind::Scope;
+use lg_syntax::ast;
 use lg_types::{Result, SqlState, error};
 use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Inputs, Row, Type, Value, Zone};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
 
 #[derive(Default)]
 struct Columns(Typer);
@@ -18,16 +17,16 @@ impl Scope for Columns {
     }
 
     /// A column's name is its type's.
-    fn column(&mut self, _: &[String], name: &str) -> Result<Expr> {
-        Type::from_name(name).map(|ty| Expr::column(0, ty)).ok_or_else(|| error!(UNDEFINED_COLUMN, "{name}"))
+    fn column(&mut self, name: &ast::Name) -> Result<Expr> {
+        Type::from_name(&name.name)
+            .map(|ty| Expr::column(0, ty))
+            .ok_or_else(|| error!(UNDEFINED_COLUMN, "{name}"))
     }
 }
 
 fn bind(sql: &str) -> Result<(Expr, Vec<Type>)> {
-    let parsed =
-        Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).and_then(|mut parser| parser.parse_expr());
     let mut scope = Columns::default();
-    let expr = lg_bind::bind(&mut scope, &parsed.map_err(|cause| error!(SYNTAX_ERROR, "{cause}"))?)?;
+    let expr = lg_bind::bind(&mut scope, &lg_syntax::expression(sql)?)?;
     Ok((scope.0.settle(expr)?, scope.0.finish()))
 }
 

@@ -11,11 +11,11 @@ use datafusion_execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use lg_catalog::Catalog;
 use lg_mux::Net;
 use lg_rows::Storage;
+use lg_syntax::ast;
 use lg_types::cluster::Control;
 use lg_types::{Error, HashMap, Host, KeyRange, Result, error};
 use lg_value::{Type, Value};
 use parking_lot::Mutex;
-use sqlparser::ast;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_util::sync::DropGuard;
 

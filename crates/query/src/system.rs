@@ -1,10 +1,10 @@
 //! What a query may use besides stored tables: tables and functions that the gateway computes.
 
 use lg_bind::{Argument, Scope};
+use lg_syntax::ast;
 use lg_types::Result;
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type, Value};
-use sqlparser::ast;
 
 /// The system catalogs and session functions of one connection. Only the gateway ever calls it.
 #[async_trait::async_trait]

@@ -5,8 +5,6 @@ use lg_catalog::{Catalog, Oid, Privilege, SCHEMA, no_such_relation};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Type, Value, quote_identifier};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
 
 use crate::objects::*;
 use crate::pg_catalog::ARRAY_IN;
@@ -168,8 +166,7 @@ impl Call<'_> {
 
     fn by_name(&self, kind: &str) -> Option<Value> {
         if kind == "regtype" {
-            let written =
-                Parser::new(&PostgreSqlDialect {}).try_with_sql(self.text(0)).ok()?.parse_data_type().ok()?;
+            let written = lg_syntax::type_name(self.text(0)).ok()?;
             return self.by_number(kind, lg_bind::data_type(&written).ok()?.oid());
         }
         let (schema, name) = split_name(self.text(0));
@@ -191,12 +188,7 @@ impl Call<'_> {
 
 /// The schema, if given, and the name, from text such as `public."Orders"`.
 fn split_name(text: &str) -> (Option<String>, String) {
-    let parsed = Parser::new(&PostgreSqlDialect {})
-        .try_with_sql(text)
-        .and_then(|mut parser| parser.parse_multipart_identifier());
-    let mut parts = parsed.unwrap_or_default().into_iter().rev().map(|part| lg_bind::identifier(&part));
-    let name = parts.next().unwrap_or_default();
-    (parts.next(), name)
+    lg_syntax::qualified_name(text).map(|mut found| (found.qualifier.pop(), found.name)).unwrap_or_default()
 }
 
 fn cast(call: &Call) -> Result<Value> {

@@ -5,38 +5,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use lg_syntax::ast::Isolation;
 use lg_types::{Error, Result, error};
 use lg_value::{DateOrder, Zone};
 
 /// The PostgreSQL release whose behaviour clients may expect.
 pub const SERVER_VERSION: &str = "16.0";
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Isolation {
-    ReadUncommitted,
-    #[default]
-    ReadCommitted,
-    RepeatableRead,
-    Serializable,
-}
-
-impl Isolation {
-    pub const NAMES: [&str; 4] = ["read uncommitted", "read committed", "repeatable read", "serializable"];
-
-    pub fn parse(name: &str) -> Option<Isolation> {
-        use Isolation::*;
-        let all = [ReadUncommitted, ReadCommitted, RepeatableRead, Serializable];
-        all.into_iter().find(|level| level.name().eq_ignore_ascii_case(name))
-    }
-
-    pub fn is_read_committed(self) -> bool {
-        matches!(self, Isolation::ReadUncommitted | Isolation::ReadCommitted)
-    }
-
-    pub fn name(self) -> &'static str {
-        Isolation::NAMES[self as usize]
-    }
-}
 
 enum Rule {
     /// Checked, and acted on, by [`Settings::set`].

@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use lg_catalog::Catalog;
+use lg_syntax::ast::Data;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Type, Value};
@@ -17,7 +18,7 @@ use crate::plan::{Columns, Plan, Planned, Planner};
 use crate::run::Arguments;
 use crate::session::Session;
 use crate::settings;
-use crate::syntax::{self, Command, CopyOption, Data, Shape};
+use crate::syntax::{self, Command, CopyOption, Shape};
 
 /// The text of the cached statements. Their plans take some tens of times as much.
 const CACHE_BYTES: u64 = 1 << 20;
@@ -246,9 +247,7 @@ impl Session {
     }
 
     async fn parse(&self, text: &str) -> Result<Command> {
-        // The parser backtracks, so brackets can cost far more than their length.
-        let brackets = memchr::memchr2_iter(b'(', b'[', text.as_bytes()).count();
-        self.venue.heavy_if(text.len() > LIGHT_TEXT_BYTES || brackets > 6).await;
+        self.venue.heavy_if(text.len() > LIGHT_TEXT_BYTES).await;
         syntax::parse(text)
     }
 

@@ -1,6 +1,7 @@
 //! Errors as a client sees them: a SQLSTATE that says what to do next, and words that name the cause.
 
 use std::fmt;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -127,11 +128,14 @@ pub struct Error {
     pub state: SqlState,
     pub message: String,
     pub detail: Option<String>,
+    /// The character of the client's text that is at fault, from 1. Only the client's own node can know it.
+    #[serde(skip)]
+    pub position: Option<NonZeroU32>,
 }
 
 impl Error {
     pub fn new(state: SqlState, message: impl Into<String>) -> Error {
-        Error { state, message: message.into(), detail: None }
+        Error { state, message: message.into(), detail: None, position: None }
     }
 
     pub fn unsupported(feature: impl fmt::Display) -> Error {
@@ -145,6 +149,17 @@ impl Error {
 
     pub fn with_detail(self, detail: impl Into<String>) -> Error {
         Error { detail: Some(detail.into()), ..self }
+    }
+
+    /// Blames the first character of some text.
+    pub fn at_start(self) -> Error {
+        Error { position: Some(NonZeroU32::MIN), ..self }
+    }
+
+    /// Turns a position in `part` into one in `whole`, of which it is a slice.
+    pub fn within(self, whole: &str, part: &str) -> Error {
+        let before = || whole[..part.as_ptr().addr() - whole.as_ptr().addr()].chars().count() as u32;
+        Error { position: self.position.map(|position| position.saturating_add(before())), ..self }
     }
 }
 

@@ -164,9 +164,11 @@ impl Writer {
             Severity::Fatal => (b'E', "FATAL"),
         };
         let fields = [(b'S', word), (b'V', word), (b'C', error.state.as_str()), (b'M', &error.message)];
+        let position = error.position.map(|position| position.to_string());
+        let optional = [(b'D', &error.detail), (b'P', &position)];
+        let optional = optional.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
         framed(self.buffer(), tag, |out| {
-            for (code, text) in fields.into_iter().chain(error.detail.as_deref().map(|detail| (b'D', detail)))
-            {
+            for (code, text) in fields.into_iter().chain(optional) {
                 out.push(code);
                 put_text(out, text);
             }

@@ -3,9 +3,9 @@
 //! Most are formulas over a few [`Reduce`]s: `avg` is a sum divided by a count. So they run in two
 //! phases, and over windows, without code of their own, and round as the same formula would in SQL.
 
+use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::{Coercion, Comparison, Expr, Kind, Type};
-use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
 
 use super::window::Over;
 use super::{Binder, Clause, refuse};
@@ -30,10 +30,9 @@ struct Use {
 }
 
 impl Binder<'_> {
-    pub(super) fn aggregate_or_window(&mut self, function: &ast::Function) -> Result<Option<Expr>> {
+    pub(super) fn aggregate_or_window(&mut self, function: &ast::Call) -> Result<Option<Expr>> {
         let name = lg_bind::function_name(function);
         let is_aggregate = AGGREGATES.contains(&name.as_str());
-        let FunctionArguments::List(list) = &function.args else { return Ok(None) };
         if !is_aggregate && function.over.is_none() {
             return Ok(None);
         }
@@ -44,9 +43,8 @@ impl Binder<'_> {
         if !matches!(clause, Clause::Select | Clause::Having | Clause::WindowArgument) {
             return Err(error!(GROUPING_ERROR, "aggregate functions are not allowed in {}", clause.name()));
         }
-        refuse([(function.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS")])?;
         let inside = if function.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
-        let (args, call) = self.in_clause(inside, |binder| binder.arguments(name, function, list))?;
+        let (args, call) = self.in_clause(inside, |binder| binder.arguments(name, function))?;
         match &call.over {
             Some(over) if !is_aggregate => {
                 refuse([(
@@ -60,32 +58,21 @@ impl Binder<'_> {
         .map(Some)
     }
 
-    fn arguments(
-        &mut self,
-        name: String,
-        function: &ast::Function,
-        list: &ast::FunctionArgumentList,
-    ) -> Result<(Vec<Expr>, Use)> {
-        let args = match &list.args[..] {
-            [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => Vec::new(),
-            [] if name == "count" => {
-                return Err(error!(WRONG_OBJECT_TYPE, "count(*) must be used to count rows"));
-            }
-            args => args.iter().map(|arg| lg_bind::bind(self, plain(arg)?)).collect::<Result<_>>()?,
-        };
+    fn arguments(&mut self, name: String, function: &ast::Call) -> Result<(Vec<Expr>, Use)> {
+        if function.args.is_empty() && !function.star && name == "count" {
+            return Err(error!(WRONG_OBJECT_TYPE, "count(*) must be used to count rows"));
+        }
+        let args: Vec<_> =
+            function.args.iter().map(|arg| lg_bind::bind(self, plain(arg)?)).collect::<Result<_>>()?;
         let mut template = Call::new(Reduce::Count, Vec::new());
-        template.distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
-        if function.within_group.is_empty() == name.starts_with("percentile") {
+        template.distinct = function.distinct;
+        if function.within_group != name.starts_with("percentile") {
             return Err(error!(
                 WRONG_OBJECT_TYPE,
                 "WITHIN GROUP goes with percentile_cont and percentile_disc, and only those"
             ));
         }
-        template.order = match &list.clauses[..] {
-            [] => self.sort_keys(&function.within_group)?,
-            [FunctionArgumentClause::OrderBy(items)] => self.sort_keys(items)?,
-            [other, ..] => return Err(Error::unsupported(format_args!("{other} in a function call"))),
-        };
+        template.order = self.sort_keys(&function.order)?;
         if let Some(filter) = &function.filter {
             template.filter =
                 Some(expr::all(self.conditions(filter, self.levels[self.levels.len() - 1].clause)?));
@@ -259,10 +246,10 @@ pub fn array_of(item: &Type) -> Result<Type> {
     Ok(item.clone().array())
 }
 
-/// An argument that has no name and is not `*`.
-pub fn plain(arg: &FunctionArg) -> Result<&ast::Expr> {
-    match arg {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
-        other => Err(Error::unsupported(format_args!("the argument \"{other}\" here"))),
+/// An argument that has no name.
+pub fn plain(arg: &ast::Argument) -> Result<&ast::Expr> {
+    match &arg.name {
+        None => Ok(&arg.value),
+        Some(name) => Err(Error::unsupported(format_args!("the named argument \"{name}\" here"))),
     }
 }

@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use lg_bind::{Argument, Scope, identifier};
+use lg_bind::{Argument, Scope};
 use lg_catalog::{SCHEMA, Table, View, no_such_relation};
+use lg_syntax::ast::{self, JoinCondition};
 use lg_types::{Error, KeyRange, Result, error};
 use lg_value::{Comparison, Expr, Kind, Type};
-use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
 
 use super::query::rename;
 use super::{Binder, Clause, Field, Reach, find_unqualified, refuse};
@@ -25,32 +23,27 @@ struct Item {
 
 impl Binder<'_> {
     /// Brings the clause's names into the current level.
-    pub(super) fn from(&mut self, items: &[ast::TableWithJoins]) -> Result<Plan> {
+    pub(super) fn from(&mut self, items: &[ast::FromItem]) -> Result<Plan> {
         let mut all = Item { plan: Plan::unit(), fields: Vec::new() };
         for item in items {
-            let item = self.joined(item)?;
-            all = self.join(all, JoinKind::Inner, item, &JoinConstraint::None)?;
+            let item = self.item(item)?;
+            all = self.join(all, JoinKind::Inner, item, &JoinCondition::Cross)?;
             self.level().fields.clone_from(&all.fields);
         }
         Ok(all.plan)
     }
 
-    fn joined(&mut self, item: &ast::TableWithJoins) -> Result<Item> {
-        let mut left = self.factor(&item.relation)?;
-        for join in &item.joins {
-            let (kind, constraint) = match &join.join_operator {
-                JoinOperator::CrossJoin(on) => (JoinKind::Inner, on),
-                JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinKind::Inner, required(on)?),
-                JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinKind::Left, required(on)?),
-                JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinKind::Right, required(on)?),
-                JoinOperator::FullOuter(on) => (JoinKind::Full, required(on)?),
-                _ => return Err(Error::unsupported("this kind of join")),
-            };
-            let lateral = [self.level().fields.clone(), left.fields.clone()].concat();
-            let right = self.seeing(lateral, |binder| binder.factor(&join.relation))?;
-            left = self.join(left, kind, right, constraint)?;
-        }
-        Ok(left)
+    fn joined(&mut self, join: &ast::Join) -> Result<Item> {
+        let left = self.item(&join.left)?;
+        let kind = match join.kind {
+            ast::JoinKind::Inner => JoinKind::Inner,
+            ast::JoinKind::Left => JoinKind::Left,
+            ast::JoinKind::Right => JoinKind::Right,
+            ast::JoinKind::Full => JoinKind::Full,
+        };
+        let lateral = [self.level().fields.clone(), left.fields.clone()].concat();
+        let right = self.seeing(lateral, |binder| binder.item(&join.right))?;
+        self.join(left, kind, right, &join.condition)
     }
 
     fn seeing<T>(&mut self, fields: Vec<Field>, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -65,7 +58,7 @@ impl Binder<'_> {
         mut left: Item,
         kind: JoinKind,
         mut right: Item,
-        constraint: &JoinConstraint,
+        constraint: &JoinCondition,
     ) -> Result<Item> {
         let mut tables = right.fields.iter().filter_map(|field| field.table.as_ref());
         if let Some(twice) =
@@ -74,19 +67,16 @@ impl Binder<'_> {
             return Err(error!(DUPLICATE_ALIAS, "table name \"{twice}\" specified more than once"));
         }
         let (merged, on) = match constraint {
-            JoinConstraint::None => (Vec::new(), Vec::new()),
-            JoinConstraint::On(on) => {
+            JoinCondition::Cross => (Vec::new(), Vec::new()),
+            JoinCondition::On(on) => {
                 let visible = [&left.fields[..], &right.fields].concat();
                 (
                     Vec::new(),
                     self.seeing(visible, |binder| binder.conditions(on, Clause::Scalar("JOIN conditions")))?,
                 )
             }
-            JoinConstraint::Using(names) => {
-                let names = names.iter().map(|name| Ok(qualified(name)?.1)).collect::<Result<_>>()?;
-                self.using(names, &kind, [&mut left, &mut right])?
-            }
-            JoinConstraint::Natural => {
+            JoinCondition::Using(names) => self.using(names.clone(), &kind, [&mut left, &mut right])?,
+            JoinCondition::Natural(_) => {
                 let plain = |item: &Item| -> Vec<String> {
                     item.fields
                         .iter()
@@ -153,29 +143,22 @@ impl Binder<'_> {
         Ok((merged, on))
     }
 
-    fn factor(&mut self, factor: &TableFactor) -> Result<Item> {
-        self.count_relation(1)?;
-        let (item, alias) = match factor {
-            TableFactor::Table { name, alias, args: Some(args), with_ordinality, .. } => {
-                (self.function_item(name, &args.args, *with_ordinality, alias)?, alias)
-            }
-            TableFactor::Function { name, args, with_ordinality, alias, .. } => {
-                (self.function_item(name, args, *with_ordinality, alias)?, alias)
-            }
-            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => {
-                let calls = array_exprs.iter().map(|array| vec![array]).collect();
-                (self.calls_item("unnest", calls, *with_ordinality, alias)?, alias)
-            }
-            TableFactor::Table { name, alias, sample, with_hints, .. } => {
-                refuse([(sample.is_some(), "TABLESAMPLE"), (!with_hints.is_empty(), "a table hint")])?;
-                (self.relation(name)?, alias)
-            }
-            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+    fn item(&mut self, ast::FromItem { source, alias, .. }: &ast::FromItem) -> Result<Item> {
+        self.count_relation(usize::from(!matches!(source, ast::Source::Join(_))))?;
+        let item = match source {
+            ast::Source::Relation(name) => self.relation(name)?,
+            ast::Source::Subquery { query, lateral } => {
                 let visible = if *lateral { self.level().fields.clone() } else { Vec::new() };
-                (Item::new(None, self.seeing(visible, |binder| binder.settled_query(subquery))?), alias)
+                Item::new(None, self.seeing(visible, |binder| binder.settled_query(query))?)
             }
-            TableFactor::NestedJoin { table_with_joins, alias } => (self.joined(table_with_joins)?, alias),
-            other => return Err(Error::unsupported(format_args!("\"{other}\" in FROM"))),
+            // The view of this name has the function's rows.
+            ast::Source::Function { call, ordinality: false }
+                if call.name.builtin() == Some("pg_available_extensions") && call.args.is_empty() =>
+            {
+                self.relation(&call.name)?
+            }
+            ast::Source::Function { call, ordinality } => self.function_item(call, *ordinality, alias)?,
+            ast::Source::Join(join) => self.joined(join)?,
         };
         match alias {
             Some(alias) => item.aliased(alias),
@@ -183,7 +166,7 @@ impl Binder<'_> {
         }
     }
 
-    fn relation(&mut self, name: &ast::ObjectName) -> Result<Item> {
+    fn relation(&mut self, name: &ast::Name) -> Result<Item> {
         let (schema, name) = qualified(name)?;
         let item = |found| Item::new(Some(&name), found);
         if schema.is_none()
@@ -247,10 +230,7 @@ impl Binder<'_> {
 
     /// A view sees none of the names around its use.
     fn view(&mut self, view: &View) -> Result<(Vec<String>, Rooted)> {
-        let parsed = Parser::new(&PostgreSqlDialect {})
-            .try_with_sql(&view.query)
-            .and_then(|mut parser| parser.parse_query());
-        let query = parsed
+        let query = lg_syntax::query(&view.query)
             .map_err(|cause| Error::internal(format!("view \"{}\" does not parse: {cause}", view.name)))?;
         let around = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.in_view);
         self.in_view = true;
@@ -259,27 +239,22 @@ impl Binder<'_> {
         Ok((view.columns.iter().map(|(name, _)| name.clone()).collect(), bound?.1))
     }
 
+    /// The function need not return a set. `unnest` makes a column of each of its arguments.
     fn function_item(
         &mut self,
-        name: &ast::ObjectName,
-        args: &[ast::FunctionArg],
+        call: &ast::Call,
         ordinality: bool,
-        alias: &Option<ast::TableAlias>,
+        alias: &Option<ast::Alias>,
     ) -> Result<Item> {
-        let args = args.iter().map(super::aggregate::plain).collect::<Result<_>>()?;
-        self.calls_item(&qualified(name)?.1, vec![args], ordinality, alias)
-    }
-
-    /// One column for each call of the function `name`, which need not return a set.
-    fn calls_item(
-        &mut self,
-        name: &str,
-        calls: Vec<Vec<&ast::Expr>>,
-        ordinality: bool,
-        alias: &Option<ast::TableAlias>,
-    ) -> Result<Item> {
+        let name = call.name.name.as_str();
+        let args: Vec<_> = call.args.iter().map(super::aggregate::plain).collect::<Result<_>>()?;
+        let calls = if name == "unnest" && args.len() > 1 {
+            args.into_iter().map(|arg| vec![arg]).collect()
+        } else {
+            vec![args]
+        };
         let heading =
-            alias.as_ref().filter(|_| calls.len() == 1).map_or(name.into(), |alias| identifier(&alias.name));
+            alias.as_ref().filter(|_| calls.len() == 1).map_or(name.into(), |alias| alias.name.clone());
         let call = |binder: &mut Self, args: Vec<&ast::Expr>| {
             let bind = |arg| Ok(Argument { name: None, value: lg_bind::bind(binder, arg)? });
             let mut args = args.into_iter().map(bind).collect::<Result<Vec<_>>>()?;
@@ -315,14 +290,14 @@ impl Item {
         Item { fields: headings.into_iter().zip(&rooted.columns).map(field).collect(), plan: rooted.plan }
     }
 
-    fn aliased(mut self, alias: &ast::TableAlias) -> Result<Item> {
+    fn aliased(mut self, alias: &ast::Alias) -> Result<Item> {
         self.fields.retain(|field| field.reach != Reach::Qualified);
         self.fields.sort_by_key(|field| field.reach == Reach::Named);
         let listed = self.fields.iter().filter(|field| field.reach == Reach::Plain);
         let mut headings: Vec<_> = listed.map(|field| field.name.clone()).collect();
         rename(&mut headings, alias)?;
         self.fields.iter_mut().zip(headings).for_each(|(field, heading)| field.name = heading);
-        self.fields.iter_mut().for_each(|field| field.table = Some(identifier(&alias.name)));
+        self.fields.iter_mut().for_each(|field| field.table = Some(alias.name.clone()));
         Ok(self)
     }
 }
@@ -336,22 +311,13 @@ fn correlate(left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<P
     Ok(left.apply(kind, right.filter(on)))
 }
 
-fn required(constraint: &JoinConstraint) -> Result<&JoinConstraint> {
-    match constraint {
-        JoinConstraint::None => Err(error!(SYNTAX_ERROR, "JOIN needs ON, USING or NATURAL")),
-        given => Ok(given),
-    }
-}
-
 /// The schema, if given, and the name.
-pub fn qualified(name: &ast::ObjectName) -> Result<(Option<String>, String)> {
-    let parts: Option<Vec<_>> = name.0.iter().map(|part| part.as_ident().map(identifier)).collect();
-    match parts.as_deref() {
-        Some([name]) => Ok((None, name.clone())),
-        Some([schema, name]) => Ok((Some(schema.clone()), name.clone())),
-        Some([database, schema, name]) if database == lg_catalog::DATABASE => {
-            Ok((Some(schema.clone()), name.clone()))
+fn qualified(name: &ast::Name) -> Result<(Option<String>, String)> {
+    match &name.qualifier[..] {
+        [database, _] if database != lg_catalog::DATABASE => {
+            Err(Error::unsupported(format_args!("the name {name}, in another database,")))
         }
-        _ => Err(Error::unsupported(format_args!("the name {name}, in another database,"))),
+        [_, _, _, ..] => Err(error!(SYNTAX_ERROR, "improper qualified name (too many dotted names): {name}")),
+        qualifier => Ok((qualifier.last().cloned(), name.name.clone())),
     }
 }

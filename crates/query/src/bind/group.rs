@@ -1,9 +1,8 @@
 //! `GROUP BY`, and the rule that later expressions see only keys and aggregates.
 
-use lg_bind::identifier;
-use lg_types::{Error, Result, error};
+use lg_syntax::ast;
+use lg_types::{Result, error};
 use lg_value::{Expr, Type};
-use sqlparser::ast;
 
 use super::select::{Output, Source, ordinal};
 use super::{Binder, Clause, find_unqualified};
@@ -16,11 +15,7 @@ const MAX_GROUPING_SETS: usize = 64;
 type Sets = Vec<Vec<Expr>>;
 
 impl Binder<'_> {
-    pub(super) fn group_by(&mut self, clause: &ast::GroupByExpr, outputs: &[Output]) -> Result<Option<Sets>> {
-        let items = match clause {
-            ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
-            _ => return Err(Error::unsupported("this form of GROUP BY")),
-        };
+    pub(super) fn group_by(&mut self, items: &[ast::Grouping], outputs: &[Output]) -> Result<Option<Sets>> {
         let mut sets = vec![Vec::new()];
         for item in items {
             let choices =
@@ -34,34 +29,41 @@ impl Binder<'_> {
         Ok((!items.is_empty()).then_some(sets))
     }
 
-    fn group_item(&mut self, item: &ast::Expr, outputs: &[Output]) -> Result<Sets> {
+    fn group_item(&mut self, item: &ast::Grouping, outputs: &[Output]) -> Result<Sets> {
         let mut keys = |items: &[ast::Expr]| {
             items.iter().map(|item| self.group_key(item, outputs)).collect::<Result<Vec<_>>>()
         };
-        let lists = match item {
-            ast::Expr::GroupingSets(lists) | ast::Expr::Rollup(lists) | ast::Expr::Cube(lists) => lists,
-            ast::Expr::Tuple(items) => return Ok(vec![keys(items)?]),
-            single => return Ok(vec![keys(std::slice::from_ref(single))?]),
-        };
-        let lists = lists.iter().map(|list| keys(list)).collect::<Result<Sets>>()?;
         Ok(match item {
-            ast::Expr::Rollup(_) => (0..=lists.len()).rev().map(|count| lists[..count].concat()).collect(),
-            ast::Expr::Cube(_) => {
+            ast::Grouping::Keys(items) => vec![keys(items)?],
+            ast::Grouping::Rollup(lists) => {
+                let lists = lists.iter().map(|list| keys(list)).collect::<Result<Sets>>()?;
+                (0..=lists.len()).rev().map(|count| lists[..count].concat()).collect()
+            }
+            ast::Grouping::Cube(lists) => {
+                let lists = lists.iter().map(|list| keys(list)).collect::<Result<Sets>>()?;
                 let count = within_limit(2usize.saturating_pow(lists.len() as u32))?;
                 let chosen = |mask: usize| (0..lists.len()).filter(move |bit| mask >> bit & 1 == 0);
                 (0..count).map(|mask| chosen(mask).flat_map(|bit| lists[bit].clone()).collect()).collect()
             }
-            _ => lists,
+            ast::Grouping::Sets(items) => {
+                let mut sets = Vec::new();
+                for item in items {
+                    sets.extend(self.group_item(item, outputs)?);
+                    within_limit(sets.len())?;
+                }
+                sets
+            }
         })
     }
 
     /// A bare name is a column of `FROM` if there is one, and otherwise an output.
     fn group_key(&mut self, item: &ast::Expr, outputs: &[Output]) -> Result<Expr> {
         let output = match item {
-            ast::Expr::Identifier(name)
-                if find_unqualified(&self.level().fields, &identifier(name))?.is_none() =>
+            ast::Expr::Column(name)
+                if let Some(name) = name.bare()
+                    && find_unqualified(&self.level().fields, name)?.is_none() =>
             {
-                outputs.iter().position(|output| output.name == identifier(name))
+                outputs.iter().position(|output| output.name == name)
             }
             _ => ordinal(item, "GROUP BY", outputs.len())?,
         };

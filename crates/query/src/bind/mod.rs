@@ -16,10 +16,10 @@ use std::sync::Arc;
 
 use lg_bind::{Argument, Scope};
 use lg_catalog::{Catalog, Table};
+use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type};
-use sqlparser::ast;
 
 use crate::System;
 use crate::plan::{Call, Column, Id, JoinKind, Names, Op, Plan, Rooted, expr};
@@ -105,7 +105,7 @@ struct Level {
     aggregates: Vec<(Column, Call)>,
     /// Calls of `GROUPING()`.
     groupings: Vec<(Column, Vec<Expr>)>,
-    named_windows: Vec<(String, ast::WindowSpec)>,
+    named_windows: Vec<(String, ast::Window)>,
     /// The windows, then the `Expand` for set-returning functions.
     stages: Vec<Op>,
 }
@@ -264,7 +264,8 @@ impl Scope for Binder<'_> {
         &mut self.typer
     }
 
-    fn column(&mut self, qualifier: &[String], name: &str) -> Result<Expr> {
+    fn column(&mut self, written: &ast::Name) -> Result<Expr> {
+        let ast::Name { qualifier, name, .. } = written;
         if let Some(table) = qualifier.last() {
             let field = find_field(self.table_fields(table)?, name)?;
             let missing = || error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist");
@@ -286,8 +287,8 @@ impl Scope for Binder<'_> {
         if let Some(bound) = self.subquery(expr)? {
             return Ok(Some(bound));
         }
-        if let ast::Expr::Function(function) = expr
-            && let Some(bound) = self.aggregate_or_window(function)?
+        if let ast::Expr::Call(call) = expr
+            && let Some(bound) = self.aggregate_or_window(call)?
         {
             return Ok(Some(bound));
         }

@@ -1,10 +1,9 @@
 //! What surrounds a `SELECT`: `WITH`, set operations, `VALUES`, `ORDER BY` and `LIMIT`.
 
-use lg_bind::identifier;
-use lg_types::{Error, Result, error};
+use lg_syntax::ast::{self, Body, SetOperator, Walk};
+use lg_types::{Result, error};
 use lg_value::typing::common_type;
 use lg_value::{Coercion, Comparison, Expr, Type};
-use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::{Binder, Clause, Relation, refuse};
 use crate::plan::{Call, Column, Held, Op, Plan, Recursive, Reduce, Rooted, SetCall, Source, expr};
@@ -18,16 +17,11 @@ pub struct Cte {
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Relation> {
-        refuse([
-            (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE in this position"),
-            (query.for_clause.is_some(), "FOR XML or JSON"),
-            (query.settings.is_some() || query.format_clause.is_some(), "SETTINGS or FORMAT"),
-            (!query.pipe_operators.is_empty(), "the pipe operator"),
-        ])?;
+        refuse([(!query.locks.is_empty(), "FOR UPDATE or FOR SHARE in this position")])?;
         self.count_relation(1)?;
         let outer_ctes = self.ctes.len();
         if let Some(with) = &query.with {
-            for (index, cte) in with.cte_tables.iter().enumerate() {
+            for (index, cte) in with.queries.iter().enumerate() {
                 let cte = self.cte(cte, with.recursive, query)?;
                 if self.ctes[self.ctes.len() - index..].iter().any(|earlier| earlier.name == cte.name) {
                     return Err(error!(
@@ -38,19 +32,17 @@ impl Binder<'_> {
                 self.ctes.push(cte);
             }
         }
-        let order = match query.order_by.as_ref().map(|order| &order.kind) {
-            None => &[][..],
-            Some(ast::OrderByKind::Expressions(items)) => items,
-            Some(ast::OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
-        };
-        let mut relation = match &*query.body {
-            SetExpr::Select(select) => self.in_level(|binder| binder.select(select, order))?,
-            body if order.is_empty() => self.body(body)?,
-            body => {
-                let relation = self.body(body)?;
-                self.in_level(|binder| binder.sort_result(relation, order))?
+        let mut relation = match &query.body {
+            Body::Select(select) => self.in_level(|binder| binder.select(select, &query.order))?,
+            Body::Values(rows) => self.in_level(|binder| binder.values(rows))?,
+            Body::SetOperation { operator, all, left, right } => {
+                let sides = vec![self.query(left)?, self.query(right)?];
+                self.set_operation(*operator, *all, sides)?
             }
         };
+        if !query.order.is_empty() && !matches!(query.body, Body::Select(_)) {
+            relation = self.in_level(|binder| binder.sort_result(relation, &query.order))?;
+        }
         if let Some(limit) = self.in_level(|binder| binder.limit(query))? {
             relation.plan = relation.plan.then(limit);
         }
@@ -58,32 +50,15 @@ impl Binder<'_> {
         Ok(relation)
     }
 
-    fn body(&mut self, body: &SetExpr) -> Result<Relation> {
-        self.count_relation(1)?;
-        match body {
-            SetExpr::Select(select) => self.in_level(|binder| binder.select(select, &[])),
-            SetExpr::Query(query) => self.query(query),
-            SetExpr::Values(values) => self.in_level(|binder| binder.values(values)),
-            SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let all = keeps_duplicates(set_quantifier)?;
-                let sides = vec![self.body(left)?, self.body(right)?];
-                self.set_operation(op, all, sides)
-            }
-            SetExpr::Table(_) => Err(Error::unsupported("TABLE as a query")),
-            _ => Err(Error::unsupported("a data-modifying statement inside a query")),
-        }
-    }
-
-    fn values(&mut self, values: &ast::Values) -> Result<Relation> {
+    fn values(&mut self, values: &[Vec<ast::Expr>]) -> Result<Relation> {
         self.level().clause = Clause::Scalar("VALUES");
-        let width = values.rows.first().map_or(0, |row| row.content.len());
+        let width = values.first().map_or(0, Vec::len);
         let mut rows = Vec::new();
-        for row in &values.rows {
-            if row.content.len() != width {
+        for row in values {
+            if row.len() != width {
                 return Err(error!(SYNTAX_ERROR, "VALUES lists must all be the same length"));
             }
-            let exprs =
-                row.content.iter().map(|expr| lg_bind::bind(self, expr)).collect::<Result<Vec<_>>>()?;
+            let exprs = row.iter().map(|expr| lg_bind::bind(self, expr)).collect::<Result<Vec<_>>>()?;
             let outputs = exprs.into_iter().zip(1..).map(|(expr, number)| (format!("column{number}"), expr));
             rows.push(Relation { plan: self.attach_subqueries(Plan::unit()), outputs: outputs.collect() });
         }
@@ -118,8 +93,8 @@ impl Binder<'_> {
     }
 
     /// `INTERSECT` and `EXCEPT` group the union of both sides, and count each side's copies of a row.
-    fn set_operation(&mut self, op: &SetOperator, all: bool, mut sides: Vec<Relation>) -> Result<Relation> {
-        if *op == SetOperator::Union {
+    fn set_operation(&mut self, op: SetOperator, all: bool, mut sides: Vec<Relation>) -> Result<Relation> {
+        if op == SetOperator::Union {
             let (headings, Rooted { plan, columns }) = self.union(sides, "UNION")?;
             let plan = if all { plan } else { distinct(plan, &columns) };
             return Ok(Relation::new(headings, Rooted { plan, columns }));
@@ -128,7 +103,8 @@ impl Binder<'_> {
             let mark = |own| if own == side { expr::int(1) } else { expr::null(Type::Int8) };
             relation.outputs.extend([0, 1].map(|own| (String::new(), mark(own))));
         }
-        let (headings, Rooted { plan, mut columns }) = self.union(sides, &op.to_string())?;
+        let (headings, Rooted { plan, mut columns }) =
+            self.union(sides, &format!("{op:?}").to_uppercase())?;
         let marks = columns.split_off(columns.len() - 2);
         let count = |mark: &Column| {
             (self.names.column("copies", Type::Int8), Call::new(Reduce::Count, vec![mark.expr()]))
@@ -157,35 +133,24 @@ impl Binder<'_> {
     }
 
     fn limit(&mut self, query: &ast::Query) -> Result<Option<Op>> {
-        let (mut count, offset) = match &query.limit_clause {
-            None if query.fetch.is_none() => return Ok(None),
-            None => (None, None),
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
-            }
-            Some(_) => return Err(Error::unsupported("this form of LIMIT")),
-        };
-        let mut default = expr::null(Type::Int8);
-        if let Some(fetch) = &query.fetch {
-            refuse([
-                (fetch.with_ties, "WITH TIES"),
-                (fetch.percent, "PERCENT"),
-                (count.is_some(), "LIMIT with FETCH"),
-            ])?;
-            (count, default) = (fetch.quantity.as_ref(), expr::int(1));
+        if query.limit.is_none() && query.offset.is_none() {
+            return Ok(None);
         }
         self.level().clause = Clause::Scalar("LIMIT");
-        let mut number = |written: Option<&ast::Expr>, default| {
-            let bound = written.map_or(Ok(default), |written| lg_bind::bind(self, written))?;
+        let mut number = |written: &Option<ast::Expr>, default| {
+            let bound = written.as_ref().map_or(Ok(default), |written| lg_bind::bind(self, written))?;
             self.typer.coerce(bound, &Type::Int8, Coercion::Assignment)
         };
-        let limit = Op::Limit { count: number(count, default)?, offset: number(offset, expr::int(0))? };
+        let limit = Op::Limit {
+            count: number(&query.limit, expr::null(Type::Int8))?,
+            offset: number(&query.offset, expr::int(0))?,
+        };
         refuse([(!self.level().subqueries.is_empty(), "a subquery in LIMIT or OFFSET")])?;
         Ok(Some(limit))
     }
 
-    fn cte(&mut self, cte: &ast::Cte, recursive: bool, within: &ast::Query) -> Result<Cte> {
-        let name = identifier(&cte.alias.name);
+    fn cte(&mut self, cte: &ast::NamedQuery, recursive: bool, within: &ast::Query) -> Result<Cte> {
+        let name = cte.alias.name.clone();
         let (mut headings, mut rooted) = if recursive && mentions(&cte.query, &name) > 0 {
             self.recursive(&name, cte)?
         } else {
@@ -205,18 +170,17 @@ impl Binder<'_> {
         Ok(Cte { name, headings, rooted })
     }
 
-    fn recursive(&mut self, name: &str, cte: &ast::Cte) -> Result<(Vec<String>, Rooted)> {
+    fn recursive(&mut self, name: &str, cte: &ast::NamedQuery) -> Result<(Vec<String>, Rooted)> {
         let query = &cte.query;
-        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = &*query.body
-        else {
+        let Body::SetOperation { operator: SetOperator::Union, all, left, right } = &query.body else {
             return Err(error!(
                 INVALID_RECURSION,
                 "recursive query \"{name}\" does not have the form non-recursive-term UNION [ALL] recursive-term"
             ));
         };
-        let trimmed = query.order_by.is_some() || query.limit_clause.is_some() || query.fetch.is_some();
+        let trimmed = !query.order.is_empty() || query.limit.is_some() || query.offset.is_some();
         refuse([(trimmed || query.with.is_some(), "WITH, ORDER BY or LIMIT around a recursive query")])?;
-        let first = self.body(left)?;
+        let first = self.query(left)?;
         let (mut headings, first) = self.settle(first)?;
         rename(&mut headings, &cte.alias)?;
         // A literal's length or scale must not bind the later rounds.
@@ -224,7 +188,7 @@ impl Binder<'_> {
         let table = self.names.count();
         let working = self.held(Source::Working(table), &headings, types.iter().cloned());
         self.ctes.push(Cte { name: name.into(), headings: headings.clone(), rooted: working });
-        let step = self.body(right)?;
+        let step = self.query(right)?;
         self.ctes.pop();
         if step.outputs.len() != types.len() {
             return Err(error!(SYNTAX_ERROR, "each UNION query must have the same number of columns"));
@@ -243,7 +207,7 @@ impl Binder<'_> {
         }
         let columns: Vec<_> =
             headings.iter().zip(types).map(|(name, ty)| self.names.column(name, ty)).collect();
-        let distinct = !keeps_duplicates(set_quantifier)?;
+        let distinct = !all;
         let recursive =
             Recursive { table, columns: columns.clone(), sources, step: Box::new(step.plan), distinct };
         Ok((headings, Rooted { plan: first.plan.then(Op::Recursive(recursive)), columns }))
@@ -269,14 +233,6 @@ impl Binder<'_> {
     }
 }
 
-fn keeps_duplicates(quantifier: &SetQuantifier) -> Result<bool> {
-    match quantifier {
-        SetQuantifier::All => Ok(true),
-        SetQuantifier::None | SetQuantifier::Distinct => Ok(false),
-        other => Err(Error::unsupported(other)),
-    }
-}
-
 /// Group keys that keep their columns' numbers.
 fn identity(columns: &[Column]) -> Vec<(Column, Expr)> {
     let firsts = columns.iter().enumerate().filter(|(index, column)| !columns[..*index].contains(column));
@@ -288,30 +244,32 @@ pub fn distinct(plan: Plan, columns: &[Column]) -> Plan {
 }
 
 /// Applies the column list of `AS t(a, b)`.
-pub fn rename(headings: &mut [String], alias: &ast::TableAlias) -> Result<()> {
-    refuse([(alias.columns.iter().any(|column| column.data_type.is_some()), "a column definition list")])?;
+pub fn rename(headings: &mut [String], alias: &ast::Alias) -> Result<()> {
     if alias.columns.len() > headings.len() {
         return Err(error!(
             INVALID_COLUMN_REFERENCE,
             "table \"{}\" has {} columns available but {} columns specified",
-            identifier(&alias.name),
+            alias.name,
             headings.len(),
             alias.columns.len()
         ));
     }
-    headings.iter_mut().zip(&alias.columns).for_each(|(heading, column)| *heading = identifier(&column.name));
+    headings.iter_mut().zip(&alias.columns).for_each(|(heading, column)| heading.clone_from(column));
     Ok(())
 }
 
 fn mentions(query: &ast::Query, name: &str) -> usize {
-    let mut count = 0;
-    let _ = ast::visit_relations(query, |relation| {
-        count += usize::from(
-            matches!(&relation.0[..], [part] if part.as_ident().is_some_and(|part| identifier(part) == name)),
-        );
-        std::ops::ControlFlow::<()>::Continue(())
-    });
-    count
+    struct Mentions<'a>(&'a str, usize);
+    impl ast::Visitor for Mentions<'_> {
+        fn item(&mut self, item: &ast::FromItem) {
+            self.1 += usize::from(
+                matches!(&item.source, ast::Source::Relation(name) if name.bare() == Some(self.0)),
+            );
+        }
+    }
+    let mut mentions = Mentions(name, 0);
+    query.walk(&mut mentions);
+    mentions.1
 }
 
 /// Two runs on one snapshot may differ, because rows reach an operator in no fixed order.

@@ -3,12 +3,10 @@
 //! All its expressions are bound over the columns of `FROM` first, since only then is it known whether
 //! the query groups. The operators are then stacked in the order in which SQL defines them to run.
 
-use lg_bind::identifier;
-use lg_types::{Error, Result, error};
+use lg_syntax::ast;
+use lg_types::{Result, error};
 use lg_value::{Comparison, Expr, Type};
-use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
 
-use super::from::qualified;
 use super::{Binder, Clause, Field, Reach, Relation, query, refuse};
 use crate::plan::{Column, Op, Plan, Rooted, SortKey, Window, WindowCall, WindowFunction, expr};
 
@@ -33,27 +31,14 @@ struct Targets {
 }
 
 impl Binder<'_> {
-    pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> Result<Relation> {
-        refuse([
-            (select.into.is_some(), "SELECT INTO"),
-            (select.top.is_some(), "TOP"),
-            (select.qualify.is_some(), "QUALIFY"),
-            (select.prewhere.is_some(), "PREWHERE"),
-            (select.exclude.is_some(), "EXCLUDE"),
-            (!select.lateral_views.is_empty(), "LATERAL VIEW"),
-            (!select.connect_by.is_empty(), "CONNECT BY"),
-            (
-                select.cluster_by.len() + select.distribute_by.len() + select.sort_by.len() > 0,
-                "CLUSTER, DISTRIBUTE or SORT BY",
-            ),
-        ])?;
+    pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::SortBy]) -> Result<Relation> {
         let mut plan = self.from(&select.from)?;
-        if let Some(selection) = &select.selection {
+        if let Some(selection) = &select.filter {
             let conditions = self.conditions(selection, Clause::Scalar("WHERE"))?;
             plan = self.attach_subqueries(plan).filter(conditions);
         }
-        self.name_windows(&select.named_window)?;
-        let outputs = self.outputs(&select.projection)?;
+        self.name_windows(&select.windows)?;
+        let outputs = self.outputs(&select.outputs)?;
         let sets = self.group_by(&select.group_by, &outputs)?;
         plan = self.attach_subqueries(plan);
         let mut having =
@@ -72,13 +57,9 @@ impl Binder<'_> {
             .iter()
             .map(|item| self.target(&item.expr, "ORDER BY", &mut targets))
             .collect::<Result<Vec<_>>>()?;
-        let distinct_on = match &select.distinct {
-            Some(ast::Distinct::On(items)) => items
-                .iter()
-                .map(|item| self.target(item, "DISTINCT ON", &mut targets))
-                .collect::<Result<_>>()?,
-            _ => Vec::new(),
-        };
+        let distinct_on = (select.distinct.iter().flatten())
+            .map(|item| self.target(item, "DISTINCT ON", &mut targets))
+            .collect::<Result<Vec<_>>>()?;
 
         if sets.is_some() || having.is_some() || !self.level().aggregates.is_empty() {
             let later = targets.all.iter_mut().map(|(_, expr)| expr).chain(having.iter_mut().flatten());
@@ -90,7 +71,7 @@ impl Binder<'_> {
         plan = self.attach_subqueries(plan);
         plan = self.level().stages.drain(..).fold(plan, Plan::then);
 
-        let distinct = select.distinct == Some(ast::Distinct::Distinct);
+        let distinct = select.distinct.is_some() && distinct_on.is_empty();
         if distinct && targets.all.len() > targets.shown {
             return Err(error!(
                 INVALID_COLUMN_REFERENCE,
@@ -162,30 +143,27 @@ impl Binder<'_> {
         )]))
     }
 
-    fn outputs<'q>(&mut self, items: &'q [SelectItem]) -> Result<Vec<Output<'q>>> {
+    fn outputs<'q>(&mut self, items: &'q [ast::Output]) -> Result<Vec<Output<'q>>> {
         let of_field =
             |field: &Field| Output { name: field.name.clone(), source: Source::Field(field.expr.clone()) };
         let mut outputs = Vec::new();
         for item in items {
             match item {
-                SelectItem::UnnamedExpr(expr) => {
-                    outputs.push(Output { name: lg_bind::column_name(expr), source: Source::Written(expr) })
+                ast::Output::Expr { expr, alias } => {
+                    let name = alias.clone().unwrap_or_else(|| lg_bind::column_name(expr));
+                    outputs.push(Output { name, source: Source::Written(expr) })
                 }
-                SelectItem::ExprWithAlias { expr, alias } => {
-                    outputs.push(Output { name: identifier(alias), source: Source::Written(expr) })
-                }
-                SelectItem::Wildcard(_) if self.level().fields.is_empty() => {
+                ast::Output::Star { table: None, .. } if self.level().fields.is_empty() => {
                     return Err(error!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid"));
                 }
-                SelectItem::Wildcard(_) => outputs.extend(
+                ast::Output::Star { table: None, .. } => outputs.extend(
                     self.level().fields.iter().filter(|field| field.reach == Reach::Plain).map(of_field),
                 ),
-                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
-                    let fields = self.table_fields(&qualified(table)?.1)?;
+                ast::Output::Star { table: Some(table), .. } => {
+                    let fields = self.table_fields(&table.name)?;
                     outputs
                         .extend(fields.into_iter().filter(|field| field.reach != Reach::Named).map(of_field));
                 }
-                other => return Err(Error::unsupported(format_args!("\"{other}\" in a select list"))),
             }
             if outputs.len() > MAX_OUTPUTS {
                 return Err(error!(LIMIT_EXCEEDED, "target lists can have at most {MAX_OUTPUTS} entries"));
@@ -199,8 +177,9 @@ impl Binder<'_> {
         if let Some(index) = ordinal(item, clause, targets.shown)? {
             return Ok(index);
         }
-        if let ast::Expr::Identifier(ident) = item {
-            let name = identifier(ident);
+        if let ast::Expr::Column(name) = item
+            && let Some(name) = name.bare()
+        {
             let mut named = (0..targets.shown).filter(|&index| targets.all[index].0 == name);
             if let Some(first) = named.next() {
                 if named.any(|other| targets.all[other].1 != targets.all[first].1) {
@@ -217,7 +196,7 @@ impl Binder<'_> {
     }
 
     /// `ORDER BY` on anything but a `SELECT`: it sees only the result's columns.
-    pub(super) fn sort_result(&mut self, relation: Relation, order: &[ast::OrderByExpr]) -> Result<Relation> {
+    pub(super) fn sort_result(&mut self, relation: Relation, order: &[ast::SortBy]) -> Result<Relation> {
         let (headings, rooted) = self.settle(relation)?;
         let Relation { plan, outputs } = Relation::new(headings, rooted);
         let field = |(name, expr): &(String, Expr)| Field {
@@ -238,7 +217,7 @@ impl Binder<'_> {
     }
 
     /// `ORDER BY` inside a function call.
-    pub(super) fn sort_keys(&mut self, items: &[ast::OrderByExpr]) -> Result<Vec<SortKey>> {
+    pub(super) fn sort_keys(&mut self, items: &[ast::SortBy]) -> Result<Vec<SortKey>> {
         items.iter().map(|item| sort_key(self.typed(&item.expr)?, item)).collect()
     }
 }
@@ -247,29 +226,25 @@ fn sort(plan: Plan, keys: Vec<SortKey>) -> Plan {
     if keys.is_empty() { plan } else { plan.then(Op::Sort { keys, keep: None }) }
 }
 
-fn sort_key(expr: Expr, item: &ast::OrderByExpr) -> Result<SortKey> {
-    refuse([
-        (matches!(item.options.sort, Some(ast::OrderBySort::Using(_))), "ORDER BY with USING"),
-        (expr.ty == Type::Jsonb, "sorting jsonb"),
-    ])?;
+fn sort_key(expr: Expr, item: &ast::SortBy) -> Result<SortKey> {
+    refuse([(expr.ty == Type::Jsonb, "sorting jsonb")])?;
     if expr.ty == Type::Json {
         return Err(error!(UNDEFINED_FUNCTION, "could not identify an ordering operator for type json"));
     }
-    let descending = item.options.sort == Some(ast::OrderBySort::Desc);
-    Ok(SortKey { expr, descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
+    let descending = item.descending;
+    Ok(SortKey { expr, descending, nulls_first: item.nulls_first.unwrap_or(descending) })
 }
 
 /// The output that a literal number names, counted from 0.
 pub fn ordinal(item: &ast::Expr, clause: &str, outputs: usize) -> Result<Option<usize>> {
-    let ast::Expr::Value(literal) = item else { return Ok(None) };
-    let position = match &literal.value {
-        ast::Value::Placeholder(_) => return Ok(None),
-        ast::Value::Number(digits, _) => digits.parse::<usize>().ok(),
+    let ast::Expr::Literal(literal, _) = item else { return Ok(None) };
+    let position = match literal {
+        ast::Literal::Number(digits) => digits.parse::<i32>().ok(),
         _ => None,
     };
     match position {
         None => Err(error!(SYNTAX_ERROR, "non-integer constant in {clause}")),
-        Some(position) if (1..=outputs).contains(&position) => Ok(Some(position - 1)),
+        Some(position) if (1..=outputs as i32).contains(&position) => Ok(Some(position as usize - 1)),
         Some(position) => {
             Err(error!(INVALID_COLUMN_REFERENCE, "{clause} position {position} is not in select list"))
         }

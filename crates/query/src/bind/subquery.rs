@@ -1,9 +1,9 @@
 //! Subqueries in expressions. Each becomes an `Apply` that adds a column to the enclosing rows, and the
 //! optimiser turns most of those into joins.
 
+use lg_syntax::ast::{self, Candidates, Yield};
 use lg_types::{Error, Result, error};
 use lg_value::{Comparison, Expr, Kind, Type, Value};
-use sqlparser::ast::{self, BinaryOperator};
 
 use super::{Binder, Clause};
 use crate::plan::{Call, Column, JoinKind, Op, Plan, Reduce, Rooted, expr};
@@ -20,13 +20,12 @@ impl Binder<'_> {
         self.in_clause(clause, |binder| {
             while let Some(next) = waiting.pop() {
                 match next {
-                    ast::Expr::Nested(inner) => waiting.push(inner),
-                    ast::Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
-                        waiting.extend([&**right, left])
-                    }
+                    ast::Expr::And(parts) => waiting.extend(parts.iter().rev()),
                     // Here NULL is as good as false, which spares the search for it.
-                    ast::Expr::InSubquery { expr, subquery, negated: false } => {
-                        let (rows, _, test) = binder.comparison(expr, Comparison::Eq, subquery)?;
+                    ast::Expr::Quantified { left, symbol, all: false, right: Candidates::Query(query) }
+                        if symbol == "=" =>
+                    {
+                        let (rows, _, test) = binder.comparison(left, Comparison::Eq, query)?;
                         conditions.push(binder.exists(rows.plan.filter(vec![test])));
                     }
                     other => {
@@ -40,31 +39,16 @@ impl Binder<'_> {
     }
 
     pub(super) fn subquery(&mut self, written: &ast::Expr) -> Result<Option<Expr>> {
-        let negate = |negated: bool, test| if negated { expr::not(test) } else { test };
         Ok(Some(match written {
-            ast::Expr::Subquery(query) => self.scalar(query)?,
-            ast::Expr::Exists { subquery, negated } => {
-                let plan = self.query(subquery)?.plan;
-                negate(*negated, self.exists(plan))
+            ast::Expr::Subquery(Yield::Value, query) => self.scalar(query)?,
+            ast::Expr::Subquery(Yield::Exists, query) => {
+                let plan = self.query(query)?.plan;
+                self.exists(plan)
             }
-            ast::Expr::InSubquery { expr, subquery, negated } => {
-                negate(*negated, self.any(expr, Comparison::Eq, subquery)?)
+            ast::Expr::Quantified { left, symbol, all, right: Candidates::Query(query) } => {
+                self.any(left, comparison(symbol, *all)?, query)?.negated_if(*all)
             }
-            ast::Expr::AnyOp { left, compare_op, right, .. }
-            | ast::Expr::AllOp { left, compare_op, right } => {
-                let ast::Expr::Subquery(query) = &**right else { return Ok(None) };
-                let all = matches!(written, ast::Expr::AllOp { .. });
-                negate(all, self.any(left, comparison(compare_op, all)?, query)?)
-            }
-            ast::Expr::Function(
-                function @ ast::Function { args: ast::FunctionArguments::Subquery(query), .. },
-            ) => {
-                if lg_bind::function_name(function) != "array" {
-                    return Err(error!(
-                        SYNTAX_ERROR,
-                        "a subquery that is an argument needs its own parentheses"
-                    ));
-                }
+            ast::Expr::Subquery(Yield::Array, query) => {
                 let (plan, item) = self.one_column(query)?;
                 let ty = super::aggregate::array_of(&item.ty)?;
                 let [array] =
@@ -126,7 +110,7 @@ impl Binder<'_> {
         op: Comparison,
         query: &ast::Query,
     ) -> Result<(Rooted, Vec<Expr>, Expr)> {
-        let written = if let ast::Expr::Tuple(items) = left { items } else { std::slice::from_ref(left) };
+        let written = if let ast::Expr::Row(items) = left { items } else { std::slice::from_ref(left) };
         let values = written.iter().map(|item| lg_bind::bind(self, item)).collect::<Result<Vec<_>>>()?;
         let (_, rows) = self.settled_query(query)?;
         if values.len() != rows.columns.len() {
@@ -172,17 +156,18 @@ fn has_one_row(plan: &Plan) -> bool {
     }
 }
 
-/// The comparison that `op` spells, or its opposite.
-fn comparison(op: &BinaryOperator, opposite: bool) -> Result<Comparison> {
+/// The comparison that `symbol` spells, or its opposite.
+fn comparison(symbol: &str, opposite: bool) -> Result<Comparison> {
     use Comparison::*;
-    let both = match op {
-        BinaryOperator::Eq => [Eq, Ne],
-        BinaryOperator::NotEq => [Ne, Eq],
-        BinaryOperator::Lt => [Lt, Ge],
-        BinaryOperator::LtEq => [Le, Gt],
-        BinaryOperator::Gt => [Gt, Le],
-        BinaryOperator::GtEq => [Ge, Lt],
-        other => return Err(Error::unsupported(format_args!("{other} against a subquery"))),
-    };
-    Ok(both[usize::from(opposite)])
+    let op = Comparison::from_symbol(symbol)
+        .ok_or_else(|| Error::unsupported(format_args!("{symbol} against a subquery")))?;
+    Ok(match op {
+        _ if !opposite => op,
+        Eq => Ne,
+        Ne => Eq,
+        Lt => Ge,
+        Le => Gt,
+        Gt => Le,
+        Ge => Lt,
+    })
 }

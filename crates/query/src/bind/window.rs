@@ -1,9 +1,8 @@
 //! `OVER`, and the functions that exist only over a window.
 
-use lg_bind::identifier;
+use lg_syntax::ast::{self, FrameBound, FrameUnits};
 use lg_types::{Result, error};
 use lg_value::{Coercion, Expr, Type};
-use sqlparser::ast::{self, WindowFrameBound, WindowFrameUnits};
 
 use super::Binder;
 use crate::plan::{Edge, Op, SortKey, Window, WindowCall, WindowFunction, expr};
@@ -23,83 +22,78 @@ impl Over {
 }
 
 impl Binder<'_> {
-    pub(super) fn name_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
-        for ast::NamedWindowDefinition(name, definition) in definitions {
-            let spec = match definition {
-                ast::NamedWindowExpr::NamedWindow(other) => self.named_window(other)?,
-                ast::NamedWindowExpr::WindowSpec(spec) => self.inherit(spec)?,
-            };
-            self.level().named_windows.push((identifier(name), spec));
+    pub(super) fn name_windows(&mut self, definitions: &[(String, ast::Window)]) -> Result<()> {
+        for (name, window) in definitions {
+            let spec = self.inherit(window)?;
+            self.level().named_windows.push((name.clone(), spec));
         }
         Ok(())
     }
 
-    fn named_window(&mut self, name: &ast::Ident) -> Result<ast::WindowSpec> {
-        let name = identifier(name);
-        let found = self.level().named_windows.iter().find(|(known, _)| *known == name);
+    fn named_window(&mut self, name: &str) -> Result<ast::Window> {
+        let found = self.level().named_windows.iter().find(|(known, _)| known == name);
         found
             .map(|(_, spec)| spec.clone())
             .ok_or_else(|| error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist"))
     }
 
     /// Completes a window from the one that it names.
-    fn inherit(&mut self, spec: &ast::WindowSpec) -> Result<ast::WindowSpec> {
-        let Some(name) = &spec.window_name else { return Ok(spec.clone()) };
+    fn inherit(&mut self, spec: &ast::Window) -> Result<ast::Window> {
+        let Some(name) = &spec.base else { return Ok(spec.clone()) };
         let mut base = self.named_window(name)?;
-        if !spec.partition_by.is_empty()
-            || base.window_frame.is_some()
-            || !(base.order_by.is_empty() || spec.order_by.is_empty())
+        if !spec.partition.is_empty()
+            || base.frame.is_some()
+            || !(base.order.is_empty() || spec.order.is_empty())
         {
-            return Err(error!(
-                WINDOWING_ERROR,
-                "cannot override a clause of window \"{}\"",
-                identifier(name)
-            ));
+            return Err(error!(WINDOWING_ERROR, "cannot override a clause of window \"{}\"", name));
         }
-        base.order_by.extend(spec.order_by.iter().cloned());
-        base.window_frame.clone_from(&spec.window_frame);
+        base.order.extend(spec.order.iter().cloned());
+        base.frame.clone_from(&spec.frame);
         Ok(base)
     }
 
-    pub(super) fn over(&mut self, over: &ast::WindowType) -> Result<Over> {
+    pub(super) fn over(&mut self, over: &ast::Over) -> Result<Over> {
         let spec = match over {
-            ast::WindowType::NamedWindow(name) => self.named_window(name)?,
-            ast::WindowType::WindowSpec(spec) => self.inherit(spec)?,
+            ast::Over::Named(name) => self.named_window(name)?,
+            ast::Over::Window(spec) => self.inherit(spec)?,
         };
-        let partition = spec.partition_by.iter().map(|item| self.typed(item)).collect::<Result<_>>()?;
-        let order = self.sort_keys(&spec.order_by)?;
-        let frame = spec.window_frame.unwrap_or_default();
-        let (start, end) = (frame.start_bound, frame.end_bound.unwrap_or(WindowFrameBound::CurrentRow));
-        let rank = |bound: &WindowFrameBound| match bound {
-            WindowFrameBound::Preceding(offset) => u8::from(offset.is_some()),
-            WindowFrameBound::CurrentRow => 2,
-            WindowFrameBound::Following(offset) => 3 + u8::from(offset.is_none()),
+        let partition = spec.partition.iter().map(|item| self.typed(item)).collect::<Result<_>>()?;
+        let order = self.sort_keys(&spec.order)?;
+        let ast::Frame { units, start, end } = spec.frame.unwrap_or(ast::Frame {
+            units: FrameUnits::Range,
+            start: FrameBound::Preceding(None),
+            end: FrameBound::CurrentRow,
+        });
+        let rank = |bound: &FrameBound| match bound {
+            FrameBound::Preceding(offset) => u8::from(offset.is_some()),
+            FrameBound::CurrentRow => 2,
+            FrameBound::Following(offset) => 3 + u8::from(offset.is_none()),
         };
         if rank(&start) > rank(&end).min(3) || rank(&end) == 0 {
-            return Err(error!(WINDOWING_ERROR, "a frame cannot run from {start} to {end}"));
+            return Err(error!(WINDOWING_ERROR, "a frame cannot end before it starts"));
         }
-        let frame = [self.edge(frame.units, &start, &order)?, self.edge(frame.units, &end, &order)?];
+        let frame = [self.edge(units, &start, &order)?, self.edge(units, &end, &order)?];
         Ok(Over { partition, order, frame })
     }
 
-    fn edge(&mut self, units: WindowFrameUnits, bound: &WindowFrameBound, order: &[SortKey]) -> Result<Edge> {
-        let counted = if units == WindowFrameUnits::Rows { Edge::Rows } else { Edge::Groups };
+    fn edge(&mut self, units: FrameUnits, bound: &FrameBound, order: &[SortKey]) -> Result<Edge> {
+        let counted = if units == FrameUnits::Rows { Edge::Rows } else { Edge::Groups };
         let (offset, behind) = match bound {
-            WindowFrameBound::CurrentRow => return Ok(counted(expr::int(0))),
-            WindowFrameBound::Preceding(None) | WindowFrameBound::Following(None) => {
+            FrameBound::CurrentRow => return Ok(counted(expr::int(0))),
+            FrameBound::Preceding(None) | FrameBound::Following(None) => {
                 return Ok(Edge::Unbounded);
             }
-            WindowFrameBound::Preceding(Some(offset)) => (offset, true),
-            WindowFrameBound::Following(Some(offset)) => (offset, false),
+            FrameBound::Preceding(Some(offset)) => (offset, true),
+            FrameBound::Following(Some(offset)) => (offset, false),
         };
-        if matches!(**offset, ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, .. }) {
+        if matches!(offset, ast::Expr::Literal(ast::Literal::Number(digits), _) if digits.starts_with('-')) {
             return Err(error!(INVALID_FRAME_SIZE, "a frame's offset must not be negative"));
         }
         let offset = lg_bind::bind(self, offset)?;
         if !offset.is_stable() {
-            return Err(error!(INVALID_COLUMN_REFERENCE, "argument of {units} must not contain variables"));
+            return Err(error!(INVALID_COLUMN_REFERENCE, "a frame's offset must not contain variables"));
         }
-        if units != WindowFrameUnits::Range {
+        if units != FrameUnits::Range {
             let count = self.typer.coerce(offset, &Type::Int8, Coercion::Assignment)?;
             return Ok(counted(if behind { self.typer.call("-", vec![count])? } else { count }));
         }

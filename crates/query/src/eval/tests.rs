@@ -1,9 +1,8 @@
 //! Every kernel against the row-by-row definition, on the values where they are most likely to part.
 
 use lg_bind::Scope;
+use lg_syntax::ast;
 use lg_value::typing::Typer;
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
 
 use super::*;
 
@@ -40,8 +39,8 @@ impl Scope for Pair {
         &mut self.1
     }
 
-    fn column(&mut self, _: &[String], name: &str) -> Result<Expr> {
-        let position = usize::from(name == "b");
+    fn column(&mut self, name: &ast::Name) -> Result<Expr> {
+        let position = usize::from(name.name == "b");
         Ok(Expr::column(position, self.0[position].clone()))
     }
 }
@@ -54,7 +53,7 @@ fn kernels_agree_with_the_definitions() {
     };
     let (samples, mut compared) = (samples(), 0);
     for text in EXPRESSIONS.split(';') {
-        let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).unwrap().parse_expr().unwrap();
+        let parsed = lg_syntax::expression(text).unwrap();
         for (a, b) in samples.iter().flat_map(|a| samples.iter().map(move |b| (a, b))) {
             let types = [a.0.clone(), b.0.clone()];
             let Ok(mut expr) = lg_bind::bind(&mut Pair(types.clone(), Typer::default()), &parsed) else {

@@ -2,10 +2,10 @@
 
 use lg_bind::{Argument, Scope};
 use lg_catalog::{Catalog, DATABASE, SCHEMA};
+use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Kind, Type, Value};
-use sqlparser::ast;
 
 use super::{Call, lease};
 use crate::settings::SERVER_VERSION;
@@ -128,22 +128,25 @@ pub fn row_id() -> Expr {
 
 /// Whether `expr` is itself a call that acts.
 pub fn names_action(expr: &ast::Expr) -> bool {
-    let ast::Expr::Function(function) = expr else { return false };
-    let name = lg_bind::function_name(function);
+    let ast::Expr::Call(call) = expr else { return false };
+    let name = lg_bind::function_name(call);
     FUNCTIONS.iter().any(|function| function.name == name && function.call.acts())
 }
 
 /// Lets a relation be written `'name'::regclass`, as PostgreSQL prints defaults.
 pub fn intercept(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
-    let is_regclass =
-        |expr: &ast::Expr| matches!(expr, ast::Expr::Cast { data_type: ast::DataType::Regclass, .. });
-    if !names_action(expr) || !crate::plan::any_expr(expr, is_regclass) {
+    let is_regclass = |to: &ast::TypeName| to.name.builtin() == Some("regclass") && !to.array;
+    if !names_action(expr)
+        || !ast::any_expr(expr, |part| matches!(part, ast::Expr::Cast(_, to) if is_regclass(to)))
+    {
         return Ok(None);
     }
     let mut plain = expr.clone();
-    crate::plan::rewrite(&mut plain, |part| {
-        if let ast::Expr::Cast { data_type: cast @ ast::DataType::Regclass, .. } = part {
-            *cast = ast::DataType::Text;
+    ast::rewrite(&mut plain, |part| {
+        if let ast::Expr::Cast(_, to) = part
+            && is_regclass(to)
+        {
+            **to = ast::TypeName::new("text");
         }
     });
     lg_bind::bind(scope, &plain).map(Some)

@@ -23,7 +23,9 @@ impl Connection {
             1 => {}
             _ => {
                 for text in syntax::statements(script) {
-                    Box::pin(self.session.check_syntax(text)).await?;
+                    Box::pin(self.session.check_syntax(text))
+                        .await
+                        .map_err(|error| error.within(script, text))?;
                 }
             }
         }
@@ -50,7 +52,8 @@ impl Connection {
         while let Some(text) = statements.next() {
             let last = statements.peek().is_none();
             self.start_statement(shown(text).into());
-            let mut bound = watch!(self).over(self.session.prepare_simple(text)).await?;
+            let bound = watch!(self).over(self.session.prepare_simple(text)).await;
+            let mut bound = bound.map_err(|error| error.within(script, text))?;
             *repeatable &=
                 matches!(bound.statement.kind, Kind::Planned(Planning { purpose: Purpose::Send, .. }));
             let result = self.run(&mut bound, &Formats::TEXT, None, last).await.map(drop);

@@ -1,90 +1,75 @@
 //! `ALTER TABLE`. Most changes touch only the definition; a new key or column type copies the rows.
 
-use lg_bind::identifier;
 use lg_catalog::Table;
-use lg_types::{Error, Result, error};
+use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
+use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Value};
-use sqlparser::ast::{self, AlterColumnOperation as ColumnChange, AlterTableOperation as Change};
 
 use super::Editor;
 use super::column::{check_column_name, check_storable, hide_column};
 use super::constraint::Declared;
 use super::table::set_options;
-use crate::plan::{Names, rewrite};
+use crate::plan::Names;
 use crate::run::Arguments;
-use crate::syntax::{self, refuse, relation_name};
+use crate::syntax::refuse;
 
 impl Editor<'_> {
-    pub(super) async fn alter_table(&mut self, alter: &ast::AlterTable) -> Result<()> {
-        let name = relation_name(&alter.name)?;
-        if !self.catalog.has_relation(&name) {
-            return self.missing(lg_catalog::no_such_relation(&name), alter.if_exists);
+    pub(super) async fn alter_table(&mut self, name: &str, changes: &[Change]) -> Result<()> {
+        self.check_owner(name)?;
+        if let [Change::SetOwner(owner)] = changes {
+            return self.set_owner(name, &self.role_or_own(owner));
         }
-        self.check_owner(&name)?;
-        if let [Change::OwnerTo { new_owner }] = &alter.operations[..] {
-            let owner = if let ast::Owner::Ident(owner) = new_owner {
-                identifier(owner)
-            } else {
-                self.session.role.to_string()
-            };
-            return self.set_owner(&name, &owner);
-        }
-        let (before, mut table) = (self.session.catalog(), self.lease_table(&name).await?);
-        for change in &alter.operations {
+        let (before, mut table) = (self.session.catalog(), self.lease_table(name).await?);
+        for change in changes {
             self.change_table(&mut table, change).await?;
             self.put_table(&table);
         }
-        self.check_views_of(&name, &before).await
+        self.check_views_of(name, &before).await
     }
 
     async fn change_table(&mut self, table: &mut Table, change: &Change) -> Result<()> {
         match change {
-            Change::AddColumn { if_not_exists: true, column_def, .. }
-                if table.position(&identifier(&column_def.name)).is_ok() =>
-            {
-                self.session.notice(format!("column {} already exists, skipping", column_def.name));
+            Change::AddColumn { if_not_exists: true, column, .. } if table.position(&column.name).is_ok() => {
+                self.session.notice(format!("column \"{}\" already exists, skipping", column.name));
             }
-            Change::AddColumn { column_def, column_position: None, .. } => {
-                self.add_column(table, column_def).await?
-            }
-            Change::DropColumn { column_names, if_exists, .. } => {
-                for name in column_names {
-                    match table.position(&identifier(name)) {
-                        Ok(position) => self.drop_column(table, position).await?,
-                        Err(error) => self.missing(error, *if_exists)?,
-                    }
+            Change::AddColumn { column, constraints, .. } => {
+                self.add_column(table, column).await?;
+                for constraint in constraints {
+                    self.add_constraint(table, Declared::of(constraint)).await?;
+                    self.put_table(table);
                 }
             }
-            Change::RenameColumn { old_column_name: old, new_column_name: new } => {
-                rename_column(table, &identifier(old), new)?
+            Change::DropColumn { name, if_exists, .. } => match table.position(name) {
+                Ok(position) => self.drop_column(table, position).await?,
+                Err(error) => self.missing(error, *if_exists)?,
+            },
+            Change::RenameColumn { name, to } => rename_column(table, name, to)?,
+            Change::AlterColumn { name, change } => {
+                self.alter_column(table, table.position(name)?, change).await?
             }
-            Change::AlterColumn { column_name, op } => {
-                self.alter_column(table, table.position(&identifier(column_name))?, op).await?
+            Change::AddConstraint(constraint) => self.add_constraint(table, Declared::of(constraint)).await?,
+            Change::DropConstraint { name, if_exists, .. } => {
+                self.drop_constraint(table, name, *if_exists).await?
             }
-            Change::AddConstraint { constraint, not_valid: false } => {
-                self.add_constraint(table, Declared::of(constraint)?).await?
+            Change::RenameConstraint { name, to } => self.rename_constraint(table, name, to.clone())?,
+            Change::Rename { to } => {
+                self.name_is_free(to, false)?;
+                self.catalog.tables.remove(&std::mem::replace(&mut table.name, to.clone()));
             }
-            Change::DropConstraint { if_exists, name, .. } => {
-                self.drop_constraint(table, &identifier(name), *if_exists).await?
+            Change::SetOptions(options) => set_options(table, options)?,
+            Change::SetOwner(owner) => {
+                self.put_table(table);
+                self.set_owner(&table.name, &self.role_or_own(owner))?;
+                table.access.clone_from(&self.catalog.table(&table.name)?.access);
             }
-            Change::RenameConstraint { old_name, new_name } => {
-                self.rename_constraint(table, &identifier(old_name), identifier(new_name))?
-            }
-            Change::RenameTable { table_name: ast::RenameTableNameKind::To(name) } => {
-                let name = relation_name(name)?;
-                self.name_is_free(&name, false)?;
-                self.catalog.tables.remove(&std::mem::replace(&mut table.name, name));
-            }
-            Change::SetOptionsParens { options } => set_options(table, options)?,
-            other => return Err(Error::unsupported(format_args!("ALTER TABLE {other}"))),
         }
         Ok(())
     }
 
-    async fn add_column(&mut self, table: &mut Table, definition: &ast::ColumnDef) -> Result<()> {
-        let (old, position, mut declared) = (table.clone(), table.columns.len(), Vec::new());
-        self.define_column(table, definition, &mut declared)?;
+    async fn add_column(&mut self, table: &mut Table, definition: &ast::ColumnDefinition) -> Result<()> {
+        let (old, position) = (table.clone(), table.columns.len());
+        self.define_column(table, definition)?;
         let default = self.default_of(table, position)?;
         if default.is_stable() {
             let column = &mut table.columns[position];
@@ -94,10 +79,6 @@ impl Editor<'_> {
             }
         } else {
             self.rewrite(&old, table, Some((position, default))).await?;
-        }
-        for constraint in declared {
-            self.add_constraint(table, constraint).await?;
-            self.put_table(table);
         }
         Ok(())
     }
@@ -130,8 +111,8 @@ impl Editor<'_> {
                 column.not_null = true;
                 self.validate(table).await?;
             }
-            ColumnChange::SetDataType { data_type, using, .. } => {
-                self.change_type(table, position, data_type, using.as_ref()).await?
+            ColumnChange::SetType { ty, using } => {
+                self.change_type(table, position, ty, using.as_ref()).await?
             }
             _ if column.identity.is_some() => {
                 return Err(error!(SYNTAX_ERROR, "column \"{}\" is an identity column", column.name));
@@ -144,13 +125,11 @@ impl Editor<'_> {
             }
             ColumnChange::DropNotNull => column.not_null = false,
             ColumnChange::DropDefault => column.default = None,
-            ColumnChange::SetDefault { value } => self.set_default(table, position, value)?,
-            ColumnChange::AddGenerated { generated_as: Some(when), sequence_options }
-                if column.not_null && column.default.is_none() =>
-            {
-                self.make_identity(table, position, *when, sequence_options.as_deref().unwrap_or_default())?;
+            ColumnChange::SetDefault(value) => self.set_default(table, position, value)?,
+            ColumnChange::AddIdentity(identity) if column.not_null && column.default.is_none() => {
+                self.make_identity(table, position, identity)?
             }
-            ColumnChange::AddGenerated { .. } => {
+            ColumnChange::AddIdentity(_) => {
                 return Err(error!(
                     NOT_IN_PREREQUISITE_STATE,
                     "an identity column must be NOT NULL, and have no default"
@@ -164,7 +143,7 @@ impl Editor<'_> {
         &mut self,
         table: &mut Table,
         position: usize,
-        ty: &ast::DataType,
+        ty: &ast::TypeName,
         using: Option<&ast::Expr>,
     ) -> Result<()> {
         let (old, ty, mut typer) = (table.clone(), lg_bind::data_type(ty)?, Typer::default());
@@ -183,17 +162,13 @@ impl Editor<'_> {
     }
 }
 
-fn rename_column(table: &mut Table, old: &str, new: &ast::Ident) -> Result<()> {
+fn rename_column(table: &mut Table, old: &str, new: &str) -> Result<()> {
     let position = table.position(old)?;
-    check_column_name(table, &identifier(new))?;
-    table.columns[position].name = identifier(new);
+    check_column_name(table, new)?;
+    table.columns[position].name = new.into();
     for check in table.checks.iter_mut().filter(|check| check.columns.contains(&position)) {
-        let mut condition = syntax::expression(&check.condition)?;
-        rewrite(&mut condition, |expr| match expr {
-            ast::Expr::Identifier(name) if identifier(name) == old => name.clone_from(new),
-            _ => {}
-        });
-        check.condition = syntax::expression_text(&condition)?;
+        let (text, rename) = (&check.condition, |name| if name == old { new.into() } else { name });
+        check.condition = super::respell_columns(text, &lg_syntax::expression(text)?, rename);
     }
     Ok(())
 }

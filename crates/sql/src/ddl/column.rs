@@ -1,16 +1,14 @@
 //! Column definitions, for `CREATE TABLE` and `ADD COLUMN`.
 
-use lg_bind::identifier;
 use lg_catalog::{Column, Identity, ROW_ID, Table};
+use lg_syntax::ast::{self, ColumnOption, SequenceOption};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type, Value};
-use sqlparser::ast;
 
-use super::constraint::Declared;
 use super::{Editor, check_name, free_name};
 use crate::plan::Names;
-use crate::syntax::{SequenceOption, expression_text, name_parts};
+use crate::syntax::relation_name;
 
 /// PostgreSQL's limit. Dropped columns count.
 const MAX_COLUMNS: usize = 1600;
@@ -66,9 +64,8 @@ pub(super) fn next_value_of(sequence: &str) -> String {
     format!("nextval({}::regclass)", lg_value::quote_literal(&lg_value::quote_identifier(sequence)))
 }
 
-fn serial(ty: &ast::DataType) -> Option<Type> {
-    let ast::DataType::Custom(name, _) = ty else { return None };
-    match name_parts(name).join(".").as_str() {
+fn serial(ty: &ast::TypeName) -> Option<Type> {
+    match ty.name.builtin().filter(|_| !ty.array && ty.modifiers.is_empty())? {
         "smallserial" | "serial2" => Some(Type::Int2),
         "serial" | "serial4" => Some(Type::Int4),
         "bigserial" | "serial8" => Some(Type::Int8),
@@ -77,82 +74,41 @@ fn serial(ty: &ast::DataType) -> Option<Type> {
 }
 
 impl Editor<'_> {
-    /// Appends the column, and adds the constraints that it declares to `declared`.
-    pub(super) fn define_column(
-        &mut self,
-        table: &mut Table,
-        definition: &ast::ColumnDef,
-        declared: &mut Vec<Declared>,
-    ) -> Result<()> {
-        let (name, serial, position) =
-            (identifier(&definition.name), serial(&definition.data_type), table.columns.len());
-        plain_column(
-            table,
-            name.clone(),
-            serial.clone().map_or_else(|| lg_bind::data_type(&definition.data_type), Ok)?,
-        )?;
+    pub(super) fn define_column(&mut self, table: &mut Table, column: &ast::ColumnDefinition) -> Result<()> {
+        let (serial, position) = (serial(&column.ty), table.columns.len());
+        let ty = serial.clone().map_or_else(|| lg_bind::data_type(&column.ty), Ok)?;
+        plain_column(table, column.name.clone(), ty)?;
         if serial.is_some() {
             self.number_from_sequence(table, position, &[])?;
         }
-        for ast::ColumnOptionDef { name: label, option } in &definition.options {
-            let has_default = table.columns[position].default.is_some();
-            let constraint = match option {
-                ast::ColumnOption::PrimaryKey(key) => ast::TableConstraint::PrimaryKey(key.clone()),
-                ast::ColumnOption::Unique(unique) => ast::TableConstraint::Unique(unique.clone()),
-                ast::ColumnOption::Check(check) => ast::TableConstraint::Check(check.clone()),
-                ast::ColumnOption::ForeignKey(key) => ast::TableConstraint::ForeignKey(key.clone()),
-                ast::ColumnOption::Default(_) | ast::ColumnOption::Generated { .. } if has_default => {
-                    return Err(error!(
-                        SYNTAX_ERROR,
-                        "multiple default values specified for column \"{name}\""
-                    ));
-                }
-                other => {
-                    self.column_option(table, position, other)?;
-                    continue;
-                }
-            };
-            declared.push(Declared::of(&constraint)?.on_column(&name, label.as_ref()));
-        }
-        Ok(())
+        column.options.iter().try_for_each(|option| self.column_option(table, position, option))
     }
 
-    fn column_option(
-        &mut self,
-        table: &mut Table,
-        position: usize,
-        option: &ast::ColumnOption,
-    ) -> Result<()> {
+    fn column_option(&mut self, table: &mut Table, position: usize, option: &ColumnOption) -> Result<()> {
+        let column = &mut table.columns[position];
         match option {
-            ast::ColumnOption::Null if !table.columns[position].not_null => {}
-            ast::ColumnOption::Null => {
-                return Err(error!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations"));
+            ColumnOption::Null if !column.not_null => {}
+            ColumnOption::Null => return Err(error!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations")),
+            ColumnOption::NotNull => column.not_null = true,
+            ColumnOption::Default(_) | ColumnOption::Identity(_) if column.default.is_some() => {
+                return Err(error!(
+                    SYNTAX_ERROR,
+                    "multiple default values specified for column \"{}\"", column.name
+                ));
             }
-            ast::ColumnOption::NotNull => table.columns[position].not_null = true,
-            ast::ColumnOption::Default(default) => self.set_default(table, position, default)?,
-            ast::ColumnOption::Generated {
-                generation_expr: None, generated_as, sequence_options, ..
-            } => {
-                self.make_identity(
-                    table,
-                    position,
-                    *generated_as,
-                    sequence_options.as_deref().unwrap_or_default(),
-                )?;
-            }
-            ast::ColumnOption::Generated { .. } => return Err(Error::unsupported("a generated column")),
+            ColumnOption::Default(default) => self.set_default(table, position, default)?,
+            ColumnOption::Identity(identity) => self.make_identity(table, position, identity)?,
             // Text is ordered by its bytes.
-            ast::ColumnOption::Collation(name)
-                if name_parts(name)
-                    .last()
-                    .is_some_and(|name| ["C", "POSIX", "default"].contains(&name.as_str())) => {}
-            other => return Err(Error::unsupported(format_args!("the column option {other}"))),
+            ColumnOption::Collate(name) if matches!(name.builtin(), Some("C" | "POSIX" | "default")) => {}
+            ColumnOption::Collate(name) => {
+                return Err(Error::unsupported(format_args!("the collation \"{name}\"")));
+            }
         }
         Ok(())
     }
 
-    pub(super) fn set_default(&self, table: &mut Table, position: usize, default: &ast::Expr) -> Result<()> {
-        table.columns[position].default = Some(expression_text(default)?);
+    pub(super) fn set_default(&self, table: &mut Table, position: usize, default: &str) -> Result<()> {
+        table.columns[position].default = Some(super::stored_text(default)?);
         self.default_of(table, position).map(drop)
     }
 
@@ -164,18 +120,11 @@ impl Editor<'_> {
         &mut self,
         table: &mut Table,
         position: usize,
-        when: ast::GeneratedAs,
-        options: &[ast::SequenceOptions],
+        identity: &ast::Identity,
     ) -> Result<()> {
-        let options = match options {
-            [ast::SequenceOptions::StartWith(number, _)] => {
-                number.to_string().parse().ok().and_then(|at: usize| self.identities.get(at))
-            }
-            _ => None,
-        };
         table.columns[position].identity =
-            Some(if when == ast::GeneratedAs::Always { Identity::Always } else { Identity::ByDefault });
-        self.number_from_sequence(table, position, options.map_or(&[], Vec::as_slice))
+            Some(if identity.always { Identity::Always } else { Identity::ByDefault });
+        self.number_from_sequence(table, position, &identity.options)
     }
 
     fn number_from_sequence(
@@ -186,13 +135,12 @@ impl Editor<'_> {
     ) -> Result<()> {
         let column = &mut table.columns[position];
         let given = options.iter().find_map(|option| {
-            if let SequenceOption::Name(name) = option { Some(name.clone()) } else { None }
+            if let SequenceOption::Name(name) = option { Some(relation_name(name)) } else { None }
         });
-        let name = given.unwrap_or_else(|| {
+        let name = given.transpose()?.unwrap_or_else(|| {
             free_name(&[&table.name, &column.name], "seq", |name| self.catalog.has_relation(name))
         });
-        let options = [&[SequenceOption::Type(column.ty.clone())], options].concat();
         (column.not_null, column.default) = (true, Some(next_value_of(&name)));
-        self.create_sequence(&name, &options, Some((table, position)))
+        self.create_sequence(&name, options, Some((table, position)))
     }
 }

@@ -1,16 +1,15 @@
 //! Primary keys, unique constraints, checks and indexes.
 
-use lg_bind::identifier;
 use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Table};
+use lg_syntax::ast;
 use lg_types::{Error, Result, TableId, error};
 use lg_value::Kind;
 use lg_value::typing::Typer;
-use sqlparser::ast;
 
 use super::column::{hide_column, row_id_column};
 use super::{Editor, check_name, free_name};
 use crate::plan::Names;
-use crate::syntax::{expression_text, refuse, relation_name};
+use crate::syntax::{refuse, relation_name};
 
 const MAX_KEY_COLUMNS: usize = 32;
 
@@ -24,59 +23,17 @@ pub(super) struct Declared {
 enum Rule {
     PrimaryKey,
     Index(IndexKind),
-    Check(Box<ast::Expr>),
-}
-
-/// An index can be read in either direction, so the one that is declared does not matter.
-fn column_names(columns: &[ast::IndexColumn]) -> Result<Vec<String>> {
-    let name = |column: &ast::IndexColumn| match (&column.column.expr, &column.operator_class) {
-        (ast::Expr::Identifier(name), None) => Ok(identifier(name)),
-        _ => Err(Error::unsupported("an index on an expression, or with an operator class,")),
-    };
-    columns.iter().map(name).collect()
-}
-
-fn refuse_variants(
-    characteristics: Option<ast::ConstraintCharacteristics>,
-    include: &[ast::Ident],
-) -> Result<()> {
-    let deferred = |own: ast::ConstraintCharacteristics| {
-        own.deferrable == Some(true)
-            || own.initially == Some(ast::DeferrableInitial::Deferred)
-            || own.enforced == Some(false)
-    };
-    refuse([
-        (characteristics.is_some_and(deferred), "a deferrable constraint"),
-        (!include.is_empty(), "INCLUDE"),
-    ])
+    Check(String),
 }
 
 impl Declared {
-    pub fn of(constraint: &ast::TableConstraint) -> Result<Declared> {
-        let (name, columns, rule) = match constraint {
-            ast::TableConstraint::PrimaryKey(key) => {
-                refuse_variants(key.characteristics, &key.include)?;
-                (&key.name, column_names(&key.columns)?, Rule::PrimaryKey)
-            }
-            ast::TableConstraint::Unique(unique) => {
-                refuse_variants(unique.characteristics, &unique.include)?;
-                refuse([(
-                    unique.nulls_distinct == ast::NullsDistinctOption::NotDistinct,
-                    "NULLS NOT DISTINCT",
-                )])?;
-                (&unique.name, column_names(&unique.columns)?, Rule::Index(IndexKind::Constraint))
-            }
-            ast::TableConstraint::Check(check) if check.enforced != Some(false) => {
-                (&check.name, Vec::new(), Rule::Check(check.expr.clone()))
-            }
-            ast::TableConstraint::ForeignKey(_) => return Err(Error::unsupported("a foreign key")),
-            other => return Err(Error::unsupported(format_args!("the constraint {other}"))),
+    pub fn of(constraint: &ast::Constraint) -> Declared {
+        let (columns, rule) = match constraint.rule.clone() {
+            ast::Rule::PrimaryKey(columns) => (columns, Rule::PrimaryKey),
+            ast::Rule::Unique(columns) => (columns, Rule::Index(IndexKind::Constraint)),
+            ast::Rule::Check(condition) => (Vec::new(), Rule::Check(condition)),
         };
-        Ok(Declared { name: name.as_ref().map(identifier), columns, rule })
-    }
-
-    pub fn on_column(self, column: &str, name: Option<&ast::Ident>) -> Declared {
-        Declared { name: name.map(identifier).or(self.name), columns: vec![column.into()], ..self }
+        Declared { name: constraint.name.clone(), columns, rule }
     }
 
     pub fn is_primary_key(&self) -> bool {
@@ -159,8 +116,9 @@ impl Editor<'_> {
         }
     }
 
-    fn check(&mut self, table: &Table, name: Option<String>, condition: &ast::Expr) -> Result<Check> {
-        let (text, mut columns, mut external) = (expression_text(condition)?, Vec::new(), false);
+    fn check(&mut self, table: &Table, name: Option<String>, written: &str) -> Result<Check> {
+        let condition = &lg_syntax::expression(written)?;
+        let (text, mut columns, mut external) = (super::stored_text(written)?, Vec::new(), false);
         Names::new(&mut Typer::default(), &self.catalog, Some(table)).condition(condition, "CHECK")?.any(
             &mut |part| {
                 match part.kind {
@@ -182,32 +140,13 @@ impl Editor<'_> {
     }
 
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
-        refuse_variants(None, &create.include)?;
-        refuse([
-            (create.concurrently, "CREATE INDEX CONCURRENTLY"),
-            (create.predicate.is_some(), "a partial index"),
-            (create.nulls_distinct == Some(false), "NULLS NOT DISTINCT"),
-            (
-                !matches!(create.using, None | Some(ast::IndexType::BTree | ast::IndexType::Hash)),
-                "this kind of index",
-            ),
-            (
-                !create.index_options.is_empty() || !create.alter_options.is_empty() || create.r#async,
-                "this form of CREATE INDEX",
-            ),
-            (
-                create.with.iter().any(|option| !option.to_string().to_lowercase().starts_with("fillfactor")),
-                "this index option",
-            ),
-        ])?;
-        let (name, table) =
-            (create.name.as_ref().map(relation_name).transpose()?, relation_name(&create.table_name)?);
+        refuse([(create.options.iter().any(|(name, _)| name != "fillfactor"), "this index option")])?;
+        let (name, table) = (create.name.clone(), relation_name(&create.table)?);
         self.check_owner(&table)?;
         if name.as_ref().map_or(Ok(true), |name| self.name_is_free(name, create.if_not_exists))? {
             let rule = Rule::Index(if create.unique { IndexKind::Unique } else { IndexKind::Plain });
             let mut table = self.lease_table(&table).await?;
-            self.add_constraint(&mut table, Declared { name, columns: column_names(&create.columns)?, rule })
-                .await?;
+            self.add_constraint(&mut table, Declared { name, columns: create.columns.clone(), rule }).await?;
             self.put_table(&table);
         }
         Ok(())
@@ -263,17 +202,12 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) async fn rename_index(&mut self, old: &ast::ObjectName, new: &ast::ObjectName) -> Result<()> {
-        let old = relation_name(old)?;
-        let name = self
-            .catalog
-            .table_with_index(&old)
-            .ok_or_else(|| lg_catalog::no_such_relation(&old))?
-            .name
-            .clone();
+    pub(super) async fn rename_index(&mut self, old: &str, new: &str) -> Result<()> {
+        let name =
+            self.catalog.table_with_index(old).ok_or_else(|| lg_catalog::no_such_relation(old))?.name.clone();
         self.check_owner(&name)?;
         let mut table = self.lease_table(&name).await?;
-        self.rename_constraint(&mut table, &old, relation_name(new)?)?;
+        self.rename_constraint(&mut table, old, new.into())?;
         self.put_table(&table);
         Ok(())
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use lg_catalog::IndexKind;
+use lg_syntax::ast::{self, RelationKind};
 use lg_types::{Error, Result, SqlState, error};
-use sqlparser::ast::{self, ObjectType};
 
 use super::Editor;
 use super::column::next_value_of;
@@ -18,36 +18,38 @@ pub(super) fn still_needed(name: &str, by: impl std::fmt::Display) -> Error {
 impl Editor<'_> {
     pub(super) async fn drop_all(
         &mut self,
-        kind: ObjectType,
-        names: &[ast::ObjectName],
+        kind: RelationKind,
+        names: &[ast::Name],
         if_exists: bool,
         cascade: bool,
     ) -> Result<&'static str> {
         let names = names.iter().map(relation_name).collect::<Result<BTreeSet<_>>>()?;
         let (tag, noun) = match kind {
-            ObjectType::Table => ("DROP TABLE", "table"),
-            ObjectType::View => ("DROP VIEW", "view"),
-            ObjectType::Sequence => ("DROP SEQUENCE", "sequence"),
-            _ => ("DROP INDEX", "index"),
+            RelationKind::Table => ("DROP TABLE", "table"),
+            RelationKind::View => ("DROP VIEW", "view"),
+            RelationKind::Sequence => ("DROP SEQUENCE", "sequence"),
+            RelationKind::Index => ("DROP INDEX", "index"),
         };
         for name in &names {
             match kind {
-                ObjectType::Table if self.catalog.tables.contains_key(name) => self.drop_table(name).await?,
-                ObjectType::View if self.catalog.views.contains_key(name) => {
+                RelationKind::Table if self.catalog.tables.contains_key(name) => {
+                    self.drop_table(name).await?
+                }
+                RelationKind::View if self.catalog.views.contains_key(name) => {
                     self.check_owner(name)?;
                     self.catalog.views.remove(name);
                 }
-                ObjectType::Sequence if self.catalog.sequences.contains_key(name) => {
+                RelationKind::Sequence if self.catalog.sequences.contains_key(name) => {
                     self.drop_sequence(name, cascade).await?
                 }
-                ObjectType::Index if let Some(table) = self.catalog.table_with_index(name) => {
+                RelationKind::Index if let Some(table) = self.catalog.table_with_index(name) => {
                     self.drop_named_index(table.name.clone(), name).await?
                 }
                 _ if self.catalog.has_relation(name) => {
                     return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a {noun}"));
                 }
                 _ => {
-                    let state = if kind == ObjectType::Index {
+                    let state = if kind == RelationKind::Index {
                         SqlState::UNDEFINED_OBJECT
                     } else {
                         SqlState::UNDEFINED_TABLE

@@ -21,9 +21,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_catalog::{Access, Catalog, FIRST_OID, Oid, no_such_relation};
 use lg_mux::{Call, Lane};
+use lg_syntax::ast::{self, Define, RelationKind};
 use lg_types::{Error, HashSet, Result, SqlState, TableId, error};
 use serde::{Deserialize, Serialize};
-use sqlparser::ast;
 use tokio::time::timeout;
 
 pub use self::fill::Fill;
@@ -31,7 +31,7 @@ use crate::run::Output;
 use crate::server::Node;
 use crate::session::Session;
 use crate::store;
-use crate::syntax::{Admin, SequenceOption};
+use crate::syntax::{Admin, relation_name};
 
 /// How long a commit waits for the other nodes to reload the catalog. One that is late finds out by itself.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -85,38 +85,12 @@ pub fn serve(node: &Arc<Node>) {
 struct Editor<'a> {
     session: &'a mut Session,
     catalog: Catalog,
-    /// As in [`crate::syntax::Command::Define`].
-    identities: &'a [Vec<SequenceOption>],
 }
 
 impl Session {
-    pub async fn define(
-        &mut self,
-        statement: &ast::Statement,
-        identities: &[Vec<SequenceOption>],
-    ) -> Result<Output> {
-        use ast::Statement as S;
-        let mut editor = Editor { identities, ..self.edit().await? };
-        let output = match statement {
-            S::CreateTable(create) => editor.create_table(create).await?,
-            S::CreateIndex(create) => {
-                editor.create_index(create).await.map(|()| Output::done("CREATE INDEX"))?
-            }
-            S::CreateView(create) => {
-                editor.create_view(create).await.map(|()| Output::done("CREATE VIEW"))?
-            }
-            S::AlterTable(alter) => editor.alter_table(alter).await.map(|()| Output::done("ALTER TABLE"))?,
-            S::AlterIndex { name, operation: ast::AlterIndexOperation::RenameIndex { index_name } } => {
-                editor.rename_index(name, index_name).await.map(|()| Output::done("ALTER INDEX"))?
-            }
-            S::Truncate(truncate) => {
-                editor.truncate(truncate).await.map(|()| Output::done("TRUNCATE TABLE"))?
-            }
-            S::Drop { object_type, if_exists, names, cascade, purge: false, table: None, .. } => {
-                Output::done(editor.drop_all(*object_type, names, *if_exists, *cascade).await?)
-            }
-            _ => return Err(Error::unsupported("this form of the statement")),
-        };
+    pub async fn define(&mut self, statement: &Define) -> Result<Output> {
+        let mut editor = self.edit().await?;
+        let output = editor.apply(statement).await?;
         editor.publish();
         Ok(output)
     }
@@ -133,16 +107,6 @@ impl Session {
             }
             Admin::Grant(grant) => {
                 editor.grant(grant).map(|()| if grant.revoke { "REVOKE" } else { "GRANT" })?
-            }
-            Admin::SetOwner { relation, owner, tag } => editor.set_owner(relation, owner).map(|()| *tag)?,
-            Admin::CreateSequence { name, if_not_exists, options } => {
-                if editor.may_create(name, *if_not_exists)? {
-                    editor.create_sequence(name, options, None)?;
-                }
-                "CREATE SEQUENCE"
-            }
-            Admin::AlterSequence { name, options } => {
-                editor.alter_sequence(name, options).map(|()| "ALTER SEQUENCE")?
             }
         };
         editor.publish();
@@ -166,7 +130,7 @@ impl Session {
             }
             self.transaction.draft = Some(Draft { current: base.clone(), base, created: Vec::new() });
         }
-        Ok(Editor { catalog: Catalog::clone(&self.catalog()), session: self, identities: &[] })
+        Ok(Editor { catalog: Catalog::clone(&self.catalog()), session: self })
     }
 
     pub async fn commit_draft(&mut self, draft: Draft) -> Result<()> {
@@ -201,6 +165,36 @@ impl Session {
     }
 }
 
+/// An expression as the catalog keeps it. Only its own table is in scope, which may be renamed.
+fn stored_text(written: &str) -> Result<String> {
+    let expr = lg_syntax::expression(written)?;
+    refuse_parameters(&expr)?;
+    // A dump names each sequence with its schema.
+    Ok(respell_columns(written, &expr, |name| name).replace("nextval('public.", "nextval('"))
+}
+
+fn respell_columns(written: &str, expr: &ast::Expr, rename: impl Fn(String) -> String) -> String {
+    let mut names = Vec::new();
+    ast::each_expr(expr, |part| {
+        if let ast::Expr::Column(name) = part {
+            names.push(name.clone());
+        }
+    });
+    names.sort_by_key(|name| name.span.start);
+    let mut text = written.to_owned();
+    for ast::Name { name, span, .. } in names.into_iter().rev() {
+        text.replace_range(span.start..span.end, &lg_value::quote_identifier(&rename(name)));
+    }
+    text
+}
+
+fn refuse_parameters(definition: &impl ast::Walk) -> Result<()> {
+    match ast::any_expr(definition, |part| matches!(part, ast::Expr::Param(_))) {
+        true => Err(error!(UNDEFINED_PARAMETER, "a definition cannot have parameters")),
+        false => Ok(()),
+    }
+}
+
 fn check_name(name: &str) -> Result<()> {
     match name.len() {
         0 => Err(error!(SYNTAX_ERROR, "a name must not be empty")),
@@ -220,6 +214,65 @@ fn free_name(parts: &[&str], suffix: &str, taken: impl Fn(&str) -> bool) -> Stri
 }
 
 impl Editor<'_> {
+    async fn apply(&mut self, statement: &Define) -> Result<Output> {
+        let tag = match statement {
+            Define::CreateTable(create) => return self.create_table(create).await,
+            Define::CreateIndex(create) => self.create_index(create).await.map(|()| "CREATE INDEX")?,
+            Define::CreateView(create) => self.create_view(create).await.map(|()| "CREATE VIEW")?,
+            Define::CreateSequence { name, if_not_exists, options } => {
+                let name = relation_name(name)?;
+                if self.may_create(&name, *if_not_exists)? {
+                    self.create_sequence(&name, options, None)?;
+                }
+                "CREATE SEQUENCE"
+            }
+            Define::AlterTable { name, if_exists, changes } => {
+                if let Some(name) = self.existing(name, *if_exists)? {
+                    self.alter_table(&name, changes).await?;
+                }
+                "ALTER TABLE"
+            }
+            Define::AlterSequence { name, if_exists, options } => {
+                if let Some(name) = self.existing(name, *if_exists)? {
+                    self.alter_sequence(&name, options)?;
+                }
+                "ALTER SEQUENCE"
+            }
+            Define::RenameIndex { name, if_exists, to } => {
+                if let Some(name) = self.existing(name, *if_exists)? {
+                    self.rename_index(&name, to).await?;
+                }
+                "ALTER INDEX"
+            }
+            Define::SetOwner { kind, name, if_exists, owner } => {
+                if let Some(name) = self.existing(name, *if_exists)? {
+                    self.set_owner(&name, &self.role_or_own(owner))?;
+                }
+                if *kind == RelationKind::View { "ALTER VIEW" } else { "ALTER SEQUENCE" }
+            }
+            Define::Truncate { tables, restart_identity } => {
+                self.truncate(tables, *restart_identity).await.map(|()| "TRUNCATE TABLE")?
+            }
+            Define::Drop { kind, names, if_exists, cascade } => {
+                self.drop_all(*kind, names, *if_exists, *cascade).await?
+            }
+        };
+        Ok(Output::done(tag))
+    }
+
+    /// The relation's name, or `None` if it is missing and that is no error.
+    fn existing(&mut self, name: &ast::Name, if_exists: bool) -> Result<Option<String>> {
+        let name = relation_name(name)?;
+        if self.catalog.has_relation(&name) {
+            return Ok(Some(name));
+        }
+        self.missing(no_such_relation(&name), if_exists).map(|()| None)
+    }
+
+    fn role_or_own(&self, role: &Option<String>) -> String {
+        role.clone().unwrap_or_else(|| self.session.role.to_string())
+    }
+
     /// Makes the edits so far visible to the transaction's statements.
     fn publish(&mut self) {
         self.catalog.version += 1;

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use lg_catalog::{Sequence, Table, no_such_relation};
+use lg_syntax::ast::SequenceOption;
 use lg_types::{Result, error};
 use lg_value::Type;
 
 use super::Editor;
-use crate::syntax::{SequenceOption, refuse};
+use crate::syntax::{refuse, relation_name};
 
 fn range_of(ty: &Type) -> Result<(i64, i64)> {
     match ty {
@@ -30,7 +31,7 @@ impl Editor<'_> {
         let sequence = Sequence {
             oid: self.new_oid(),
             name: name.into(),
-            ty: Type::Int8,
+            ty: column.map_or(Type::Int8, |(table, position)| table.columns[position].ty.clone()),
             start: 1,
             increment: 1,
             min: 1,
@@ -61,7 +62,7 @@ impl Editor<'_> {
         let (mut start, mut restart) = ((!new).then_some(sequence.start), new.then_some(None));
         for option in options {
             match option {
-                SequenceOption::Type(ty) => sequence.ty = ty.clone(),
+                SequenceOption::Type(ty) => sequence.ty = lg_bind::data_type(ty)?,
                 SequenceOption::Increment(step) => sequence.increment = *step,
                 SequenceOption::Min(value) => min = *value,
                 SequenceOption::Max(value) => max = *value,
@@ -69,15 +70,15 @@ impl Editor<'_> {
                 SequenceOption::Restart(value) => restart = Some(*value),
                 SequenceOption::Cache(count) => sequence.cache = *count,
                 SequenceOption::Name(name) if new && sequence.owned_by.is_some() => {
-                    self.name_is_free(name, false)?;
+                    self.name_is_free(&relation_name(name)?, false)?;
                 }
                 SequenceOption::Name(_) => {
                     return Err(error!(SYNTAX_ERROR, "SEQUENCE NAME belongs to an identity column"));
                 }
                 SequenceOption::OwnedBy(None) => sequence.owned_by = None,
                 SequenceOption::OwnedBy(Some((table, column))) => {
-                    self.check_owner(table)?;
-                    let table = self.catalog.table(table)?;
+                    let table = self.catalog.table(&relation_name(table)?)?;
+                    self.check_owner(&table.name)?;
                     sequence.owned_by = Some((table.oid, table.position(column)?));
                 }
             }

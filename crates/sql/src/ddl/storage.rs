@@ -77,8 +77,7 @@ impl Session {
     }
 
     pub async fn finish_load(&mut self, table: &Table) -> Result<()> {
-        let mut editor =
-            Editor { catalog: lg_catalog::Catalog::clone(&self.catalog()), session: self, identities: &[] };
+        let mut editor = Editor { catalog: lg_catalog::Catalog::clone(&self.catalog()), session: self };
         editor.finish_fills().await?;
         editor.put_table(table);
         editor.publish();

@@ -3,40 +3,35 @@
 use std::sync::Arc;
 
 use lg_catalog::{Catalog, View};
+use lg_syntax::ast;
 use lg_types::{Result, error};
-use sqlparser::ast;
 
 use super::Editor;
 use super::drop::still_needed;
 use crate::plan::Columns;
-use crate::syntax::{self, refuse, relation_name};
+use crate::syntax::relation_name;
 
 /// Of views on views, which are planned by recursion.
 const MAX_DEPTH: usize = 32;
 
 impl Editor<'_> {
     pub(super) async fn create_view(&mut self, create: &ast::CreateView) -> Result<()> {
-        let plain = create.options == ast::CreateTableOptions::None
-            && create.cluster_by.is_empty()
-            && !create.with_no_schema_binding;
-        refuse([(!plain, "a view with options")])?;
         let name = relation_name(&create.name)?;
         let old = self.catalog.views.get(&name).filter(|_| create.or_replace).cloned();
         if old.is_some() {
             self.check_owner(&name)?;
-        } else if !self.may_create(&name, create.if_not_exists)? {
+        } else if !self.may_create(&name, false)? {
             return Ok(());
         }
-        let (query, catalog) = (syntax::query_text(&create.query)?, self.session.catalog());
-        let prepared = self.session.planner(&catalog, &[]).engine_query((*create.query).clone()).await?;
+        let (query, catalog) = (create.query.clone(), self.session.catalog());
+        let tree = lg_syntax::query(&query)?;
+        super::refuse_parameters(&tree)?;
+        let prepared = self.session.planner(&catalog, &[]).engine_query(tree).await?;
         let (mut columns, reads) = (prepared.columns.clone(), prepared.relations.clone());
         if create.columns.len() > columns.len() {
             return Err(error!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns"));
         }
-        columns
-            .iter_mut()
-            .zip(&create.columns)
-            .for_each(|((name, _), given)| *name = lg_bind::identifier(&given.name));
+        columns.iter_mut().zip(&create.columns).for_each(|((name, _), given)| name.clone_from(given));
         if let Some(at) =
             (0..columns.len()).find(|&at| columns[..at].iter().any(|(name, _)| *name == columns[at].0))
         {
@@ -87,7 +82,7 @@ impl Editor<'_> {
     }
 
     async fn columns_in(&self, catalog: &Arc<Catalog>, view: &View) -> Result<Columns> {
-        let (query, engine) = (syntax::query(&view.query)?, &self.session.node.engine);
+        let (query, engine) = (lg_syntax::query(&view.query)?, &self.session.node.engine);
         Ok(engine
             .prepare(query, catalog.clone(), Arc::new(self.session.system()), Vec::new())
             .await?

@@ -2,17 +2,15 @@
 
 use std::sync::Arc;
 
-use lg_bind::identifier;
 use lg_catalog::{Identity, IndexKind, Privilege, Table};
-use lg_types::{Error, Result, error};
+use lg_syntax::ast;
+use lg_types::{Result, error};
 use lg_value::{Action, Conflict, Expr, Type, Update};
-use sqlparser::ast;
 
-use super::lift::{Lifted, blank_query, is_subquery, select_of};
+use super::lift::{Lifted, is_subquery, select_of};
 use super::modify::moves_keys;
-use super::scope::is_default;
 use super::{Body, Columns, Insert, OnConflict, Planner, Select, Source};
-use crate::syntax::{self, name_parts, refuse, relation_name};
+use crate::syntax::{refuse, relation_name};
 
 /// The positions of the named columns, or of all.
 fn targets(table: &Table, names: &[String]) -> Result<Vec<usize>> {
@@ -97,42 +95,31 @@ impl Planner<'_> {
         Ok((Insert { writing, source, rows: vec![row], on_conflict: None }, given))
     }
 
-    pub(super) async fn insert(
-        &mut self,
-        insert: ast::Insert,
-        with: Option<ast::With>,
-        overriding_identity: bool,
-    ) -> Result<(Body, Option<Columns>)> {
-        let foreign = insert.or.is_some()
-            || insert.overwrite
-            || insert.partitioned.is_some()
-            || insert.output.is_some();
-        let (ast::TableObject::TableName(name), false) = (&insert.table, foreign) else {
-            return Err(Error::unsupported("this form of INSERT"));
-        };
-        let name = relation_name(name)?;
+    pub(super) async fn insert(&mut self, insert: ast::Insert) -> Result<(Body, Option<Columns>)> {
+        let ast::Insert { with, columns, overriding_identity, .. } = insert;
+        let name = relation_name(&insert.table.name)?;
         let stored = self.table(&name, Privilege::Insert)?;
-        let (table, alias) =
-            (&*stored.table, insert.table_alias.map_or(name, |alias| identifier(&alias.alias)));
-        let columns: Vec<_> = insert.columns.iter().map(|column| name_parts(column).join(".")).collect();
+        let (table, alias) = (&*stored.table, insert.table.alias.unwrap_or(name));
         let shape = self.shape(table, &columns, overriding_identity)?;
         let (source, rows) = match insert.source {
             None => (Select::of(Source::Unit, None), vec![shape.defaults.clone()]),
             Some(mut query) => {
                 refuse([(with.is_some() && query.with.is_some(), "WITH both before and inside an INSERT")])?;
                 query.with = query.with.or(with);
-                let bare = query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
-                match *query.body {
-                    ast::SetExpr::Values(values) if bare => {
+                let bare = query.order.is_empty()
+                    && query.limit.is_none()
+                    && query.offset.is_none()
+                    && query.locks.is_empty();
+                match query.body {
+                    ast::Body::Values(values) if bare => {
                         self.insert_values(&shape, values, query.with).await?
                     }
-                    _ => self.insert_select(&shape, *query).await?,
+                    _ => self.insert_select(&shape, query).await?,
                 }
             }
         };
-        let on_conflict = insert.on.map(|on| self.on_conflict(table, &alias, on)).transpose()?;
-        let returning =
-            insert.returning.map(|list| self.names(&[(&alias, table)], &[]).output(&list)).transpose()?;
+        let on_conflict = insert.on_conflict.map(|on| self.on_conflict(table, &alias, on)).transpose()?;
+        let returning = self.names(&[(&alias, table)], &[]).returning(&insert.returning)?;
         let (mut writing, columns) = self.writing(&stored, returning, |_| true)?;
         let conflict = match &on_conflict {
             None => {
@@ -153,24 +140,23 @@ impl Planner<'_> {
     async fn insert_values(
         &mut self,
         shape: &Shape<'_>,
-        mut values: ast::Values,
+        mut values: Vec<Vec<ast::Expr>>,
         with: Option<ast::With>,
     ) -> Result<(Select, Vec<Vec<Expr>>)> {
-        if values.rows.iter().any(|row| row.len() != values.rows[0].len()) {
+        if values.iter().any(|row| row.len() != values[0].len()) {
             return Err(error!(SYNTAX_ERROR, "VALUES lists must all be the same length"));
         }
         let (mut lifted, mut source) = (Lifted::default(), Source::Unit);
         lifted.lift(&mut values, is_subquery);
         if !lifted.0.is_empty() {
-            let mut query = blank_query(with)?;
-            select_of(&mut query).into_iter().for_each(|select| select.projection.append(&mut lifted.0));
+            let query = ast::Query { with, ..ast::Select { outputs: lifted.0, ..Default::default() }.into() };
             source = Source::Query(self.engine_query(query).await?);
         }
         let mut names =
             self.names(&[], if let Source::Query(query) = &source { &query.columns } else { &[] });
-        let rows = values.rows.iter().map(|row| {
+        let rows = values.iter().map(|row| {
             shape.row(row.len(), |place, position| {
-                (!is_default(&row[place]))
+                (row[place] != ast::Expr::Default)
                     .then(|| names.assigned(shape.table, position, Some(&row[place])))
                     .transpose()
             })
@@ -185,21 +171,15 @@ impl Planner<'_> {
         mut query: ast::Query,
     ) -> Result<(Select, Vec<Vec<Expr>>)> {
         // A select list would make text of an untyped literal or parameter. Here its column gives the type.
-        let items = select_of(&mut query).into_iter().flat_map(|select| &mut select.projection);
+        let items = select_of(&mut query).into_iter().flat_map(|select| &mut select.outputs);
         for (item, &position) in items.zip(&shape.targets) {
-            let (ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. }) = item
-            else {
-                break;
-            };
+            let ast::Output::Expr { expr, .. } = item else { break };
             let ty = &shape.table.columns[position].ty;
-            let untyped = matches!(expr, ast::Expr::Value(_))
+            let untyped = matches!(expr, ast::Expr::Literal(..) | ast::Expr::Param(_))
                 && lg_bind::bind(&mut self.names(&[], &[]), expr)?.ty == Type::Unknown;
             if untyped && !ty.element().unwrap_or(ty).is_string() {
-                let mut cast = syntax::expression(&format!("NULL::{ty}"))?;
-                if let ast::Expr::Cast { expr: operand, .. } = &mut cast {
-                    std::mem::swap(&mut **operand, expr);
-                }
-                *expr = cast;
+                *expr =
+                    ast::Expr::Cast(Box::new(expr.clone()), Box::new(lg_syntax::type_name(&ty.to_string())?));
             }
         }
         let (select, columns) = self.select(query).await?;
@@ -211,15 +191,12 @@ impl Planner<'_> {
         Ok((select, vec![row]))
     }
 
-    fn on_conflict(&mut self, table: &Table, alias: &str, on: ast::OnInsert) -> Result<OnConflict> {
-        let ast::OnInsert::OnConflict(ast::OnConflict { conflict_target, action }) = on else {
-            return Err(Error::unsupported("ON DUPLICATE KEY UPDATE"));
-        };
-        let arbiters = arbiters(table, conflict_target.as_ref())?;
-        let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else {
+    fn on_conflict(&mut self, table: &Table, alias: &str, on: ast::OnConflict) -> Result<OnConflict> {
+        let arbiters = arbiters(table, on.arbiter.as_ref())?;
+        let Some(assignments) = on.set else {
             return Ok(OnConflict { arbiters, update: None });
         };
-        if conflict_target.is_none() {
+        if on.arbiter.is_none() {
             return Err(error!(
                 SYNTAX_ERROR,
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"
@@ -238,12 +215,12 @@ impl Planner<'_> {
                 && *value == Expr::column(table.columns.len() + column, ty.clone())
         };
         set.retain(|assignment| arbiters != [None] || !same_key(assignment));
-        let filter = selection.map(|filter| names.condition(&filter, "WHERE")).transpose()?;
+        let filter = on.filter.map(|filter| names.condition(&filter, "WHERE")).transpose()?;
         Ok(OnConflict { arbiters, update: Some(Update { filter, set }) })
     }
 }
 
-fn arbiters(table: &Table, target: Option<&ast::ConflictTarget>) -> Result<Vec<Option<usize>>> {
+fn arbiters(table: &Table, target: Option<&ast::Arbiter>) -> Result<Vec<Option<usize>>> {
     let primary = table.primary_key.iter().map(|key| (None, Some(&key.name), &table.key));
     let unique = table.indexes.iter().enumerate().filter(|(_, index)| index.is_unique());
     let unique = unique.map(|(at, index)| {
@@ -252,15 +229,13 @@ fn arbiters(table: &Table, target: Option<&ast::ConflictTarget>) -> Result<Vec<O
     let all = primary.chain(unique);
     match target {
         None => Ok(all.map(|(arbiter, ..)| arbiter).collect()),
-        Some(ast::ConflictTarget::OnConstraint(name)) => {
-            let name = name_parts(name).join(".");
+        Some(ast::Arbiter::Constraint(name)) => {
             let found =
-                all.into_iter().find(|(_, own, _)| *own == Some(&name)).map(|(arbiter, ..)| vec![arbiter]);
-            found.ok_or_else(|| table.no_such_constraint(&name))
+                all.into_iter().find(|(_, own, _)| *own == Some(name)).map(|(arbiter, ..)| vec![arbiter]);
+            found.ok_or_else(|| table.no_such_constraint(name))
         }
-        Some(ast::ConflictTarget::Columns(names)) => {
-            let given =
-                names.iter().map(|name| table.position(&identifier(name))).collect::<Result<Vec<_>>>()?;
+        Some(ast::Arbiter::Columns(names)) => {
+            let given = names.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()?;
             let same = |own: &[usize]| {
                 own.iter().all(|at| given.contains(at)) && given.iter().all(|at| own.contains(at))
             };

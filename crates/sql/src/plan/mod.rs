@@ -17,16 +17,15 @@ use std::sync::Arc;
 
 use lg_catalog::{Catalog, Privilege, Table};
 use lg_query::{Engine, Prepared};
+use lg_syntax::ast::{self, Data};
 use lg_types::{Error, Mode, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan, Type};
-use sqlparser::ast;
 
-pub use lift::{any_expr, rewrite};
 pub use path::{Path, Reach};
 pub use scope::{Names, constraints};
 
-use crate::syntax::{Data, relation_name};
+use crate::syntax::relation_name;
 use crate::system::Viewer;
 
 pub type Columns = Vec<(String, Type)>;
@@ -84,7 +83,7 @@ pub enum Source {
 #[derive(Clone, Copy)]
 pub struct RowLock {
     pub mode: Mode,
-    pub if_taken: Option<ast::NonBlock>,
+    pub if_taken: ast::IfTaken,
 }
 
 /// A table, with its layout worked out once.
@@ -264,28 +263,17 @@ pub struct Planned {
 }
 
 impl Planner<'_> {
-    pub async fn plan(&mut self, data: Data) -> Result<Planned> {
-        let Data { mut statement, overriding_identity } = data;
+    pub async fn plan(&mut self, mut statement: Data) -> Result<Planned> {
         let own_params = lift::count_params(&statement)?.max(self.typer.params.len());
         self.typer.params.resize(own_params, Type::Unknown);
         let subplans = self.subplans(&mut statement).await?;
-        let mut with = None;
-        if let ast::Statement::Query(query) = &mut statement
-            && let ast::SetExpr::Insert(write) | ast::SetExpr::Update(write) | ast::SetExpr::Delete(write) =
-                &*query.body
-        {
-            with = query.with.take();
-            statement = write.clone();
-        }
         let (body, columns) = match statement {
-            ast::Statement::Query(query) => {
-                let (select, columns) = self.select(*query).await?;
+            Data::Query(query) => {
+                let (select, columns) = self.select(query).await?;
                 (Body::Select(Arc::new(select)), Some(columns))
             }
-            ast::Statement::Insert(insert) => self.insert(insert, with, overriding_identity).await?,
-            ast::Statement::Update(update) => self.update(update, with).await?,
-            ast::Statement::Delete(delete) => self.delete(delete, with).await?,
-            _ => return Err(Error::unsupported("this statement")),
+            Data::Insert(insert) => self.insert(insert).await?,
+            Data::Modify(modify) => self.modify(modify).await?,
         };
         if columns.as_ref().is_some_and(|columns| columns.len() > MAX_RESULT_COLUMNS) {
             return Err(error!(TOO_MANY_COLUMNS, "a result can have at most {MAX_RESULT_COLUMNS} columns"));
@@ -328,11 +316,9 @@ impl Planner<'_> {
         Ok(Stored::new(table))
     }
 
-    /// A stored table's name and what the statement calls it, if `factor` is only that.
-    fn plain_table(&self, factor: &ast::TableFactor) -> Result<(String, String)> {
-        let ast::TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } =
-            factor
-        else {
+    /// A stored table's name and what the statement calls it, if `item` is only that.
+    fn plain_table(&self, item: &ast::FromItem) -> Result<(String, String)> {
+        let ast::FromItem { source: ast::Source::Relation(name), alias, .. } = item else {
             return Err(Error::unsupported("writing or locking anything but a table"));
         };
         let name = relation_name(name)?;
@@ -340,7 +326,7 @@ impl Planner<'_> {
             Some(alias) if !alias.columns.is_empty() => {
                 Err(Error::unsupported("column aliases for a written or locked table"))
             }
-            Some(alias) => Ok((name, lg_bind::identifier(&alias.name))),
+            Some(alias) => Ok((name, alias.name.clone())),
             None => Ok((name.clone(), name)),
         }
     }

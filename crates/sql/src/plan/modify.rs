@@ -1,25 +1,15 @@
 //! Plans `UPDATE` and `DELETE`.
 
 use lg_catalog::{Privilege, Table};
-use lg_types::{Error, Result};
+use lg_syntax::ast::{self, any_expr};
+use lg_types::Result;
 use lg_value::{Action, ChangePlan, Expr, Kind, Update};
-use sqlparser::ast;
 
-use super::lift::{Lifted, any_expr, blank_query, is_subquery, select_of};
+use super::lift::{Lifted, is_subquery};
 use super::path::Order;
 use super::search::Subject;
 use super::{Body, Columns, Lookup, Modify, Planner, Source, Stored, Writing, constraints};
-use crate::syntax::refuse;
-
-/// What `UPDATE` and `DELETE` have in common.
-struct Clauses {
-    with: Option<ast::With>,
-    table: ast::TableWithJoins,
-    others: Vec<ast::TableWithJoins>,
-    set: Option<Vec<ast::Assignment>>,
-    filter: Option<ast::Expr>,
-    returning: Option<Vec<ast::SelectItem>>,
-}
+use crate::syntax::{refuse, relation_name};
 
 /// Whether setting these columns moves the row, or one of its index entries.
 pub(super) fn moves_keys(table: &Table, set: &[(usize, Expr)]) -> bool {
@@ -53,55 +43,9 @@ impl Writing {
 }
 
 impl Planner<'_> {
-    pub(super) async fn update(
-        &mut self,
-        update: ast::Update,
-        with: Option<ast::With>,
-    ) -> Result<(Body, Option<Columns>)> {
-        let ast::Update {
-            table,
-            assignments,
-            from,
-            selection: filter,
-            returning,
-            output,
-            or,
-            order_by,
-            limit,
-            ..
-        } = update;
-        refuse([
-            (!order_by.is_empty() || limit.is_some(), "UPDATE with ORDER BY or LIMIT"),
-            (output.is_some() || or.is_some(), "this form of UPDATE"),
-        ])?;
-        let others = match from {
-            Some(
-                ast::UpdateTableFromKind::AfterSet(others) | ast::UpdateTableFromKind::BeforeSet(others),
-            ) => others,
-            None => Vec::new(),
-        };
-        self.modify(Clauses { with, table, others, set: Some(assignments), filter, returning }).await
-    }
-
-    pub(super) async fn delete(
-        &mut self,
-        delete: ast::Delete,
-        with: Option<ast::With>,
-    ) -> Result<(Body, Option<Columns>)> {
-        let ast::Delete {
-            tables, from, using, selection: filter, returning, output, order_by, limit, ..
-        } = delete;
-        refuse([(!order_by.is_empty() || limit.is_some(), "DELETE with ORDER BY or LIMIT")])?;
-        let (ast::FromTable::WithFromKeyword(from) | ast::FromTable::WithoutKeyword(from)) = from;
-        let one = <[_; 1]>::try_from(from).ok().filter(|_| tables.is_empty() && output.is_none());
-        let [table] = one.ok_or_else(|| Error::unsupported("this form of DELETE"))?;
-        self.modify(Clauses { with, table, others: using.unwrap_or_default(), set: None, filter, returning })
-            .await
-    }
-
-    async fn modify(&mut self, mut clauses: Clauses) -> Result<(Body, Option<Columns>)> {
-        refuse([(!clauses.table.joins.is_empty(), "writing to a join")])?;
-        let (name, alias) = self.plain_table(&clauses.table.relation)?;
+    pub(super) async fn modify(&mut self, mut clauses: ast::Modify) -> Result<(Body, Option<Columns>)> {
+        let name = relation_name(&clauses.table.name)?;
+        let alias = clauses.table.alias.clone().unwrap_or_else(|| name.clone());
         let privilege = if clauses.set.is_some() { Privilege::Update } else { Privilege::Delete };
         let subject = Subject { stored: self.table(&name, privilege)?, alias };
         let source = self.rows_to_modify(&subject, &mut clauses).await?;
@@ -109,8 +53,7 @@ impl Planner<'_> {
         let lifted = if let Source::Search(search) = &source { &search.query.columns[..] } else { &[] };
         let tables = [(subject.alias.as_str(), table)];
         let set = clauses.set.map(|set| self.names(&tables, lifted).assignments(table, &set)).transpose()?;
-        let returning =
-            clauses.returning.map(|list| self.names(&tables, lifted).output(&list)).transpose()?;
+        let returning = self.names(&tables, lifted).returning(&clauses.returning)?;
         let changes = |column| set.iter().flatten().any(|(own, _)| *own == column);
         let (mut writing, columns) = self.writing(stored, returning, changes)?;
         if clauses.filter.is_some() || set.iter().flatten().any(|(_, value)| reads_columns(value)) {
@@ -131,15 +74,15 @@ impl Planner<'_> {
         Ok((Body::Modify(Box::new(Modify { writing, source, set })), columns))
     }
 
-    async fn rows_to_modify(&mut self, subject: &Subject, clauses: &mut Clauses) -> Result<Source> {
-        let joined = !clauses.others.is_empty();
-        let mut returned = clauses.returning.iter().flatten();
-        let starred = returned.any(|item| matches!(item, ast::SelectItem::Wildcard(_)));
+    async fn rows_to_modify(&mut self, subject: &Subject, clauses: &mut ast::Modify) -> Result<Source> {
+        let joined = !clauses.from.is_empty();
+        let mut returned = clauses.returning.iter();
+        let starred = returned.any(|item| matches!(item, ast::Output::Star { table: None, .. }));
         refuse([(joined && starred, "RETURNING * with FROM or USING")])?;
         let is_foreign = |expr: &ast::Expr| is_subquery(expr) || joined && subject.is_foreign(expr);
         let mut lifted = Lifted::default();
         lifted.lift(&mut clauses.set, is_foreign);
-        lifted.lift_from_list(clauses.returning.as_deref_mut().unwrap_or_default(), is_foreign);
+        lifted.lift_from_list(&mut clauses.returning, is_foreign);
         if !joined && lifted.0.is_empty() && !any_expr(&clauses.filter, is_subquery) {
             let mut names = self.names(&[(&subject.alias, &subject.stored.table)], &[]);
             let filter =
@@ -148,11 +91,17 @@ impl Planner<'_> {
                 return Ok(Source::Lookup(lookup));
             }
         }
-        let mut query = blank_query(clauses.with.take())?;
-        if let Some(select) = select_of(&mut query) {
-            select.from = [clauses.table.clone()].into_iter().chain(clauses.others.drain(..)).collect();
-            select.selection = clauses.filter.clone();
-        }
+        let table = ast::FromItem {
+            source: ast::Source::Relation(ast::Name {
+                qualifier: vec![lg_catalog::SCHEMA.into()],
+                ..clauses.table.name.clone()
+            }),
+            alias: Some(ast::Alias { name: subject.alias.clone(), columns: Vec::new() }),
+            span: ast::Span::default(),
+        };
+        let from = [table].into_iter().chain(clauses.from.drain(..)).collect();
+        let select = ast::Select { from, filter: clauses.filter.clone(), ..Default::default() };
+        let query = ast::Query { with: clauses.with.take(), ..select.into() };
         self.search(subject, query, lifted).await.map(Source::Search)
     }
 

@@ -1,15 +1,15 @@
 //! What names mean in the expressions that a session evaluates itself.
 
-use lg_bind::{Argument, Scope, bind, identifier};
+use lg_bind::{Argument, Scope, bind};
 use lg_catalog::{Catalog, Identity, SCHEMA, Table};
+use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Constraint, Expr, Type, Value};
-use sqlparser::ast;
 
 use super::{Columns, Planner};
 use crate::call;
-use crate::syntax::{self, name_parts, refuse};
+use crate::syntax::refuse;
 
 /// The row in scope is the columns of each of `tables` in turn, followed by `lifted`.
 pub struct Names<'a> {
@@ -36,7 +36,8 @@ impl Scope for Names<'_> {
         self.typer
     }
 
-    fn column(&mut self, qualifier: &[String], name: &str) -> Result<Expr> {
+    fn column(&mut self, written: &ast::Name) -> Result<Expr> {
+        let (qualifier, name) = (&written.qualifier[..], written.name.as_str());
         let mut offset = 0;
         if let Some(position) =
             self.lifted.iter().rposition(|(own, _)| own == name && super::lift::is_lifted(own))
@@ -68,10 +69,6 @@ impl Scope for Names<'_> {
     }
 }
 
-pub fn is_default(expr: &ast::Expr) -> bool {
-    matches!(expr, ast::Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default"))
-}
-
 impl<'a> Names<'a> {
     pub fn new(typer: &'a mut Typer, catalog: &'a Catalog, table: Option<&'a Table>) -> Names<'a> {
         let tables = table.map(|table| (table.name.as_str(), table)).into_iter().collect();
@@ -89,10 +86,10 @@ impl<'a> Names<'a> {
     /// The value to store in a column. `None` is its default.
     pub fn assigned(&mut self, table: &Table, position: usize, expr: Option<&ast::Expr>) -> Result<Expr> {
         let column = &table.columns[position];
-        let bound = match (expr.filter(|expr| !is_default(expr)), &column.default) {
+        let bound = match (expr.filter(|expr| **expr != ast::Expr::Default), &column.default) {
             (Some(expr), _) => bind(self, expr)?,
             (None, Some(default)) => {
-                bind(&mut Names::new(self.typer, self.catalog, None), &syntax::expression(default)?)?
+                bind(&mut Names::new(self.typer, self.catalog, None), &lg_syntax::expression(default)?)?
             }
             (None, None) if column.hidden && table.key == [position] => return Ok(call::row_id()),
             (None, None) => return Ok(Expr::constant(Value::Null, column.ty.clone())),
@@ -102,47 +99,29 @@ impl<'a> Names<'a> {
 
     pub fn assignments(&mut self, table: &Table, list: &[ast::Assignment]) -> Result<Vec<(usize, Expr)>> {
         let mut set = Vec::new();
-        for ast::Assignment { target, value } in list {
-            let (columns, values) = match (target, value) {
-                (ast::AssignmentTarget::ColumnName(column), _) => {
-                    (std::slice::from_ref(column), std::slice::from_ref(value))
-                }
-                (ast::AssignmentTarget::Tuple(columns), ast::Expr::Tuple(values)) => {
-                    (&columns[..], &values[..])
-                }
-                _ => {
-                    return Err(lg_types::Error::unsupported(
-                        "setting several columns from anything but a list",
-                    ));
-                }
-            };
-            if columns.len() != values.len() {
-                return Err(error!(SYNTAX_ERROR, "number of columns does not match number of values"));
+        for ast::Assignment { column: name, value } in list {
+            let position = table.position(name)?;
+            if set.iter().any(|(other, _)| *other == position) {
+                return Err(error!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\""));
             }
-            for (column, value) in columns.iter().zip(values) {
-                let name = name_parts(column).join(".");
-                let position = table.position(&name)?;
-                if set.iter().any(|(other, _)| *other == position) {
-                    return Err(error!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\""));
-                }
-                if table.columns[position].identity == Some(Identity::Always) && !is_default(value) {
-                    return Err(error!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT"));
-                }
-                set.push((position, self.assigned(table, position, Some(value))?));
+            if table.columns[position].identity == Some(Identity::Always) && *value != ast::Expr::Default {
+                return Err(error!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT"));
             }
+            set.push((position, self.assigned(table, position, Some(value))?));
         }
         Ok(set)
     }
 
     /// A select list, or a `RETURNING` list. `*` is the first table's columns.
-    pub fn output(&mut self, items: &[ast::SelectItem]) -> Result<(Vec<Expr>, Columns)> {
+    pub fn output(&mut self, items: &[ast::Output]) -> Result<(Vec<Expr>, Columns)> {
         let mut output = Vec::new();
         for item in items {
             let (expr, name) = match item {
-                ast::SelectItem::UnnamedExpr(expr) => (expr, lg_bind::column_name(expr)),
-                ast::SelectItem::ExprWithAlias { expr, alias } => (expr, identifier(alias)),
-                _ => {
-                    let table = self.starred(item)?;
+                ast::Output::Expr { expr, alias } => {
+                    (expr, alias.clone().unwrap_or_else(|| lg_bind::column_name(expr)))
+                }
+                ast::Output::Star { table, .. } => {
+                    let table = self.starred(table.as_ref())?;
                     let columns = table
                         .visible()
                         .map(|(at, column)| (Expr::column(at, column.ty.clone()), column.name.clone()));
@@ -157,16 +136,14 @@ impl<'a> Names<'a> {
         Ok((output.into_iter().map(|(expr, _)| expr).collect(), columns))
     }
 
-    fn starred(&self, item: &ast::SelectItem) -> Result<&'a Table> {
+    pub fn returning(&mut self, items: &[ast::Output]) -> Result<Option<(Vec<Expr>, Columns)>> {
+        (!items.is_empty()).then(|| self.output(items)).transpose()
+    }
+
+    fn starred(&self, name: Option<&ast::Name>) -> Result<&'a Table> {
         let &(alias, table) =
             self.tables.first().ok_or_else(|| error!(SYNTAX_ERROR, "SELECT * needs a table"))?;
-        let own = match item {
-            ast::SelectItem::Wildcard(_) => true,
-            ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
-                name_parts(name).last().is_some_and(|name| name == alias)
-            }
-            _ => false,
-        };
+        let own = name.is_none_or(|name| name.name == alias);
         refuse([(!own, "* for a table other than the one that is written or locked")]).map(|()| table)
     }
 }
@@ -182,7 +159,7 @@ pub fn constraints(
         required.map(|(column, own)| Constraint::NotNull { column, name: own.name.clone() }).collect();
     for check in &table.checks {
         if check.columns.is_empty() || check.columns.iter().any(|&column| changes(column)) {
-            let condition = syntax::expression(&check.condition)?;
+            let condition = lg_syntax::expression(&check.condition)?;
             let condition =
                 Names::new(&mut Typer::default(), catalog, Some(table)).condition(&condition, "CHECK")?;
             all.push(Constraint::Check { name: check.name.clone(), condition });

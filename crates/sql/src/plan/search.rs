@@ -1,16 +1,15 @@
 //! Plans writes and locking reads whose rows only the engine can find.
 
-use lg_bind::identifier;
 use lg_catalog::{Privilege, ROW_ID};
+use lg_syntax::ast::{self, any_expr, each_expr};
 use lg_types::{Error, Result, error};
 use lg_value::{Expr, Kind};
-use sqlparser::ast;
 
-use super::lift::{Lifted, any_expr, each_expr, is_lifted, is_subquery, select_of};
-use super::select::{is_ungrouped, order_by, result_column};
+use super::lift::{Lifted, is_lifted, is_subquery, select_of};
+use super::select::{is_ungrouped, result_column};
 use super::{Columns, Planner, RowLock, Search, Select, Source, Stored, Target};
 use crate::call;
-use crate::syntax::{name_parts, refuse};
+use crate::syntax::refuse;
 
 /// A table whose rows are leased, and what the statement calls it.
 pub(super) struct Subject {
@@ -21,23 +20,14 @@ pub(super) struct Subject {
 impl Subject {
     /// The column that `expr` may name. Inside a subquery it may be another table's.
     fn column(&self, expr: &ast::Expr) -> Option<usize> {
-        let name = match expr {
-            ast::Expr::Identifier(name) => name,
-            ast::Expr::CompoundIdentifier(parts) => match &parts[..] {
-                [.., table, name] if identifier(table) == self.alias => name,
-                _ => return None,
-            },
-            _ => return None,
-        };
-        self.stored.table.position(&identifier(name)).ok()
+        let ast::Expr::Column(name) = expr else { return None };
+        let own = name.qualifier.last().is_none_or(|table| *table == self.alias);
+        self.stored.table.position(&name.name).ok().filter(|_| own)
     }
 
     /// Its value needs more than this table's row.
     pub fn is_foreign(&self, expr: &ast::Expr) -> bool {
-        let names_column = match expr {
-            ast::Expr::Identifier(name) => !is_lifted(&name.value) && !super::scope::is_default(expr),
-            other => matches!(other, ast::Expr::CompoundIdentifier(_)),
-        };
+        let names_column = matches!(expr, ast::Expr::Column(name) if !is_lifted(&name.name));
         is_subquery(expr) || names_column && self.column(expr).is_none()
     }
 
@@ -45,11 +35,8 @@ impl Subject {
         let table = &self.stored.table;
         let mut add = |column: usize| {
             let column = &table.columns[column];
-            let path = [self.alias.as_str(), if column.hidden { ROW_ID } else { &column.name }];
-            first
-                + lifted.push(ast::Expr::CompoundIdentifier(
-                    path.map(|name| ast::Ident::with_quote('"', name)).into(),
-                ))
+            let name = ast::Name::new(if column.hidden { ROW_ID } else { &column.name });
+            first + lifted.push(ast::Expr::Column(ast::Name { qualifier: vec![self.alias.clone()], ..name }))
         };
         let key = table.key.iter().map(|&column| add(column)).collect();
         let watched = watched.into_iter().filter(|column| !table.key.contains(column));
@@ -63,11 +50,16 @@ impl Subject {
 
 fn conjuncts(expr: &ast::Expr) -> Vec<&ast::Expr> {
     match expr {
-        ast::Expr::BinaryOp { left, op: ast::BinaryOperator::And, right } => {
-            [conjuncts(left), conjuncts(right)].concat()
-        }
-        ast::Expr::Nested(inner) => conjuncts(inner),
+        ast::Expr::And(parts) => parts.iter().flat_map(conjuncts).collect(),
         _ => vec![expr],
+    }
+}
+
+/// What an item of `FROM` joins.
+fn leaves(item: &ast::FromItem) -> Vec<&ast::FromItem> {
+    match &item.source {
+        ast::Source::Join(join) if item.alias.is_none() => [leaves(&join.right), leaves(&join.left)].concat(),
+        _ => vec![item],
     }
 }
 
@@ -83,7 +75,7 @@ impl Planner<'_> {
             return Err(call::misplaced());
         }
         let select = select_of(&mut query).ok_or_else(|| Error::internal("a search is not a SELECT"))?;
-        let all = select.selection.iter().flat_map(conjuncts).cloned();
+        let all = select.filter.iter().flat_map(conjuncts).cloned();
         let (foreign, own): (Vec<_>, Vec<_>) =
             all.partition(|part| any_expr(part, |expr| subject.is_foreign(expr)));
         let mut watched = Vec::new();
@@ -94,7 +86,7 @@ impl Planner<'_> {
         watched.sort_unstable();
         watched.dedup();
         let targets = vec![subject.target(watched, 0, &mut lifted)];
-        select.projection = lifted.0;
+        select.outputs = lifted.0;
         let query = self.engine_query(query).await?;
         let mut names = self.names(&[(&subject.alias, &subject.stored.table)], &[]);
         let mut own = own.iter().map(|part| names.condition(part, "WHERE")).collect::<Result<Vec<_>>>()?;
@@ -112,13 +104,13 @@ impl Planner<'_> {
         lock: RowLock,
     ) -> Result<(Select, Columns)> {
         let (offset, limit) = self.window(&query)?;
-        (query.limit_clause, query.fetch) = (None, None);
+        (query.limit, query.offset) = (None, None);
         let locks = std::mem::take(&mut query.locks);
         let select = select_of(&mut query).filter(|select| is_ungrouped(select));
         let select = select
             .ok_or_else(|| Error::unsupported("FOR UPDATE with DISTINCT, GROUP BY or a set operation"))?;
         let subjects = self.locked_tables(select, &locks)?;
-        let alone = matches!(&select.from[..], [from] if from.joins.is_empty());
+        let alone = matches!(&select.from[..], [from] if !matches!(from.source, ast::Source::Join(_)));
         let (search, output, columns) = match &subjects[..] {
             [subject] if alone => self.search_one_table(subject, query).await?,
             _ => self.search_join(&subjects, query).await?,
@@ -129,19 +121,16 @@ impl Planner<'_> {
         ))
     }
 
-    fn locked_tables(&self, select: &ast::Select, locks: &[ast::LockClause]) -> Result<Vec<Subject>> {
-        let every = locks.iter().any(|lock| lock.of.is_none());
-        let mut named: Vec<_> =
-            locks.iter().flat_map(|lock| &lock.of).map(|of| name_parts(of).join(".")).collect();
+    fn locked_tables(&self, select: &ast::Select, locks: &[ast::Lock]) -> Result<Vec<Subject>> {
+        let every = locks.iter().any(|lock| lock.of.is_empty());
+        let mut named: Vec<_> = locks.iter().flat_map(|lock| &lock.of).cloned().collect();
         let mut subjects = Vec::new();
-        for from in &select.from {
-            for factor in from.joins.iter().map(|join| &join.relation).chain([&from.relation]) {
-                let table = self.plain_table(factor);
-                if every || table.as_ref().is_ok_and(|(_, alias)| named.contains(alias)) {
-                    let (name, alias) = table?;
-                    named.retain(|other| *other != alias);
-                    subjects.push(Subject { stored: self.table(&name, Privilege::Update)?, alias });
-                }
+        for item in select.from.iter().flat_map(leaves) {
+            let table = self.plain_table(item);
+            if every || table.as_ref().is_ok_and(|(_, alias)| named.contains(alias)) {
+                let (name, alias) = table?;
+                named.retain(|other| *other != alias);
+                subjects.push(Subject { stored: self.table(&name, Privilege::Update)?, alias });
             }
         }
         if let Some(name) = named.first() {
@@ -160,16 +149,17 @@ impl Planner<'_> {
         mut query: ast::Query,
     ) -> Result<(Search, Vec<Expr>, Columns)> {
         let mut list =
-            select_of(&mut query).map(|select| std::mem::take(&mut select.projection)).unwrap_or_default();
-        let column = |name: &String| (name.clone(), ast::Expr::Identifier(ast::Ident::with_quote('"', name)));
+            select_of(&mut query).map(|select| std::mem::take(&mut select.outputs)).unwrap_or_default();
+        let column = |name: &String| (name.clone(), ast::Expr::Column(ast::Name::new(name)));
         let results: Vec<_> = (list.iter())
             .flat_map(|item| match item {
-                ast::SelectItem::UnnamedExpr(expr) => vec![(lg_bind::column_name(expr), expr.clone())],
-                ast::SelectItem::ExprWithAlias { expr, alias } => vec![(identifier(alias), expr.clone())],
+                ast::Output::Expr { expr, alias } => {
+                    vec![(alias.clone().unwrap_or_else(|| lg_bind::column_name(expr)), expr.clone())]
+                }
                 _ => subject.stored.table.visible().map(|(_, own)| column(&own.name)).collect(),
             })
             .collect();
-        for item in order_by(&mut query) {
+        for item in &mut query.order {
             if let Some(position) = result_column(&item.expr, results.iter().map(|(name, _)| name.as_str())) {
                 let missing = || {
                     error!(
@@ -202,7 +192,7 @@ impl Planner<'_> {
             subject.target(watched, columns.len(), &mut lifted)
         };
         let targets = subjects.iter().map(target).collect();
-        select_of(&mut query).into_iter().for_each(|select| select.projection.append(&mut lifted.0));
+        select_of(&mut query).into_iter().for_each(|select| select.outputs.append(&mut lifted.0));
         let first = subjects[0].stored.table.columns.len();
         let output =
             (first..).zip(&columns).map(|(position, (_, ty))| Expr::column(position, ty.clone())).collect();

@@ -1,12 +1,12 @@
 //! Plans a `SELECT`: as a lookup if it can be one, or else with the engine's help.
 
-use lg_bind::{bind, identifier};
+use lg_bind::bind;
 use lg_catalog::Privilege;
-use lg_types::{Error, Mode, Result};
-use lg_value::{Coercion, Expr, Kind, Type, Value};
-use sqlparser::ast;
+use lg_syntax::ast::{self, any_expr};
+use lg_types::{Mode, Result};
+use lg_value::{Coercion, Expr, Kind, Type};
 
-use super::lift::{self, Lifted, any_expr, select_of};
+use super::lift::{self, Lifted, select_of};
 use super::path::Order;
 use super::{Columns, Lookup, Planner, Reach, RowLock, Select, Source};
 use crate::call;
@@ -14,31 +14,10 @@ use crate::syntax::refuse;
 
 /// Each row of its result stands for one row of each table that it joins.
 pub(super) fn is_ungrouped(select: &ast::Select) -> bool {
-    matches!(select.distinct, None | Some(ast::Distinct::All))
-        && matches!(&select.group_by, ast::GroupByExpr::Expressions(list, _) if list.is_empty())
+    select.distinct.is_none()
+        && select.group_by.is_empty()
         && select.having.is_none()
-        && select.named_window.is_empty()
-}
-
-/// It uses no clause of another dialect, which the parser lets through.
-fn is_standard(query: &ast::Query, select: &ast::Select) -> bool {
-    query.for_clause.is_none()
-        && select.top.is_none()
-        && select.into.is_none()
-        && select.qualify.is_none()
-        && select.prewhere.is_none()
-        && select.lateral_views.is_empty()
-        && select.connect_by.is_empty()
-        && select.cluster_by.is_empty()
-        && select.distribute_by.is_empty()
-        && select.sort_by.is_empty()
-}
-
-pub(super) fn order_by(query: &mut ast::Query) -> &mut [ast::OrderByExpr] {
-    match &mut query.order_by {
-        Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(list), .. }) => list,
-        _ => &mut [],
-    }
+        && select.windows.is_empty()
 }
 
 /// The result column that an `ORDER BY` item names by number or heading.
@@ -47,21 +26,20 @@ pub(super) fn result_column<'a>(
     mut headings: impl Iterator<Item = &'a str>,
 ) -> Option<usize> {
     match item {
-        ast::Expr::Identifier(name) => headings.position(|heading| heading == identifier(name)),
-        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) => {
-            number.parse::<usize>().ok()?.checked_sub(1)
-        }
+        ast::Expr::Column(name) => headings.position(|heading| Some(heading) == name.bare()),
+        ast::Expr::Literal(ast::Literal::Number(number), _) => number.parse::<usize>().ok()?.checked_sub(1),
         _ => None,
     }
 }
 
-fn row_lock(locks: &[ast::LockClause]) -> Result<Option<RowLock>> {
-    let Some(first) = locks.first() else { return Ok(None) };
-    let differ =
-        locks.iter().any(|other| (other.lock_type, other.nonblock) != (first.lock_type, first.nonblock));
-    refuse([(differ, "mixing kinds of row lock in one query")])?;
-    let mode = if first.lock_type == ast::LockType::Share { Mode::Shared } else { Mode::Exclusive };
-    Ok(Some(RowLock { mode, if_taken: first.nonblock }))
+fn row_lock(locks: &[ast::Lock]) -> Result<Option<RowLock>> {
+    let mut kinds = locks.iter().map(|lock| {
+        let mode = if lock.strength <= ast::LockStrength::Share { Mode::Shared } else { Mode::Exclusive };
+        (mode, lock.if_taken)
+    });
+    let Some((mode, if_taken)) = kinds.next() else { return Ok(None) };
+    refuse([(kinds.any(|other| other != (mode, if_taken)), "mixing kinds of row lock in one query")])?;
+    Ok(Some(RowLock { mode, if_taken }))
 }
 
 impl Select {
@@ -71,15 +49,10 @@ impl Select {
 }
 
 impl Planner<'_> {
-    pub async fn select(&mut self, mut query: ast::Query) -> Result<(Select, Columns)> {
-        while let ast::SetExpr::Query(inner) = &*query.body
-            && query == (ast::Query { body: query.body.clone(), ..lift::blank_query(None)? })
-        {
-            query = (**inner).clone();
-        }
+    pub async fn select(&mut self, query: ast::Query) -> Result<(Select, Columns)> {
         let (lock, typer) = (row_lock(&query.locks)?, self.typer.clone());
         // Whatever stops a lookup, the engine either handles it or names it.
-        let attempt = match self.lookup(&mut query, lock) {
+        let attempt = match self.lookup(&query, lock) {
             Ok(Some(planned)) => return Ok(planned),
             other => other,
         };
@@ -91,54 +64,44 @@ impl Planner<'_> {
         planned.map_err(|error| attempt.err().filter(|own| *own == call::misplaced()).unwrap_or(error))
     }
 
-    fn lookup(&mut self, query: &mut ast::Query, lock: Option<RowLock>) -> Result<Option<(Select, Columns)>> {
-        let ordering = order_by(query).to_vec();
-        let ast::SetExpr::Select(select) = &*query.body else { return Ok(None) };
-        if query.with.is_some() || !is_ungrouped(select) || !is_standard(query, select) {
+    fn lookup(&mut self, query: &ast::Query, lock: Option<RowLock>) -> Result<Option<(Select, Columns)>> {
+        let ordering = &query.order;
+        let ast::Body::Select(select) = &query.body else { return Ok(None) };
+        if query.with.is_some() || !is_ungrouped(select) {
             return Ok(None);
         }
         let (offset, limit) = self.window(query)?;
         let from = match &select.from[..] {
-            [] if select.selection.is_none() && ordering.is_empty() => {
-                let (output, columns) = self.names(&[], &[]).output(&select.projection)?;
+            [] if select.filter.is_none() && ordering.is_empty() => {
+                let (output, columns) = self.names(&[], &[]).output(&select.outputs)?;
                 return Ok(Some((
                     Select { offset, limit, ..Select::of(Source::Unit, Some(output)) },
                     columns,
                 )));
             }
-            [from] if from.joins.is_empty() => &from.relation,
+            [from] => from,
             _ => return Ok(None),
         };
         let (name, alias) = self.plain_table(from)?;
         let stored = self.table(&name, Privilege::Select)?;
         if lock.is_some() {
             self.catalog.check_privilege(self.role, &name, Privilege::Update)?;
-            if query
-                .locks
-                .iter()
-                .flat_map(|lock| &lock.of)
-                .any(|of| crate::syntax::name_parts(of) != [alias.as_str()])
-            {
+            if query.locks.iter().flat_map(|lock| &lock.of).any(|of| *of != alias) {
                 return Ok(None);
             }
         }
         let mut names = self.names(&[(&alias, &stored.table)], &[]);
-        let filter = select.selection.as_ref().map(|filter| names.condition(filter, "WHERE")).transpose()?;
-        let (output, columns) = names.output(&select.projection)?;
+        let filter = select.filter.as_ref().map(|filter| names.condition(filter, "WHERE")).transpose()?;
+        let (output, columns) = names.output(&select.outputs)?;
         let mut order = Order::default();
-        for item in &ordering {
-            let descending = match item.options.sort {
-                None | Some(ast::OrderBySort::Asc) => false,
-                Some(ast::OrderBySort::Desc) => true,
-                Some(_) => return Ok(None),
-            };
+        for item in ordering {
+            let descending = item.descending;
             let sorted = match result_column(&item.expr, columns.iter().map(|(name, _)| name.as_str())) {
                 Some(position) => output.get(position).map(|expr| expr.kind.clone()),
                 None => Some(bind(&mut names, &item.expr)?.kind),
             };
             let Some(Kind::Column(column)) = sorted else { return Ok(None) };
-            let moves_nulls =
-                item.options.nulls_first == Some(!descending) && !stored.table.columns[column].not_null;
+            let moves_nulls = item.nulls_first == Some(!descending) && !stored.table.columns[column].not_null;
             if moves_nulls || !order.columns.is_empty() && order.descending != descending {
                 return Ok(None);
             }
@@ -160,22 +123,7 @@ impl Planner<'_> {
             let bound = bind(&mut self.names(&[], &[]), expr)?;
             self.typer.coerce(bound, &Type::Int8, Coercion::Assignment)
         };
-        let (offset, limit) = match &query.limit_clause {
-            None => (None, None),
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => (
-                offset.as_ref().map(|offset| count(&offset.value)).transpose()?,
-                limit.as_ref().map(&mut count).transpose()?,
-            ),
-            Some(_) => return Err(Error::unsupported("this form of LIMIT")),
-        };
-        match &query.fetch {
-            None => Ok((offset, limit)),
-            Some(ast::Fetch { with_ties: false, percent: false, quantity }) if limit.is_none() => {
-                let one = Ok(Expr::constant(Value::Int(1), Type::Int8));
-                Ok((offset, Some(quantity.as_ref().map_or(one, count)?)))
-            }
-            Some(_) => Err(Error::unsupported("this form of FETCH")),
-        }
+        Ok((query.offset.as_ref().map(&mut count).transpose()?, query.limit.as_ref().map(count).transpose()?))
     }
 
     /// Calls that act, such as `lease_acquire`, stay with the session, which makes them exactly once for
@@ -183,33 +131,30 @@ impl Planner<'_> {
     async fn engine_select(&mut self, mut query: ast::Query) -> Result<(Select, Columns)> {
         let acts = |expr: &ast::Expr| any_expr(expr, call::names_action);
         let is_input = |expr: &ast::Expr| match expr {
-            ast::Expr::Value(_) | ast::Expr::Nested(_) | ast::Expr::Tuple(_) => false,
-            ast::Expr::Function(function) if lg_bind::function_name(function) == "row" => false,
+            ast::Expr::Literal(..) | ast::Expr::Param(_) | ast::Expr::Row(_) => false,
             _ => lift::is_subquery(expr) || !acts(expr),
         };
         let (mut lifted, mut kept, mut headings) = (Lifted::default(), Vec::new(), Vec::new());
         if let Some(select) = select_of(&mut query) {
-            for item in &mut select.projection {
+            for item in &mut select.outputs {
                 let acting = any_expr(item, call::names_action);
                 headings.push(acting);
                 if acting {
                     // A placeholder keeps its position, which a `*` before it hides for now.
-                    let alias = ast::Ident::with_quote('"', format!("\0call {}", kept.len()));
+                    let alias = Some(format!("\0call {}", kept.len()));
                     let placeholder =
-                        ast::SelectItem::ExprWithAlias { expr: ast::Expr::value(ast::Value::Null), alias };
+                        ast::Output::Expr { expr: ast::Expr::literal(ast::Literal::Null), alias };
                     kept.push(std::mem::replace(item, placeholder));
                 }
             }
             refuse([(!kept.is_empty() && select.distinct.is_some(), "DISTINCT over a call that acts")])?;
             lifted.lift_from_list(&mut kept, is_input);
-            select.projection.extend(lifted.0.iter().cloned());
+            select.outputs.extend(lifted.0.iter().cloned());
         }
-        let sorts_calls = |item: &ast::OrderByExpr| {
+        let sorts_calls = |item: &ast::SortBy| {
             result_column(&item.expr, [].into_iter()).is_some_and(|at| headings.get(at) != Some(&false))
         };
-        if !kept.is_empty() && order_by(&mut query).iter().any(sorts_calls)
-            || any_expr(&query, call::names_action)
-        {
+        if !kept.is_empty() && query.order.iter().any(sorts_calls) || any_expr(&query, call::names_action) {
             return Err(call::misplaced());
         }
         let prepared = self.engine_query(query).await?;

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, Locking, Wait};
 use lg_types::{Error, HashSet, Key, Result, Span};
 use lg_value::{Row, key};
-use sqlparser::ast::NonBlock;
 
 use super::read::{Window, find, passes};
 use super::{Arguments, BATCH_ROWS, Held, Values};
@@ -53,9 +53,9 @@ impl Session {
 
     pub(super) fn patience_for(&self, lock: RowLock) -> Wait {
         match lock.if_taken {
-            None => self.patience(),
-            Some(NonBlock::Nowait) => Wait::For(Duration::ZERO),
-            Some(NonBlock::SkipLocked) => Wait::Skip,
+            IfTaken::Wait => self.patience(),
+            IfTaken::Fail => Wait::For(Duration::ZERO),
+            IfTaken::Skip => Wait::Skip,
         }
     }
 

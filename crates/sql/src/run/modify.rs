@@ -1,5 +1,6 @@
 //! Runs `UPDATE` and `DELETE`.
 
+use lg_syntax::ast::IfTaken;
 use lg_types::{Mode, Result};
 use lg_value::{Expr, Value};
 
@@ -25,7 +26,8 @@ impl Written {
 
 impl Session {
     pub(super) async fn modify(&mut self, modify: &Modify, arguments: &Arguments) -> Result<Output> {
-        let (stored, lock) = (&modify.writing.stored, RowLock { mode: Mode::Exclusive, if_taken: None });
+        let (stored, lock) =
+            (&modify.writing.stored, RowLock { mode: Mode::Exclusive, if_taken: IfTaken::Wait });
         let mut found = self.lease_rows(&modify.source, lock, Window::ALL, arguments).await?;
         if let Source::Search(_) = modify.source {
             keep_first_of_each(&mut found);

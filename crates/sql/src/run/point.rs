@@ -1,5 +1,6 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
+use lg_syntax::ast::IfTaken;
 use lg_txn::Locking;
 use lg_types::{Error, Key, Mode, Result, Span};
 use lg_value::{Change, Encoded, Expr, Outcome, Row, SharedPlan, Write};
@@ -73,7 +74,9 @@ impl Session {
                 return Ok(Output::rows("SELECT", Count::Returned, vec![row]));
             }
             Point::Read(lookup, lock, _) => (lookup, lock),
-            Point::Change(lookup, ..) => (lookup, Some(RowLock { mode: Mode::Exclusive, if_taken: None })),
+            Point::Change(lookup, ..) => {
+                (lookup, Some(RowLock { mode: Mode::Exclusive, if_taken: IfTaken::Wait }))
+            }
         };
         let found = match (lookup.key(&arguments.over(&[]))?, lock) {
             (None, _) => None,

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_catalog::Privilege;
+use lg_syntax::ast;
 use lg_txn::{Locking, Wait};
 use lg_types::{Error, KeyRange, Mode, Result, Span, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Value};
-use sqlparser::ast;
 
 use super::{Block, Session};
 use crate::plan::Names;
@@ -36,7 +36,8 @@ impl Session {
             Command::Reset(None) => self.reset_all().map(|()| "RESET")?,
             Command::Show(name) => return self.show(name.as_deref()),
             Command::Prepare { name, types, text } => {
-                let statement = self.prepare(text, types).await?;
+                let types: Vec<_> = types.iter().map(lg_bind::data_type).collect::<Result<_>>()?;
+                let statement = self.prepare(text, &types).await?;
                 self.keep_statement(name, statement).map(|()| "PREPARE")?
             }
             Command::Deallocate(Some(name)) => {
@@ -71,7 +72,7 @@ impl Session {
                     .await?;
                 tag
             }
-            Command::Define(statement, identities) => return self.define(statement, identities).await,
+            Command::Define(define) => return self.define(define).await,
             Command::Admin(admin) => self.administer(admin).await?,
             _ => return Err(Error::internal("this command belongs to the connection")),
         };

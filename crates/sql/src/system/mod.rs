@@ -10,10 +10,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use lg_bind::{Argument, Scope};
 use lg_catalog::Catalog;
 use lg_query::{System, SystemTable};
+use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type, Value};
-use sqlparser::ast;
 
 pub use gather::serve;
 

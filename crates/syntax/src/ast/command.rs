@@ -1,0 +1,120 @@
+//! Every kind of statement, and those that steer a session in full.
+
+use lg_types::Mode;
+
+use super::{Admin, Data, Define, Expr, TypeName};
+
+#[derive(Debug, PartialEq)]
+pub enum Command {
+    Empty,
+    Data(Box<Data>),
+    Explain {
+        analyze: bool,
+        data: Box<Data>,
+    },
+    Transaction(TransactionControl),
+    /// A value of `None` is the default.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    SetTransaction {
+        modes: Modes,
+        session: bool,
+    },
+    /// `None` is `ALL`, here and below.
+    Reset(Option<String>),
+    Show(Option<String>),
+    Deallocate(Option<String>),
+    Close(Option<String>),
+    DiscardAll,
+    Prepare {
+        name: String,
+        types: Vec<TypeName>,
+        text: String,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<Expr>,
+    },
+    Declare {
+        name: String,
+        binary: bool,
+        hold: bool,
+        data: Box<Data>,
+    },
+    /// A count of `None` is all that remain. `MOVE` skips them.
+    Fetch {
+        name: String,
+        count: Option<u64>,
+        skip: bool,
+    },
+    CopyFrom {
+        table: String,
+        columns: Vec<String>,
+        options: Vec<CopyOption>,
+    },
+    CopyTo {
+        data: Box<Data>,
+        options: Vec<CopyOption>,
+    },
+    Lock {
+        tables: Vec<String>,
+        mode: Mode,
+        nowait: bool,
+    },
+    Define(Box<Define>),
+    Admin(Admin),
+    /// Cannot change any result, so it only answers with this tag.
+    Hint {
+        tag: &'static str,
+        tables: Vec<String>,
+    },
+}
+
+#[derive(Debug, PartialEq)]
+pub enum TransactionControl {
+    Begin { modes: Modes, tag: &'static str },
+    Commit { chain: bool },
+    Rollback { chain: bool },
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Modes {
+    pub isolation: Option<Isolation>,
+    pub read_only: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    ReadUncommitted,
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+impl Isolation {
+    pub const NAMES: [&str; 4] = ["read uncommitted", "read committed", "repeatable read", "serializable"];
+
+    pub fn parse(name: &str) -> Option<Isolation> {
+        use Isolation::*;
+        let all = [ReadUncommitted, ReadCommitted, RepeatableRead, Serializable];
+        all.into_iter().find(|level| level.name().eq_ignore_ascii_case(name))
+    }
+
+    pub fn is_read_committed(self) -> bool {
+        matches!(self, Isolation::ReadUncommitted | Isolation::ReadCommitted)
+    }
+
+    pub fn name(self) -> &'static str {
+        Isolation::NAMES[self as usize]
+    }
+}
+
+/// A name in lower case, and its argument: nothing, one value or a list of columns.
+pub type CopyOption = (String, Vec<String>);

@@ -1,0 +1,202 @@
+//! Statements that define tables, indexes, views and sequences.
+//!
+//! What the catalog keeps (a view's query, a check, a default) is held as [`Written`] text.
+
+use super::{Expr, Name, Query, TypeName};
+
+/// An expression or query that is known to parse, from its first token to its last.
+pub type Written = String;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Define {
+    CreateTable(CreateTable),
+    CreateIndex(CreateIndex),
+    CreateView(CreateView),
+    CreateSequence {
+        name: Name,
+        if_not_exists: bool,
+        options: Vec<SequenceOption>,
+    },
+    AlterTable {
+        name: Name,
+        if_exists: bool,
+        changes: Vec<TableChange>,
+    },
+    AlterSequence {
+        name: Name,
+        if_exists: bool,
+        options: Vec<SequenceOption>,
+    },
+    /// `ALTER INDEX .. RENAME TO`.
+    RenameIndex {
+        name: Name,
+        if_exists: bool,
+        to: String,
+    },
+    /// `OWNER TO` of a view or sequence. `None` is the session's role.
+    SetOwner {
+        kind: RelationKind,
+        name: Name,
+        if_exists: bool,
+        owner: Option<String>,
+    },
+    Truncate {
+        tables: Vec<Name>,
+        restart_identity: bool,
+    },
+    Drop {
+        kind: RelationKind,
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RelationKind {
+    Table,
+    Index,
+    View,
+    Sequence,
+}
+
+/// `UNLOGGED` is a hint, and leaves no trace.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateTable {
+    pub name: Name,
+    pub if_not_exists: bool,
+    pub columns: Vec<ColumnDefinition>,
+    /// Those of the table and of its columns, in the order in which they are written.
+    pub constraints: Vec<Constraint>,
+    pub options: Vec<StorageOption>,
+    /// `AS query`. There are no columns or constraints then.
+    pub query: Option<Box<Query>>,
+}
+
+/// An item of `WITH (..)` or `SET (..)`, and its value: `true` if it has none. `RESET` gives `None`.
+pub type StorageOption = (String, Option<String>);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ColumnDefinition {
+    pub name: String,
+    /// May be `serial` or its kin.
+    pub ty: TypeName,
+    pub options: Vec<ColumnOption>,
+}
+
+/// What follows a column's type, but for a key or a check, which is a [`Constraint`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum ColumnOption {
+    Null,
+    NotNull,
+    Default(Written),
+    Identity(Identity),
+    Collate(Name),
+}
+
+/// `GENERATED .. AS IDENTITY`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Identity {
+    pub always: bool,
+    pub options: Vec<SequenceOption>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Constraint {
+    pub name: Option<String>,
+    pub rule: Rule,
+}
+
+/// A key that follows a column lists that column.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Rule {
+    PrimaryKey(Vec<String>),
+    Unique(Vec<String>),
+    /// Without its parentheses.
+    Check(Written),
+}
+
+/// An index can be read in either direction, so `ASC`, `DESC` and `NULLS FIRST` leave no trace.
+/// Nor does `USING btree` or `hash`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateIndex {
+    pub name: Option<String>,
+    pub if_not_exists: bool,
+    pub unique: bool,
+    pub table: Name,
+    pub columns: Vec<String>,
+    pub options: Vec<StorageOption>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateView {
+    pub name: Name,
+    pub or_replace: bool,
+    pub columns: Vec<String>,
+    pub query: Written,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum TableChange {
+    AddColumn {
+        column: ColumnDefinition,
+        constraints: Vec<Constraint>,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    RenameColumn {
+        name: String,
+        to: String,
+    },
+    AlterColumn {
+        name: String,
+        change: ColumnChange,
+    },
+    AddConstraint(Constraint),
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    RenameConstraint {
+        name: String,
+        to: String,
+    },
+    Rename {
+        to: String,
+    },
+    SetOptions(Vec<StorageOption>),
+    /// `None` is the session's role.
+    SetOwner(Option<String>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ColumnChange {
+    SetNotNull,
+    DropNotNull,
+    SetDefault(Written),
+    DropDefault,
+    SetType { ty: TypeName, using: Option<Expr> },
+    AddIdentity(Identity),
+}
+
+/// `NO CYCLE` is always so, and leaves no trace.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SequenceOption {
+    Type(TypeName),
+    Increment(i64),
+    /// `None` is `NO MINVALUE`.
+    Min(Option<i64>),
+    Max(Option<i64>),
+    Start(i64),
+    Restart(Option<i64>),
+    Cache(i64),
+    /// `SEQUENCE NAME`, of an identity column's sequence.
+    Name(Name),
+    /// A table and its column, or `NONE`.
+    OwnedBy(Option<(Name, String)>),
+}

@@ -1,0 +1,58 @@
+//! SQL's syntax tree, and the way from text to it.
+//!
+//! The parser follows PostgreSQL's grammar, in one pass and without backtracking. Where a statement first
+//! leaves what the tree can hold, it is refused with `0A000` and the feature's name. Where it first leaves the
+//! grammar, it fails with `42601` and that position. `tests/oracle` compares both with PostgreSQL's parser.
+
+pub mod ast;
+mod keyword;
+mod lexer;
+mod literal;
+mod parse;
+mod shape;
+
+use lg_types::{Result, error};
+
+use self::ast::{Command, Expr, Name, Query, TypeName};
+pub use self::lexer::statements;
+use self::parse::Parser;
+pub use self::shape::Shape;
+
+/// Parses at most one statement.
+pub fn parse(text: &str) -> Result<Command> {
+    let mut all = statements(text);
+    let Some(statement) = all.next() else { return Ok(Command::Empty) };
+    let command = Parser::read(statement, |parser| parser.command());
+    let command = command.map_err(|error| error.within(text, statement))?;
+    match all.next() {
+        Some(_) => Err(error!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement")),
+        None => Ok(command),
+    }
+}
+
+pub fn expression(text: &str) -> Result<Expr> {
+    Parser::read(text, |parser| parser.expr())
+}
+
+pub fn query(text: &str) -> Result<Query> {
+    Parser::read(text, |parser| parser.query())
+}
+
+pub fn type_name(text: &str) -> Result<TypeName> {
+    Parser::read(text, |parser| parser.type_name())
+}
+
+/// A name as a function's argument spells it: `Orders`, `public."Orders"`. Keywords need no quotes.
+pub fn qualified_name(text: &str) -> Result<Name> {
+    Parser::read(text, |parser| parser.dotted(Parser::label))
+}
+
+/// Every keyword and name in `text`, as the catalog would hold it.
+pub fn words(text: &str) -> Vec<String> {
+    let words = lexer::tokens(text).filter_map(|token| match token.kind {
+        lexer::Kind::Word => Some(text[token.start..token.end].to_ascii_lowercase()),
+        lexer::Kind::QuotedName => literal::text(&text[token.start..token.end], '\\').ok(),
+        _ => None,
+    });
+    words.collect()
+}

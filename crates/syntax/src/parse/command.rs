@@ -1,0 +1,139 @@
+//! Tells statements apart by their first words.
+
+use lg_types::Result;
+
+use super::Parser;
+use crate::ast::{Command, Define, RelationKind};
+
+/// PostgreSQL's other statements.
+const VERBS: &[&str] = &[
+    "call",
+    "cluster",
+    "comment",
+    "do",
+    "import foreign schema",
+    "listen",
+    "load",
+    "notify",
+    "reassign owned",
+    "refresh materialized view",
+    "reindex",
+    "security label",
+    "commit prepared",
+    "rollback prepared",
+    "set constraints",
+    "discard sequences",
+];
+
+/// What else PostgreSQL can create, alter or drop.
+#[rustfmt::skip]
+const OBJECTS: &[&str] = &[
+    "access method", "aggregate", "assertion", "cast", "collation", "constraint trigger", "conversion",
+    "database", "default conversion", "default privileges", "domain", "event trigger", "extension",
+    "foreign data wrapper", "foreign table", "function", "group", "language", "large object",
+    "materialized view", "operator", "owned", "policy", "procedural language", "procedure", "publication",
+    "recursive view", "routine", "rule", "schema", "server", "statistics", "subscription", "system",
+    "tablespace", "text search", "transform", "trigger", "trusted", "type", "user mapping for",
+    "user mapping if",
+];
+
+impl Parser<'_> {
+    pub fn command(&mut self) -> Result<Command> {
+        let verb = self.peek();
+        if matches!(
+            verb,
+            "select" | "insert" | "update" | "delete" | "with" | "values" | "table" | "merge" | "("
+        ) {
+            return self.data().map(Command::Data);
+        }
+        self.refuse_any("", VERBS)?;
+        let rule: fn(&mut Self) -> Result<Command> = match verb {
+            "begin" | "start" | "commit" | "end" | "rollback" | "abort" | "savepoint" | "release" => {
+                return self.transaction_control().map(Command::Transaction);
+            }
+            "create" | "alter" | "drop" => return self.definition(),
+            "grant" | "revoke" => return self.grant().map(Command::Admin),
+            "fetch" | "move" => return self.fetch(),
+            "vacuum" | "analyze" | "analyse" => return self.maintenance(),
+            "truncate" => |parser| Ok(Command::Define(Box::new(parser.truncate()?))),
+            "set" => Self::set,
+            "reset" => |parser| parser.setting_or_all().map(Command::Reset),
+            "show" => |parser| parser.setting_or_all().map(Command::Show),
+            "explain" => Self::explain,
+            "prepare" => Self::prepare,
+            "execute" => |parser| {
+                Ok(Command::Execute { name: parser.name()?, arguments: parser.optional_list(Self::expr)? })
+            },
+            "deallocate" => |parser| {
+                parser.eat_before_name(&["prepare"]);
+                parser.name_or_all().map(Command::Deallocate)
+            },
+            "declare" => Self::declare,
+            "close" => |parser| parser.name_or_all().map(Command::Close),
+            "copy" => Self::copy,
+            "lock" => Self::lock,
+            "discard" => |parser| match parser.expect_any(&["all", "plans", "temp", "temporary"])? {
+                "all" => Ok(Command::DiscardAll),
+                _ => Ok(hint("DISCARD")),
+            },
+            "unlisten" => |parser| match parser.eat("*") {
+                true => Ok(hint("UNLISTEN")),
+                false => parser.name().map(|_| hint("UNLISTEN")),
+            },
+            "checkpoint" => |_| Ok(hint("CHECKPOINT")),
+            _ => return Err(self.unexpected()),
+        };
+        self.take();
+        rule(self)
+    }
+
+    fn definition(&mut self) -> Result<Command> {
+        let verb = self.expect_any(&["create or replace", "create", "alter", "drop"])?;
+        let context = verb.to_uppercase();
+        self.refuse_any(&context, OBJECTS)?;
+        if verb != "create or replace"
+            && let Some(noun) = self.eat_any(&["role", "user"])
+        {
+            return self.role_statement(verb, noun == "user").map(Command::Admin);
+        }
+        let define = match verb {
+            "alter" => self.alter()?,
+            "drop" => self.drop()?,
+            _ => self.create(verb != "create")?,
+        };
+        Ok(Command::Define(Box::new(define)))
+    }
+
+    pub(super) fn relation_kind(&mut self) -> Result<RelationKind> {
+        Ok(match self.expect_any(&["table", "index", "view", "sequence"])? {
+            "table" => RelationKind::Table,
+            "index" => RelationKind::Index,
+            "view" => RelationKind::View,
+            _ => RelationKind::Sequence,
+        })
+    }
+
+    fn drop(&mut self) -> Result<Define> {
+        self.refuse_any("DROP", &["index concurrently"])?;
+        let (kind, if_exists) = (self.relation_kind()?, self.eat("if exists"));
+        Ok(Define::Drop { kind, if_exists, names: self.list(Self::qualified_name)?, cascade: self.cascade() })
+    }
+
+    fn truncate(&mut self) -> Result<Define> {
+        self.eat("table");
+        let tables = self.list(Self::relation)?;
+        let restart_identity =
+            self.eat_any(&["restart identity", "continue identity"]) == Some("restart identity");
+        // No table refers to another.
+        self.cascade();
+        Ok(Define::Truncate { tables, restart_identity })
+    }
+
+    pub(super) fn cascade(&mut self) -> bool {
+        self.eat_any(&["cascade", "restrict"]) == Some("cascade")
+    }
+}
+
+fn hint(tag: &'static str) -> Command {
+    Command::Hint { tag, tables: Vec::new() }
+}

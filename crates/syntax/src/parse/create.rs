@@ -1,0 +1,142 @@
+//! `CREATE` of a table, an index, a view or a sequence.
+
+use lg_types::Result;
+
+use super::{Parser, unsupported};
+use crate::ast::{CreateIndex, CreateTable, CreateView, Define, Query, StorageOption};
+use crate::keyword::Class;
+use crate::lexer::Kind;
+
+impl Parser<'_> {
+    pub(super) fn create(&mut self, or_replace: bool) -> Result<Define> {
+        if matches!(self.peek(), "temp" | "temporary" | "local" | "global") {
+            self.eat_any(&["local", "global"]);
+            self.expect_any(&["temp", "temporary"])?;
+            return unsupported("a temporary table, view or sequence");
+        }
+        self.refuse_any(
+            "CREATE",
+            &["unlogged materialized view", "unlogged recursive view", "unlogged sequence", "unlogged view"],
+        )?;
+        let kinds = ["view", "table", "unlogged table", "index", "unique index", "sequence"];
+        Ok(match self.expect_any(if or_replace { &kinds[..1] } else { &kinds })? {
+            "view" => Define::CreateView(self.create_view(or_replace)?),
+            "table" | "unlogged table" => Define::CreateTable(self.create_table()?),
+            "sequence" => Define::CreateSequence {
+                if_not_exists: self.eat("if not exists"),
+                name: self.qualified_name()?,
+                options: self.sequence_options()?,
+            },
+            index => Define::CreateIndex(self.create_index(index == "unique index")?),
+        })
+    }
+
+    fn create_table(&mut self) -> Result<CreateTable> {
+        let (if_not_exists, name) = (self.eat("if not exists"), self.qualified_name()?);
+        self.refuse("of", "a typed table")?;
+        self.refuse("partition of", "partitioning a table")?;
+        let (listed, mut columns, mut constraints) = (self.sees("("), Vec::new(), Vec::new());
+        if listed && self.is_name(1, &[Class::Column]) && matches!(self.ahead(2).text, "," | ")") {
+            self.bracketed_list(Self::name)?;
+            self.table_options()?;
+            self.expect("as")?;
+            return unsupported("a column list in CREATE TABLE AS");
+        } else if listed && !self.eat("( )") {
+            self.bracketed_list(|parser| {
+                parser.refuse("like", "CREATE TABLE LIKE")?;
+                match parser.table_constraint()? {
+                    Some(constraint) => constraints.push(constraint),
+                    None => columns.push(parser.column_definition(&mut constraints)?),
+                }
+                Ok(())
+            })?;
+        }
+        let options = self.table_options()?;
+        let query = if listed { None } else { Some(Box::new(self.table_query()?)) };
+        Ok(CreateTable { name, if_not_exists, columns, constraints, options, query })
+    }
+
+    fn table_options(&mut self) -> Result<Vec<StorageOption>> {
+        self.refuse("partition by", "partitioning a table")?;
+        self.refuse_any("CREATE TABLE with", &["inherits", "using", "without oids"])?;
+        let options = self.with_options()?;
+        self.refuse_any("CREATE TABLE with", &["on commit", "tablespace"]).map(|()| options)
+    }
+
+    fn table_query(&mut self) -> Result<Query> {
+        self.expect("as")?;
+        self.refuse_any("CREATE TABLE AS", &["execute"])?;
+        let query = self.query()?;
+        self.refuse_any("", &["with no data"])?;
+        self.eat("with data");
+        Ok(query)
+    }
+
+    fn with_options(&mut self) -> Result<Vec<StorageOption>> {
+        self.after("with", Self::storage_options).map(Option::unwrap_or_default)
+    }
+
+    pub(super) fn storage_options(&mut self) -> Result<Vec<StorageOption>> {
+        self.bracketed_list(|parser| {
+            let name = parser.option_name()?;
+            let value = parser.after("=", |parser| match parser.kind() {
+                Kind::Word if matches!(parser.ahead(1).text, "," | ")") => parser.label(),
+                _ => parser.value(),
+            })?;
+            Ok((name, value.or_else(|| Some("true".into()))))
+        })
+    }
+
+    pub(super) fn option_name(&mut self) -> Result<String> {
+        let name = self.label()?;
+        if self.sees(".") { unsupported(format_args!("an option for {name}")) } else { Ok(name) }
+    }
+
+    fn create_index(&mut self, unique: bool) -> Result<CreateIndex> {
+        self.refuse_any("CREATE INDEX", &["concurrently"])?;
+        let if_not_exists = self.eat("if not exists");
+        let name = if if_not_exists || !self.sees("on") { Some(self.name()?) } else { None };
+        self.expect("on")?;
+        let table = self.relation()?;
+        if let Some(method) =
+            self.after("using", Self::name)?.filter(|method| method != "btree" && method != "hash")
+        {
+            return unsupported(format_args!("an index USING {method}"));
+        }
+        let columns =
+            self.bracketed_list(|parser| parser.indexed_column().inspect(|_| _ = parser.direction()))?;
+        self.refuse_any("", &["include"])?;
+        self.nulls_distinct()?;
+        let options = self.with_options()?;
+        self.refuse_any("", &["tablespace"])?;
+        self.refuse("where", "a partial index")?;
+        Ok(CreateIndex { name, if_not_exists, unique, table, columns, options })
+    }
+
+    pub(super) fn indexed_column(&mut self) -> Result<String> {
+        if self.sees("(") || matches!(self.ahead(1).text, "(" | ".") || self.special_call()?.is_some() {
+            return unsupported("an index on an expression");
+        }
+        let column = self.name()?;
+        self.refuse("collate", "an index with a collation")?;
+        if self.sees_name() && !self.sees("nulls first") && !self.sees("nulls last") {
+            return unsupported("an index with an operator class");
+        }
+        Ok(column)
+    }
+
+    pub(super) fn nulls_distinct(&mut self) -> Result<()> {
+        self.refuse_any("", &["nulls not distinct"])?;
+        self.eat("nulls distinct");
+        Ok(())
+    }
+
+    fn create_view(&mut self, or_replace: bool) -> Result<CreateView> {
+        let (name, columns) = (self.qualified_name()?, self.optional_list(Self::name)?);
+        self.refuse("with (", "a view with options")?;
+        self.expect("as")?;
+        let query = self.written(Self::query)?;
+        self.refuse_any("", &["with check option", "with cascaded check option", "with local check option"])?;
+        Ok(CreateView { name, or_replace, columns, query })
+    }
+}

@@ -1,0 +1,241 @@
+//! Statements that steer a session: transactions, settings, prepared statements and cursors.
+
+use lg_types::{Mode, Result};
+
+use super::{Parser, unsupported};
+use crate::ast::{Command, Data, Isolation, Modes, TransactionControl};
+
+impl Parser<'_> {
+    /// Takes one of `words`, unless it is the statement's last, and so the name of something.
+    pub(super) fn eat_before_name(&mut self, words: &[&'static str]) -> Option<&'static str> {
+        if self.ahead(1).text.is_empty() { None } else { self.eat_any(words) }
+    }
+
+    /// A name, or `None` for `ALL`.
+    pub(super) fn name_or_all(&mut self) -> Result<Option<String>> {
+        if self.eat("all") { Ok(None) } else { self.name().map(Some) }
+    }
+
+    pub(super) fn transaction_control(&mut self) -> Result<TransactionControl> {
+        let savepoint = |parser: &mut Self| {
+            parser.eat_before_name(&["savepoint"]);
+            parser.name()
+        };
+        let verbs =
+            ["begin", "commit", "end", "rollback", "abort", "start transaction", "savepoint", "release"];
+        let verb = match self.expect_any(&verbs)? {
+            "start transaction" => {
+                return Ok(TransactionControl::Begin { modes: self.modes()?, tag: "START TRANSACTION" });
+            }
+            "savepoint" => return self.name().map(TransactionControl::Savepoint),
+            "release" => return savepoint(self).map(TransactionControl::Release),
+            verb => verb,
+        };
+        self.eat_any(&["work", "transaction"]);
+        let chain = |parser: &mut Self| parser.eat_any(&["and chain", "and no chain"]) == Some("and chain");
+        Ok(match verb {
+            "begin" => TransactionControl::Begin { modes: self.modes()?, tag: "BEGIN" },
+            "commit" | "end" => TransactionControl::Commit { chain: chain(self) },
+            "rollback" if self.eat("to") => TransactionControl::RollbackTo(savepoint(self)?),
+            _ => TransactionControl::Rollback { chain: chain(self) },
+        })
+    }
+
+    fn modes(&mut self) -> Result<Modes> {
+        let (mut modes, mut more) = (Modes::default(), !self.at_end());
+        while more {
+            match self.expect_any(&[
+                "isolation level",
+                "read only",
+                "read write",
+                "deferrable",
+                "not deferrable",
+            ])? {
+                "isolation level" => modes.isolation = Isolation::parse(self.expect_any(&Isolation::NAMES)?),
+                "deferrable" => return unsupported("a DEFERRABLE transaction"),
+                "not deferrable" => {}
+                access => modes.read_only = Some(access == "read only"),
+            }
+            more = self.eat(",") || !self.at_end();
+        }
+        Ok(modes)
+    }
+
+    fn setting(&mut self) -> Result<String> {
+        Ok(self.dotted(Self::name)?.to_string().to_lowercase())
+    }
+
+    pub(super) fn setting_or_all(&mut self) -> Result<Option<String>> {
+        Ok(
+            match self.eat_any(&["all", "time zone", "transaction isolation level", "session authorization"])
+            {
+                Some("all") => None,
+                Some("time zone") => Some("timezone".into()),
+                Some("transaction isolation level") => Some("transaction_isolation".into()),
+                Some(_) => Some("session_authorization".into()),
+                None => Some(self.setting()?),
+            },
+        )
+    }
+
+    pub(super) fn set(&mut self) -> Result<Command> {
+        let sees_setting = |parser: &Self| matches!(parser.ahead(1).text, "to" | "=" | "." | "from");
+        let scoped = !sees_setting(self)
+            && !self.sees("session authorization")
+            && !self.sees("session characteristics as");
+        let local = scoped && self.eat_any(&["local", "session"]) == Some("local");
+        if !sees_setting(self) {
+            return self.set_by_keyword(local);
+        }
+        let name = self.setting()?;
+        self.refuse_any("SET ..", &["from current"])?;
+        self.expect_any(&["to", "="])?;
+        let value = if self.eat("default") { None } else { Some(self.list(Self::value)?.join(", ")) };
+        Ok(Command::Set { name, value, local })
+    }
+
+    fn set_by_keyword(&mut self, local: bool) -> Result<Command> {
+        self.refuse_any("SET", &["transaction snapshot", "catalog", "time zone interval"])?;
+        const FORMS: [&str; 8] = [
+            "transaction",
+            "session characteristics as transaction",
+            "time zone",
+            "schema",
+            "names",
+            "role",
+            "session authorization",
+            "xml option",
+        ];
+        let Some(form) = self.eat_any(&FORMS) else {
+            return Err(self.name().map_or_else(|error| error, |_| self.unexpected()));
+        };
+        let (name, value) = match form {
+            "time zone" if self.eat_any(&["default", "local"]).is_some() => ("timezone", None),
+            "time zone" if self.is_name(0, &[]) || self.sees_number() => ("timezone", Some(self.value()?)),
+            "time zone" => ("timezone", Some(self.string()?)),
+            "schema" => ("search_path", Some(self.string()?)),
+            "names" if self.at_end() || self.eat("default") => ("client_encoding", None),
+            "names" => ("client_encoding", Some(self.string()?)),
+            "session authorization" if self.eat("default") => ("session_authorization", None),
+            "session authorization" => ("session_authorization", Some(self.word_or_string()?)),
+            "role" => ("role", Some(self.word_or_string()?)),
+            "xml option" => ("xmloption", Some(self.expect_any(&["content", "document"])?.into())),
+            _ if self.at_end() => return Err(self.unexpected()),
+            _ => return Ok(Command::SetTransaction { modes: self.modes()?, session: form != "transaction" }),
+        };
+        Ok(Command::Set { name: name.into(), value, local })
+    }
+
+    /// Of `EXPLAIN` or `VACUUM`.
+    fn option(&mut self) -> Result<(String, Option<String>)> {
+        let name = if self.eat_any(&["analyze", "analyse"]).is_some() {
+            "analyze".into()
+        } else {
+            self.unreserved_word()?
+        };
+        Ok((name, if matches!(self.peek(), "," | ")") { None } else { Some(self.value()?) }))
+    }
+
+    pub(super) fn explain(&mut self) -> Result<Command> {
+        let options = if self.ahead(0).opens_query { Vec::new() } else { self.optional_list(Self::option)? };
+        let mut analyze = options.is_empty() && self.eat_any(&["analyze", "analyse"]).is_some();
+        if options.is_empty() {
+            self.eat("verbose");
+        }
+        for (name, value) in options {
+            let value = value.unwrap_or_default().to_lowercase();
+            let on = || match value.as_str() {
+                "" | "true" | "on" | "1" => Ok(true),
+                "false" | "off" | "0" => Ok(false),
+                _ => Err(self.mistake(format_args!("{name} requires a Boolean value"))),
+            };
+            match name.as_str() {
+                "analyze" => analyze = on()?,
+                "verbose" | "costs" | "timing" | "summary" | "buffers" => _ = on()?,
+                "format" if value == "text" => {}
+                _ => return unsupported(format_args!("EXPLAIN ({})", format!("{name} {value}").trim_end())),
+            }
+        }
+        self.refuse_any("EXPLAIN", &["create", "declare", "execute", "refresh"])?;
+        Ok(Command::Explain { analyze, data: self.data()? })
+    }
+
+    pub(super) fn maintenance(&mut self) -> Result<Command> {
+        let vacuum = self.expect_any(&["vacuum", "analyze", "analyse"])? == "vacuum";
+        if self.optional_list(Self::option)?.is_empty() {
+            let flags: &[&[_]] = if vacuum {
+                &[&["full"], &["freeze"], &["verbose"], &["analyze", "analyse"]]
+            } else {
+                &[&["verbose"]]
+            };
+            flags.iter().for_each(|spellings| _ = self.eat_any(spellings));
+        }
+        let table = |parser: &mut Self| {
+            let name = parser.relation()?.relation()?;
+            parser.optional_list(Self::name).map(|_| name)
+        };
+        let tables = if self.at_end() { Vec::new() } else { self.list(table)? };
+        Ok(Command::Hint { tag: if vacuum { "VACUUM" } else { "ANALYZE" }, tables })
+    }
+
+    pub(super) fn prepare(&mut self) -> Result<Command> {
+        if self.sees("transaction") && self.is_string(1) {
+            return unsupported("PREPARE TRANSACTION");
+        }
+        let (name, types) = (self.name()?, self.optional_list(Self::type_name)?);
+        self.expect("as")?;
+        Ok(Command::Prepare { name, types, text: self.written(Self::data)? })
+    }
+
+    pub(super) fn declare(&mut self) -> Result<Command> {
+        let (name, mut binary) = (self.name()?, false);
+        while let Some(word) = self.eat_any(&["binary", "insensitive", "asensitive", "no scroll"]) {
+            binary |= word == "binary";
+        }
+        self.refuse("scroll", "a SCROLL cursor")?;
+        self.expect("cursor")?;
+        let hold = self.eat_any(&["with hold", "without hold"]) == Some("with hold");
+        self.expect("for")?;
+        Ok(Command::Declare { name, binary, hold, data: Box::new(Data::Query(self.query()?)) })
+    }
+
+    pub(super) fn fetch(&mut self) -> Result<Command> {
+        let skip = self.expect_any(&["fetch", "move"])? == "move";
+        let directions = ["next", "forward", "prior", "first", "last", "absolute", "relative", "backward"];
+        let count = match self.eat_before_name(&directions) {
+            Some("next") => Some(1),
+            Some("forward") | None if self.eat("all") => None,
+            Some("forward") | None if self.sees_number() => {
+                let (negative, count) = (self.eat_any(&["+", "-"]) == Some("-"), self.integer()?);
+                if negative || count == 0 && !skip {
+                    return unsupported("moving a cursor other than forward");
+                }
+                Some(count as u64)
+            }
+            Some("forward") | None => Some(1),
+            Some(other) => return unsupported(format_args!("moving a cursor {}", other.to_uppercase())),
+        };
+        self.eat_any(&["from", "in"]);
+        Ok(Command::Fetch { name: self.name()?, count, skip })
+    }
+
+    pub(super) fn lock(&mut self) -> Result<Command> {
+        self.eat("table");
+        let tables = self.list(|parser| parser.relation()?.relation())?;
+        let mode = self.after("in", |parser| {
+            parser.refuse_any(
+                "a table lock in",
+                &[
+                    "access share mode",
+                    "row share mode",
+                    "row exclusive mode",
+                    "share update exclusive mode",
+                    "share row exclusive mode",
+                ],
+            )?;
+            parser.expect_any(&["share mode", "exclusive mode", "access exclusive mode"])
+        })?;
+        let mode = if mode == Some("share mode") { Mode::Shared } else { Mode::Exclusive };
+        Ok(Command::Lock { tables, mode, nowait: self.eat("nowait") })
+    }
+}

@@ -1,0 +1,78 @@
+//! A table's columns and constraints.
+
+use lg_types::Result;
+
+use super::{Parser, unsupported};
+use crate::ast::{ColumnDefinition, ColumnOption, Constraint, Rule};
+
+impl Parser<'_> {
+    /// Its keys and checks go to `constraints`.
+    pub(super) fn column_definition(
+        &mut self,
+        constraints: &mut Vec<Constraint>,
+    ) -> Result<ColumnDefinition> {
+        let (column, ty, mut options) = (self.name()?, self.type_name()?, Vec::new());
+        self.refuse_any("a column with", &["storage", "compression", "options"])?;
+        loop {
+            let name = self.after("constraint", Self::name)?;
+            self.refuse("references", "a foreign key")?;
+            if let Some(rule) = self.rule(Some(&column))? {
+                constraints.push(Constraint { name, rule });
+                continue;
+            }
+            options.push(match self.eat_any(&["not null", "null", "default", "generated"]) {
+                Some("not null") => self.refuse_any("", &["no inherit"]).map(|()| ColumnOption::NotNull)?,
+                Some("null") => ColumnOption::Null,
+                Some("default") => ColumnOption::Default(self.written(Self::restricted_expr)?),
+                Some(_) => ColumnOption::Identity(self.identity()?),
+                None if name.is_some() => return Err(self.unexpected()),
+                None if self.eat("collate") => ColumnOption::Collate(self.dotted(Self::name)?),
+                None => return Ok(ColumnDefinition { name: column, ty, options }),
+            });
+        }
+    }
+
+    /// `None` if a column comes next.
+    pub(super) fn table_constraint(&mut self) -> Result<Option<Constraint>> {
+        let name = self.after("constraint", Self::name)?;
+        self.refuse("foreign key", "a foreign key")?;
+        self.refuse("not null", "NOT NULL as a table's constraint")?;
+        if self.sees("exclude (") || self.sees("exclude using") {
+            return unsupported("an exclusion constraint");
+        }
+        match self.rule(None)? {
+            None if name.is_some() => Err(self.unexpected()),
+            rule => Ok(rule.map(|rule| Constraint { name, rule })),
+        }
+    }
+
+    /// A key or a check, if one comes next. A key after a `column` lists none.
+    fn rule(&mut self, column: Option<&str>) -> Result<Option<Rule>> {
+        let rule = match self.eat_any(&["check", "primary", "unique"]) {
+            Some("check") => Rule::Check(self.bracketed(|parser| parser.written(Self::expr))?),
+            Some("primary") => Rule::PrimaryKey(self.expect("key").and_then(|()| self.key(column))?),
+            Some(_) => Rule::Unique(self.nulls_distinct().and_then(|()| self.key(column))?),
+            None => return Ok(None),
+        };
+        loop {
+            self.refuse("deferrable", "a deferrable constraint")?;
+            self.refuse("initially deferred", "a deferrable constraint")?;
+            self.refuse_any("a constraint with", &["no inherit", "not valid", "not enforced"])?;
+            let enforced = matches!(rule, Rule::Check(_)) && self.eat("enforced");
+            if !enforced && self.eat_any(&["not deferrable", "initially immediate"]).is_none() {
+                return Ok(Some(rule));
+            }
+        }
+    }
+
+    fn key(&mut self, column: Option<&str>) -> Result<Vec<String>> {
+        self.refuse_any("a key with", &["using index"])?;
+        let listed = |parser: &mut Self| {
+            let name = parser.name()?;
+            parser.refuse_any("", &["without overlaps"]).map(|()| name)
+        };
+        let columns = column.map_or_else(|| self.bracketed_list(listed), |column| Ok(vec![column.into()]))?;
+        self.refuse_any("a key with", &["include", "using index tablespace"])?;
+        self.refuse("with (", "a key with options").map(|()| columns)
+    }
+}
