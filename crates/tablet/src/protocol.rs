@@ -110,6 +110,7 @@ ops! {
     0x413 OpenPrepares => Vec<RequestId>,
     0x414 Retire => (),
     0x415 FindLeases => Vec<(Token, Span)>,
+    0x41e Vouch => (),
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -209,6 +210,14 @@ pub struct KeepAlive {
     pub txns: Vec<TxnId>,
 }
 
+/// Checks `holds` as a [`Commit`] would, but keeps them. Whoever writes their keys next does so at a time
+/// above the request's clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vouch {
+    pub txn: TxnId,
+    pub holds: Vec<Hold>,
+}
+
 /// The transactions that `txn` waits for here: holders, and conflicting waiters ahead of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Blockers {
@@ -303,6 +312,11 @@ pub struct Acquire {
     /// The client's name for this acquire. A live lease with the same name, role and span is renewed
     /// and returned, and `once.id` becomes its user.
     pub name: Option<String>,
+}
+
+/// A lease's role is a name, and after a NUL perhaps a number that tells it from its namesakes.
+pub fn role_name(role: &str) -> &str {
+    role.split_once('\0').map_or(role, |(name, _)| name)
 }
 
 /// An explicit lease, named by its token and by any key that it covers in this tablet.

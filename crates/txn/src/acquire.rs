@@ -13,6 +13,7 @@ use crate::attached::Lease;
 use crate::explicit::NO_ROWS;
 use crate::footprint::normalize;
 use crate::holder::Holder;
+use crate::lost::lost;
 use crate::once::Identity;
 use crate::route::{Leg, Route};
 use crate::{Session, Table};
@@ -67,14 +68,28 @@ impl Session {
         let (mode, user) = (terms.mode, request.identity.once.id);
         let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
         let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
-        for (span, token) in sorted.into_iter().zip(tokens) {
+        for (span, token) in sorted.iter().cloned().zip(tokens) {
             if terms.attach {
                 self.attached.insert(Lease { table: table.id, span, mode, token, user, borrowed: false });
             } else {
-                self.attached.remove_overlapping(table.id, &span);
+                self.attached.displace(table.id, &span);
             }
         }
+        self.attached.lost.regain(table.id, &sorted);
         Ok(in_given_order)
+    }
+
+    /// A change to a table's definition would wait for the connection's own leases on it.
+    pub async fn refuse_any_attached(&self, table: TableId) -> Result<()> {
+        let all = Span::Range(KeyRange::default());
+        match self.attached.overlapping(table, &all).next() {
+            Some(lease) if self.is_live(lease).await? => Err(error!(
+                NOT_IN_PREREQUISITE_STATE,
+                "this connection must release its leases on the table before changing it"
+            )),
+            Some(lease) => Err(lost(&[lease.token])),
+            None => Ok(()),
+        }
     }
 
     /// Waiting for a lease of one's own would never end well.
@@ -129,9 +144,9 @@ impl Acquiring<'_> {
             holder.visit(&leg.tablet);
             self.request(holder.id, vec![(spans[0].clone(), None)], deadline - Instant::now())
         };
-        let answer =
-            holder.wait(false, pin!(self.session.gateway.step(self.route(), spans, &all, acquire))).await?;
-        let (leg, tokens) = answer.expect("one key takes one step");
+        let step = pin!(self.session.gateway.step(self.route(), spans, &all, acquire));
+        let (leg, tokens) =
+            holder.wait(self.session.number, false, step).await?.expect("one key takes one step");
         holder.leave(&leg.tablet);
         Ok(tokens)
     }
@@ -146,9 +161,8 @@ impl Acquiring<'_> {
             let (mode, wait) = (self.terms.mode, Wait::For(deadline - Instant::now()));
             Lock { txn: holder.id, spans: leg.spans(), mode, wait, max_spans: u32::MAX, window: NO_ROWS }
         };
-        holder
-            .wait(true, pin!(gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock)))
-            .await?;
+        let locks = pin!(gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock));
+        holder.wait(self.session.number, true, locks).await?;
         let leases = self.with_new_tokens(spans);
         match self.convert(holder.id, &leases).await {
             // A span keeps its token if an earlier try's lease on it is still live.

@@ -32,6 +32,7 @@ impl Session {
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
         let (spans, mut cancel) = ([Span::Key(key)], pin!(cancel));
+        self.attached.check_not_lost(table.id, &spans)?;
         let _place = tokio::select! {
             biased;
             place = self.admit(table, &spans) => place?,
@@ -49,9 +50,17 @@ impl Session {
             return Err(write_under_shared_lease());
         }
         let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
-        let apply = pin!(self.gateway.apply(table, &spans, under, change, wait, cancel));
+        let asking = Asking { session: self.number, under, wait };
+        let apply = pin!(self.gateway.apply(table, &spans, change, asking, cancel));
         self.attached.guard(token.as_slice(), apply).await
     }
+}
+
+/// How a statement comes by its key.
+struct Asking {
+    session: u32,
+    under: Option<Hold>,
+    wait: Wait,
 }
 
 impl Gateway {
@@ -59,9 +68,8 @@ impl Gateway {
         self: &Arc<Self>,
         table: Table,
         spans: &[Span; 1],
-        under: Option<Hold>,
         change: &Change,
-        wait: Wait,
+        Asking { session, under, wait }: Asking,
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
         let identity = Identity::new(self);
@@ -79,7 +87,7 @@ impl Gateway {
         };
         let all = KeyRange::default();
         let step = pin!(self.step(Route::saving(table), spans, &all, request));
-        let mut answer = pin!(holder.wait(false, step));
+        let mut answer = pin!(holder.wait(session, false, step));
         let cause = tokio::select! {
             biased;
             answer = &mut answer => {

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use lg_tablet::protocol::Hold;
 use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token};
 
+use crate::lost::{Heir, Lost};
+
 #[derive(Clone, Debug)]
 pub(crate) struct Lease {
     pub table: TableId,
@@ -29,6 +31,8 @@ pub(crate) struct Attached {
     starts: BTreeMap<Token, (TableId, Key)>,
     /// A write under each of these may still be on its way. `true` once we have begun to shut it out.
     pub unsettled: BTreeMap<Token, bool>,
+    /// What remains of those that have been displaced. A lease above takes precedence.
+    pub lost: Lost,
 }
 
 impl Attached {
@@ -60,21 +64,48 @@ impl Attached {
 
     /// Takes the place of any that it overlaps.
     pub fn insert(&mut self, lease: Lease) {
-        self.remove_overlapping(lease.table, &lease.span);
+        self.remove(lease.token);
+        self.displace(lease.table, &lease.span);
         let start = (lease.table, lease.span.start().clone());
         self.starts.insert(lease.token, start.clone());
         self.by_start.insert(start, lease);
     }
 
-    pub fn remove(&mut self, token: Token) -> Option<Lease> {
+    fn remove(&mut self, token: Token) -> Option<Lease> {
         self.unsettled.remove(&token);
         self.by_start.remove(&self.starts.remove(&token)?)
     }
 
-    pub fn remove_overlapping(&mut self, table: TableId, span: &Span) {
+    /// Counts the leases that overlap `span` as lost.
+    pub fn displace(&mut self, table: TableId, span: &Span) {
         for token in self.overlapping(table, span).map(|lease| lease.token).collect::<Vec<_>>() {
-            self.remove(token);
+            let lease = self.remove(token).expect("just found");
+            self.lost.add(table, lease.span, token);
         }
+    }
+
+    /// Counts the leases in `table` as lost in each of its heirs.
+    pub fn pass_on(&mut self, table: TableId, heirs: &[Heir]) {
+        self.displace(table, &Span::Range(KeyRange::default()));
+        self.lost.pass_on(table, heirs);
+    }
+
+    /// Stops acting under a lease, and stops refusing its keys.
+    pub fn forget(&mut self, token: Token) {
+        self.remove(token);
+        self.lost.release(token);
+    }
+
+    /// Fails if the connection knows that it has lost a key of `spans`, which are sorted.
+    pub fn check_not_lost(&self, table: TableId, spans: &[Span]) -> Result<()> {
+        if self.lost.is_empty() {
+            return Ok(());
+        }
+        let mut bare = Vec::new();
+        for span in spans {
+            self.cut(table, span, |piece, lease| bare.extend(lease.is_none().then_some(piece)));
+        }
+        self.lost.check(table, &bare)
     }
 
     /// In key order.

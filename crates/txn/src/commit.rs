@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use crate::footprint::Footprint;
 use crate::holder::Holder;
+use crate::lost::lost;
 use crate::once::Identity;
 use crate::route::{Leg, PATIENCE, Retry, Route, reaching, unknown};
 use crate::session::Transaction;
@@ -99,7 +100,10 @@ impl Committing<'_> {
             }
             // Checked last, since a table that goes midway would leave the list short.
             if !self.gateway.control.map().tables.contains_key(table) {
-                return Err(error!(SERIALIZATION_FAILURE, "the table was dropped"));
+                return Err(match footprint.explicit.keys().next() {
+                    Some(&token) => lost(&[token]),
+                    None => error!(SERIALIZATION_FAILURE, "the table was dropped"),
+                });
             }
         }
         Ok(tablets)

@@ -6,12 +6,13 @@ use std::convert::Infallible;
 use futures::future::{join_all, try_join_all};
 use lg_mux::Lane;
 use lg_tablet::protocol::{FindLeases, LeaseRef, Op, Read, Release, Renew, Revoke, Use, Used, Window};
-use lg_types::{Error, Key, KeyRange, Result, Span, SqlState, TableId, Token, error};
+use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Token, error};
 use tokio::time::{Instant, sleep};
 
 use crate::attached::Lease;
 use crate::footprint::{clip, normalize};
 use crate::gateway::TICK;
+use crate::lost::{Heir, lost};
 use crate::once::Identity;
 use crate::route::{Leg, Route};
 use crate::{Session, Table};
@@ -22,6 +23,13 @@ pub enum LeaseName {
     Token(Token),
     /// Any lease of this role, named by a key that it covers. For a prefix, give the span's start.
     Keyed(TableId, Key, Token),
+}
+
+impl LeaseName {
+    fn token(&self) -> Token {
+        let (LeaseName::Token(token) | LeaseName::Keyed(.., token)) = self;
+        *token
+    }
 }
 
 pub(crate) const NO_ROWS: Window = Window { max_rows: 0, reverse: false };
@@ -46,6 +54,9 @@ impl Session {
 
     /// Fails with `LEASE_LOST` if the lease has ended.
     pub async fn renew(&mut self, name: LeaseName) -> Result<()> {
+        if self.attached.lost.has(name.token()) {
+            return Err(lost(&[name.token()]));
+        }
         let (table, span, token) = self.resolve(name)?;
         let mut live = self.renew_in(table, &[(span.clone(), token)]).await?;
         if let Some(whole) = wider(&live, token, &span) {
@@ -62,7 +73,7 @@ impl Session {
             answers = join_all(all.iter().map(|(table, leases)| self.renew_in(*table, leases))) => answers,
             never = self.repeat_renewals(&all) => match never {},
         };
-        let (mut renewed, mut ended) = (0, Vec::new());
+        let (mut renewed, mut ended) = (0, Vec::from_iter(self.attached.lost.tokens()));
         for (leases, live) in all.values().zip(answers) {
             let live = live?;
             renewed += live.len() as u64;
@@ -91,8 +102,15 @@ impl Session {
 
     /// Whether the lease was live. If the transaction acted under it, it ends when that does.
     pub async fn release(&mut self, name: LeaseName) -> Result<bool> {
+        if self.attached.lost.has(name.token()) {
+            self.attached.forget(name.token());
+            return Ok(false);
+        }
         let (table, span, token) = self.resolve(name)?;
-        if let Some(lease) = self.in_use(token).cloned() {
+        // A key that the lease does not cover names nothing, and must not lift its fence.
+        let names = |lease: &&Lease| lease.table == table && lease.span.covers(&span);
+        let is_attached = self.attached.get(token).filter(names).is_some();
+        if let Some(lease) = self.in_use(token).filter(names).cloned() {
             self.txn.releases.push((lease.table, lease.span.clone(), token));
             return Box::pin(self.is_live(&lease)).await;
         }
@@ -101,7 +119,9 @@ impl Session {
         if let Some(whole) = wider(&live, token, &span) {
             Box::pin(self.release_in(table, &[(whole, token)], &identity)).await?;
         }
-        self.attached.remove(token);
+        if is_attached {
+            self.attached.forget(token);
+        }
         Ok(!live.is_empty())
     }
 
@@ -115,8 +135,9 @@ impl Session {
                 released += u64::from(self.release(LeaseName::Token(token)).await?);
             }
             released += self.release_in(table, &free, &Identity::new(&self.gateway)).await?.len() as u64;
-            free.into_iter().for_each(|(_, token)| drop(self.attached.remove(token)));
+            free.into_iter().for_each(|(_, token)| self.attached.forget(token));
         }
+        self.attached.lost = Default::default();
         Ok(released)
     }
 
@@ -125,8 +146,28 @@ impl Session {
         self.attached = Default::default();
     }
 
+    /// Whether the connection has an attached lease in `table`, live or not.
+    pub fn is_attached_to(&self, table: TableId) -> bool {
+        self.attached.overlapping(table, &Span::Range(KeyRange::default())).next().is_some()
+            || self.attached.lost.has_keys_in(table)
+    }
+
+    /// Whether a write of this key would carry an explicit lease's token.
+    pub fn acts_under_lease(&self, table: TableId, key: &Key) -> bool {
+        self.attached.overlapping(table, &Span::Key(key.clone())).next().is_some()
+    }
+
+    /// Call when other storage has taken the place of `table`, which has ended every lease there. The
+    /// connection then refuses the keys of its attached leases in each of `heirs`.
+    pub fn pass_leases_on(&mut self, table: TableId, heirs: &[Heir]) {
+        self.attached.pass_on(table, heirs);
+    }
+
     /// Makes this transaction act under the lease, in place of its earlier user.
     pub async fn use_lease(&mut self, table: TableId, key: Key, token: Token) -> Result<()> {
+        if self.attached.lost.has(token) {
+            return Err(lost(&[token]));
+        }
         let identity = Identity::new(&self.gateway);
         let (keys, used) = self.take_over(table, Span::Key(key), token, &identity).await?;
         if !keys.covers(&used.span.to_range()) {
@@ -293,13 +334,4 @@ fn wider(live: &BTreeMap<Token, Span>, token: Token, named: &Span) -> Option<Spa
 fn references(leg: &Leg<(Span, Token)>) -> Vec<LeaseRef> {
     let key = |span: &Span| span.start().max(&leg.covers.start).clone();
     leg.items.iter().map(|(span, token)| LeaseRef { key: key(span), token: *token }).collect()
-}
-
-fn lost(tokens: &[Token]) -> Error {
-    let names: Vec<_> = tokens.iter().map(Token::to_string).collect();
-    match &names[..] {
-        [token] => error!(LEASE_LOST, "the lease with token {token} has ended"),
-        _ => error!(LEASE_LOST, "{} leases have ended", names.len())
-            .with_detail(format!("Tokens: {}.", names.join(", "))),
-    }
 }

@@ -23,7 +23,7 @@ pub(crate) struct HeldKey {
     pub mode: Mode,
     /// Its first grant, so that a commit also finds out if it was lost before an upgrade.
     pub since: Token,
-    /// The saved row or its absence, if the grant brought it.
+    /// The saved row or its absence, if the grant brought it and the transaction may rely on it.
     pub saved: Option<Option<Row>>,
 }
 
@@ -70,15 +70,20 @@ impl Footprint {
         normalize(keys.chain(ranges).chain(self.explicit.values().map(|hold| hold.span.clone())).collect())
     }
 
-    /// What the tablet with these keys must check and save.
-    pub fn share(&self, tablet: &KeyRange) -> Writes {
+    /// The parts of its leases that lie among these keys.
+    pub fn holds_in(&self, tablet: &KeyRange) -> Vec<Hold> {
         let own = |span, token| Hold { span, token, user: None };
         let keys = self.keys.range(tablet).map(|(key, held)| own(Span::Key(key.clone()), held.since));
         let ranges = (self.ranges.iter())
             .filter_map(|(range, _, token)| Some(own(Span::Range(range.intersect(tablet)?), *token)));
         let explicit = self.explicit.values().filter_map(|hold| clip(hold, tablet));
+        keys.chain(ranges).chain(explicit).collect()
+    }
+
+    /// What the tablet with these keys must check and save.
+    pub fn share(&self, tablet: &KeyRange) -> Writes {
         Writes {
-            holds: keys.chain(ranges).chain(explicit).collect(),
+            holds: self.holds_in(tablet),
             rows: self.writes.range(tablet).map(|(key, row)| (key.clone(), row.clone())).collect(),
             layout: self.layout.clone(),
             rekeys: self.rekeys,

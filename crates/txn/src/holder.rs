@@ -7,7 +7,7 @@ use std::sync::Arc;
 use lg_mux::Lane;
 use lg_tablet::protocol::{KeepAlive, TRANSACTION_TERM, Unlock};
 use lg_types::cluster::TabletInfo;
-use lg_types::{HashMap, Result, TabletId, TxnId, error};
+use lg_types::{HashMap, HashSet, Result, TabletId, TxnId, error};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -26,6 +26,7 @@ pub(crate) struct Holding {
 }
 
 pub(crate) struct Waiting {
+    session: u32,
     pub since: Instant,
     /// Ends the wait as a deadlock's victim. Only those that hold something can be one.
     pub abort: Option<oneshot::Sender<()>>,
@@ -73,6 +74,7 @@ impl Holder {
     /// they wait for the next.
     pub async fn wait<T>(
         &self,
+        session: u32,
         takes_several: bool,
         requests: Pin<&mut impl Future<Output = Result<T>>>,
     ) -> Result<T> {
@@ -80,7 +82,7 @@ impl Holder {
             let (abort, aborted) =
                 (takes_several || !holding.tablets.is_empty()).then(oneshot::channel).unzip();
             let since = Instant::now();
-            holding.waiting = Some(Waiting { since, abort, next_search: since + TICK / 2 });
+            holding.waiting = Some(Waiting { session, since, abort, next_search: since + TICK / 2 });
             aborted
         });
         let mut queued = Queued { holder: self, answered: false };
@@ -135,6 +137,11 @@ impl Drop for Holder {
 }
 
 impl Gateway {
+    /// The numbers of the sessions that are asking for a lease.
+    pub fn waiting_sessions(&self) -> HashSet<u32> {
+        self.holders.0.lock().values().filter_map(|holding| Some(holding.waiting.as_ref()?.session)).collect()
+    }
+
     /// One message to each tablet renews all that this gateway holds there.
     pub(crate) fn keep_holders_alive(&self) {
         let now = Instant::now();

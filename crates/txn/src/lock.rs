@@ -47,6 +47,14 @@ struct Progress {
     /// Held, but their rows must still be read.
     unread: Vec<Span>,
     newest: Timestamp,
+    /// At REPEATABLE READ. A row that is newer is a conflict.
+    snapshot: Option<Timestamp>,
+}
+
+impl Progress {
+    fn met_conflict(&self) -> bool {
+        self.snapshot.is_some_and(|snapshot| self.newest > snapshot)
+    }
 }
 
 impl Session {
@@ -56,29 +64,33 @@ impl Session {
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }
-        let snapshot = match self.isolation_for(table) {
-            Isolation::RepeatableRead if locking.fetch => Some(self.transaction_snapshot().await?),
-            _ => None,
-        };
+        let (isolation, spans, mut progress) =
+            (self.isolation_for(table), normalize(spans), Progress::default());
+        self.attached.check_not_lost(table.id, &spans)?;
+        if isolation == Isolation::RepeatableRead && locking.fetch {
+            progress.snapshot = Some(self.transaction_snapshot().await?.at());
+        }
         let table = self.as_saved(table)?;
-        let mut progress = Progress::default();
-        let wanted = self.not_yet_held(table, &normalize(spans), locking, &mut progress)?;
+        let wanted = self.not_yet_held(table, &spans, locking, &mut progress)?;
         if !wanted.is_empty() {
             self.take_leases(table, &wanted, locking, &mut progress).await?;
         }
-        let Progress { mut locked, unread, mut newest } = progress;
-        if !unread.is_empty() {
-            let mut scan = self.start_scan(table, normalize(unread), Reading::default())?;
+        if !progress.unread.is_empty() {
+            let unread = normalize(std::mem::take(&mut progress.unread));
+            let mut scan = self.start_scan(table, unread, Reading::default())?;
             if locking.fetch {
-                locked.rows.extend(Box::pin(scan.all()).await?);
+                progress.locked.rows.extend(Box::pin(scan.all()).await?);
             }
-            newest = newest.max(scan.newest);
+            progress.newest = progress.newest.max(scan.newest);
             self.txn.leased_requests += 1;
             self.acted_under(table, &scan);
         }
-        if snapshot.is_some_and(|snapshot| newest > snapshot.at()) {
+        if progress.met_conflict() {
             return Err(concurrent_update());
+        } else if isolation == Isolation::Serializable {
+            Box::pin(self.vouch_for(progress.newest)).await?;
         }
+        let mut locked = progress.locked;
         locked.rows.sort_by(|(a, _), (b, _)| a.cmp(b));
         Ok(locked)
     }
@@ -155,7 +167,7 @@ impl Session {
             }
             Ok(grants)
         };
-        let grants = holder.wait(!matches!(spans, [Span::Key(_)]), pin!(requests)).await?;
+        let grants = holder.wait(self.number, !matches!(spans, [Span::Key(_)]), pin!(requests)).await?;
         for (leg, grant) in grants {
             self.record(table, &leg, grant, locking, progress);
         }
@@ -191,7 +203,9 @@ impl Session {
             if let (Span::Key(key), None) = (&span, &unread) {
                 let found = page.rows.binary_search_by(|(other, _)| other.cmp(key)).ok();
                 let held = footprint.keys.get_mut(key).expect("just granted");
-                held.saved = Some(found.map(|position| page.rows[position].1.clone()));
+                // A savepoint can outlive the conflict, and the next try must then meet it again.
+                held.saved =
+                    (!progress.met_conflict()).then(|| found.map(|position| page.rows[position].1.clone()));
             }
             if !footprint.writes.is_empty() {
                 let is_read =

@@ -59,6 +59,7 @@ impl Session {
             Box::pin(self.settle(table.id)).await?;
         }
         let spans = normalize(spans);
+        self.attached.check_not_lost(table.id, &spans)?;
         let snapshot = match self.isolation_for(table) {
             Isolation::ReadCommitted => reading.snapshot,
             Isolation::RepeatableRead => {
@@ -72,12 +73,15 @@ impl Session {
             }
         };
         let mut scan = self.start_scan(table, spans, Reading { snapshot, ..reading })?;
-        if scan.snapshot.is_none() && self.isolation_for(table) == Isolation::ReadCommitted {
+        if scan.snapshot.is_none() {
             scan.read_at_once_or_take_snapshot().await?;
         } else {
             scan.ready = scan.next(usize::MAX).await?.unwrap_or_default();
         }
         self.acted_under(table, &scan);
+        if locks {
+            Box::pin(self.vouch_for(scan.snapshot.as_ref().map_or(scan.newest, Snapshot::at))).await?;
+        }
         Ok(scan)
     }
 
@@ -98,7 +102,12 @@ impl Session {
             };
         // The query's workers know nothing of explicit leases, so their keys are checked from here.
         for (table, range) in ranges {
-            self.check_leased_keys(*table, &[Span::Range(range.clone())], &snapshot).await?;
+            let spans = [Span::Range(range.clone())];
+            self.attached.check_not_lost(table.id, &spans)?;
+            self.check_leased_keys(*table, &spans, &snapshot).await?;
+        }
+        if ranges.iter().any(|(table, _)| self.isolation_for(*table) == Isolation::Serializable) {
+            self.vouch_for(snapshot.at()).await?;
         }
         Ok(snapshot)
     }

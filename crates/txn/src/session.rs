@@ -31,6 +31,8 @@ pub enum Isolation {
 pub struct Session {
     pub(crate) gateway: Arc<Gateway>,
     pub(crate) role: String,
+    /// Names it in [`Gateway::waiting_sessions`].
+    pub number: u32,
     pub(crate) attached: Attached,
     pub(crate) txn: Transaction,
 }
@@ -45,6 +47,8 @@ pub(crate) struct Transaction {
     pub leased_requests: usize,
     /// The latest change of a row's key that a grant has told of.
     pub rekeyed: Timestamp,
+    /// All its leases were still held after this time.
+    pub whole_at: Timestamp,
     pub borrowed: Vec<Token>,
     /// Explicit leases to release when the transaction ends.
     pub releases: Vec<(TableId, Span, Token)>,
@@ -65,7 +69,7 @@ impl Gateway {
     /// Only `role` may use, renew or release the leases that the session acquires.
     pub fn session(self: &Arc<Self>, role: &str) -> Session {
         let (attached, txn) = Default::default();
-        Session { gateway: self.clone(), role: role.into(), attached, txn }
+        Session { gateway: self.clone(), role: role.into(), number: 0, attached, txn }
     }
 }
 
@@ -77,6 +81,9 @@ impl Session {
     /// Call before the transaction's first read.
     pub fn set_isolation(&mut self, isolation: Isolation) {
         self.txn.isolation = isolation;
+        if isolation == Isolation::Serializable {
+            self.txn.whole_at = self.gateway.host.clock.now();
+        }
     }
 
     /// Whether the transaction holds, has written or has acted under anything.
@@ -188,7 +195,7 @@ impl Session {
     fn end(&mut self) -> (Transaction, Vec<(TableId, Span, Token)>) {
         let mut txn = std::mem::take(&mut self.txn);
         for token in txn.borrowed.drain(..).chain(txn.releases.iter().map(|&(.., token)| token)) {
-            self.attached.remove(token);
+            self.attached.forget(token);
         }
         let releases = std::mem::take(&mut txn.releases);
         (txn, releases)

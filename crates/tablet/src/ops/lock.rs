@@ -4,10 +4,11 @@ use lg_lease::{ClaimView, Holder, Term};
 use lg_types::{Key, Span, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
-use super::{Want, check_count};
+use super::{Want, check_count, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Unlock, Wait,
+    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Unlock, Vouch, Wait,
+    role_name,
 };
 use crate::tablet::Tablet;
 
@@ -89,6 +90,24 @@ impl Serve for KeepAlive {
     }
 }
 
+impl Serve for Vouch {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        // Under a saved ceiling, so that a successor's times are higher too.
+        tablet.issue()?;
+        let since = tablet.locks.status(Holder::Txn(self.txn)).map(|(since, _)| since);
+        for hold in &self.holds {
+            match hold.user {
+                Some(_) => drop(tablet.check_hold(hold)?),
+                None if since.is_some_and(|since| since <= hold.token) => {}
+                None => return Err(lost_txn_lease().into()),
+            }
+        }
+        Ok(((), After::Confirmed))
+    }
+}
+
 impl Serve for Blockers {
     type Answer = Vec<TxnId>;
 
@@ -112,7 +131,8 @@ impl Serve for ListLeases {
                 Holder::Txn(txn) => LeaseHolder::Txn(txn),
                 Holder::Lease(token) => {
                     let lease = tablet.ledger.leases.get(&token)?;
-                    let (role, name) = (lease.role.to_string(), lease.name.as_deref().map(String::from));
+                    let (role, name) =
+                        (role_name(&lease.role).into(), lease.name.as_deref().map(String::from));
                     LeaseHolder::Explicit { role, name, ttl: lease.ttl, user: lease.user }
                 }
             };

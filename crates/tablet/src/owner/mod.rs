@@ -74,7 +74,7 @@ impl Node {
             ($($op:ident)*) => { $(self.serve::<protocol::$op>();)* };
         }
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
-        serve!(FindLeases Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire Adopt);
+        serve!(FindLeases Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
         let node = Arc::downgrade(self);
         self.control.on_wish(Box::new(move |wish| {
             let ids = match &wish {
