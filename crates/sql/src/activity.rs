@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
+use lg_catalog::{Oid, Role};
 use lg_mux::{Call, Lane};
 use lg_types::{Error, NodeId, Result, SqlState, error};
 use parking_lot::Mutex;
@@ -34,6 +35,7 @@ pub struct Activity {
     pub pid: u32,
     pub secret: u32,
     pub role: Arc<str>,
+    pub role_oid: Oid,
     pub address: SocketAddr,
     pub connected: i64,
     doing: Mutex<Doing>,
@@ -143,7 +145,7 @@ pub fn is_fatal(error: &Error) -> bool {
 pub struct Sessions(Mutex<(BTreeMap<u32, Arc<Activity>>, u32)>);
 
 impl Sessions {
-    pub fn add(&self, node: NodeId, role: &str, limit: usize, address: SocketAddr) -> Result<Arc<Activity>> {
+    pub fn add(&self, node: NodeId, role: &Role, limit: usize, address: SocketAddr) -> Result<Arc<Activity>> {
         let secret = ring::rand::generate(&SystemRandom::new())
             .map_err(|_| Error::internal("the system gave no randomness"))?;
         let (all, last) = &mut *self.0.lock();
@@ -162,7 +164,8 @@ impl Sessions {
         let activity = Arc::new(Activity {
             pid,
             secret,
-            role: role.into(),
+            role: role.name.as_str().into(),
+            role_oid: role.oid,
             address,
             connected,
             doing,
@@ -192,7 +195,7 @@ impl Sessions {
         let Some(target) = self.0.lock().0.get(&signal.pid).cloned() else { return Ok(false) };
         match &signal.from {
             Sender::Client { secret } if *secret == target.secret => {}
-            Sender::Role { name, superuser } if *superuser || **name == *target.role => {}
+            Sender::Role { oid, superuser } if *superuser || *oid == target.role_oid => {}
             _ => {
                 return Err(error!(
                     INSUFFICIENT_PRIVILEGE,
@@ -215,7 +218,7 @@ pub struct Signal {
 #[derive(Serialize, Deserialize)]
 pub enum Sender {
     Client { secret: u32 },
-    Role { name: String, superuser: bool },
+    Role { oid: Oid, superuser: bool },
 }
 
 impl Call for Signal {
@@ -240,7 +243,7 @@ impl Session {
     pub async fn signal_backend(&mut self, pid: i64, terminate: bool) -> Result<bool> {
         let Ok(pid) = u32::try_from(pid) else { return Ok(false) };
         let from =
-            Sender::Role { name: self.role.to_string(), superuser: self.catalog().is_superuser(&self.role) };
+            Sender::Role { oid: self.activity.role_oid, superuser: self.catalog().is_superuser(&self.role) };
         Signal { pid, terminate, from }.send(&self.node).await
     }
 }

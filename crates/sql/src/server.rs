@@ -107,7 +107,7 @@ pub fn start(config: Config) -> Server {
     });
     let own = node.clone();
     node.net.serve(move |_, signal: Signal, responder| responder.reply(&own.sessions.signal(&signal)));
-    crate::ddl::serve(&node);
+    node.serve_announcements();
     crate::system::serve(&node);
     Server { accepting: tokio::spawn(accept(node.clone(), listener, homes)), node }
 }
@@ -228,16 +228,23 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     if name != ADMIN {
         node.store.try_refresh().await?;
     }
-    let role = node.store.known().catalog.roles.get(name).cloned();
-    let verifier = match role.as_ref().and_then(|role| role.verifier.clone()) {
+    let find_role = || node.store.known().catalog.roles.get(name).cloned();
+    let verifier = match find_role().and_then(|role| role.verifier.clone()) {
         _ if name == ADMIN => node.admin_verifier().await,
         Some(verifier) => verifier,
         None => lg_wire::decoy_verifier(&node.admin_password, name),
     };
     login.authenticate(name, &verifier).await?;
-    let role = role
-        .filter(|role| role.login)
-        .ok_or_else(|| error!(INVALID_AUTHORIZATION, "role \"{name}\" is not permitted to log in"))?;
+    if name != ADMIN {
+        node.check_rights().await.map_err(|error| error!(CANNOT_CONNECT_NOW, "{}", error.message))?;
+    }
+    // The password may have changed meanwhile, or the copy have been old.
+    let role = find_role().filter(|role| name == ADMIN || role.verifier.as_ref() == Some(&verifier));
+    let role =
+        role.ok_or_else(|| error!(INVALID_PASSWORD, "password authentication failed for user \"{name}\""))?;
+    if !role.login {
+        return Err(error!(INVALID_AUTHORIZATION, "role \"{name}\" is not permitted to log in"));
+    }
     if let Some(other) = named("database").filter(|database| ![DATABASE, "postgres", ""].contains(database)) {
         return Err(error!(INVALID_DATABASE_NAME, "database \"{other}\" does not exist")
             .with_detail(format!("The only database is \"{DATABASE}\".")));
@@ -246,7 +253,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     // Room stays for logins, if only to refuse them.
     let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));
     let limit = if role.superuser { usual + SPARE_CONNECTIONS } else { usual };
-    Ok(Session::new(node.clone(), venue, node.sessions.add(node.host.node, name, limit, address)?, settings))
+    Ok(Session::new(node.clone(), venue, node.sessions.add(node.host.node, &role, limit, address)?, settings))
 }
 
 impl Node {

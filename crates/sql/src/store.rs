@@ -3,12 +3,12 @@
 //! Statements plan from the copy and never wait for the catalog's owner. A stale copy is harmless: a table's
 //! tablets refuse a plan made for another version, and a name that is not found is looked up afresh. Roles
 //! and views have no tablets, so a change is also announced to every node, and a copy in use is checked
-//! every second in case that was missed.
+//! every second. Only one that was checked lately may say what a role can do (`session/rights.rs`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
@@ -29,6 +29,9 @@ pub const TABLE: lg_txn::Table = lg_txn::Table { id: TableId::CATALOG, version: 
 const FORMAT: i64 = 1;
 const RECHECK: Duration = Duration::from_secs(1);
 
+/// How long after a check began its copy is trusted. It outlasts a takeover of the catalog's tablet.
+pub const TRUST: Duration = Duration::from_secs(3);
+
 /// The first column of the key. The second is a name.
 #[derive(Clone, Copy)]
 pub enum Section {
@@ -43,7 +46,7 @@ pub enum Section {
     Commits,
 }
 
-const DEFINITION: usize = 2;
+pub const DEFINITION: usize = 2;
 pub const NUMBER: usize = 3;
 
 pub fn number() -> Expr {
@@ -92,13 +95,16 @@ pub struct Store {
     in_use: Notify,
     /// `in_use` has been told since the last check began.
     marked: AtomicBool,
+    started: Instant,
+    /// In milliseconds from `started`.
+    trusted_until: AtomicU64,
 }
 
 impl Store {
     pub fn start(gateway: Arc<Gateway>) -> Arc<Store> {
         let known = ArcSwap::from_pointee(Known { catalog: Arc::new(empty()), plans: Plans::default() });
-        let (checked, in_use, marked) = Default::default();
-        let store = Arc::new(Store { gateway, known, checked, in_use, marked });
+        let ((checked, in_use, marked, trusted_until), started) = (Default::default(), Instant::now());
+        let store = Arc::new(Store { gateway, known, checked, in_use, marked, started, trusted_until });
         let watcher = store.clone();
         tokio::spawn(async move {
             loop {
@@ -119,6 +125,10 @@ impl Store {
 
     pub fn is_current(&self, catalog: &Arc<Catalog>) -> bool {
         Arc::ptr_eq(&self.known.load().catalog, catalog)
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        (self.started.elapsed().as_millis() as u64) < self.trusted_until.load(Acquire)
     }
 
     /// Has the copy checked soon.
@@ -148,6 +158,7 @@ impl Store {
                 self.known.store(Arc::new(Known { catalog, plans: Plans::default() }));
             }
             *checked = Some(began);
+            self.trusted_until.store((began + TRUST - self.started).as_millis() as u64, Release);
         }
         Ok(self.known().catalog.clone())
     }

@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result, SqlState, error};
 use lg_wire::Socket;
 use tokio::time::Sleep;
 
@@ -23,18 +23,37 @@ fn timed_out() -> Error {
 
 /// When the running statement times out, if it does.
 #[derive(Default)]
-pub struct Deadline(Option<Pin<Box<Sleep>>>);
+pub struct Deadline {
+    timer: Option<Pin<Box<Sleep>>>,
+    committed: bool,
+}
 
 impl Deadline {
     pub fn after(limit: Option<Duration>) -> Deadline {
-        Deadline(limit.map(|limit| Box::pin(tokio::time::sleep(limit))))
+        Deadline { timer: limit.map(|limit| Box::pin(tokio::time::sleep(limit))), committed: false }
+    }
+
+    /// The statement is saved, so it is too late to cancel it, however long its rows take to send.
+    pub fn commit(&mut self) {
+        *self = Deadline { timer: None, committed: true };
+    }
+
+    /// What to tell a client whose session is ending before the statement's last row.
+    pub fn cut_short(&self, cause: Error) -> Error {
+        match self.committed && cause.state != SqlState::CONNECTION_FAILURE {
+            true => error!(
+                OUTCOME_UNKNOWN,
+                "the statement was saved, but its rows were not all sent: {}", cause.message
+            ),
+            false => cause,
+        }
     }
 }
 
 impl Watch<'_> {
     /// A cancel or a timeout.
     pub fn poll_cancelled(&mut self, context: &mut Context) -> Poll<Error> {
-        match (self.activity.poll_interrupted(context, true), &mut self.deadline.0) {
+        match (self.activity.poll_interrupted(context, !self.deadline.committed), &mut self.deadline.timer) {
             (Poll::Pending, Some(timer)) => timer.as_mut().poll(context).map(|()| timed_out()),
             (interrupted, _) => interrupted,
         }
@@ -64,7 +83,7 @@ impl Watch<'_> {
     /// For a loop whose work is always ready.
     pub fn check(&self) -> Result<()> {
         let is_late = |timer: &&Pin<Box<Sleep>>| timer.deadline() <= tokio::time::Instant::now();
-        let late = || self.deadline.0.as_ref().filter(is_late).map(|_| timed_out());
-        self.activity.interruption(true).or_else(late).map_or(Ok(()), Err)
+        let late = || self.deadline.timer.as_ref().filter(is_late).map(|_| timed_out());
+        self.activity.interruption(!self.deadline.committed).or_else(late).map_or(Ok(()), Err)
     }
 }

@@ -18,6 +18,7 @@ mod operations;
 mod protocol;
 mod queries;
 mod retries;
+mod rights;
 mod sockets;
 mod sql_files;
 mod storage;

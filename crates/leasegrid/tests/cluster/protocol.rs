@@ -281,3 +281,41 @@ fn parallel_loads_of_an_empty_table_all_succeed() {
         format!("{} [SELECT 1] ZI", 3 * ROWS)
     );
 }
+
+#[test]
+fn only_a_sync_commits_and_a_finished_portal_writes_no_more() {
+    let cluster = Cluster::start();
+    let mut client = Raw::log_in(&cluster, 1);
+    client.ask(&[query("CREATE TABLE t (id int PRIMARY KEY)")]);
+    let (data, done) = (message(b'd', &[b"1\n"]), message(b'c', &[]));
+    let copy =
+        [bound("COPY t FROM STDIN"), execute(0), sync(), data, done, message(b'C', &[b"Pp\0"])].concat();
+    assert_eq!(client.ask(&[copy, whole("SELECT 1 / 0"), sync()]), "G [COPY 1] 22012 ZI");
+    let twice = |sql| [bound(sql), execute(0), execute(0), sync()];
+    assert_eq!(client.ask(&twice("INSERT INTO t VALUES (2)")), "[INSERT 0 1] 55000 ZI");
+    assert_eq!(client.ask(&twice("INSERT INTO t VALUES (3) RETURNING id")), "3 [INSERT 0 1] [INSERT 0 0] ZI");
+    assert_eq!(client.ask(&[query("SELECT id FROM t")]), "3 [SELECT 1] ZI");
+}
+
+#[test]
+fn a_write_that_has_committed_is_not_reported_as_failed() {
+    let cluster = Cluster::start();
+    let (mut client, mut admin) = (Raw::log_in(&cluster, 1), Raw::log_in(&cluster, 2));
+    admin.ask(&[query("CREATE TABLE t AS SELECT n AS id, 0 AS n FROM generate_series(1, 3000) n")]);
+    let pid = u32::from_be_bytes(*client.key.first_chunk().unwrap());
+    // The rows are far more than the sockets hold, and the client takes them only after the interruption.
+    let update = "UPDATE t SET n = n + 1 RETURNING n, repeat('x', 20000)";
+    let copy = format!("COPY ({update}) TO STDOUT");
+    for (sql, interruption, end) in [
+        (update, "pg_cancel_backend", " [UPDATE 3000] ZI"),
+        (&copy, "pg_cancel_backend", " [COPY 3000] ZI"),
+        (update, "pg_terminate_backend", " 40003 "),
+    ] {
+        client.socket.write_all(&query(sql)).unwrap();
+        client.next().unwrap();
+        assert_eq!(admin.ask(&[query(&format!("SELECT {interruption}({pid})"))]), "t [SELECT 1] ZI");
+        let replies = client.until_ready();
+        assert!(replies.contains(end), "{}", &replies[replies.len() - 60..]);
+    }
+    assert_eq!(admin.ask(&[query("SELECT min(n) FROM t")]), "3 [SELECT 1] ZI");
+}

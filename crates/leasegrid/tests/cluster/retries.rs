@@ -92,3 +92,82 @@ async fn a_catalog_that_was_never_read_is_not_shown_as_empty() {
     client.batch_execute("SELECT * FROM t").await.unwrap();
     assert_eq!(lines(&client, sql).await.unwrap(), ["t"]);
 }
+
+/// The SQLSTATE of a failure, or `ok`.
+pub fn state<T>(result: Result<T, tokio_postgres::Error>) -> String {
+    result.map_or_else(|error| error.code().map_or("closed", SqlState::code).into(), |_| "ok".into())
+}
+
+/// Sends `script`, which leases row 1 of `t` and then waits for `gate`'s row. Its lease is lost meanwhile.
+async fn lose_a_lease_midway(setup: &str, script: &str, then: &str) -> Vec<String> {
+    let cluster = Cluster::start();
+    let admin = cluster.connect(1).await;
+    let tables = "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, '');
+        CREATE SEQUENCE s; CREATE SEQUENCE gate; SELECT nextval('gate')";
+    admin.batch_execute(tables).await.unwrap();
+    let victim = owner(&cluster, &admin, "t").await;
+    let (client, keeper) = (cluster.connect(victim % 8 + 1).await, cluster.connect(victim % 8 + 1).await);
+    client.batch_execute(setup).await.unwrap();
+    keeper.batch_execute("BEGIN; ALTER SEQUENCE gate RESTART").await.unwrap();
+    let takeover = async {
+        wait_until(&keeper, "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock')").await;
+        wait_until(&keeper, "EXISTS (SELECT FROM leasegrid.leases WHERE table_name = 't')").await;
+        cluster.kill(victim);
+        keeper.batch_execute("ROLLBACK").await.unwrap();
+    };
+    let (answer, ()) = tokio::join!(client.batch_execute(script), takeover);
+    answer.unwrap();
+    lines(&client, then).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_try_has_its_messages_settings_and_none_of_the_first_trys() {
+    let script = "SET LOCAL app.tenant = 'intended'; SET app.region = 'north';
+        UPDATE t SET note = current_setting('app.tenant') WHERE id = 1
+        RETURNING set_config('app.tries', current_setting('app.tries') || '+', false), nextval('gate')";
+    let then = "SELECT note FROM t; SHOW app.tenant; SHOW app.region; SHOW app.tries";
+    let answers = lose_a_lease_midway("SET app.tenant = 'earlier'; SET app.tries = ''", script, then).await;
+    assert_eq!(answers, ["intended", "earlier", "north", "+"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_try_meets_sequences_as_the_first_did() {
+    let script = "UPDATE t SET note = currval('s') WHERE id = 1; SELECT nextval('s'); SELECT nextval('gate')";
+    let then = "SELECT note, currval('s'), nextval('s') FROM t";
+    assert_eq!(lose_a_lease_midway("SELECT nextval('s')", script, then).await, ["1|2|3"]);
+}
+
+/// Each reader has been shown the first account, and loses its lease before it reads the second.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_serializable_reader_that_lost_its_lease_is_not_shown_half_a_transfer() {
+    let cluster = Cluster::start();
+    let admin = cluster.connect(1).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int, pad text);
+        INSERT INTO t SELECT n, 100, repeat('x', 1000) FROM generate_series(1, 2000) n";
+    admin.batch_execute(setup).await.unwrap();
+    let victim = owner(&cluster, &admin, "t").await;
+    let connect = async || cluster.connect(victim % 8 + 1).await;
+    let first = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT n FROM t WHERE id = 1";
+    let cursor = "BEGIN ISOLATION LEVEL SERIALIZABLE;
+        DECLARE c CURSOR FOR SELECT n FROM t WHERE id BETWEEN 1 AND 2000; FETCH 1 c";
+    let mut readers = Vec::new();
+    for (start, next) in [
+        (first, "SELECT n FROM t WHERE id = 2000"),
+        (first, "SELECT n FROM t WHERE id = 2000 FOR SHARE"),
+        (first, "SELECT max(n) FROM t"),
+        (cursor, "MOVE 1998 c; FETCH 1 c"),
+    ] {
+        let reader = connect().await;
+        assert_eq!(lines(&reader, start).await.unwrap(), ["100"]);
+        readers.push((reader, next));
+    }
+    cluster.kill(victim);
+    let transfer = "UPDATE t SET n = n + CASE id WHEN 1 THEN -50 ELSE 50 END WHERE id IN (1, 2000)";
+    connect().await.batch_execute(transfer).await.unwrap();
+    for (reader, next) in readers {
+        match lines(&reader, next).await {
+            Ok(rows) => assert_eq!(rows, ["100"], "{next}"),
+            failed => assert!(["40001", "72000"].contains(&&*state(failed)), "{next}"),
+        }
+    }
+}

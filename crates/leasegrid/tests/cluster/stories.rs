@@ -194,3 +194,4 @@ macro_rules! stories {
 }
 
 stories!(anomalies, row_leases, explicit_leases, sessions, writes, definitions, roles);
+stories!(stale_holders, savepoints, sequences, lost_rights);

@@ -33,7 +33,7 @@ a> SELECT lease_acquire('shipments', 42, ttl => '50ms')
 = short
 a until> SELECT status FROM shipments WHERE id = 42
 ERROR 55L01
-a> DISCARD ALL
+a> RESET ALL
 a> UPDATE shipments SET status = 'stale' WHERE id = 42
 ERROR 55L01
 a> UPDATE shipments SET status = 'stale' WHERE status <> 'new'

@@ -166,16 +166,17 @@ impl Session {
     async fn leased_table(&mut self, name: &Value, privilege: Option<Privilege>) -> Result<Arc<Table>> {
         let name = relation_in_text(name.as_str().ok_or_else(|| null_argument("table"))?)?;
         let role = self.role.clone();
-        let find = |catalog: &Catalog| {
+        let find = |catalog: &Arc<Catalog>| {
             let table = catalog.table(&name)?.clone();
-            privilege
-                .map_or(Ok(()), |privilege| catalog.check_privilege(&role, &name, privilege))
-                .map(|()| table)
+            privilege.map_or(Ok(()), |privilege| catalog.check_privilege(&role, &name, privilege))?;
+            Ok((catalog.clone(), table))
         };
-        let table = self.in_catalog(find).await?;
+        let (catalog, table) = self.in_catalog(find).await?;
+        self.follow_catalog(&catalog)?;
         if table.primary_key.is_none() {
             return Err(error!(NOT_IN_PREREQUISITE_STATE, "table \"{name}\" has no primary key to lease by"));
         }
+        self.note_leased(&table);
         Ok(table)
     }
 
@@ -198,9 +199,9 @@ impl Session {
                 "acquiring leases with different tables or terms in one statement",
             ));
         }
+        self.confirm_rights().await?;
         let table = self.leased_table(&first.args[0], Some(Privilege::Update)).await?;
         let spans = requests.iter().map(|request| request.span(&table)).collect::<Result<_>>()?;
-        let _waiting = self.activity.leasing();
         let tokens =
             self.txn.acquire(lg_txn::Table::new(table.id, table.version), spans, &first.terms()?).await?;
         self.progress.acted = true;
@@ -209,6 +210,24 @@ impl Session {
 
     /// Renews, releases or uses.
     pub(super) async fn act_on_lease(&mut self, request: &Request) -> Result<Value> {
+        let version = self.node.store.known().catalog.version;
+        let result = self.act_on_named(request).await;
+        let seems_ended = match &result {
+            Ok(found) => *found == Value::Bool(false),
+            Err(error) => matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN),
+        };
+        // An old catalog would have sent it to storage that the table has left.
+        if seems_ended
+            && request.args.len() > 1
+            && Box::pin(self.node.store.try_refresh()).await.is_ok()
+            && self.node.store.known().catalog.version != version
+        {
+            return Box::pin(self.act_on_named(request)).await;
+        }
+        result
+    }
+
+    async fn act_on_named(&mut self, request: &Request) -> Result<Value> {
         let name = match &request.args[..] {
             [] => None,
             [own] => Some(LeaseName::Token(token(own)?)),

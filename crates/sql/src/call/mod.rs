@@ -3,6 +3,7 @@
 //! Some only tell a fact about the session, and may stand anywhere in a query. The others act, so it matters
 //! how often they run: the session makes those itself, once for each row of a result or a write.
 
+mod counter;
 mod facts;
 mod lease;
 mod sequence;
@@ -15,7 +16,7 @@ use lg_types::{Error, Result};
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 pub use facts::Facts;
-pub use sequence::Reserved;
+pub use sequence::{SequenceMark, Sequences};
 pub use signature::{bind, intercept, names_action, row_id};
 
 use crate::session::Session;
@@ -105,6 +106,7 @@ impl Session {
     }
 
     async fn call_rare(&mut self, request: Request, rows_left: usize) -> Result<Value> {
+        self.confirm_rights().await?;
         match (request.call, &request.args[..]) {
             (Call::Revoke | Call::RevokeRange, _) => self.revoke(&request).await,
             (Call::SetConfig, [Value::Text(name), value, local]) => {
@@ -131,6 +133,7 @@ impl Session {
                 Ok(Value::Text(String::new()))
             }
             (call @ (Call::Cancel | Call::Terminate), [Value::Int(pid)]) => {
+                self.progress.acted = true;
                 self.signal_backend(*pid, call == Call::Terminate).await.map(Value::Bool)
             }
             (call, args) => self.facts().tell(call, args),

@@ -1,40 +1,101 @@
-//! Sequences. Each is a counter in the catalog's table, advanced apart from the caller's transaction, so
-//! that concurrent callers share an fsync and never wait for each other's commits.
+//! `nextval`, `currval`, `lastval` and `setval`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Privilege, Sequence, Table};
-use lg_txn::Wait;
-use lg_types::{Error, Result, error};
-use lg_value::{Action, Arithmetic, Change, Conflict, Expr, Kind, Type, Update, Value};
+use lg_catalog::{Catalog, Oid, Privilege, Sequence, Table};
+use lg_types::{Error, Result, SqlState, error};
+use lg_value::{Arithmetic, Expr, Kind, Type, Value};
+use smallvec::SmallVec;
 
 use crate::session::Session;
-use crate::store::{self, Section};
+use crate::store;
 use crate::syntax::relation_in_text;
 
-/// The values that a session has taken from one sequence.
-pub struct Reserved {
+/// A session's dealings with sequences.
+#[derive(Default)]
+pub struct Sequences {
+    /// In order of use.
+    reserved: Vec<Reserved>,
+    taken: Taken,
+    /// Each reservation of the present request, as it began.
+    drawn: Vec<Reserved>,
+    /// Those of a try that failed. Nobody has seen their values, so the next try gives them out again.
+    spare: VecDeque<Reserved>,
+}
+
+pub struct SequenceMark {
+    taken: Taken,
+    drawn: usize,
+}
+
+/// What `currval` and `lastval` answer.
+#[derive(Clone, Default)]
+struct Taken {
+    current: SmallVec<[(Oid, i64); 2]>,
+    last: Option<Oid>,
+}
+
+/// The values of one sequence that are the session's to give out.
+#[derive(Clone)]
+struct Reserved {
     sequence: Arc<Sequence>,
-    current: Option<i64>,
     next: i64,
     left: i64,
 }
 
-impl Reserved {
-    fn take(&mut self) -> Option<i64> {
-        if self.left == 0 || !(self.sequence.min..=self.sequence.max).contains(&self.next) {
-            return None;
-        }
-        self.current = Some(self.next);
-        (self.next, self.left) = (self.next.saturating_add(self.sequence.increment), self.left - 1);
-        self.current
+impl Taken {
+    fn set(&mut self, sequence: Oid, value: i64) {
+        self.current.retain(|(other, _)| *other != sequence);
+        self.current.push((sequence, value));
+    }
+}
+
+impl Sequences {
+    pub fn clear(&mut self) {
+        *self = Sequences::default();
     }
 
     /// What was taken ahead for one statement's rows must not come out later, out of order.
     pub fn forget_surplus(&mut self) {
-        if self.sequence.cache == 1 {
-            self.left = 0;
+        self.reserved.retain(|reserved| reserved.sequence.cache > 1);
+    }
+
+    /// No statement of the request can be tried again.
+    pub fn end_request(&mut self) {
+        (self.drawn, self.spare) = Default::default();
+    }
+
+    pub fn mark(&self) -> SequenceMark {
+        SequenceMark { taken: self.taken.clone(), drawn: self.drawn.len() }
+    }
+
+    pub fn return_to(&mut self, mark: &SequenceMark) {
+        self.taken = mark.taken.clone();
+        for again in self.drawn.split_off(mark.drawn).into_iter().rev() {
+            self.forget(&again.sequence);
+            self.spare.push_front(again);
         }
+    }
+
+    fn begin(&mut self, reserved: Reserved) -> Option<i64> {
+        self.drawn.push(reserved.clone());
+        self.reserved.push(reserved);
+        self.take()
+    }
+
+    fn forget(&mut self, sequence: &Sequence) -> Option<Reserved> {
+        self.reserved.extract_if(.., |reserved| reserved.sequence.oid == sequence.oid).next()
+    }
+
+    /// The next of the values that were reserved last.
+    fn take(&mut self) -> Option<i64> {
+        let Reserved { sequence, next, left } = self.reserved.last_mut()?;
+        let value = Some(*next).filter(|next| *left > 0 && (sequence.min..=sequence.max).contains(next))?;
+        (*next, *left) = (value.saturating_add(sequence.increment), *left - 1);
+        self.taken.set(sequence.oid, value);
+        self.taken.last = Some(sequence.oid);
+        Some(value)
     }
 }
 
@@ -45,7 +106,7 @@ fn exhausted(sequence: &Sequence) -> Error {
 impl Session {
     async fn sequence(&mut self, name: &str, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
         let (name, role) = (relation_in_text(name)?, self.role.clone());
-        self.in_catalog(|catalog: &Catalog| {
+        self.in_catalog(|catalog: &Arc<Catalog>| {
             let sequence =
                 catalog.sequences.get(&*name).ok_or_else(|| lg_catalog::no_such_relation(&name))?;
             let may = |relation: &str, privilege| catalog.check_privilege(&role, relation, privilege).is_ok();
@@ -66,43 +127,51 @@ impl Session {
 
     /// The next value, if this statement has already taken it from the sequence.
     pub(super) fn next_reserved(&mut self, args: &[Value]) -> Option<Value> {
-        let last = self.sequences.last_mut().filter(|last| args[0].as_str() == Some(&last.sequence.name));
-        last.filter(|last| last.sequence.cache == 1)?.take().map(Value::Int)
-    }
-
-    /// Moves this sequence's reservation to the end, where `lastval` looks.
-    fn reservation(&mut self, sequence: Arc<Sequence>) -> &mut Reserved {
-        let own = self.sequences.iter().position(|reserved| reserved.sequence.oid == sequence.oid);
-        let kept =
-            own.map(|position| self.sequences.remove(position)).filter(|kept| kept.sequence == sequence);
-        self.sequences.push_mut(kept.unwrap_or(Reserved { sequence, current: None, next: 0, left: 0 }))
+        let last = &self.sequences.reserved.last()?.sequence;
+        (last.cache == 1 && args[0].as_str() == Some(&last.name))
+            .then(|| self.sequences.take())?
+            .map(Value::Int)
     }
 
     pub(super) async fn next_value(&mut self, name: &str, rows_left: usize) -> Result<i64> {
         self.check_writable("nextval()")?;
-        let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Update]).await?;
-        if let Some(value) = self.reservation(sequence.clone()).take() {
-            return Ok(value);
+        loop {
+            let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Update]).await?;
+            if let Some(kept) = self.sequences.forget(&sequence).filter(|kept| kept.sequence == sequence) {
+                self.sequences.reserved.push(kept);
+                if let Some(value) = self.sequences.take() {
+                    return Ok(value);
+                }
+                self.sequences.reserved.pop();
+            }
+            if let Some(spare) = self.sequences.spare.pop_front_if(|spare| spare.sequence == sequence) {
+                return self.sequences.begin(spare).ok_or_else(|| exhausted(&sequence));
+            }
+            let left = sequence.cache.max(rows_left as i64);
+            let step = left.checked_mul(sequence.increment).ok_or_else(|| exhausted(&sequence))?;
+            let operands = vec![store::number(), Expr::constant(step, Type::Int8)];
+            let advanced = Expr::new(Kind::Arithmetic(Arithmetic::Add), Type::Int8, operands);
+            let end = match self.set_counter(&sequence, advanced).await {
+                Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => {
+                    return Err(exhausted(&sequence));
+                }
+                end => end?,
+            };
+            if let Some(end) = end {
+                let reserved = Reserved { sequence: sequence.clone(), next: end - step, left };
+                return self.sequences.begin(reserved).ok_or_else(|| exhausted(&sequence));
+            }
         }
-        let count = sequence.cache.max(rows_left as i64);
-        let step = count.checked_mul(sequence.increment).ok_or_else(|| exhausted(&sequence))?;
-        let first_end = sequence.first.checked_add(step).ok_or_else(|| exhausted(&sequence))?;
-        let operands = vec![store::number(), Expr::constant(step, Type::Int8)];
-        let advanced = Expr::new(Kind::Arithmetic(Arithmetic::Add), Type::Int8, operands);
-        let end = self.save_counter(&sequence, first_end, advanced).await?;
-        let reserved = self.reservation(sequence);
-        (reserved.next, reserved.left) = (end - step, count);
-        reserved.take().ok_or_else(|| exhausted(&reserved.sequence))
     }
 
     /// Of the named sequence, or else of the last one used.
     pub(super) async fn current_value(&mut self, name: Option<&str>) -> Result<i64> {
         let oid = match name {
             Some(name) => Some(self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?.oid),
-            None => None,
+            None => self.sequences.taken.last,
         };
-        let own = self.sequences.iter().rfind(|reserved| oid.is_none_or(|oid| oid == reserved.sequence.oid));
-        own.and_then(|reserved| reserved.current).ok_or_else(|| {
+        let own = self.sequences.taken.current.iter().find(|(sequence, _)| Some(*sequence) == oid);
+        own.map(|(_, value)| *value).ok_or_else(|| {
             error!(
                 NOT_IN_PREREQUISITE_STATE,
                 "the sequence's current value is not yet defined in this session"
@@ -113,9 +182,8 @@ impl Session {
     /// The last value that any session has taken, or NULL.
     pub(super) async fn last_value_given(&mut self, name: &str) -> Result<Value> {
         let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?;
-        let key = store::numbered_row(Section::Counters, sequence.counter, 0).0;
-        let row = self.node.gateway.session(&self.role).get(store::TABLE, key).await?;
-        let next = store::number_in(row.as_ref())?.unwrap_or(sequence.first);
+        let row = self.read_counter(&sequence).await?;
+        let next = row.unwrap_or(sequence.first);
         let last = next.saturating_sub(sequence.increment).clamp(sequence.min, sequence.max);
         Ok(if next == sequence.start && (row.is_none() || last == next) {
             Value::Null
@@ -126,41 +194,28 @@ impl Session {
 
     pub(super) async fn set_value(&mut self, name: &str, value: i64, called: bool) -> Result<()> {
         self.check_writable("setval()")?;
-        let sequence = self.sequence(name, &[Privilege::Update]).await?;
-        let (min, max) = (sequence.min, sequence.max);
-        let next = value
-            .checked_add(if called { sequence.increment } else { 0 })
-            .filter(|_| (min..=max).contains(&value));
-        let next = next.ok_or_else(|| {
-            error!(
-                NUMERIC_OUT_OF_RANGE,
-                "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
-            )
-        })?;
-        self.save_counter(&sequence, next, Expr::constant(next, Type::Int8)).await?;
-        let reserved = self.reservation(sequence);
-        (reserved.left, reserved.current) = (0, called.then_some(value).or(reserved.current));
-        Ok(())
-    }
-
-    /// A counter holds the next value to give out. It becomes `first` if it has no row yet, or else `later`.
-    async fn save_counter(&self, sequence: &Sequence, first: i64, later: Expr) -> Result<i64> {
-        let (key, row) = store::numbered_row(Section::Counters, sequence.counter, first);
-        let action =
-            Action::Insert(Conflict::Update(Update { filter: None, set: vec![(store::NUMBER, later)] }));
-        let change = Change { proposed: Some(row), ..Change::new(action, vec![store::number()]) };
-        let mut apart = self.node.gateway.session(&self.role);
-        match apart.apply(store::TABLE, key, &change, Wait::Forever, std::future::pending()).await {
-            Ok(applied) => applied
-                .returned
-                .first()
-                .and_then(Value::as_int)
-                .ok_or_else(|| Error::internal("a counter has no value")),
-            // At worst some values are skipped. The caller's own transaction has saved nothing.
-            Err(error) if error.state == lg_types::SqlState::OUTCOME_UNKNOWN => {
-                Err(error!(SERIALIZATION_FAILURE, "a sequence could not be advanced"))
+        loop {
+            let sequence = self.sequence(name, &[Privilege::Update]).await?;
+            let (min, max) = (sequence.min, sequence.max);
+            let next = value
+                .checked_add(if called { sequence.increment } else { 0 })
+                .filter(|_| (min..=max).contains(&value));
+            let next = next.ok_or_else(|| {
+                error!(
+                    NUMERIC_OUT_OF_RANGE,
+                    "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
+                )
+            })?;
+            // A second try would take back values that others have been given since the first.
+            self.progress.acted = true;
+            if self.set_counter(&sequence, Expr::constant(next, Type::Int8)).await?.is_some() {
+                self.sequences.forget(&sequence);
+                self.sequences.spare.clear();
+                if called {
+                    self.sequences.taken.set(sequence.oid, value);
+                }
+                return Ok(());
             }
-            Err(error) => Err(error),
         }
     }
 }

@@ -34,8 +34,7 @@ impl Connection {
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         self.session.begin_write("COPY FROM").await?;
-        let (insert, columns) =
-            self.session.planner(&self.session.catalog(), &[]).copy_from(table, columns)?;
+        let (insert, columns) = self.plan_copy(table, columns)?;
         let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
         self.writer.copy_in(options.format == Format::Binary, columns.len());
         self.flush().await?;
@@ -48,6 +47,12 @@ impl Connection {
                 None => error,
             }
         })
+    }
+
+    fn plan_copy(&mut self, table: &str, columns: &[String]) -> Result<(Insert, Columns)> {
+        let catalog = self.session.catalog();
+        self.session.follow_catalog(&catalog)?;
+        self.session.planner(&catalog, &[]).copy_from(table, columns)
     }
 
     async fn receive_rows(
@@ -117,8 +122,7 @@ impl Connection {
             watch!(self).over(self.session.node.store.refresh()).await?;
             let (old, names) =
                 (&insert.writing.stored.table, Vec::from_iter(columns.iter().map(|(name, _)| name.clone())));
-            let (new, new_columns) =
-                self.session.planner(&self.session.catalog(), &[]).copy_from(&old.name, &names)?;
+            let (new, new_columns) = self.plan_copy(&old.name, &names)?;
             if new_columns != *columns || new.writing.stored.table == *old {
                 return Err(stale);
             }

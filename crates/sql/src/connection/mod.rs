@@ -221,6 +221,7 @@ impl Connection {
             doing.transaction_started = transaction.started.then_some(transaction.now);
         }
         self.writer.ready(transaction.status());
+        self.session.sequences.end_request();
         self.flush().await?;
         self.session.venue.light().await;
         self.session.venue.awaits_statement();
@@ -230,6 +231,7 @@ impl Connection {
     fn start_statement(&mut self, text: Arc<str>) {
         self.activity.start(text);
         self.session.venue.starts_statement();
+        self.session.sequences.forget_surplus();
         self.deadline = Deadline::after(self.session.settings.statement_timeout);
     }
 
@@ -364,6 +366,10 @@ impl Connection {
             State::Bound(bound) => {
                 self.start_statement(bound.statement.shown.clone());
                 portal.state = State::Running(self.run(bound, &portal.formats, limit, last).await?);
+            }
+            State::Running(output) if output.command.is_empty() => self.writer.empty_query(),
+            State::Running(_) if portal.columns.is_none() => {
+                return Err(error!(NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" cannot be run"));
             }
             State::Running(output) => {
                 self.session.transaction.check_not_failed()?;

@@ -38,7 +38,7 @@ impl Connection {
         bound: &mut Bound<'_>,
         formats: &Formats,
         limit: Option<u64>,
-        last: bool,
+        mut last: bool,
     ) -> Result<Output> {
         let (statement, describes) = (bound.statement.clone(), bound.simple.is_some());
         let mut output = match &statement.kind {
@@ -50,6 +50,8 @@ impl Connection {
                 Box::pin(self.fetch(name, *count, *skip, (!describes).then_some(formats))).await?
             }
             Kind::Utility(Command::CopyFrom { table, columns, options }) => {
+                // A Sync that comes before the data ends nothing.
+                last &= describes;
                 Box::pin(self.copy_in(table, columns, options)).await?
             }
             Kind::Utility(Command::Execute { name, arguments }) => {
@@ -113,7 +115,8 @@ impl Connection {
         self.send_notices();
         let count = match output.count {
             Count::None => None,
-            Count::Affected(rows) => Some(rows),
+            // A portal that is run again has written no more.
+            Count::Affected(ref mut rows) => Some(std::mem::take(rows)),
             Count::Returned => Some(sent),
         };
         self.writer.command_complete(output.command, count);
@@ -139,7 +142,7 @@ impl Connection {
             encode(self.writer.buffer(), &row);
             sent += 1;
             if self.writer.is_full() {
-                Box::pin(self.send_some()).await?;
+                Box::pin(self.send_some()).await.map_err(|cause| self.deadline.cut_short(cause))?;
             }
         }
         Ok(sent)

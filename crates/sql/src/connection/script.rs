@@ -29,10 +29,11 @@ impl Connection {
                 }
             }
         }
-        let (start, mut tries) = (self.writer.position(), 1..MAX_TRIES);
+        self.session.start_transaction();
+        let (start, bookmark, mut tries) = (self.writer.position(), self.session.bookmark(), 1..MAX_TRIES);
         loop {
             let (mut repeatable, level) =
-                (self.session.transaction.is_idle(), self.session.settings.isolation);
+                (self.session.transaction.is_idle(), self.session.transaction.level);
             let Err(error) = self.run_script(script, &mut repeatable).await else { return Ok(()) };
             if !(repeatable
                 && lost_a_lease(&error, level)
@@ -41,8 +42,8 @@ impl Connection {
             {
                 return Err(error);
             }
-            self.session.notices.clear();
-            Box::pin(self.session.rollback()).await;
+            Box::pin(self.session.restart_transaction()).await;
+            self.session.return_to(&bookmark);
         }
     }
 

@@ -4,7 +4,7 @@ use lg_catalog::Table;
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
-use lg_value::{Expr, Value};
+use lg_value::{Expr, Kind, Value};
 
 use super::Editor;
 use super::column::{check_column_name, check_storable, hide_column};
@@ -12,6 +12,7 @@ use super::constraint::Declared;
 use super::table::set_options;
 use crate::plan::Names;
 use crate::run::Arguments;
+use crate::session::needs_lease;
 use crate::syntax::refuse;
 
 impl Editor<'_> {
@@ -89,13 +90,13 @@ impl Editor<'_> {
             self.drop_index(table, index).await?;
         }
         table.checks.retain(|check| !check.columns.contains(&position));
-        if table.key.contains(&position) {
-            self.drop_primary_key(table).await?;
-        }
         for sequence in self.sequences_of(table, Some(position)) {
             self.catalog.sequences.remove(&sequence);
         }
         hide_column(table, position);
+        if table.key.contains(&position) {
+            self.drop_primary_key(table).await?;
+        }
         Ok(())
     }
 
@@ -155,10 +156,20 @@ impl Editor<'_> {
             Some(using) => lg_bind::bind(&mut Names::new(&mut typer, &self.catalog, Some(&old)), using)?,
             None => Expr::column(position, column.ty.clone()),
         };
+        if old.require_lease && !is_cast_of(&value, position) {
+            return Err(needs_lease(&old).with_detail("To compute new values, first RESET (require_lease)."));
+        }
         let value = typer.assign(value, &column.name, &ty)?;
         (column.ty, column.missing) = (ty, Value::Null);
         self.default_of(table, position)?;
         self.rewrite(&old, table, Some((position, value))).await
+    }
+}
+
+fn is_cast_of(value: &Expr, column: usize) -> bool {
+    match (&value.kind, &value.args[..]) {
+        (Kind::Cast(_), [inner]) => is_cast_of(inner, column),
+        (kind, _) => *kind == Kind::Column(column),
     }
 }
 

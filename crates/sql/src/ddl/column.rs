@@ -57,7 +57,7 @@ pub(super) fn row_id_column(table: &mut Table) {
 pub(super) fn hide_column(table: &mut Table, position: usize) {
     let column = &mut table.columns[position];
     let name = format!("........pg.dropped.{}........", position + 1);
-    *column = Column { hidden: true, missing: column.missing.clone(), ..blank(name, column.ty.clone()) };
+    *column = Column { hidden: true, ..blank(name, column.ty.clone()) };
 }
 
 pub(super) fn next_value_of(sequence: &str) -> String {

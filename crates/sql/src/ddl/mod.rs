@@ -16,15 +16,10 @@ mod table;
 mod view;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::join_all;
 use lg_catalog::{Access, Catalog, FIRST_OID, Oid, no_such_relation};
-use lg_mux::{Call, Lane};
 use lg_syntax::ast::{self, Define, RelationKind};
 use lg_types::{Error, HashSet, Result, SqlState, TableId, error};
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 pub use self::fill::Fill;
 use crate::run::Output;
@@ -32,9 +27,6 @@ use crate::server::Node;
 use crate::session::Session;
 use crate::store;
 use crate::syntax::{Admin, relation_name};
-
-/// How long a commit waits for the other nodes to reload the catalog. One that is late finds out by itself.
-const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -62,23 +54,6 @@ fn destroy(node: &Arc<Node>, storage: Vec<TableId>) {
             }
         });
     }
-}
-
-/// Tells a node that the catalog has changed. It answers once it has the new one.
-#[derive(Serialize, Deserialize)]
-struct Changed;
-
-impl Call for Changed {
-    const METHOD: u16 = 0x701;
-    type Reply = ();
-}
-
-pub fn serve(node: &Arc<Node>) {
-    let store = node.store.clone();
-    node.net.serve(move |_, Changed, responder| {
-        let store = store.clone();
-        tokio::spawn(async move { store.refresh_if_loaded().await.map(|()| responder.reply(&())) });
-    });
 }
 
 /// One statement's edit of the catalog.
@@ -151,11 +126,7 @@ impl Session {
         };
         match &result {
             Ok(()) => {
-                let others =
-                    map.nodes.values().filter(|node| node.state.is_live() && node.id != self.node.host.node);
-                let announced =
-                    join_all(others.map(|node| self.node.net.call(node.id, Lane::Commit, &Changed)));
-                let _ = tokio::join!(timeout(ANNOUNCE_TIMEOUT, announced), self.node.store.refresh());
+                self.node.announce(&draft.base, &draft.current).await;
                 destroy(&self.node, unused);
             }
             Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {}

@@ -12,7 +12,7 @@ use super::Editor;
 use super::fill::{Fill, Unique};
 use crate::plan::{Stored, Writing, constraints};
 use crate::run::{Arguments, Edit, Values, index};
-use crate::session::Session;
+use crate::session::{Session, needs_lease};
 
 /// A table's latest rows, with the transaction's own writes, as its definition was when this began.
 pub(super) struct Rows {
@@ -53,7 +53,7 @@ impl Session {
             Err(replaced) if replaced.state == SqlState::STALE_PLAN => false,
             empty => empty?,
         };
-        if !self.may_fill() || planned.require_lease || !empty {
+        if !self.may_fill() || planned.require_lease || !empty || self.txn.is_attached_to(planned.id) {
             return Ok(None);
         }
         let mut editor = self.edit().await?;
@@ -97,6 +97,8 @@ impl Editor<'_> {
             return Err(lg_types::error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"));
         }
         let mut table = Table::clone(self.catalog.table(name)?);
+        self.session.follow_catalog(&self.session.catalog())?;
+        self.session.txn.refuse_any_attached(table.id).await?;
         self.lease_whole(table.id).await?;
         table.version += 1;
         self.session.txn.set_layout(table.id, table.layout());
@@ -162,6 +164,9 @@ impl Editor<'_> {
 
     /// Moves a leased table and its indexes to empty storage. `old` is its definition as it is stored.
     pub(super) async fn replace_storage(&mut self, old: &Table, table: &mut Table) -> Result<()> {
+        if table.require_lease {
+            return Err(needs_lease(table).with_detail("To empty it, first RESET (require_lease)."));
+        }
         self.replace_storage_to_fill(old, table).await?;
         self.finish_fills().await
     }
@@ -184,8 +189,9 @@ impl Editor<'_> {
     }
 
     fn writing(&mut self, table: &Table) -> Result<(Writing, Arguments)> {
-        let (stored, constraints) =
-            (Stored::new(&Arc::new(table.clone())), constraints(&self.catalog, table, |_| true)?);
+        // A copy changes no row.
+        let copy = Arc::new(Table { require_lease: false, ..table.clone() });
+        let (stored, constraints) = (Stored::new(&copy), constraints(&self.catalog, table, |_| true)?);
         let arguments = Arguments::new(Vec::new(), self.session.context());
         Ok((Writing { stored, constraints, returning: None, at_owner: None }, arguments))
     }
@@ -201,6 +207,8 @@ impl Editor<'_> {
         self.publish();
         self.replace_storage_to_fill(old, table).await?;
         let (mut rows, (writing, arguments)) = (self.rows(old).await?, self.writing(table)?);
+        let is_dropped = |at: &usize| table.columns[*at].hidden && !table.key.contains(at);
+        let dropped: Vec<_> = (0..table.columns.len()).filter(is_dropped).collect();
         while let Some(page) = rows.next().await? {
             let mut edits = Vec::with_capacity(page.len());
             for (rows_left, (_, mut row)) in (1..=page.len()).rev().zip(page) {
@@ -208,6 +216,7 @@ impl Editor<'_> {
                 if let Some((column, value)) = &computed {
                     row[*column] = self.session.evaluate(value, arguments.over(&row), rows_left).await?;
                 }
+                dropped.iter().for_each(|&column| row[column] = lg_value::Value::Null);
                 edits.push(Edit { old: None, new: Some(row) });
             }
             self.session.write(&writing, &edits, &arguments).await?;

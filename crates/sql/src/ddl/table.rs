@@ -71,6 +71,8 @@ impl Editor<'_> {
         }
         self.put_table(&table);
         let Some(source) = source else { return Ok(Output::done("CREATE TABLE")) };
+        // Its first rows are part of its creation.
+        self.put_table(&Table { require_lease: false, ..table.clone() });
         self.publish();
         let (mut insert, _) =
             self.session.planner(&self.session.catalog(), &[]).copy_from(&table.name, &[])?;
@@ -78,6 +80,7 @@ impl Editor<'_> {
         let plan = Plan::new(Vec::new(), Body::Insert(Box::new(insert)));
         let arguments = Arguments::new(Vec::new(), self.session.context());
         let count: Count = self.session.run(&plan, &arguments).await?.count;
+        self.put_table(&table);
         Ok(Output::rows("SELECT", count, Vec::new()))
     }
 

@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use lg_types::{Result, error};
 use lg_value::{Context, Inputs, Value};
 
+pub use point::Point;
 pub use read::Stream;
 pub use write::{Edit, check_key_size};
 

@@ -80,6 +80,7 @@ impl Session {
         let (stored, mut moves) = (&writing.stored, Moves::default());
         for (position, Edit { old, new }) in edits.iter().enumerate() {
             let old = old.as_ref().map(|(key, _)| key);
+            old.map_or(Ok(()), |key| self.check_write(&stored.table, key))?;
             let Some(new) = new else {
                 moves.freed.extend(old.cloned());
                 continue;
@@ -87,6 +88,7 @@ impl Session {
             writing.check(new, arguments).inspect_err(|_| self.blame(position))?;
             let (key, row) = (stored.layout.key_of(new), Row::encode(new));
             check_size(&key, &row).inspect_err(|_| self.blame(position))?;
+            self.check_write(&stored.table, &key).inspect_err(|_| self.blame(position))?;
             if old == Some(&key) {
                 self.buffer(stored.storage(), key, Some(row))?;
             } else {

@@ -1,12 +1,15 @@
 //! One client's state, and the running of one statement: which catalog it sees, when it commits, and when
 //! it is tried again.
 
+mod bookmark;
+mod leased;
 mod portal;
+mod rights;
 mod transaction;
 mod utility;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use lg_catalog::Catalog;
 use lg_types::{Error, Result, SqlState, error};
@@ -14,13 +17,14 @@ use lg_value::Context;
 use lg_wire::Severity;
 use smallvec::SmallVec;
 
+pub use leased::needs_lease;
 pub use portal::{Portals, State};
 pub use transaction::{Block, Transaction, micros_since_1970};
 
 use crate::activity::Activity;
-use crate::call::{Facts, Reserved};
+use crate::call::{Facts, Sequences};
 use crate::heavy::Venue;
-use crate::run::Output;
+use crate::run::{Output, Point};
 use crate::server::Node;
 use crate::settings::{Isolation, Settings};
 use crate::statement::{Bound, Kind, Planning, Purpose, Statement};
@@ -44,8 +48,10 @@ pub struct Session {
     pub settings: Arc<Settings>,
     /// What `RESET` goes back to.
     initial: Arc<Settings>,
-    /// In order of use.
-    pub sequences: Vec<Reserved>,
+    pub sequences: Sequences,
+    /// The catalog that its role and `leased` were last checked against.
+    followed: Weak<Catalog>,
+    leased: Vec<leased::LeasedTable>,
     /// A short name lies in the table itself, which saves a lookup one miss in the caches.
     pub statements: HashMap<SmallVec<[u8; 24]>, Arc<Statement>, foldhash::fast::RandomState>,
     pub portals: Portals,
@@ -75,8 +81,10 @@ pub fn lost_a_lease(error: &Error, level: Isolation) -> bool {
 impl Session {
     pub fn new(node: Arc<Node>, venue: Venue, activity: Arc<Activity>, settings: Settings) -> Session {
         let (role, settings) = (activity.role.clone(), Arc::new(settings));
+        let mut txn = node.gateway.session(&role);
+        txn.number = activity.pid;
         Session {
-            txn: node.gateway.session(&role),
+            txn,
             node,
             role,
             venue,
@@ -85,7 +93,9 @@ impl Session {
             progress: Progress::default(),
             initial: settings.clone(),
             settings,
-            sequences: Vec::new(),
+            sequences: Sequences::default(),
+            followed: Weak::new(),
+            leased: Vec::new(),
             statements: HashMap::default(),
             portals: Portals::default(),
             notices: Vec::new(),
@@ -120,6 +130,7 @@ impl Session {
         Facts {
             pid: self.activity.pid,
             role: self.role.clone(),
+            role_oid: self.activity.role_oid,
             superuser,
             settings: self.settings.clone(),
             isolation,
@@ -138,6 +149,16 @@ impl Session {
             .map_or_else(|| self.node.store.is_current(catalog), |own| Arc::ptr_eq(own, catalog))
     }
 
+    /// Call before reading or writing by `catalog`.
+    pub fn follow_catalog(&mut self, catalog: &Arc<Catalog>) -> Result<()> {
+        if self.followed.as_ptr() != Arc::as_ptr(catalog) {
+            self.check_role(catalog)?;
+            self.follow_leased_tables(catalog);
+            self.followed = Arc::downgrade(catalog);
+        }
+        Ok(())
+    }
+
     /// Whether `error` may be due to an old `catalog`, which has now been replaced.
     pub async fn may_be_outdated(&self, error: &Error, catalog: &Arc<Catalog>) -> Result<bool> {
         if !error.state.as_str().starts_with("42") || self.transaction.catalog().is_some() {
@@ -147,9 +168,10 @@ impl Session {
     }
 
     /// Finds something in the catalog, or else in a fresh copy.
-    pub async fn in_catalog<T>(&self, find: impl Fn(&Catalog) -> Result<T>) -> Result<T> {
+    pub async fn in_catalog<T>(&self, find: impl Fn(&Arc<Catalog>) -> Result<T>) -> Result<T> {
         loop {
             let catalog = self.catalog();
+            self.check_role(&catalog)?;
             match find(&catalog) {
                 Err(error) if Box::pin(self.may_be_outdated(&error, &catalog)).await? => {}
                 found => return found,
@@ -200,8 +222,20 @@ impl Session {
         match command {
             // A commit is never interrupted, as that would leave its outcome unknown.
             Command::Transaction(control) => self.control(control).await,
-            _ => watch.over(Box::pin(self.utility(command))).await,
+            _ => watch.over(Box::pin(self.checked_utility(command))).await,
         }
+    }
+
+    async fn checked_utility(&mut self, command: &Command) -> Result<Output> {
+        self.check_role(&self.catalog())?;
+        let before = self.transaction.draft.as_ref().map(|draft| draft.current.clone());
+        let output = self.utility(command).await?;
+        // It may have read a newer catalog.
+        self.check_role(&self.catalog())?;
+        if let Some(before) = before.or_else(|| Some(self.transaction.draft.as_ref()?.base.clone())) {
+            self.freeze_restarted(&before).await?;
+        }
+        Ok(output)
     }
 
     async fn run_with_retries(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
@@ -209,6 +243,7 @@ impl Session {
         self.node.store.mark_in_use();
         self.start_transaction();
         let (first, level, mut tries) = (self.transaction.is_blank(), self.transaction.level, 0);
+        let bookmark = self.bookmark();
         loop {
             let error = match self.try_plan(bound, watch).await {
                 Ok(output) => return Ok(output),
@@ -227,6 +262,7 @@ impl Session {
                 return Err(error);
             }
             self.progress.wrote = false;
+            self.return_to(&bookmark);
             if stale {
                 watch.over(Box::pin(self.node.store.refresh())).await?;
             }
@@ -245,20 +281,27 @@ impl Session {
         } else if matches!(&bound.statement.kind, Kind::Planned(planning) if planning.needs_fresh_catalog) {
             Box::pin(self.node.store.try_refresh()).await?;
         }
+        // A renewal needs no privilege, and must not wait for the catalog.
+        if self.doubts_rights()
+            && !matches!(&bound.statement.kind, Kind::Planned(planning) if matches!(planning.plan.point(), Some(Point::Compute(_))))
+        {
+            watch.over(Box::pin(self.node.check_rights())).await?;
+        }
         self.begin_work();
+        self.follow_rights()?;
         while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog))
         {
             watch.over(Box::pin(self.rebind(bound))).await?;
         }
         bound.arguments.context = self.context();
-        let (Kind::Planned(Planning { plan, purpose, .. }), arguments) =
+        let (Kind::Planned(Planning { plan, purpose, catalog, .. }), arguments) =
             (&bound.statement.kind, &bound.arguments)
         else {
             return Err(Error::internal("a statement lost its plan"));
         };
-        if let Some(command) =
-            plan.write_command().filter(|_| !matches!(purpose, Purpose::Explain { analyze: false }))
-        {
+        self.follow_catalog(catalog)?;
+        let writes = plan.write_command().filter(|_| !matches!(purpose, Purpose::Explain { analyze: false }));
+        if let Some(command) = writes {
             self.check_writable(command)?;
             if self.portals.would_see_writes() {
                 watch.over(Box::pin(self.settle_portals(false))).await?;
@@ -276,6 +319,9 @@ impl Session {
         };
         if self.progress.alone && output.more.is_none() {
             self.commit().await?;
+            if writes.is_some() || self.progress.acted {
+                watch.deadline.commit();
+            }
         } else if pins_catalog {
             // Also after a statement that read nothing. After an acquire, it then shows all that the lease promises.
             watch.over(Box::pin(self.txn.transaction_snapshot())).await?;

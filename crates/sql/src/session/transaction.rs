@@ -46,8 +46,9 @@ pub struct Transaction {
     pub draft: Option<Draft>,
     /// New storage that the running statement is filling.
     pub fills: Vec<Fill>,
-    /// A catalog no newer than its snapshot, in which a later index or table would seem empty.
-    pinned: Option<Arc<Catalog>>,
+    /// A catalog no newer than its snapshot, in which a later index or table would seem empty. With it goes
+    /// the version that its rights are from.
+    pub(super) pinned: Option<(Arc<Catalog>, u64)>,
     savepoints: Vec<Savepoint>,
     /// Once a setting has changed: those that a rollback restores, and those that a commit leaves.
     pub(super) settings: Option<(Arc<Settings>, Arc<Settings>)>,
@@ -74,7 +75,7 @@ impl Transaction {
 
     /// Its own catalog, if it does not follow the node's.
     pub fn catalog(&self) -> Option<&Arc<Catalog>> {
-        self.draft.as_ref().map(|draft| &draft.current).or(self.pinned.as_ref())
+        self.draft.as_ref().map(|draft| &draft.current).or(self.pinned.as_ref().map(|(pinned, _)| pinned))
     }
 
     /// Nothing would be lost by starting it again.
@@ -128,8 +129,8 @@ impl Session {
         self.start_transaction();
         if !std::mem::replace(&mut self.transaction.has_run, true) {
             self.txn.set_isolation(self.transaction.isolation());
-            self.transaction.pinned =
-                (self.transaction.level == Isolation::RepeatableRead).then(|| self.catalog());
+            let pinned = (self.transaction.level == Isolation::RepeatableRead).then(|| self.catalog());
+            self.transaction.pinned = pinned.map(|catalog| (catalog.clone(), catalog.version));
         }
     }
 
@@ -137,11 +138,12 @@ impl Session {
     pub async fn begin_write(&mut self, command: &str) -> Result<()> {
         self.begin_work();
         self.check_writable(command)?;
+        self.confirm_rights().await?;
         self.settle_portals(false).await
     }
 
-    /// Undoes the transaction's first statement, snapshot and all.
-    pub(super) async fn restart_transaction(&mut self) {
+    /// Undoes all that the transaction has read and written, snapshot and all.
+    pub async fn restart_transaction(&mut self) {
         self.txn.rollback().await;
         (self.transaction.has_run, self.transaction.pinned) = (false, None);
     }
@@ -341,7 +343,6 @@ impl Session {
 
     /// After an error. A block stays, failed; its leases go at once unless a savepoint could revive it.
     pub async fn fail(&mut self) {
-        self.sequences.iter_mut().for_each(|reserved| reserved.forget_surplus());
         if self.transaction.block == Block::None {
             return self.rollback().await;
         }
@@ -364,6 +365,5 @@ impl Session {
             self.settings = if committed { lasting } else { before };
         }
         self.portals.end_transaction(committed);
-        self.sequences.iter_mut().for_each(|reserved| reserved.forget_surplus());
     }
 }

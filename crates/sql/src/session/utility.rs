@@ -10,7 +10,7 @@ use lg_types::{Error, KeyRange, Mode, Result, Span, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Value};
 
-use super::{Block, Session};
+use super::Session;
 use crate::plan::Names;
 use crate::run::{Arguments, Count, Output};
 use crate::settings::{self, Isolation, Settings};
@@ -54,8 +54,8 @@ impl Session {
                 self.portals.close_since(0);
                 "CLOSE CURSOR ALL"
             }
-            // Attached leases stay attached: a later write of their keys must still be fenced.
-            Command::DiscardAll if self.transaction.block == Block::None => {
+            Command::DiscardAll if self.transaction.is_idle() => {
+                self.txn.detach_all();
                 self.portals.close_since(0);
                 self.statements.retain(|name, _| name.is_empty());
                 self.sequences.clear();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use lg_catalog::Oid;
 use lg_mux::{Call, Lane};
 use lg_types::Result;
 use lg_value::Value;
@@ -39,7 +40,7 @@ pub enum Topic {
 struct Gather {
     topic: Topic,
     /// Sees only its own statements and addresses. `None` sees all.
-    role: Option<String>,
+    role: Option<(String, Oid)>,
 }
 
 impl Call for Gather {
@@ -57,10 +58,9 @@ pub fn serve(node: &Arc<Node>) {
 
 impl Viewer {
     pub(super) async fn gather(&self, topic: Topic) -> Result<Vec<Values>> {
-        let (request, map) = (
-            Gather { topic, role: (!self.facts.superuser).then(|| self.facts.role.to_string()) },
-            self.node.control.map(),
-        );
+        let own = || (self.facts.role.to_string(), self.facts.role_oid);
+        let (request, map) =
+            (Gather { topic, role: (!self.facts.superuser).then(own) }, self.node.control.map());
         let live = map.nodes.values().filter(|node| node.state.is_live());
         let answers = join_all(
             live.map(|node| timeout(PEER_TIMEOUT, self.node.net.call(node.id, Lane::Commit, &request))),
@@ -71,16 +71,18 @@ impl Viewer {
 }
 
 impl Gather {
-    fn private(&self, role: &str, value: Value) -> Value {
-        if self.role.as_ref().is_none_or(|own| own == role) { value } else { Value::Null }
+    fn private(&self, is_own: impl Fn(&(String, Oid)) -> bool, value: Value) -> Value {
+        if self.role.as_ref().is_none_or(is_own) { value } else { Value::Null }
     }
 
     async fn own_rows(&self, node: &Node) -> Vec<Values> {
         let (id, time) =
             (int(node.host.node.0), |micros: Option<i64>| micros.map_or(Value::Null, Value::Timestamp));
+        let waiting = node.gateway.waiting_sessions();
         match self.topic {
             Topic::Activity => Vec::from_iter(node.sessions.all().into_iter().map(|session| {
-                let (doing, private) = (session.doing().clone(), |value| self.private(&session.role, value));
+                let doing = session.doing().clone();
+                let private = |value| self.private(|(_, oid)| *oid == session.role_oid, value);
                 let state = match doing.transaction_started {
                     _ if doing.active => "active",
                     _ if doing.failed => "idle in transaction (aborted)",
@@ -101,13 +103,17 @@ impl Gather {
                     text(state),
                     private(text(&doing.statement)),
                     text("client backend"),
-                    if session.is_leasing() { text("Lock") } else { Value::Null },
+                    if session.is_leasing() || waiting.contains(&session.pid) {
+                        text("Lock")
+                    } else {
+                        Value::Null
+                    },
                 ]
             })),
             Topic::Queries => Vec::from_iter(node.engine.running().into_iter().map(|query| {
                 let (state, statement) = (
                     text(if query.queued { "queued" } else { "running" }),
-                    self.private(&query.role, text(&query.text)),
+                    self.private(|(name, _)| *name == query.role, text(&query.text)),
                 );
                 vec![
                     id.clone(),
