@@ -127,7 +127,7 @@ pub fn to_rows(layout: &Layout, arrays: &[ArrayRef]) -> Result<Vec<Row>> {
 
 /// Arrow compares this type's values as SQL does.
 pub fn compares_natively(ty: &Type) -> bool {
-    !is_packed(ty) && !matches!(ty, Type::Float4 | Type::Float8)
+    !is_packed(ty) && !matches!(ty, Type::Float4 | Type::Float8 | Type::Jsonb)
 }
 
 /// A column that Arrow sorts, hashes and compares as SQL does this one: `1.0` equals `1.00`, `1 day`
@@ -141,12 +141,19 @@ pub fn comparable(ty: &Type, array: &ArrayRef) -> Result<ArrayRef> {
     if let Some(floats) = array.as_primitive_opt::<Float32Type>() {
         return Ok(Arc::new(floats.unary::<_, Float32Type>(|x| plain(x.into()) as f32)));
     }
+    if *ty == Type::Jsonb {
+        let values = to_values(ty, array)?;
+        return from_values(
+            ty,
+            &Vec::from_iter(values.iter().map(|value| value.comparable(ty).into_owned())),
+        );
+    }
     if !is_packed(ty) {
         return Ok(array.clone());
     }
     let mut keys = BinaryBuilder::new();
     for value in to_values(ty, array)? {
-        keys.append_option((!value.is_null()).then(|| key::encode([&value])).as_deref());
+        keys.append_option((!value.is_null()).then(|| key::encode([&*value.comparable(ty)])).as_deref());
     }
     Ok(Arc::new(keys.finish()))
 }

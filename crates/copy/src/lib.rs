@@ -2,6 +2,7 @@
 //!
 //! The [`Reader`] takes chunks that may end anywhere, and holds on to at most one unfinished row.
 
+mod advice;
 mod fields;
 mod frame;
 mod options;

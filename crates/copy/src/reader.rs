@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use lg_types::{Error, HashSet, Result, SqlState, error};
+use lg_types::{Error, HashSet, Result, error};
 use lg_value::{Context, Value};
 
+use crate::advice::{self, plain_name};
 use crate::fields::Fields;
 use crate::frame::Framer;
 use crate::options::{Column, Header};
@@ -40,18 +41,6 @@ enum Stage {
     Rows,
     /// Past the end marker.
     Ended,
-}
-
-/// psql before version 18 sends such a line and drops the rest of its file, so not even a last one is harmless.
-fn marker_in_csv() -> Error {
-    error!(BAD_COPY_FORMAT, "a line of only \\. would cut the CSV data short").with_detail(
-        "Remove the line, or quote it if it is a value. To end CSV rows inside a script with it, use psql 18 or later.",
-    )
-}
-
-/// A header's word for a column, without what people and spreadsheets add: capitals, spaces and punctuation.
-fn plain_name(name: &str) -> String {
-    name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
 impl Reader {
@@ -125,7 +114,7 @@ impl Reader {
         match std::mem::replace(&mut self.stage, Stage::Rows) {
             Stage::Start => {}
             _ if row == END_MARKER && self.options.format == Format::Csv => {
-                return Err(self.locate(marker_in_csv(), None));
+                return Err(self.locate(advice::marker_in_csv(), None));
             }
             _ if row == if binary { &b""[..] } else { END_MARKER } => self.stage = Stage::Ended,
             Stage::Header => self.check_header(row)?,
@@ -199,22 +188,10 @@ impl Reader {
 
     fn values(&self, row: &[u8]) -> Result<Vec<Value>> {
         let format = self.options.format;
-        let read =
-            |bytes: &[u8], column: &Column| match Value::read(
-                bytes,
-                format == Format::Binary,
-                &column.ty,
-                &self.context,
-            ) {
-                Err(error) if bytes.is_empty() && format == Format::Csv => Err(error
-                    .with_detail("If an empty field means NULL even in quotes, add the FORCE_NULL option.")),
-                Err(error) if error.state == SqlState::INVALID_ENCODING && format != Format::Binary => {
-                    let likely = if bytes.contains(&0) { "UTF-16" } else { "Windows-1252 or Latin-1" };
-                    let message = format!("{}: the data may be {likely}: save it as UTF-8", error.message);
-                    Err(Error { message, ..error })
-                }
-                value => value,
-            };
+        let read = |bytes: &[u8], column: &Column| {
+            Value::read(bytes, format == Format::Binary, &column.ty, &self.context)
+                .map_err(|error| advice::for_field(error, bytes, &column.ty, format))
+        };
         let mut values = Vec::with_capacity(self.options.columns.len());
         self.each_field(row, |field, column| {
             values.push(field.map_or(Ok(Value::Null), |bytes| read(bytes, column))?);
@@ -230,7 +207,10 @@ impl Reader {
     ) -> Result<()> {
         let mut fields = Fields::new(row, &self.options);
         let fail = |error: Error, column| {
-            self.locate(Error { detail: self.advice(row).or(error.detail), ..error }, column)
+            self.locate(
+                Error { detail: advice::for_row(row, self.line, &self.options).or(error.detail), ..error },
+                column,
+            )
         };
         for column in &self.options.columns {
             let taken = match fields.is_done() {
@@ -242,28 +222,18 @@ impl Reader {
         if fields.is_done() {
             Ok(())
         } else {
-            Err(fail(error!(BAD_COPY_FORMAT, "extra data after last expected column"), None))
+            let cause = match row.last() == Some(&self.options.delimiter) {
+                true => "The line ends with a delimiter, which starts one more field.".into(),
+                false => format!(
+                    "The line has more than {} fields. A value that holds the delimiter needs quotes or an escape.",
+                    self.options.columns.len()
+                ),
+            };
+            Err(fail(
+                error!(BAD_COPY_FORMAT, "extra data after last expected column").with_detail(cause),
+                None,
+            ))
         }
-    }
-
-    /// The option that a bad row suggests is missing.
-    fn advice(&self, row: &[u8]) -> Option<String> {
-        let Options { format, columns, delimiter, header, .. } = &self.options;
-        let splits = |byte: &u8| memchr::memchr_iter(*byte, row).count() + 1 >= columns.len();
-        if *format == Format::Binary {
-            return None;
-        }
-        if let Some(other) = b",;\t|".iter().find(|other| splits(other) && !splits(delimiter)) {
-            return Some(format!(
-                "If {:?} separates the fields, name it with the DELIMITER option.",
-                char::from(*other)
-            ));
-        }
-        let text = plain_name(&String::from_utf8_lossy(row));
-        let is_header = self.line == 1
-            && *header == Header::Absent
-            && columns.iter().all(|column| text.contains(&plain_name(&column.name)));
-        is_header.then(|| "If the first line names the columns, add the HEADER option.".into())
     }
 
     fn locate(&self, error: Error, column: Option<&Column>) -> Error {

@@ -85,6 +85,10 @@ fn errors_name_the_line_the_column_and_the_cause() {
         (b"1,a\r\n\\.\r\n", "line 2: a line of only \\."),
         (b"ID,Name\n1,a\n", "add the HEADER option"),
         (b"\"\",a\n", "add the FORCE_NULL option"),
+        (b"1,a,\n", "ends with a delimiter"),
+        (b"\"1,200\",a\n", "nothing between its thousands"),
+        (b"n/a,a\n", "name it with the NULL option"),
+        (b"1,a\nid,name\n", "remove what stands above it"),
         (b"1;a\n", "If ';' separates the fields"),
         (b"id,name\n1,a\n", "add the HEADER option"),
     ] {

@@ -2,6 +2,7 @@
 //!
 //! The parser is ours because numbers must stay exact, and members of a `json` must keep their spelling.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bigdecimal::BigDecimal;
@@ -64,6 +65,15 @@ impl Json {
         }
     }
 
+    fn trim_numbers(&mut self) {
+        match self {
+            Json::Number(number) => *number = numeric::trim(number),
+            Json::Array(items) => items.iter_mut().for_each(Json::trim_numbers),
+            Json::Object(members) => members.values_mut().for_each(Json::trim_numbers),
+            _ => {}
+        }
+    }
+
     fn write(&self, out: &mut String) {
         match self {
             Json::Null => out.push_str("null"),
@@ -95,6 +105,33 @@ impl From<Json> for Value {
         let mut text = String::new();
         json.write(&mut text);
         Value::Text(text)
+    }
+}
+
+impl Value {
+    /// A form in which [`Value::compare`] finds equal what SQL does: the numbers in a `jsonb` lose trailing zeros.
+    pub fn comparable(&self, ty: &Type) -> Cow<'_, Value> {
+        Cow::Owned(match (self, ty) {
+            (Value::Text(text), Type::Jsonb)
+                if text.contains('.')
+                    && let Ok(mut json) = Json::parse(text) =>
+            {
+                json.trim_numbers();
+                json.into()
+            }
+            (Value::Array(items), Type::Array(element)) if element.holds_jsonb() => {
+                Value::Array(items.iter().map(|item| item.comparable(element).into_owned()).collect())
+            }
+            (Value::Array(fields), Type::Record(types)) if ty.holds_jsonb() => Value::Array(
+                fields.iter().zip(types).map(|(field, ty)| field.comparable(ty).into_owned()).collect(),
+            ),
+            _ => return Cow::Borrowed(self),
+        })
+    }
+
+    /// `IS NOT DISTINCT FROM`, for two values of `ty`.
+    pub fn is_same(&self, other: &Value, ty: &Type) -> bool {
+        self.comparable(ty).compare(&other.comparable(ty)).is_eq()
     }
 }
 

@@ -187,6 +187,15 @@ impl Type {
         matches!(self, Type::Float8 | Type::Text | Type::TimestampTz | Type::Bool)
     }
 
+    /// It is or contains `jsonb`, whose equal values may have different text. See [`Value::comparable`](crate::Value).
+    pub fn holds_jsonb(&self) -> bool {
+        match self {
+            Type::Array(element) => element.holds_jsonb(),
+            Type::Record(fields) => fields.iter().any(Type::holds_jsonb),
+            _ => *self == Type::Jsonb,
+        }
+    }
+
     /// Its values have an order, so it can be part of a primary key or an index.
     pub fn is_ordered(&self) -> bool {
         match self {

@@ -186,8 +186,8 @@ impl Typer {
             Err(args) => args,
         };
         if matches!(name, "greatest" | "least") {
-            let args = self.unify(args, &name.to_uppercase())?.0;
-            return self.resolved(name, args);
+            let (args, ty) = self.unify(args, &name.to_uppercase())?;
+            return if ty.is_ordered() { self.resolved(name, args) } else { Err(unordered(&ty)) };
         }
         match name.strip_prefix('!') {
             Some(positive) if positive.starts_with('~') => {
@@ -233,23 +233,29 @@ impl Typer {
         Ok(Expr::new(Kind::Arithmetic(op), ty, vec![left, right]))
     }
 
-    fn comparable(&mut self, symbol: &str, left: Expr, right: Expr) -> Result<Vec<Expr>> {
-        let (a, b) = operand_types(symbol, &left.ty, &right.ty)?;
-        Ok(vec![self.operand(left, &a)?, self.operand(right, &b)?])
+    fn comparable(&mut self, op: Comparison, left: Expr, right: Expr) -> Result<Vec<Expr>> {
+        let (a, b) = operand_types(op.symbol(), &left.ty, &right.ty)?;
+        let operands = [self.operand(left, &a)?, self.operand(right, &b)?];
+        self.compared(op, operands)
+    }
+
+    /// `jsonb` is held as text, which has not its order, and has its equality only in one spelling.
+    fn compared(&mut self, op: Comparison, operands: [Expr; 2]) -> Result<Vec<Expr>> {
+        match op {
+            _ if !operands[0].ty.holds_jsonb() => Ok(operands.into()),
+            Comparison::Eq | Comparison::Ne => {
+                operands.into_iter().map(|operand| self.resolved("comparable", vec![operand])).collect()
+            }
+            _ => Err(unordered(&operands[0].ty)),
+        }
     }
 
     pub fn compare(&mut self, op: Comparison, left: Expr, right: Expr) -> Result<Expr> {
         if left.is_row() && right.is_row() {
             return self.compare_rows(op, left.args, right.args);
         }
-        let args = self.comparable(op.symbol(), left, right)?;
-        match (&args[0].ty, op) {
-            (Type::Jsonb, Comparison::Eq | Comparison::Ne) => {
-                Ok(self.resolved("jsonb_eq", args)?.negated_if(op == Comparison::Ne))
-            }
-            (Type::Jsonb, _) => Err(Error::unsupported("ordering jsonb values")),
-            _ => Ok(Expr::new(Kind::Compare(op), Type::Bool, args)),
-        }
+        let args = self.comparable(op, left, right)?;
+        Ok(Expr::new(Kind::Compare(op), Type::Bool, args))
     }
 
     /// `(a, b) < (x, y)` is `a <= x AND (a < x OR b < y)`, whose first part a key range can use.
@@ -290,7 +296,7 @@ impl Typer {
 
     /// `IS DISTINCT FROM`
     pub fn distinct(&mut self, left: Expr, right: Expr) -> Result<Expr> {
-        Ok(Expr::new(Kind::Distinct, Type::Bool, self.comparable("=", left, right)?))
+        Ok(Expr::new(Kind::Distinct, Type::Bool, self.comparable(Comparison::Eq, left, right)?))
     }
 
     /// The result has the type that the first argument is compared as.
@@ -322,8 +328,8 @@ impl Typer {
             }
         };
         let (a, b) = operand_types(op.symbol(), &left.ty, element)?;
-        let args = vec![self.operand(left, &a)?, self.coerce(array, &b.array(), Coercion::Assignment)?];
-        Ok(Expr::new(Kind::Quantified { op, any }, Type::Bool, args))
+        let operands = [self.operand(left, &a)?, self.coerce(array, &b.array(), Coercion::Assignment)?];
+        Ok(Expr::new(Kind::Quantified { op, any }, Type::Bool, self.compared(op, operands)?))
     }
 
     /// `left IN (items)`
@@ -349,6 +355,14 @@ impl Typer {
             (_, Type::Array(_)) => Err(Error::unsupported("a multidimensional array")),
             (items, element) => Ok(Expr::new(Kind::List, element.array(), items)),
         }
+    }
+}
+
+/// The error for sorting by a type that has no order here.
+pub fn unordered(ty: &Type) -> Error {
+    match ty.holds_jsonb() {
+        true => Error::unsupported("ordering jsonb values"),
+        false => error!(UNDEFINED_FUNCTION, "could not identify an ordering operator for type {ty}"),
     }
 }
 

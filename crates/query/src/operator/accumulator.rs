@@ -279,10 +279,11 @@ impl Accumulator for General {
         self.states.resize(count, Value::Null);
         let Call { args, order, distinct, .. } = &self.call;
         let by_args = |a: &[Value], b: &[Value]| {
-            a.iter()
-                .zip(b)
-                .take(args.len())
-                .fold(std::cmp::Ordering::Equal, |order, (a, b)| order.then_with(|| a.compare(b)))
+            let orders = args
+                .iter()
+                .enumerate()
+                .map(|(at, arg)| a[at].comparable(&arg.ty).compare(&b[at].comparable(&arg.ty)));
+            orders.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then)
         };
         let by_keys = |a: &[Value], b: &[Value]| {
             let keys = order.iter().zip(args.len()..).map(|(key, at)| fold::compare(key, &a[at], &b[at]));

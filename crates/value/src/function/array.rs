@@ -10,7 +10,7 @@ const MAX_ITEMS: usize = 1 << 22;
 
 pub const TABLE: Table = &[
     ("nullif(T, T) T lax", |c| {
-        Ok(if c.args[0].compare(&c.args[1]).is_eq() { Value::Null } else { c.args[0].clone() })
+        Ok(if c.args[0].is_same(&c.args[1], c.ty(0)) { Value::Null } else { c.args[0].clone() })
     }),
     ("greatest(T..) T lax", |c| Ok(present(c).min_by(|a, b| b.compare(a)).cloned().into())),
     ("least(T..) T lax", |c| Ok(present(c).min_by(|a, b| a.compare(b)).cloned().into())),
@@ -37,13 +37,14 @@ pub const TABLE: Table = &[
     ("array_position(T[], T) int4 lax", |c| {
         Ok(items(c, 0)
             .iter()
-            .position(|item| item.compare(&c.args[1]).is_eq())
+            .position(|item| item.is_same(&c.args[1], c.ty(1)))
             .map(|at| at as i64 + 1)
             .into())
     }),
     ("array_remove(T[], T) T[] lax", |c| {
-        let others =
-            |items: &[Value]| items.iter().filter(|item| item.compare(&c.args[1]).is_ne()).cloned().collect();
+        let others = |items: &[Value]| {
+            items.iter().filter(|item| !item.is_same(&c.args[1], c.ty(1))).cloned().collect()
+        };
         Ok(c.args[0].as_array().map(others).map(Value::Array).into())
     }),
     ("@>(T[], T[]) bool", |c| Ok(found(c, 1, 0)?.all(|found| found).into())),
@@ -90,8 +91,9 @@ fn length(call: &Call) -> Result<Option<i64>> {
 /// For each item of one argument, whether another has it.
 fn found<'a>(call: &Call<'a>, wanted: usize, among: usize) -> Result<impl Iterator<Item = bool> + 'a> {
     let (wanted, among) = (items(call, wanted), items(call, among));
+    let ty = call.ty(0).element().unwrap_or(call.ty(0));
     affordable(wanted.len() * among.len())?;
-    Ok(wanted.iter().map(|item| !item.is_null() && among.iter().any(|other| other.compare(item).is_eq())))
+    Ok(wanted.iter().map(|item| !item.is_null() && among.iter().any(|other| other.is_same(item, ty))))
 }
 
 pub fn few_enough(items: usize) -> Result<()> {

@@ -22,7 +22,7 @@ pub const TABLE: Table = &[
         |c| follow(c, &c.args[1..], true),
     ),
     ("subscript(jsonb, text) jsonb; subscript(jsonb, int4) jsonb", |c| follow(c, &[c.shown(1).into()], true)),
-    ("jsonb_eq(jsonb, jsonb) bool", |c| Ok((parsed(c, 0)? == parsed(c, 1)?).into())),
+    ("comparable(T) T", |c| Ok(c.args[0].comparable(c.ty(0)).into_owned())),
     ("@>(jsonb, jsonb) bool", |c| contains(c, 0, 1)),
     ("<@(jsonb, jsonb) bool", |c| contains(c, 1, 0)),
     ("?(jsonb, text) bool; jsonb_exists(jsonb, text) bool", |c| Ok(has(&parsed(c, 0)?, c.text(1)?).into())),
