@@ -12,6 +12,7 @@ pub mod json;
 pub mod key;
 mod layout;
 pub mod missing;
+pub mod moments;
 mod numeric;
 mod regex;
 mod row;

@@ -219,7 +219,10 @@ pub fn divide_to(a: &BigDecimal, b: &BigDecimal, places: i64) -> BigDecimal {
 
 /// `number` must not be negative.
 pub fn square_root(number: &BigDecimal) -> BigDecimal {
-    let places = chosen_scale(to_groups(number).0 * 2 + 1, scale(number));
+    root_to(number, chosen_scale(to_groups(number).0 * 2 + 1, scale(number)))
+}
+
+pub fn root_to(number: &BigDecimal, places: i64) -> BigDecimal {
     let root = number.with_scale(2 * (places + 1)).into_bigint_and_scale().0.sqrt();
     round(&BigDecimal::new(root, places + 1), places, RoundingMode::HalfUp)
 }

@@ -5,7 +5,7 @@ use lg_types::{Result, error};
 
 use super::{Call, Table, failure};
 use crate::arithmetic::{division_by_zero, float, integer};
-use crate::{Arithmetic, Type, Value, numeric};
+use crate::{Arithmetic, Type, Value, moments, numeric};
 
 pub const TABLE: Table = &[
     (
@@ -78,6 +78,9 @@ pub const TABLE: Table = &[
         let (base, exponent) = (c.numeric(0)?, c.numeric(1)?);
         has_power(base.is_zero() && exponent.is_negative(), base.is_negative() && !exponent.is_integer())?;
         Ok(numeric::power(base, exponent)?.into())
+    }),
+    ("spread(text, numeric[]) numeric; spread(text, float8[]) float8", |c| {
+        moments::spread(c.text(0)?, c.array(1)?)
     }),
     ("pi() float8", |_| Ok(std::f64::consts::PI.into())),
     ("degrees(float8) float8", |c| Ok((c.float(0)? / 1f64.to_radians()).into())),
