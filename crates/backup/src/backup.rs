@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use indicatif::ProgressBar;
 use lg_client::{Client, Url};
@@ -155,7 +155,9 @@ impl<'a> Files<'a> {
         let folder: String = table.name.bytes().map(safe).collect();
         fs::create_dir(dir.join(&folder))?;
         let field = |(name, ty): (String, Type)| (Field::new(name, lg_columns::data_type(&ty), true), ty);
-        let (fields, types): (Vec<_>, _) = stored_columns(table).into_iter().map(field).unzip();
+        // Parquet counts rows by their columns, so a table that has none gets one of NULLs.
+        let filler = table.columns.is_empty().then(|| ("none".into(), Type::Bool));
+        let (fields, types): (Vec<_>, _) = stored_columns(table).into_iter().chain(filler).map(field).unzip();
         let schema = Arc::new(Schema::new(fields));
         Ok(Files { dir, table: index, folder, types, schema, open: None, done: Vec::new(), rows: 0, bar })
     }
@@ -165,10 +167,10 @@ impl<'a> Files<'a> {
     }
 
     fn write(&mut self, rows: &[Vec<Value>], bytes: usize) -> Result<()> {
-        let column =
-            |(at, ty)| lg_columns::from_values(ty, rows.iter().map(move |row: &Vec<Value>| &row[at]));
+        let column = |(at, ty): (usize, _)| {
+            lg_columns::from_values(ty, rows.iter().map(move |row| row.get(at).unwrap_or(&Value::Null)))
+        };
         let columns = self.types.iter().enumerate().map(column).collect::<Result<_, _>>()?;
-        let count = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         let (mut writer, held) = match self.open.take() {
             Some(open) => open,
             None => {
@@ -178,7 +180,7 @@ impl<'a> Files<'a> {
                 (ArrowWriter::try_new(file, self.schema.clone(), Some(properties.build()))?, 0)
             }
         };
-        writer.write(&RecordBatch::try_new_with_options(self.schema.clone(), columns, &count)?)?;
+        writer.write(&RecordBatch::try_new(self.schema.clone(), columns)?)?;
         self.open = Some((writer, held + bytes));
         self.rows += rows.len();
         self.bar.set_message(format!("{}: {} rows", self.folder, self.rows));

@@ -26,8 +26,9 @@ fn copy_options(table: &TableColumns, format: &str, direction: Direction) -> lg_
     Options::new(&[("format".into(), vec![format.into()])], &stored_columns(table), direction)
 }
 
+/// With its schema, since a system table may have the same name.
 fn table_name(table: &TableColumns) -> String {
-    quote_identifier(&table.name)
+    format!("public.{}", quote_identifier(&table.name))
 }
 
 fn progress_bar(what: &'static str, steps: u64) -> ProgressBar {

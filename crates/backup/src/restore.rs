@@ -27,7 +27,7 @@ const TRIES: usize = 5;
 pub async fn restore(url: &Url, dir: &Path) -> Result<Summary> {
     let manifest = Manifest::load(dir)?;
     let script = &manifest.script;
-    let mut client = Client::connect(url).await?;
+    let mut client = connect(url).await?;
     let present = definitions(&mut client).await?;
     if let Some((_, name)) =
         script.relations.iter().find(|(_, name)| present.relations.iter().any(|own| own.1 == *name))
@@ -40,12 +40,20 @@ pub async fn restore(url: &Url, dir: &Path) -> Result<Summary> {
     transaction(&mut client, new_roles.map(|(_, create)| create).chain(&script.before_rows)).await?;
 
     let Err(cause) = fill(&mut client, url, dir, &manifest).await else { return Ok(manifest.summary()) };
-    let drop = |(kind, name): &(String, String)| format!("DROP {kind} IF EXISTS {}", quote_identifier(name));
+    let drop =
+        |(kind, name): &(String, String)| format!("DROP {kind} IF EXISTS {} CASCADE", quote_identifier(name));
     let drops: Vec<_> = script.relations.iter().rev().map(drop).collect();
     Err(cause.context(match async { transaction(&mut Client::connect(url).await?, &drops).await }.await {
         Ok(()) => "the restore failed, and its tables were dropped again",
         Err(_) => "the restore failed, and its tables are incomplete: drop them before trying again",
     }))
+}
+
+/// A check may read the clock or the time zone, so rows that passed it once are not checked again.
+async fn connect(url: &Url) -> Result<Client> {
+    let mut client = Client::connect(url).await?;
+    client.run("SET leasegrid.restoring = on").await?;
+    Ok(client)
 }
 
 async fn transaction(client: &mut Client, statements: impl IntoIterator<Item = &String>) -> Result<()> {
@@ -83,7 +91,7 @@ async fn load_file(
     let table = manifest.script.tables.get(file.table).context("the manifest names no such table")?;
     let (columns, sql) = (stored_columns(table), format!("COPY {} FROM STDIN", table_name(table)));
     let writer = lg_copy::Writer::new(copy_options(table, "text", Direction::To)?, Default::default());
-    let mut client = Client::connect(url).await?;
+    let mut client = connect(url).await?;
     let (mut text, mut loaded) = (Vec::new(), 0);
     let mut send = async |text: Vec<u8>| {
         let rows = copy(&mut client, &sql, text).await?;

@@ -68,6 +68,9 @@ impl Binder<'_> {
         use ast::Expr as E;
         match expr {
             E::Column(name) => self.scope.column(name),
+            E::Literal(text @ Literal::String(_), span) if span.end > 0 => {
+                Ok(self.typer().place_literal(constant(text)?, span.start))
+            }
             E::Literal(literal, _) => constant(literal),
             E::Param(number) => self.typer().param(number.wrapping_sub(1)),
             E::Default => Err(error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")),

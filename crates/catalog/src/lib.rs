@@ -1,18 +1,20 @@
 //! What the database contains: tables, indexes, views, sequences and roles.
 //!
 //! These are plain definitions. The SQL layer stores them as rows of `TableId::CATALOG` and hands out
-//! immutable copies. There is one database and one schema, `public`. Expressions are kept as SQL text.
+//! immutable copies. There is one database and one schema, `public`.
 
+mod definition;
 mod role;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lg_types::{Error, Result, error};
 use lg_value::Type;
 use serde::{Deserialize, Serialize};
 
+pub use definition::{Definition, Object, Part, Read, name_list, type_sql};
 pub use role::{Access, PUBLIC, Privilege, Role};
 pub use table::{Check, Column, Identity, Index, IndexKind, PrimaryKey, Table};
 
@@ -42,11 +44,9 @@ pub struct Catalog {
 pub struct View {
     pub oid: Oid,
     pub name: String,
-    /// A `SELECT` whose output columns are, by position, `columns`.
-    pub query: String,
+    /// Its output is `columns`.
+    pub query: Definition,
     pub columns: Vec<(String, Type)>,
-    /// The tables and views that `query` names.
-    pub reads: Vec<String>,
     pub access: Access,
 }
 
@@ -69,6 +69,13 @@ pub struct Sequence {
     pub access: Access,
 }
 
+impl View {
+    /// The tables and views that its query reads, each once.
+    pub fn reads<'a>(&'a self, catalog: &'a Catalog) -> BTreeSet<&'a str> {
+        self.query.reads().map(|read| read.object.name_in(catalog)).collect()
+    }
+}
+
 impl Catalog {
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
         self.tables.get(name).ok_or_else(|| no_such_relation(name))
@@ -84,7 +91,41 @@ impl Catalog {
 
     /// Tables, views, sequences and indexes share one set of names.
     pub fn has_relation(&self, name: &str) -> bool {
-        self.access(name).is_some() || self.table_with_index(name).is_some()
+        self.oid(name).is_some()
+    }
+
+    /// Of a table, view, sequence or index.
+    pub fn oid(&self, name: &str) -> Option<Oid> {
+        let table = self.tables.get(name).map(|table| table.oid);
+        let view = || self.views.get(name).map(|view| view.oid);
+        let sequence = || self.sequences.get(name).map(|sequence| sequence.oid);
+        let index = || self.indexes().find(|(_, own)| *own == name).map(|(oid, _)| oid);
+        table.or_else(view).or_else(sequence).or_else(index)
+    }
+
+    /// The opposite of [`Catalog::oid`]. It searches the whole catalog.
+    pub fn name_of(&self, oid: Oid) -> Option<&str> {
+        let tables = self.tables.values().map(|own| (own.oid, &*own.name));
+        let views = self.views.values().map(|own| (own.oid, &*own.name));
+        let sequences = self.sequences.values().map(|own| (own.oid, &*own.name));
+        let mut all = tables.chain(views).chain(sequences).chain(self.indexes());
+        all.find(|own| own.0 == oid).map(|own| own.1)
+    }
+
+    fn indexes(&self) -> impl Iterator<Item = (Oid, &str)> {
+        self.tables.values().flat_map(|table| {
+            let key = table.primary_key.iter().map(|key| (key.oid, &*key.name));
+            key.chain(table.indexes.iter().map(|index| (index.oid, &*index.name)))
+        })
+    }
+
+    /// The columns that `*` stands for in a table or view, with their positions.
+    pub fn columns(&self, name: &str) -> Vec<(usize, &str)> {
+        match (self.tables.get(name), self.views.get(name)) {
+            (Some(table), _) => table.visible().map(|(at, column)| (at, &*column.name)).collect(),
+            (_, Some(view)) => view.columns.iter().map(|(name, _)| &**name).enumerate().collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// Who may use this table, view or sequence.

@@ -4,7 +4,7 @@ use lg_types::{Error, Result, TableId, error};
 use lg_value::{Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Oid, ROW_ID};
+use crate::{Access, Catalog, Definition, Object, Oid, ROW_ID};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -31,7 +31,7 @@ pub struct Column {
     pub ty: Type,
     pub not_null: bool,
     /// For a serial or identity column, a call of `nextval`.
-    pub default: Option<String>,
+    pub default: Option<Definition>,
     pub identity: Option<Identity>,
     /// Its value in rows that were written before it was added.
     pub missing: Value,
@@ -73,7 +73,7 @@ pub enum IndexKind {
 pub struct Check {
     pub oid: Oid,
     pub name: String,
-    pub condition: String,
+    pub condition: Definition,
     /// Positions of the columns that it names.
     pub columns: Vec<usize>,
 }
@@ -113,6 +113,20 @@ impl Table {
         found.ok_or_else(|| {
             error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", self.name)
         })
+    }
+}
+
+impl Column {
+    /// The sequence that numbers it, if it is an identity column.
+    pub fn identity_sequence(&self) -> Option<&Object> {
+        self.identity.and(self.default.as_ref())?.objects().next()
+    }
+}
+
+impl Check {
+    /// As [`Definition::sql`].
+    pub fn sql(&self, catalog: &Catalog, table: &Table) -> String {
+        self.condition.sql_in(catalog, Some(table))
     }
 }
 

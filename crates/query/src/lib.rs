@@ -36,6 +36,7 @@ use lg_rows::ScanPart;
 use lg_types::{Key, KeyRange, Result, TableId};
 use lg_value::{Context, Row, Type, Value};
 
+pub use bind::{Found, Notes, take_notes};
 pub use engine::{Engine, Rows};
 pub use system::{System, SystemTable};
 

@@ -39,13 +39,9 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("pg_get_constraintdef", "oid | bool", Type::Text, |c| {
         Ok(constraints(c.catalog).find(|own| own.oid == c.oid()).map(|own| own.definition()).into())
     }),
-    ("pg_get_viewdef", "oid | bool", Type::Text, |c| {
-        Ok(c.catalog
-            .views
-            .values()
-            .find(|view| view.oid == c.oid())
-            .map(|view| format!(" {};", view.query))
-            .into())
+    ("pg_get_viewdef", "text | bool", Type::Text, |c| {
+        let view = c.catalog.views.get(&c.relation(0)?);
+        Ok(view.map(|view| format!(" {};", view.query.sql(c.catalog))).into())
     }),
     ("pg_get_serial_sequence", "text text", Type::Text, |c| {
         let table = c.catalog.table(&split_name(c.text(0)).1)?;
@@ -149,6 +145,16 @@ impl Call<'_> {
         self.args[index].as_str().unwrap_or("")
     }
 
+    /// The relation whose name or number an argument has. It is empty for a number that is nobody's.
+    fn relation(&self, index: usize) -> Result<String> {
+        if let Ok(oid) = self.text(index).parse() {
+            return Ok(self.catalog.name_of(oid).unwrap_or_default().into());
+        }
+        let name = split_name(self.text(index)).1;
+        let exists = self.catalog.has_relation(&name) || is_system_relation(self.text(index));
+        if exists { Ok(name) } else { Err(no_such_relation(&name)) }
+    }
+
     /// Every object that a reference of this type can name, with its schema.
     fn objects(&self, kind: &str) -> Vec<(Oid, &str, &str)> {
         match kind {
@@ -191,6 +197,13 @@ fn split_name(text: &str) -> (Option<String>, String) {
     lg_syntax::qualified_name(text).map(|mut found| (found.qualifier.pop(), found.name)).unwrap_or_default()
 }
 
+/// Whether `text` is the name or number of a table in `pg_catalog`.
+pub fn is_system_relation(text: &str) -> bool {
+    let (schema, name) = split_name(text);
+    schema.is_none_or(|schema| schema == crate::PG_CATALOG)
+        && system_relations().any(|own| own.1 == name || text.parse() == Ok(own.0))
+}
+
 fn cast(call: &Call) -> Result<Value> {
     let (text, kind) = (call.text(0), call.text(1));
     match text.parse() {
@@ -208,8 +221,7 @@ fn has_privilege(call: &Call) -> Result<Value> {
     use Privilege::*;
     let first = call.args.len() - 2;
     let role = if first == 0 { call.role } else { call.text(0) };
-    let by_number = relations(call.catalog).find(|relation| call.text(first).parse() == Ok(relation.oid));
-    let name = by_number.map_or_else(|| split_name(call.text(first)).1, |relation| relation.name.into());
+    let name = call.relation(first)?;
     call.catalog.access(&name).ok_or_else(|| no_such_relation(&name))?;
     let mut any = false;
     for word in call.text(first + 1).split(',').map(str::trim) {

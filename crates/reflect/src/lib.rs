@@ -14,7 +14,7 @@ use lg_catalog::Catalog;
 use lg_types::Result;
 use lg_value::{Context, Type, Value};
 
-pub use functions::{FIRST_ID, call, function};
+pub use functions::{FIRST_ID, call, function, is_system_relation};
 pub use script::{Script, TableColumns};
 pub use syntax::intercept;
 

@@ -1,6 +1,6 @@
 //! The catalog's definitions, regrouped as PostgreSQL lists them: relations, indexes and constraints.
 
-use lg_catalog::{Catalog, Column, Identity, IndexKind, Oid, SCHEMA, Sequence, Table};
+use lg_catalog::{Catalog, Column, Definition, Identity, IndexKind, Oid, SCHEMA, Sequence, Table};
 use lg_value::{Type, Value, quote_identifier};
 
 use crate::{INFORMATION_SCHEMA, PG_CATALOG};
@@ -57,7 +57,7 @@ pub struct Constraint<'a> {
     pub columns: &'a [usize],
     /// `PRIMARY KEY`, `UNIQUE` or `CHECK`.
     pub kind: &'static str,
-    pub condition: Option<&'a str>,
+    pub condition: Option<String>,
 }
 
 /// A relation's column.
@@ -70,20 +70,22 @@ pub struct Attribute<'a> {
 }
 
 pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
-    catalog.tables.values().flat_map(|table| {
-        let index = |oid, name, columns, primary, kind| Index { oid, name, table, columns, primary, kind };
-        let primary = table
-            .primary_key
-            .iter()
-            .map(move |key| index(key.oid, &key.name, &table.key, true, IndexKind::Constraint));
-        primary.chain(
-            table.indexes.iter().map(move |own| index(own.oid, &own.name, &own.columns, false, own.kind)),
-        )
-    })
+    catalog.tables.values().flat_map(|table| indexes_of(table))
 }
 
-pub fn constraints(catalog: &Catalog) -> impl Iterator<Item = Constraint<'_>> {
-    let keys = indexes(catalog).filter(|index| index.kind == IndexKind::Constraint).map(|index| {
+fn indexes_of(table: &Table) -> impl Iterator<Item = Index<'_>> {
+    let index = |oid, name, columns, primary, kind| Index { oid, name, table, columns, primary, kind };
+    let primary = table
+        .primary_key
+        .iter()
+        .map(move |key| index(key.oid, &key.name, &table.key, true, IndexKind::Constraint));
+    primary
+        .chain(table.indexes.iter().map(move |own| index(own.oid, &own.name, &own.columns, false, own.kind)))
+}
+
+/// A table's primary key and unique constraints.
+pub fn keys(table: &Table) -> impl Iterator<Item = Constraint<'_>> {
+    indexes_of(table).filter(|index| index.kind == IndexKind::Constraint).map(|index| {
         let Index { oid, name, table, columns, primary, .. } = index;
         Constraint {
             oid,
@@ -93,10 +95,14 @@ pub fn constraints(catalog: &Catalog) -> impl Iterator<Item = Constraint<'_>> {
             kind: if primary { "PRIMARY KEY" } else { "UNIQUE" },
             condition: None,
         }
-    });
-    keys.chain(catalog.tables.values().flat_map(|table| {
+    })
+}
+
+pub fn constraints(catalog: &Catalog) -> impl Iterator<Item = Constraint<'_>> {
+    let keys = catalog.tables.values().flat_map(|table| keys(table));
+    keys.chain(catalog.tables.values().flat_map(move |table| {
         table.checks.iter().map(move |check| {
-            let condition = Some(check.condition.as_str());
+            let condition = Some(check.sql(catalog, table));
             Constraint {
                 oid: check.oid,
                 name: &check.name,
@@ -123,11 +129,11 @@ pub fn relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
 
 /// The sequence behind a serial or identity column.
 pub fn sequence_of<'a>(catalog: &'a Catalog, table: &Table, position: usize) -> Option<&'a Sequence> {
-    catalog
-        .sequences
-        .values()
-        .map(|sequence| &**sequence)
-        .find(|sequence| sequence.owned_by == Some((table.oid, position)))
+    let found = match table.columns[position].identity_sequence() {
+        Some(sequence) => catalog.sequences.get(sequence.name_in(catalog)),
+        None => catalog.sequences.values().find(|sequence| sequence.owned_by == Some((table.oid, position))),
+    };
+    found.map(|sequence| &**sequence)
 }
 
 pub fn role_oid(catalog: &Catalog, name: &str) -> Oid {
@@ -140,11 +146,7 @@ pub fn numbers(positions: &[usize]) -> Vec<Value> {
 }
 
 fn column_list(table: &Table, positions: &[usize]) -> String {
-    positions
-        .iter()
-        .map(|&position| quote_identifier(&table.columns[position].name))
-        .collect::<Vec<_>>()
-        .join(", ")
+    lg_catalog::name_list(positions.iter().map(|&position| &table.columns[position].name))
 }
 
 impl<'a> Relation<'a> {
@@ -180,8 +182,8 @@ impl<'a> Attribute<'a> {
     }
 
     /// An identity column has none.
-    pub fn default(&self) -> Option<&'a str> {
-        self.stored?.default.as_deref().filter(|_| self.identity().is_none())
+    pub fn default(&self) -> Option<&'a Definition> {
+        self.stored?.default.as_ref().filter(|_| self.identity().is_none())
     }
 }
 
@@ -206,7 +208,7 @@ impl Constraint<'_> {
         format!(
             "{} ({})",
             self.kind,
-            self.condition.map_or_else(|| column_list(self.table, self.columns), String::from)
+            self.condition.clone().unwrap_or_else(|| column_list(self.table, self.columns))
         )
     }
 }

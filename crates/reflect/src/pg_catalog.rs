@@ -60,7 +60,7 @@ pub static TABLES: &[Table] = &[
     ),
     table("pg_attrdef", "adrelid oid, adnum int2, adbin text, oid oid=0", |catalog| {
         each_attribute(catalog, |relation, attribute| {
-            Some(row![relation.oid, attribute.number, attribute.default()?])
+            Some(row![relation.oid, attribute.number, attribute.default()?.sql(catalog)])
         })
     }),
     table(
@@ -201,7 +201,7 @@ pub static TABLES: &[Table] = &[
         catalog
             .views
             .values()
-            .map(|view| row![SCHEMA, &*view.name, &*view.access.owner, &*view.query])
+            .map(|view| row![SCHEMA, &*view.name, &*view.access.owner, view.query.sql(catalog)])
             .collect()
     }),
     table(

@@ -1,10 +1,14 @@
 //! The whole catalog as SQL statements that build it again, for backups.
 
-use lg_catalog::{Access, Catalog, Identity, PUBLIC, Role, SCHEMA, Sequence, Table, View};
+use std::collections::BTreeSet;
+
+use lg_catalog::{
+    Access, Catalog, Column, Identity, PUBLIC, Role, SCHEMA, Sequence, Table, View, name_list, type_sql,
+};
 use lg_value::{quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
 
-use crate::objects::{constraints, indexes, sequence_of};
+use crate::objects::{indexes, keys, sequence_of};
 
 /// What `leasegrid_definitions()` returns, as JSON. It holds password verifiers.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,7 +41,9 @@ impl Script {
         catalog.tables.values().for_each(|table| script.table(catalog, table));
         let plain = indexes(catalog).filter(|index| index.kind != lg_catalog::IndexKind::Constraint);
         script.before_rows.extend(plain.map(|index| index.definition()));
-        catalog.views.values().for_each(|view| script.view(catalog, view));
+        let mut done = BTreeSet::new();
+        catalog.views.values().for_each(|view| script.view(catalog, view, &mut done));
+        script.before_rows.extend(catalog.tables.values().filter_map(|table| expressions(catalog, table)));
         script
     }
 
@@ -61,6 +67,10 @@ impl Script {
         self.relations.push((kind.into(), name.into()));
         let name = quoted(name);
         self.before_rows.push(format!("CREATE {kind} {name} {create}"));
+        self.access(kind, &name, access);
+    }
+
+    fn access(&mut self, kind: &str, name: &str, access: &Access) {
         self.after_rows.push(format!("ALTER {kind} {name} OWNER TO {}", quoted(&access.owner)));
         for (grantee, privileges) in &access.grants {
             let grantee = if grantee == PUBLIC { "PUBLIC".into() } else { quoted(grantee) };
@@ -80,39 +90,36 @@ impl Script {
                 .map(|table| (quoted(&table.name), &table.columns[position]))
         });
         let name = quoted(&sequence.name);
-        if let Some((table, column)) = owner.as_ref().filter(|(_, column)| column.identity.is_some()) {
-            let found =
-                format!("pg_get_serial_sequence({}, {})", quote_literal(table), quote_literal(&column.name));
-            return self.sequences.push((name, found));
+        self.sequences.push((name.clone(), quote_literal(&name)));
+        let numbers = |column: &Column| column.identity_sequence().is_some_and(|own| own.oid == sequence.oid);
+        if owner.as_ref().is_some_and(|(_, column)| numbers(column)) {
+            // Its table creates it.
+            self.relations.push(("SEQUENCE".into(), sequence.name.clone()));
+            return self.access("SEQUENCE", &name, &sequence.access);
         }
-        self.relation(
-            "SEQUENCE",
-            &sequence.name,
-            format!("AS {} {}", sequence.ty, options(sequence)),
-            &sequence.access,
-        );
+        self.relation("SEQUENCE", &sequence.name, options(sequence), &sequence.access);
         self.after_rows.extend(owner.map(|(table, column)| {
             format!("ALTER SEQUENCE {name} OWNED BY {table}.{}", quoted(&column.name))
         }));
-        self.sequences.push((name.clone(), quote_literal(&name)));
     }
 
     fn table(&mut self, catalog: &Catalog, table: &Table) {
         let columns = table.visible().map(|(position, column)| {
-            let value = match (column.identity, sequence_of(catalog, table, position), &column.default) {
-                (Some(identity), Some(sequence), _) => {
-                    let when = if identity == Identity::Always { "ALWAYS" } else { "BY DEFAULT" };
-                    format!(" GENERATED {when} AS IDENTITY ({})", options(sequence))
-                }
-                (.., default) => {
-                    default.as_ref().map_or(String::new(), |default| format!(" DEFAULT {default}"))
-                }
-            };
-            let ty =
-                if column.ty == lg_value::Type::Char(None) { "bpchar".into() } else { column.ty.to_string() };
-            format!("{} {ty}{value}{}", quoted(&column.name), if column.not_null { " NOT NULL" } else { "" })
+            let identity = column.identity.and_then(|identity| {
+                let sequence = sequence_of(catalog, table, position)?;
+                let when = if identity == Identity::Always { "ALWAYS" } else { "BY DEFAULT" };
+                let name = quoted(&sequence.name);
+                Some(format!(" GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {})", options(sequence)))
+            });
+            let not_null = if column.not_null { " NOT NULL" } else { "" };
+            format!(
+                "{} {}{}{not_null}",
+                quoted(&column.name),
+                type_sql(&column.ty),
+                identity.unwrap_or_default()
+            )
         });
-        let own = constraints(catalog).filter(|constraint| constraint.table.oid == table.oid);
+        let own = keys(table);
         let parts: Vec<_> = columns
             .chain(own.map(|own| format!("CONSTRAINT {} {}", quoted(own.name), own.definition())))
             .collect();
@@ -126,25 +133,35 @@ impl Script {
         self.tables.push(TableColumns { name: table.name.clone(), columns });
     }
 
-    /// Once, and after the views that it reads.
-    fn view(&mut self, catalog: &Catalog, view: &View) {
-        if self.relations.iter().all(|(_, name)| *name != view.name) {
-            view.reads
-                .iter()
-                .filter_map(|name| catalog.views.get(name))
-                .for_each(|inner| self.view(catalog, inner));
-            let columns: Vec<_> = view.columns.iter().map(|(name, _)| quoted(name)).collect();
-            self.relation(
-                "VIEW",
-                &view.name,
-                format!("({}) AS {}", columns.join(", "), view.query),
-                &view.access,
-            );
+    /// Once, and after the views that it names.
+    fn view(&mut self, catalog: &Catalog, view: &View, done: &mut BTreeSet<lg_catalog::Oid>) {
+        if done.insert(view.oid) {
+            let inner = view.query.objects().filter_map(|object| catalog.views.get(object.name_in(catalog)));
+            inner.for_each(|inner| self.view(catalog, inner, done));
+            let names = name_list(view.columns.iter().map(|(name, _)| name));
+            let list = if names.is_empty() { names } else { format!("({names}) ") };
+            self.relation("VIEW", &view.name, format!("{list}AS {}", view.query.sql(catalog)), &view.access);
         }
     }
 }
 
+/// A table's defaults and checks come last, since they may name any relation.
+fn expressions(catalog: &Catalog, table: &Table) -> Option<String> {
+    let defaults = table.columns.iter().filter(|column| column.identity.is_none()).filter_map(|column| {
+        Some(format!(
+            "ALTER COLUMN {} SET DEFAULT {}",
+            quoted(&column.name),
+            column.default.as_ref()?.sql(catalog)
+        ))
+    });
+    let check = |check: &lg_catalog::Check| {
+        format!("ADD CONSTRAINT {} CHECK ({})", quoted(&check.name), check.sql(catalog, table))
+    };
+    let changes: Vec<_> = defaults.chain(table.checks.iter().map(check)).collect();
+    (!changes.is_empty()).then(|| format!("ALTER TABLE {} {}", quoted(&table.name), changes.join(", ")))
+}
+
 fn options(sequence: &Sequence) -> String {
-    let Sequence { increment, min, max, start, cache, .. } = sequence;
-    format!("INCREMENT BY {increment} MINVALUE {min} MAXVALUE {max} START WITH {start} CACHE {cache}")
+    let Sequence { ty, increment, min, max, start, cache, .. } = sequence;
+    format!("AS {ty} INCREMENT BY {increment} MINVALUE {min} MAXVALUE {max} START WITH {start} CACHE {cache}")
 }

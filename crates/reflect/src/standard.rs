@@ -26,7 +26,9 @@ pub static TABLES: &[Table] = &[
     table(
         "views",
         "table_catalog name, table_schema name, table_name name, view_definition varchar, is_updatable varchar=NO",
-        |catalog| catalog.views.values().map(|view| named(&view.name, row![&*view.query])).collect(),
+        |catalog| {
+            catalog.views.values().map(|view| named(&view.name, row![view.query.sql(catalog)])).collect()
+        },
     ),
     table(
         "columns",
@@ -37,7 +39,7 @@ pub static TABLES: &[Table] = &[
          is_generated varchar=NEVER, generation_expression varchar, collation_name name, domain_name name",
         |catalog| {
             each_attribute(catalog, |relation, own| {
-                (!matches!(relation.kind, Kind::Index(_))).then(|| named(relation.name, column(own)))
+                (!matches!(relation.kind, Kind::Index(_))).then(|| named(relation.name, column(catalog, own)))
             })
         },
     ),
@@ -93,7 +95,7 @@ fn column_usage<'a>(constraints: impl Iterator<Item = Constraint<'a>>) -> Rows {
     constraints.flat_map(columns).collect()
 }
 
-fn column(attribute: Attribute) -> Vec<Value> {
+fn column(catalog: &lg_catalog::Catalog, attribute: Attribute) -> Vec<Value> {
     let (ty, yes_no) = (attribute.ty, |yes| if yes { "YES" } else { "NO" });
     let (kind, udt) = match ty {
         Type::Array(_) => ("ARRAY".into(), format!("_{}", ty.name())),
@@ -116,7 +118,12 @@ fn column(attribute: Attribute) -> Vec<Value> {
     };
     let identity =
         attribute.identity().map(|kind| if kind == Identity::Always { "ALWAYS" } else { "BY DEFAULT" });
-    let named = row![attribute.name, attribute.number, attribute.default(), yes_no(!attribute.not_null())];
+    let named = row![
+        attribute.name,
+        attribute.number,
+        attribute.default().map(|own| own.sql(catalog)),
+        yes_no(!attribute.not_null())
+    ];
     [named, row![kind, length, precision, radix, scale, fraction, udt, yes_no(identity.is_some()), identity]]
         .concat()
 }

@@ -13,6 +13,7 @@ mod connection;
 mod ddl;
 mod heavy;
 mod plan;
+mod resolve;
 mod run;
 mod server;
 mod session;

@@ -48,6 +48,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("jit", "off", Rule::Hint),
     ("lc_collate", "C", Rule::ReadOnly),
     ("lc_ctype", "C.UTF-8", Rule::ReadOnly),
+    ("leasegrid.restoring", "off", Rule::Acts),
     ("leasegrid.workers", "0", Rule::Acts),
     ("lock_timeout", "0", Rule::Acts),
     ("maintenance_work_mem", "64MB", Rule::Hint),
@@ -108,6 +109,7 @@ pub struct Settings {
     /// `None` until it is set: then the default holds, but only while the transaction has leases.
     pub idle_in_transaction_timeout: Option<Option<Duration>>,
     pub workers: Option<usize>,
+    pub restoring: bool,
     pub hide_notices: bool,
     pub hide_warnings: bool,
 }
@@ -254,6 +256,10 @@ impl Settings {
             "default_transaction_read_only" => {
                 self.read_only = boolean(name, value)?;
                 shown = on_off(self.read_only).into();
+            }
+            "leasegrid.restoring" => {
+                self.restoring = boolean(name, value)?;
+                shown = on_off(self.restoring).into();
             }
             "leasegrid.workers" => {
                 let workers = value.parse().ok().filter(|&workers| workers <= lg_query::MAX_WORKERS);

@@ -280,7 +280,7 @@ impl Session {
 
     pub fn planner<'a>(&'a self, catalog: &'a Arc<Catalog>, declared: &[Type]) -> Planner<'a> {
         let (engine, system, typer) =
-            (Some(&*self.node.engine), self.system(), Typer { params: declared.into() });
+            (Some(&*self.node.engine), self.system(), Typer { params: declared.into(), literals: None });
         Planner { catalog, role: &self.role, engine, system, typer, relations: Vec::new() }
     }
 
@@ -303,7 +303,8 @@ impl Session {
                     Command::Show(None) => Some(["name", "setting", "description"].map(text_column).into()),
                     _ => None,
                 };
-                let (params, columns) = (Typer { params: declared.into() }.finish(), columns.map(Arc::new));
+                let (params, columns) =
+                    (Typer { params: declared.into(), literals: None }.finish(), columns.map(Arc::new));
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };

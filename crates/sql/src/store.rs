@@ -22,11 +22,12 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::ADMIN;
+use crate::resolve::Format1;
 use crate::statement::Plans;
 
 pub const TABLE: lg_txn::Table = lg_txn::Table { id: TableId::CATALOG, version: None };
 
-const FORMAT: i64 = 1;
+const FORMAT: i64 = 2;
 const RECHECK: Duration = Duration::from_secs(1);
 
 /// How long after a check began its copy is trusted. It outlasts a takeover of the catalog's tablet.
@@ -217,8 +218,15 @@ impl Store {
 
 /// Writes what differs between two catalogs.
 pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<()> {
-    let (key, version) = header("version", new.version as i64);
-    let mut writes = vec![(key, Some(version))];
+    let headers = [header("format", FORMAT), header("version", new.version as i64)];
+    let format = vec![Span::Key(headers[0].0.clone())];
+    let format = txn.lock(TABLE, format, Locking::new(Mode::Exclusive, lg_txn::Wait::Forever)).await?.rows;
+    let mut writes: Vec<_> = headers.into_iter().map(|(key, row)| (key, Some(row))).collect();
+    if number_in(format.first().map(|(_, row)| row))? != Some(FORMAT) {
+        // These were upgraded as they were read. Later writes replace them.
+        differences(Section::Tables, &BTreeMap::new(), &old.tables, &mut writes)?;
+        differences(Section::Views, &BTreeMap::new(), &old.views, &mut writes)?;
+    }
     differences(Section::Tables, &old.tables, &new.tables, &mut writes)?;
     differences(Section::Views, &old.views, &new.views, &mut writes)?;
     differences(Section::Sequences, &old.sequences, &new.sequences, &mut writes)?;
@@ -263,7 +271,8 @@ fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
         all.insert(name.into(), Arc::new(definition));
         Ok(())
     }
-    let mut catalog = empty();
+    // The header comes first.
+    let (mut catalog, mut format_1) = (empty(), None);
     for (_, row) in rows {
         let values = row.decode()?;
         match (values.first().and_then(Value::as_int), &values[1.min(values.len())..]) {
@@ -271,11 +280,18 @@ fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
                 catalog.version = *version as u64
             }
             (Some(0), [_, _, Value::Int(FORMAT)]) => {}
+            (Some(0), [_, _, Value::Int(1)]) => format_1 = Some(Format1::default()),
             (Some(0), [_, _, Value::Int(other)]) => {
                 return Err(error!(
                     FEATURE_NOT_SUPPORTED,
-                    "the catalog has format {other}, and this release reads format {FORMAT}"
+                    "the catalog has format {other}, and this release reads formats 1 to {FORMAT}"
                 ));
+            }
+            (Some(1), [Value::Text(name), Value::Bytes(bytes), _]) if let Some(old) = &mut format_1 => {
+                add(&mut old.tables, name, bytes)?
+            }
+            (Some(2), [Value::Text(name), Value::Bytes(bytes), _]) if let Some(old) = &mut format_1 => {
+                add(&mut old.views, name, bytes)?
             }
             (Some(1), [Value::Text(name), Value::Bytes(bytes), _]) => add(&mut catalog.tables, name, bytes)?,
             (Some(2), [Value::Text(name), Value::Bytes(bytes), _]) => add(&mut catalog.views, name, bytes)?,
@@ -286,6 +302,7 @@ fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
             _ => return Err(error!(DATA_CORRUPTED, "the catalog has a row that is no definition")),
         }
     }
+    format_1.map_or(Ok(()), |old| old.upgrade(&mut catalog))?;
     Ok(catalog)
 }
 
@@ -308,7 +325,7 @@ mod tests {
         rows.extend(writes.into_iter().map(|(key, row)| (key, row.unwrap())));
         let catalog = decode(&rows).unwrap();
         assert_eq!((catalog.version, &catalog.roles["analyst"]), (7, &role));
-        rows[0] = header("format", 2);
-        assert!(decode(&rows).unwrap_err().message.contains("format 2"));
+        rows[0] = header("format", 3);
+        assert!(decode(&rows).unwrap_err().message.contains("format 3"));
     }
 }

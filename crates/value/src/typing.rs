@@ -17,6 +17,8 @@ const MAX_PARAMS: usize = u16::MAX as usize;
 pub struct Typer {
     /// [`Type::Unknown`] until known.
     pub params: Vec<Type>,
+    /// If it is asked to note them: where each quoted literal starts, and the type that its use gave it.
+    pub literals: Option<Vec<(usize, Type)>>,
 }
 
 impl Expr {
@@ -60,6 +62,26 @@ impl Expr {
 }
 
 impl Typer {
+    pub fn noting_literals() -> Typer {
+        Typer { literals: Some(Vec::new()), ..Typer::default() }
+    }
+
+    /// If literals are noted, has an untyped one carry its `place` as an argument until it gets a type.
+    pub fn place_literal(&self, mut literal: Expr, place: usize) -> Expr {
+        if self.literals.is_some() && literal.ty == Type::Unknown {
+            literal.args.push(Expr::constant(place as i64, Type::Int8));
+        }
+        literal
+    }
+
+    fn note_literal(&mut self, expr: &mut Expr, ty: &Type) {
+        if let (Some(literals), Kind::Const(_)) = (&mut self.literals, &expr.kind)
+            && let Some(Expr { kind: Kind::Const(Value::Int(place)), .. }) = expr.args.pop()
+        {
+            literals.push((place as usize, ty.clone()));
+        }
+    }
+
     /// `$1` is 0.
     pub fn param(&mut self, index: usize) -> Result<Expr> {
         if index >= MAX_PARAMS {
@@ -92,6 +114,7 @@ impl Typer {
         if expr.ty == *to {
             return Ok(expr);
         }
+        self.note_literal(&mut expr, to);
         if !how.allows(&expr.ty, to) {
             return Err(missing::cast(&expr.ty, to));
         }
@@ -151,7 +174,8 @@ impl Typer {
     }
 
     /// Makes text of what is still untyped, as a select list does.
-    pub fn settle(&mut self, expr: Expr) -> Result<Expr> {
+    pub fn settle(&mut self, mut expr: Expr) -> Result<Expr> {
+        self.note_literal(&mut expr, &Type::Text);
         match (&expr.kind, &expr.ty) {
             (&Kind::Param(index), Type::Unknown) if self.params.get(index) != Some(&Type::Unknown) => {
                 self.param(index)

@@ -85,6 +85,7 @@ impl Binder<'_> {
                         .collect()
                 };
                 let (mut common, theirs) = (plain(&left), plain(&right));
+                self.note_names(common.iter().chain(&theirs));
                 common.retain(|name| theirs.contains(name));
                 self.using(common, &kind, [&mut left, &mut right])?
             }
@@ -132,6 +133,7 @@ impl Binder<'_> {
                     .filter(|field| field.name == name)
                     .for_each(|field| field.reach = Reach::Qualified);
             }
+            pair.iter().for_each(|column| self.note_use(column));
             on.push(self.typer.compare(Comparison::Eq, pair[0].clone(), pair[1].clone())?);
             let (mut pair, ty) = self.typer.unify(pair, "JOIN/USING")?;
             let expr = match kind {
@@ -166,8 +168,8 @@ impl Binder<'_> {
         }
     }
 
-    fn relation(&mut self, name: &ast::Name) -> Result<Item> {
-        let (schema, name) = qualified(name)?;
+    fn relation(&mut self, written: &ast::Name) -> Result<Item> {
+        let (schema, name) = qualified(written)?;
         let item = |found| Item::new(Some(&name), found);
         if schema.is_none()
             && let Some(cte) = self.cte_named(&name)?
@@ -180,16 +182,20 @@ impl Binder<'_> {
                 self.relations.push(name.clone());
             }
             if let Some(table) = catalog.tables.get(&name) {
-                return Ok(self.table(table));
+                let item = self.table(table);
+                self.note_table(written, table, &item.fields);
+                return Ok(item);
             }
             if let Some(view) = catalog.views.get(&name) {
-                return self.view(view).map(item);
+                self.note_relation(written, None);
+                return self.without_notes(|binder| binder.view(view)).map(item);
             }
             refuse([(catalog.has_relation(&name), "selecting from a sequence or an index")])?;
         }
         let missing =
             || no_such_relation(&schema.as_ref().map_or(name.clone(), |schema| format!("{schema}.{name}")));
         let table = self.system.table(schema.as_deref(), &name).ok_or_else(missing)?;
+        self.note_relation(written, Some(&table.schema));
         let (headings, types): (Vec<_>, Vec<_>) = table.columns.into_iter().unzip();
         let held = self.held(
             Source::System { schema: table.schema, name: table.name },
@@ -230,7 +236,7 @@ impl Binder<'_> {
 
     /// A view sees none of the names around its use.
     fn view(&mut self, view: &View) -> Result<(Vec<String>, Rooted)> {
-        let query = lg_syntax::query(&view.query)
+        let query = lg_syntax::query(&view.query.sql(self.catalog))
             .map_err(|cause| Error::internal(format!("view \"{}\" does not parse: {cause}", view.name)))?;
         let around = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.in_view);
         self.in_view = true;

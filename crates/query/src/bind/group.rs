@@ -88,6 +88,11 @@ impl Binder<'_> {
             if sets.iter().all(|set| key.iter().all(|&id| has(set, id))) {
                 let used = used_ids(level, &later);
                 let determined = columns.iter().filter(|column| used.contains(&column.id));
+                if let Some(notes) = &mut self.notes
+                    && determined.clone().any(|column| !sets.iter().all(|set| has(set, column.id)))
+                {
+                    notes.grouped_by_key(key[0]);
+                }
                 sets.iter_mut().for_each(|set| set.extend(determined.clone().map(Column::expr)));
             }
         }

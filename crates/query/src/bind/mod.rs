@@ -6,6 +6,7 @@
 mod aggregate;
 mod from;
 mod group;
+mod notes;
 mod query;
 mod select;
 mod sets;
@@ -21,6 +22,7 @@ use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type};
 
+pub use self::notes::{Found, Notes, take_notes};
 use crate::System;
 use crate::plan::{Call, Column, Id, JoinKind, Names, Op, Plan, Rooted, expr};
 
@@ -44,19 +46,7 @@ pub fn bind(
     system: &dyn System,
     params: Vec<Type>,
 ) -> Result<crate::Prepared> {
-    let mut binder = Binder {
-        catalog,
-        system,
-        typer: Typer::default(),
-        names: Names::default(),
-        tables: Vec::new(),
-        shared: Vec::new(),
-        relations: Vec::new(),
-        relation_count: 0,
-        in_view: false,
-        levels: Vec::new(),
-        ctes: Vec::new(),
-    };
+    let mut binder = Binder::new(catalog, system, Typer::default());
     binder.typer.params = params;
     let relation = binder.query(query)?;
     let (headings, root) = binder.settle(relation)?;
@@ -82,6 +72,8 @@ struct Binder<'a> {
     /// The enclosing `SELECT`s, outermost first.
     levels: Vec<Level>,
     ctes: Vec<query::Cte>,
+    /// Only while a view is defined.
+    notes: Option<Notes>,
 }
 
 /// A query's plan and result. Each output is a column of the plan, or else is still untyped.
@@ -155,7 +147,24 @@ enum Reach {
     Named,
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
+    fn new(catalog: &'a Catalog, system: &'a dyn System, typer: Typer) -> Self {
+        Binder {
+            catalog,
+            system,
+            typer,
+            names: Names::default(),
+            tables: Vec::new(),
+            shared: Vec::new(),
+            relations: Vec::new(),
+            relation_count: 0,
+            in_view: false,
+            levels: Vec::new(),
+            ctes: Vec::new(),
+            notes: None,
+        }
+    }
+
     fn level(&mut self) -> &mut Level {
         self.levels.last_mut().expect("expressions are bound inside a level")
     }
@@ -281,6 +290,7 @@ impl Scope for Binder<'_> {
     }
 
     fn intercept(&mut self, expr: &ast::Expr) -> Result<Option<Expr>> {
+        self.note_expr(expr)?;
         if let Some((_, key)) = self.level().grouped.iter().find(|(written, _)| written == expr) {
             return Ok(Some(key.clone()));
         }

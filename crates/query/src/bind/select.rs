@@ -156,13 +156,22 @@ impl Binder<'_> {
                 ast::Output::Star { table: None, .. } if self.level().fields.is_empty() => {
                     return Err(error!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid"));
                 }
-                ast::Output::Star { table: None, .. } => outputs.extend(
-                    self.level().fields.iter().filter(|field| field.reach == Reach::Plain).map(of_field),
-                ),
-                ast::Output::Star { table: Some(table), .. } => {
-                    let fields = self.table_fields(&table.name)?;
-                    outputs
-                        .extend(fields.into_iter().filter(|field| field.reach != Reach::Named).map(of_field));
+                ast::Output::Star { table, span } => {
+                    let fields: Vec<_> = match table {
+                        None => self
+                            .level()
+                            .fields
+                            .iter()
+                            .filter(|field| field.reach == Reach::Plain)
+                            .cloned()
+                            .collect(),
+                        Some(table) => {
+                            let fields = self.table_fields(&table.name)?.into_iter();
+                            fields.filter(|field| field.reach != Reach::Named).cloned().collect()
+                        }
+                    };
+                    self.note_star(*span, &fields);
+                    outputs.extend(fields.iter().map(of_field));
                 }
             }
             if outputs.len() > MAX_OUTPUTS {

@@ -106,16 +106,10 @@ impl Connection {
     ) -> Result<u64> {
         let count = rows.len() as u64;
         if !first {
-            return watch!(self)
-                .over(self.session.insert_given(insert, rows, arguments))
-                .await
-                .map(|()| count);
+            return self.insert_rows(insert, rows, arguments).await.map(|()| count);
         }
         loop {
-            let stale = match watch!(self)
-                .over(self.session.insert_given(insert, rows.clone(), arguments))
-                .await
-            {
+            let stale = match self.insert_rows(insert, rows.clone(), arguments).await {
                 Err(error) if error.state == SqlState::STALE_PLAN && !self.session.progress.wrote => error,
                 result => return result.map(|()| count),
             };
@@ -128,6 +122,18 @@ impl Connection {
             }
             *insert = new;
         }
+    }
+
+    async fn insert_rows(
+        &mut self,
+        insert: &mut Insert,
+        rows: Vec<Values>,
+        arguments: &Arguments,
+    ) -> Result<()> {
+        if self.session.is_restoring()? {
+            insert.writing.constraints.retain(|own| !matches!(own, lg_value::Constraint::Check { .. }));
+        }
+        watch!(self).over(self.session.insert_given(insert, rows, arguments)).await
     }
 
     async fn next_copy_data(&mut self) -> Result<Option<Frame>> {

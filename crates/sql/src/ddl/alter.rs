@@ -1,6 +1,6 @@
 //! `ALTER TABLE`. Most changes touch only the definition; a new key or column type copies the rows.
 
-use lg_catalog::Table;
+use lg_catalog::{ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
@@ -17,16 +17,43 @@ use crate::syntax::refuse;
 
 impl Editor<'_> {
     pub(super) async fn alter_table(&mut self, name: &str, changes: &[Change]) -> Result<()> {
+        refuse([(self.catalog.access(name).is_none(), "ALTER TABLE on an index")])?;
         self.check_owner(name)?;
         if let [Change::SetOwner(owner)] = changes {
             return self.set_owner(name, &self.role_or_own(owner));
         }
-        let (before, mut table) = (self.session.catalog(), self.lease_table(name).await?);
+        let renames_or_tunes = |change: &Change| {
+            matches!(
+                change,
+                Change::Rename { .. }
+                    | Change::RenameColumn { .. }
+                    | Change::SetOptions(_)
+                    | Change::AlterColumn {
+                        change: ColumnChange::SetDefault(_) | ColumnChange::DropDefault,
+                        ..
+                    }
+            )
+        };
+        let elsewhere = !self.catalog.tables.contains_key(name) && changes.iter().all(renames_or_tunes);
+        refuse([(elsewhere, "ALTER TABLE on a view or sequence")])?;
+        let mut changes: Vec<_> = changes.iter().collect();
+        changes.sort_by_key(|change| pass(change));
+        refuse_chained_conversions(&changes)?;
+        let mut table = self.lease_table(name).await?;
         for change in changes {
+            let key = table.key.clone();
             self.change_table(&mut table, change).await?;
             self.put_table(&table);
+            let (what, cascade) = match change {
+                Change::DropColumn { name, cascade, .. } => (format!("column {name}"), *cascade),
+                Change::DropConstraint { name, cascade, .. } => (format!("constraint {name}"), *cascade),
+                _ if table.key != key => (format!("column {ROW_ID}"), false),
+                _ => continue,
+            };
+            self.drop_dependents(&format!("{what} of table {}", table.name), cascade).await?;
+            table.clone_from(self.catalog.table(&table.name)?);
         }
-        self.check_views_of(name, &before).await
+        Ok(())
     }
 
     async fn change_table(&mut self, table: &mut Table, change: &Change) -> Result<()> {
@@ -76,12 +103,16 @@ impl Editor<'_> {
             let column = &mut table.columns[position];
             column.missing = default.eval(&Arguments::new(Vec::new(), self.session.context()).over(&[]))?;
             if column.not_null && column.missing.is_null() {
-                self.validate(table).await?;
+                self.validate_not_null(table).await?;
             }
         } else {
             self.rewrite(&old, table, Some((position, default))).await?;
         }
         Ok(())
+    }
+
+    async fn validate_not_null(&mut self, table: &Table) -> Result<()> {
+        self.validate(&Table { checks: Vec::new(), ..table.clone() }).await
     }
 
     /// Takes along the constraints, indexes and sequences that involve it.
@@ -110,7 +141,7 @@ impl Editor<'_> {
         match change {
             ColumnChange::SetNotNull => {
                 column.not_null = true;
-                self.validate(table).await?;
+                self.validate_not_null(table).await?;
             }
             ColumnChange::SetType { ty, using } => {
                 self.change_type(table, position, ty, using.as_ref()).await?
@@ -144,11 +175,16 @@ impl Editor<'_> {
         &mut self,
         table: &mut Table,
         position: usize,
-        ty: &ast::TypeName,
+        written: &ast::TypeName,
         using: Option<&ast::Expr>,
     ) -> Result<()> {
-        let (old, ty, mut typer) = (table.clone(), lg_bind::data_type(ty)?, Typer::default());
+        let (old, ty, mut typer) = (table.clone(), lg_bind::data_type(written)?, Typer::default());
         check_storable(&ty)?;
+        self.check_unused_by_views(table, position)?;
+        if let Some(sequence) = table.columns[position].identity_sequence() {
+            let sequence = sequence.name_in(&self.catalog).to_owned();
+            self.alter_sequence(&sequence, &[ast::SequenceOption::Type(written.clone())])?;
+        }
         let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key);
         refuse([(!ty.is_ordered() && keyed.any(|&keyed| keyed == position), "a key or index on this type")])?;
         let column = &mut table.columns[position];
@@ -177,9 +213,33 @@ fn rename_column(table: &mut Table, old: &str, new: &str) -> Result<()> {
     let position = table.position(old)?;
     check_column_name(table, new)?;
     table.columns[position].name = new.into();
-    for check in table.checks.iter_mut().filter(|check| check.columns.contains(&position)) {
-        let (text, rename) = (&check.condition, |name| if name == old { new.into() } else { name });
-        check.condition = super::respell_columns(text, &lg_syntax::expression(text)?, rename);
+    Ok(())
+}
+
+/// PostgreSQL makes one statement's changes in this order, whatever order they are written in.
+fn pass(change: &Change) -> u8 {
+    use ColumnChange::*;
+    match change {
+        Change::DropColumn { .. } | Change::DropConstraint { .. } => 0,
+        Change::AlterColumn { change: DropDefault | DropNotNull, .. } => 0,
+        Change::AlterColumn { change: SetType { .. }, .. } => 1,
+        Change::AddColumn { .. } => 2,
+        Change::AlterColumn { change: SetNotNull, .. } => 3,
+        _ => 4,
+    }
+}
+
+/// Each new type copies the table, so a later conversion would not see the old value that it should.
+fn refuse_chained_conversions(changes: &[&Change]) -> Result<()> {
+    let mut converted = Vec::new();
+    for change in changes {
+        if let Change::AlterColumn { name, change: ColumnChange::SetType { using, .. } } = change {
+            let is_converted =
+                |expr: &_| matches!(expr, ast::Expr::Column(own) if converted.contains(&&own.name));
+            let chained = converted.contains(&name) || ast::any_expr(using, is_converted);
+            refuse([(chained, "converting from a column whose type the same statement changes")])?;
+            converted.push(name);
+        }
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Column definitions, for `CREATE TABLE` and `ADD COLUMN`.
 
-use lg_catalog::{Column, Identity, ROW_ID, Table};
+use lg_catalog::{Column, Definition, Identity, Object, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnOption, SequenceOption};
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
@@ -60,10 +60,6 @@ pub(super) fn hide_column(table: &mut Table, position: usize) {
     *column = Column { hidden: true, ..blank(name, column.ty.clone()) };
 }
 
-pub(super) fn next_value_of(sequence: &str) -> String {
-    format!("nextval({}::regclass)", lg_value::quote_literal(&lg_value::quote_identifier(sequence)))
-}
-
 fn serial(ty: &ast::TypeName) -> Option<Type> {
     match ty.name.builtin().filter(|_| !ty.array && ty.modifiers.is_empty())? {
         "smallserial" | "serial2" => Some(Type::Int2),
@@ -107,9 +103,11 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) fn set_default(&self, table: &mut Table, position: usize, default: &str) -> Result<()> {
-        table.columns[position].default = Some(super::stored_text(default)?);
-        self.default_of(table, position).map(drop)
+    pub(super) fn set_default(&mut self, table: &mut Table, position: usize, default: &str) -> Result<()> {
+        let column = &mut table.columns[position];
+        let is_null = matches!(lg_syntax::expression(default)?, ast::Expr::Literal(ast::Literal::Null, _));
+        column.default = if is_null { None } else { Some(self.resolver()?.default(default, column)?) };
+        Ok(())
     }
 
     pub(super) fn default_of(&self, table: &Table, position: usize) -> Result<Expr> {
@@ -133,14 +131,17 @@ impl Editor<'_> {
         position: usize,
         options: &[SequenceOption],
     ) -> Result<()> {
-        let column = &mut table.columns[position];
+        let column = &table.columns[position];
         let given = options.iter().find_map(|option| {
             if let SequenceOption::Name(name) = option { Some(relation_name(name)) } else { None }
         });
         let name = given.transpose()?.unwrap_or_else(|| {
             free_name(&[&table.name, &column.name], "seq", |name| self.catalog.has_relation(name))
         });
-        (column.not_null, column.default) = (true, Some(next_value_of(&name)));
-        self.create_sequence(&name, options, Some((table, position)))
+        self.name_is_free(&name, false)?;
+        self.create_sequence(&name, options, Some((table, position)))?;
+        let (column, oid) = (&mut table.columns[position], self.catalog.sequences[&name].oid);
+        (column.not_null, column.default) = (true, Some(Definition::next_value_of(Object { oid, name })));
+        Ok(())
     }
 }

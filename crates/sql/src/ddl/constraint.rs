@@ -3,12 +3,9 @@
 use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, TableId, error};
-use lg_value::Kind;
-use lg_value::typing::Typer;
 
 use super::column::{hide_column, row_id_column};
 use super::{Editor, check_name, free_name};
-use crate::plan::Names;
 use crate::syntax::{refuse, relation_name};
 
 const MAX_KEY_COLUMNS: usize = 32;
@@ -110,33 +107,22 @@ impl Editor<'_> {
             }
             Rule::Check(condition) => {
                 let check = self.check(table, declared.name, &condition)?;
+                self.validate(&Table { checks: vec![check.clone()], ..table.clone() }).await?;
                 table.checks.push(check);
-                self.validate(table).await
+                Ok(())
             }
         }
     }
 
     fn check(&mut self, table: &Table, name: Option<String>, written: &str) -> Result<Check> {
-        let condition = &lg_syntax::expression(written)?;
-        let (text, mut columns, mut external) = (super::stored_text(written)?, Vec::new(), false);
-        Names::new(&mut Typer::default(), &self.catalog, Some(table)).condition(condition, "CHECK")?.any(
-            &mut |part| {
-                match part.kind {
-                    Kind::Column(column) if !columns.contains(&column) => columns.push(column),
-                    Kind::External(_) => external = true,
-                    _ => {}
-                }
-                false
-            },
-        );
-        refuse([(external, "a session's function in CHECK")])?;
+        let (condition, columns) = self.resolver()?.check(written, table)?;
         let only = (columns.len() == 1).then(|| table.columns[columns[0]].name.as_str());
         let parts: Vec<_> = [table.name.as_str()].into_iter().chain(only).collect();
         let name = name.unwrap_or_else(|| {
             free_name(&parts, "check", |name| check_constraint_name(table, name).is_err())
         });
         check_constraint_name(table, &name)?;
-        Ok(Check { oid: self.new_oid(), name, condition: text, columns })
+        Ok(Check { oid: self.new_oid(), name, condition, columns })
     }
 
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {

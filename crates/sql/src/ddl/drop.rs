@@ -7,13 +7,8 @@ use lg_syntax::ast::{self, RelationKind};
 use lg_types::{Error, Result, SqlState, error};
 
 use super::Editor;
-use super::column::next_value_of;
+use super::dependents::still_needed;
 use crate::syntax::relation_name;
-
-pub(super) fn still_needed(name: &str, by: impl std::fmt::Display) -> Error {
-    error!(DEPENDENT_OBJECTS, "cannot drop or change {name} because other objects depend on it")
-        .with_detail(format!("{by} depends on it."))
-}
 
 impl Editor<'_> {
     pub(super) async fn drop_all(
@@ -40,7 +35,8 @@ impl Editor<'_> {
                     self.catalog.views.remove(name);
                 }
                 RelationKind::Sequence if self.catalog.sequences.contains_key(name) => {
-                    self.drop_sequence(name, cascade).await?
+                    self.check_owner(name)?;
+                    self.catalog.sequences.remove(name);
                 }
                 RelationKind::Index if let Some(table) = self.catalog.table_with_index(name) => {
                     self.drop_named_index(table.name.clone(), name).await?
@@ -58,23 +54,8 @@ impl Editor<'_> {
                 }
             }
         }
-        while let Some((view, gone)) = self.broken_view() {
-            if !cascade {
-                return Err(still_needed(&gone, format_args!("View {view}")));
-            }
-            self.session.notice(format!("drop cascades to view {view}"));
-            self.catalog.views.remove(&view);
-        }
-        Ok(tag)
-    }
-
-    /// A view, and something that it reads which is gone.
-    fn broken_view(&self) -> Option<(String, String)> {
-        let mut reads =
-            self.catalog.views.values().flat_map(|view| view.reads.iter().map(|read| (&view.name, read)));
-        reads
-            .find(|(_, read)| self.catalog.access(read).is_none())
-            .map(|(view, read)| (view.clone(), read.clone()))
+        let what = format!("{noun} {}", Vec::from_iter(names).join(", "));
+        self.drop_dependents(&what, cascade).await.map(|()| tag)
     }
 
     async fn drop_table(&mut self, name: &str) -> Result<()> {
@@ -101,26 +82,6 @@ impl Editor<'_> {
         )
         .await?;
         self.put_table(&table);
-        Ok(())
-    }
-
-    async fn drop_sequence(&mut self, name: &str, cascade: bool) -> Result<()> {
-        self.check_owner(name)?;
-        let default = Some(next_value_of(name));
-        for table in self.catalog.tables.clone().into_values() {
-            for (position, column) in table.visible().filter(|(_, column)| column.default == default) {
-                if !cascade || column.identity.is_some() {
-                    return Err(still_needed(
-                        name,
-                        format_args!("Column {} of table {}", column.name, table.name),
-                    ));
-                }
-                let mut table = self.lease_table(&table.name).await?;
-                table.columns[position].default = None;
-                self.put_table(&table);
-            }
-        }
-        self.catalog.sequences.remove(name);
         Ok(())
     }
 }

@@ -7,6 +7,7 @@
 mod alter;
 mod column;
 mod constraint;
+mod dependents;
 mod drop;
 mod fill;
 mod role;
@@ -22,6 +23,7 @@ use lg_syntax::ast::{self, Define, RelationKind};
 use lg_types::{Error, HashSet, Result, SqlState, TableId, error};
 
 pub use self::fill::Fill;
+use crate::resolve::{Origin, Resolver};
 use crate::run::Output;
 use crate::server::Node;
 use crate::session::Session;
@@ -88,6 +90,14 @@ impl Session {
         Ok(tag)
     }
 
+    /// Whether it loads a backup, whose definitions and rows were accepted once and must be again.
+    pub fn is_restoring(&self) -> Result<bool> {
+        if self.settings.restoring && !self.catalog().is_superuser(&self.role) {
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may use leasegrid.restoring"));
+        }
+        Ok(self.settings.restoring)
+    }
+
     async fn edit(&mut self) -> Result<Editor<'_>> {
         self.venue.heavy().await;
         let first = self.transaction.is_blank();
@@ -133,36 +143,6 @@ impl Session {
             Err(_) => draft.abandon(&self.node),
         }
         result
-    }
-}
-
-/// An expression as the catalog keeps it. Only its own table is in scope, which may be renamed.
-fn stored_text(written: &str) -> Result<String> {
-    let expr = lg_syntax::expression(written)?;
-    refuse_parameters(&expr)?;
-    // A dump names each sequence with its schema.
-    Ok(respell_columns(written, &expr, |name| name).replace("nextval('public.", "nextval('"))
-}
-
-fn respell_columns(written: &str, expr: &ast::Expr, rename: impl Fn(String) -> String) -> String {
-    let mut names = Vec::new();
-    ast::each_expr(expr, |part| {
-        if let ast::Expr::Column(name) = part {
-            names.push(name.clone());
-        }
-    });
-    names.sort_by_key(|name| name.span.start);
-    let mut text = written.to_owned();
-    for ast::Name { name, span, .. } in names.into_iter().rev() {
-        text.replace_range(span.start..span.end, &lg_value::quote_identifier(&rename(name)));
-    }
-    text
-}
-
-fn refuse_parameters(definition: &impl ast::Walk) -> Result<()> {
-    match ast::any_expr(definition, |part| matches!(part, ast::Expr::Param(_))) {
-        true => Err(error!(UNDEFINED_PARAMETER, "a definition cannot have parameters")),
-        false => Ok(()),
     }
 }
 
@@ -238,6 +218,12 @@ impl Editor<'_> {
             return Ok(Some(name));
         }
         self.missing(no_such_relation(&name), if_exists).map(|()| None)
+    }
+
+    fn resolver(&mut self) -> Result<Resolver<'_>> {
+        let restoring = self.session.is_restoring()?;
+        let origin = if restoring { Origin::Stored } else { Origin::Statement(self.session.context()) };
+        Ok(Resolver { catalog: &self.catalog, origin })
     }
 
     fn role_or_own(&self, role: &Option<String>) -> String {

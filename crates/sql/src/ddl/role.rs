@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lg_catalog::{Access, PUBLIC, Privilege, Role, no_such_relation};
 use lg_types::{Error, Result, error};
 
-use super::drop::still_needed;
+use super::dependents::still_needed;
 use super::{Editor, check_name};
 use crate::ADMIN;
 use crate::syntax::{Grant, GrantOn, RoleOption, refuse};

@@ -47,6 +47,8 @@ impl Editor<'_> {
             require_lease: false,
             access,
         };
+        // Its sequences and keys must not take its name.
+        self.catalog.tables.insert(table.name.clone(), table.clone().into());
         set_options(&mut table, &create.options)?;
         create.columns.iter().try_for_each(|column| self.define_column(&mut table, column))?;
         let catalog = self.session.catalog();

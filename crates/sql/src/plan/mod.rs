@@ -304,7 +304,7 @@ impl Planner<'_> {
     fn check_readable(&self, role: &str, relation: &str) -> Result<()> {
         self.catalog.check_privilege(role, relation, Privilege::Select)?;
         let Some(view) = self.catalog.views.get(relation) else { return Ok(()) };
-        view.reads.iter().try_for_each(|inner| self.check_readable(&view.access.owner, inner))
+        view.reads(self.catalog).iter().try_for_each(|inner| self.check_readable(&view.access.owner, inner))
     }
 
     pub fn table(&self, name: &str, privilege: Privilege) -> Result<Stored> {

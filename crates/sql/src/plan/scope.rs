@@ -88,9 +88,10 @@ impl<'a> Names<'a> {
         let column = &table.columns[position];
         let bound = match (expr.filter(|expr| **expr != ast::Expr::Default), &column.default) {
             (Some(expr), _) => bind(self, expr)?,
-            (None, Some(default)) => {
-                bind(&mut Names::new(self.typer, self.catalog, None), &lg_syntax::expression(default)?)?
-            }
+            (None, Some(default)) => bind(
+                &mut Names::new(self.typer, self.catalog, None),
+                &lg_syntax::expression(&default.sql(self.catalog))?,
+            )?,
             (None, None) if column.hidden && table.key == [position] => return Ok(call::row_id()),
             (None, None) => return Ok(Expr::constant(Value::Null, column.ty.clone())),
         };
@@ -159,7 +160,7 @@ pub fn constraints(
         required.map(|(column, own)| Constraint::NotNull { column, name: own.name.clone() }).collect();
     for check in &table.checks {
         if check.columns.is_empty() || check.columns.iter().any(|&column| changes(column)) {
-            let condition = lg_syntax::expression(&check.condition)?;
+            let condition = lg_syntax::expression(&check.sql(catalog, table))?;
             let condition =
                 Names::new(&mut Typer::default(), catalog, Some(table)).condition(&condition, "CHECK")?;
             all.push(Constraint::Check { name: check.name.clone(), condition });

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod gather;
+mod vocabulary;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -16,6 +17,7 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Type, Value};
 
 pub use gather::serve;
+pub use vocabulary::Vocabulary;
 
 use crate::call::{self, Call, Facts};
 use crate::plan::Columns;
@@ -83,6 +85,21 @@ impl Viewer {
     }
 }
 
+fn cluster_table(schema: Option<&str>, name: &str) -> Option<SystemTable> {
+    let (schema, _, columns) =
+        TABLES.iter().find(|table| (table.0, table.1) == (schema.unwrap_or("pg_catalog"), name))?;
+    let column = |column: &str| {
+        column.trim().split_once(' ').and_then(|(name, ty)| Some((name.into(), Type::from_name(ty)?)))
+    };
+    let columns = columns.split(',').map(column).collect::<Option<_>>()?;
+    Some(SystemTable { schema: (*schema).into(), name: name.into(), columns })
+}
+
+fn catalog_table(schema: Option<&str>, name: &str) -> Option<SystemTable> {
+    let table = lg_reflect::table(schema, name)?;
+    Some(SystemTable { schema: table.schema.into(), name: name.into(), columns: table.columns() })
+}
+
 fn text(text: impl ToString) -> Value {
     Value::Text(text.to_string())
 }
@@ -98,24 +115,16 @@ fn millis(time: std::time::Duration) -> Value {
 #[async_trait::async_trait]
 impl System for Viewer {
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable> {
-        let (schema, columns) =
-            match TABLES.iter().find(|table| (table.0, table.1) == (schema.unwrap_or("pg_catalog"), name)) {
-                Some((schema, _, columns)) => {
-                    let column = |column: &str| {
-                        column
-                            .trim()
-                            .split_once(' ')
-                            .and_then(|(name, ty)| Some((name.into(), Type::from_name(ty)?)))
-                    };
-                    (*schema, columns.split(',').map(column).collect::<Option<_>>()?)
-                }
-                None if let Some((columns, _)) = self.staged(name) => ("leasegrid", columns.clone()),
-                None => self
-                    .noting(lg_reflect::table(schema, name))
-                    .map(|table| (table.schema, table.columns()))?,
-            };
+        if let Some((columns, _)) = self.staged(name) {
+            return Some(SystemTable {
+                schema: "leasegrid".into(),
+                name: name.into(),
+                columns: columns.clone(),
+            });
+        }
+        let table = cluster_table(schema, name).or_else(|| self.noting(catalog_table(schema, name)))?;
         self.noting(["tablets", "leases"].contains(&name).then_some(()));
-        Some(SystemTable { schema: schema.into(), name: name.into(), columns })
+        Some(table)
     }
 
     async fn rows(&self, schema: &str, name: &str) -> Result<Vec<Values>> {

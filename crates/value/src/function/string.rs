@@ -153,6 +153,11 @@ pub const TABLE: Table = &[
     }),
     ("convert_to(text, name) bytea", |c| is_utf8(c.text(1)?).and(Ok(Value::Bytes(c.text(0)?.into())))),
     ("convert_from(bytea, name) text", |c| is_utf8(c.text(1)?).and(Ok(utf8(c.bytes(0)?)?.into()))),
+    // Stands in for a stored view, check or default that this version cannot read.
+    ("leasegrid_unusable(text) bool volatile", |c| {
+        let message = format!("a stored definition must be replaced: {}", c.text(0)?);
+        Err(lg_types::Error::new(lg_types::SqlState(*b"42P17"), message))
+    }),
     ("gen_random_uuid() uuid volatile; uuidv4() uuid volatile", |_| {
         let mut bytes = [0; 16];
         SystemRandom::new().fill(&mut bytes).map_err(Error::internal)?;
@@ -169,7 +174,7 @@ const RESERVED: &str = "all analyse analyze and any array as asc asymmetric auth
     into is isnull join json lateral leading least left like limit localtime localtimestamp national natural nchar \
     none not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position \
     precision primary real references returning right row select session_user setof similar smallint some substring \
-    symmetric table tablesample then time timestamp to trailing treat trim true union unique user using values \
+    symmetric system_user table tablesample then time timestamp to trailing treat trim true union unique user using values \
     varchar variadic verbose when where window with";
 
 /// A name as SQL must spell it.

@@ -1,0 +1,174 @@
+//! A view's query, a check or a default, kept so that it goes on meaning what it meant when it was made.
+//!
+//! It is SQL text in which constants are fixed and `*` is spelt out, with a hole wherever it named an object.
+//! [`Definition::sql`] fills the holes with today's names. Statements, `pg_get_viewdef` and backups all use
+//! that one text, so they cannot disagree. journal/definitions.md has the alternatives.
+
+use std::collections::BTreeSet;
+
+use lg_value::{Type, quote_identifier as quoted, quote_literal};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Oid, ROW_ID, SCHEMA, Table};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    pub parts: Vec<Part>,
+    /// The names that a query spells or joins on. A table or column that takes one later must not capture it.
+    pub words: BTreeSet<String>,
+    /// The query counts on how many columns its relations have, as with a `*` that cannot be spelt out.
+    pub sealed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Part {
+    Text(String),
+    /// In a check: the position of one of its table's columns.
+    Column(usize),
+    /// The string of a `regclass` constant.
+    Name(Object),
+    /// An item of `FROM`, with its alias.
+    Read(Read),
+}
+
+/// A table, view, sequence or index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Object {
+    pub oid: Oid,
+    /// What it was called then, which is the first place to look.
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    pub object: Object,
+    /// What the query calls it.
+    pub alias: String,
+    /// The position of each column that it had, and what the query calls that.
+    pub columns: Vec<(usize, String)>,
+    /// The positions of the columns that the query uses.
+    pub used: BTreeSet<usize>,
+    /// The primary key, if the query groups by it and shows other columns.
+    pub key: Option<Oid>,
+}
+
+impl Definition {
+    /// Text that names no object.
+    pub fn text(sql: impl Into<String>) -> Definition {
+        Definition { parts: vec![Part::Text(sql.into())], ..Definition::default() }
+    }
+
+    /// The default of a serial or identity column.
+    pub fn next_value_of(sequence: Object) -> Definition {
+        let parts =
+            vec![Part::Text("nextval(".into()), Part::Name(sequence), Part::Text("::regclass)".into())];
+        Definition { parts, ..Definition::default() }
+    }
+
+    /// SQL that has this meaning in `catalog`. For a check, use [`crate::Check::sql`].
+    pub fn sql(&self, catalog: &Catalog) -> String {
+        self.sql_in(catalog, None)
+    }
+
+    pub(crate) fn sql_in(&self, catalog: &Catalog, table: Option<&Table>) -> String {
+        let mut newcomers = BTreeSet::new();
+        let spell = |part: &Part| match part {
+            Part::Text(text) => text.clone(),
+            Part::Column(position) => quoted(&table.expect("a check has a table").columns[*position].name),
+            Part::Name(object) => quote_literal(&relation_sql(object.name_in(catalog), false)),
+            Part::Read(read) => self.read_sql(read, catalog, &mut newcomers),
+        };
+        self.parts.iter().map(spell).collect()
+    }
+
+    /// Aliases make the relation look as it did. `newcomers` are the names given to columns added since.
+    fn read_sql(&self, read: &Read, catalog: &Catalog, newcomers: &mut BTreeSet<String>) -> String {
+        let name = read.object.name_in(catalog);
+        let (relation, alias) = (relation_sql(name, name != read.object.name), quoted(&read.alias));
+        let today = catalog.columns(name);
+        if self.sealed && !today.iter().map(|own| own.0).eq(read.columns.iter().map(|own| own.0)) {
+            let column = |(position, called): &(usize, String)| {
+                let own = today.iter().find(|own| own.0 == *position && read.used.contains(position));
+                format!("{} AS {}", own.map_or("NULL".into(), |own| quoted(own.1)), quoted(called))
+            };
+            let columns: Vec<_> = read.columns.iter().map(column).collect();
+            return format!("(SELECT {} FROM {relation}) {alias}", columns.join(", "));
+        }
+        let mut called = Vec::new();
+        for &(position, own) in &today {
+            called.push(match read.columns.binary_search_by_key(&position, |known| known.0) {
+                Ok(known) => read.columns[known].1.clone(),
+                Err(_) => self.unused_name(own, newcomers),
+            });
+        }
+        match called.iter().zip(&today).rposition(|(called, own)| called != own.1) {
+            Some(last) => format!("{relation} {alias}({})", name_list(&called[..=last])),
+            None if read.alias == name => relation,
+            None => format!("{relation} {alias}"),
+        }
+    }
+
+    /// `wanted`, or else a name that nothing in the query can match.
+    fn unused_name(&self, wanted: &str, given: &mut BTreeSet<String>) -> String {
+        let numbered = (given.len()..).map(|number| format!("unused_{number}"));
+        let mut names = [wanted.to_owned()].into_iter().chain(numbered);
+        names.find(|name| !self.words.contains(name) && given.insert(name.clone())).unwrap_or_default()
+    }
+
+    pub fn reads(&self) -> impl Iterator<Item = &Read> {
+        self.parts.iter().filter_map(|part| if let Part::Read(read) = part { Some(read) } else { None })
+    }
+
+    /// All that it reads or names.
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.parts.iter().filter_map(|part| match part {
+            Part::Name(object) | Part::Read(Read { object, .. }) => Some(object),
+            Part::Text(_) | Part::Column(_) => None,
+        })
+    }
+
+    /// Whether `catalog` has every relation, column and key that it depends on.
+    pub fn is_whole(&self, catalog: &Catalog) -> bool {
+        let has_parts = |read: &Read| {
+            catalog.tables.get(read.object.name_in(catalog)).is_none_or(|table| {
+                let mut used = read.used.iter().map(|&position| &table.columns[position]);
+                used.all(|column| !column.hidden || column.name == ROW_ID)
+                    && read.key.is_none_or(|oid| table.primary_key.as_ref().is_some_and(|key| key.oid == oid))
+            })
+        };
+        self.objects().all(|object| object.find(catalog).is_some()) && self.reads().all(has_parts)
+    }
+}
+
+impl Object {
+    fn find<'a>(&'a self, catalog: &'a Catalog) -> Option<&'a str> {
+        if catalog.oid(&self.name) == Some(self.oid) {
+            return Some(&self.name);
+        }
+        catalog.name_of(self.oid)
+    }
+
+    /// Its name today. Nothing is dropped while a definition depends on it.
+    pub fn name_in<'a>(&'a self, catalog: &'a Catalog) -> &'a str {
+        self.find(catalog).unwrap_or_default()
+    }
+}
+
+/// With its schema if a system table could have the name, or a `WITH` query now that it is `renamed`.
+fn relation_sql(name: &str, renamed: bool) -> String {
+    if renamed || name.starts_with("pg_") { format!("{SCHEMA}.{}", quoted(name)) } else { quoted(name) }
+}
+
+/// `a, "B"`.
+pub fn name_list(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    names.into_iter().map(|name| quoted(name.as_ref())).collect::<Vec<_>>().join(", ")
+}
+
+/// A type as a cast or a column must spell it. A bare `character` would have the length 1.
+pub fn type_sql(ty: &Type) -> String {
+    match ty {
+        Type::Char(None) => "bpchar".into(),
+        Type::Array(element) => type_sql(element) + "[]",
+        _ => ty.to_string(),
+    }
+}

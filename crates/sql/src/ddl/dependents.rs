@@ -1,0 +1,68 @@
+//! What happens to views, defaults and checks when something that they name is dropped or changed.
+
+use lg_catalog::Table;
+use lg_types::{Error, Result, error};
+
+use super::Editor;
+
+pub(super) fn still_needed(name: &str, by: impl std::fmt::Display) -> Error {
+    error!(DEPENDENT_OBJECTS, "cannot drop {name} because other objects depend on it")
+        .with_detail(format!("{by} depends on it."))
+}
+
+impl Editor<'_> {
+    /// After `what` has been dropped: drops all that depended on it, or else fails.
+    pub(super) async fn drop_dependents(&mut self, what: &str, cascade: bool) -> Result<()> {
+        let mut dropped = Vec::new();
+        loop {
+            let views = self.catalog.views.values().filter(|view| !view.query.is_whole(&self.catalog));
+            let broken: Vec<_> = views.map(|view| view.name.clone()).collect();
+            if broken.is_empty() {
+                break;
+            }
+            for view in broken {
+                self.catalog.views.remove(&view);
+                dropped.push(format!("view {view}"));
+            }
+        }
+        let mut tables = Vec::new();
+        for table in self.catalog.tables.values() {
+            let before = dropped.len();
+            for column in &table.columns {
+                if column.default.as_ref().is_some_and(|default| !default.is_whole(&self.catalog)) {
+                    let column_name = format!("column {} of table {}", column.name, table.name);
+                    if column.identity.is_some() {
+                        return Err(still_needed(what, format_args!("The identity {column_name}")));
+                    }
+                    dropped.push(format!("default value for {column_name}"));
+                }
+            }
+            let checks = table.checks.iter().filter(|check| !check.condition.is_whole(&self.catalog));
+            dropped.extend(checks.map(|check| format!("constraint {} on table {}", check.name, table.name)));
+            tables.extend((dropped.len() > before).then(|| table.name.clone()));
+        }
+        if let Some(first) = dropped.first().filter(|_| !cascade) {
+            return Err(still_needed(what, format_args!("The {first}")));
+        }
+        for name in tables {
+            let mut table = self.lease_table(&name).await?;
+            for column in &mut table.columns {
+                column.default.take_if(|default| !default.is_whole(&self.catalog));
+            }
+            table.checks.retain(|check| check.condition.is_whole(&self.catalog));
+            self.put_table(&table);
+        }
+        dropped.into_iter().for_each(|name| self.session.notice(format!("drop cascades to {name}")));
+        Ok(())
+    }
+
+    /// A new type would change what a view computes.
+    pub(super) fn check_unused_by_views(&self, table: &Table, position: usize) -> Result<()> {
+        let uses = |read: &lg_catalog::Read| read.object.oid == table.oid && read.used.contains(&position);
+        match self.catalog.views.values().find(|view| view.query.reads().any(uses)) {
+            Some(view) => Err(error!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view")
+                .with_detail(format!("The view {} uses {}.", view.name, table.columns[position].name))),
+            None => Ok(()),
+        }
+    }
+}

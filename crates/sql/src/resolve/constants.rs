@@ -1,0 +1,163 @@
+//! Literals whose value would otherwise depend on the session, the clock or the catalog.
+
+use std::collections::BTreeMap;
+
+use lg_catalog::{Object, Part, no_such_relation, type_sql};
+use lg_syntax::ast::{self, Literal, Span, TypeName};
+use lg_types::{Error, Result};
+use lg_value::{Context, Type, Value, quote_literal};
+
+use super::{Edits, Origin, Resolver, text};
+use crate::syntax::relation_in_text;
+
+/// In PostgreSQL, their first argument is a `regclass`.
+const TAKE_A_RELATION: [&str; 7] = [
+    "nextval",
+    "currval",
+    "setval",
+    "pg_sequence_last_value",
+    "pg_table_size",
+    "pg_relation_size",
+    "pg_total_relation_size",
+];
+
+/// A quoted literal.
+struct Quoted {
+    text: String,
+    span: Span,
+    place: Place,
+}
+
+enum Place {
+    Plain,
+    Cast(TypeName),
+    /// The first argument of this function.
+    Argument(String),
+}
+
+fn quoted_literals(tree: &impl ast::Walk) -> impl Iterator<Item = Quoted> {
+    let mut found = BTreeMap::new();
+    ast::each_expr(tree, |expr| {
+        let (inner, place) = match expr {
+            ast::Expr::Cast(operand, ty) => (&**operand, Place::Cast(TypeName::clone(ty))),
+            ast::Expr::Call(call)
+                if let (Some(name), [first, ..]) = (call.name.builtin(), &call.args[..]) =>
+            {
+                (&first.value, Place::Argument(name.into()))
+            }
+            _ => (expr, Place::Plain),
+        };
+        if let ast::Expr::Literal(Literal::String(text), span) = inner
+            && span.end > 0
+        {
+            found.entry(span.start).or_insert(Quoted { text: text.clone(), span: *span, place });
+        }
+    });
+    found.into_values()
+}
+
+fn is_dated(ty: &Type) -> bool {
+    matches!(ty.element().unwrap_or(ty), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz)
+}
+
+impl Resolver<'_> {
+    /// `typed` has the start of each literal that was given a type, and the type. With `add_casts`, all of
+    /// them get it spelt out.
+    pub(super) fn fix_constants(
+        self,
+        tree: &impl ast::Walk,
+        typed: &[(usize, Type)],
+        add_casts: bool,
+        edits: &mut Edits,
+    ) -> Result<()> {
+        let mut types: BTreeMap<usize, Vec<Type>> = BTreeMap::new();
+        typed.iter().for_each(|(start, ty)| types.entry(*start).or_default().push(ty.base()));
+        for literal in quoted_literals(tree) {
+            if self.fix_reference(&literal, edits)? {
+                continue;
+            }
+            // `'a' BETWEEN b AND c` reads its literal twice.
+            let mut types = types.remove(&literal.span.start).unwrap_or_default();
+            types.dedup();
+            let value = match &types[..] {
+                [ty] if is_dated(ty) => match self.fixed_value(&literal.text, ty)? {
+                    Some(value) => value,
+                    None => {
+                        read_the_clock(&literal, ty, edits);
+                        continue;
+                    }
+                },
+                [_] if add_casts => literal.text.clone(),
+                several if several.iter().any(is_dated) => {
+                    let message = format!("a definition that reads '{}' as two types", literal.text);
+                    return Err(Error::unsupported(message).with_detail("Cast it to one."));
+                }
+                _ => continue,
+            };
+            let cast = match (&literal.place, &types[0]) {
+                (Place::Cast(_), _) | (_, Type::Reference) => String::new(),
+                (Place::Argument(function), _) if function == "extract" => continue,
+                (_, ty) if add_casts => format!("::{}", type_sql(ty)),
+                _ => String::new(),
+            };
+            edits.replace(literal.span, [text(quote_literal(&value) + &cast)]);
+        }
+        Ok(())
+    }
+
+    /// The value in a form that every session reads alike. `None` is a stored `'now'` or `'today'`.
+    fn fixed_value(self, written: &str, ty: &Type) -> Result<Option<String>> {
+        let plain = Context::default();
+        let value = match self.origin {
+            Origin::Statement(context) => Value::parse(written, ty, &context)?,
+            Origin::Stored => {
+                const DAY_AND_A_HALF: i64 = 36 * 3_600_000_000;
+                let value = Value::parse(written, ty, &plain)?;
+                if value != Value::parse(written, ty, &Context { now: DAY_AND_A_HALF, ..plain })? {
+                    return Ok(None);
+                }
+                value
+            }
+        };
+        Ok(Some(value.to_text(ty, &plain)))
+    }
+
+    /// Whether the literal names a relation of the user's, which it will then follow.
+    fn fix_reference(self, literal: &Quoted, edits: &mut Edits) -> Result<bool> {
+        let cast = match &literal.place {
+            Place::Cast(ty) if ty.name.builtin() == Some("regclass") && !ty.array => "",
+            Place::Argument(function) if TAKE_A_RELATION.contains(&function.as_str()) => "::regclass",
+            Place::Cast(ty)
+                if ty.name.builtin() == Some("regrole") && !matches!(self.origin, Origin::Stored) =>
+            {
+                return Err(Error::unsupported("a constant of type regrole in a definition"));
+            }
+            _ => return Ok(false),
+        };
+        let name = match literal.text.parse() {
+            Ok(oid) => self.catalog.name_of(oid).map(Into::into),
+            Err(_) => relation_in_text(&literal.text).ok(),
+        };
+        match name.and_then(|name| Some(Object { oid: self.catalog.oid(&name)?, name: name.into() })) {
+            Some(object) => edits.replace(literal.span, [Part::Name(object), text(cast)]),
+            None if matches!(self.origin, Origin::Stored)
+                || lg_reflect::is_system_relation(&literal.text) =>
+            {
+                return Ok(false);
+            }
+            None => return Err(no_such_relation(&literal.text)),
+        }
+        Ok(true)
+    }
+}
+
+/// Format 1 read `'now'` anew at each use, and does not say when it was written. So it goes on doing that.
+fn read_the_clock(literal: &Quoted, ty: &Type, edits: &mut Edits) {
+    let start = match &literal.place {
+        // `date 'today'`
+        Place::Cast(ty) if ty.name.span.end > 0 => literal.span.start.min(ty.name.span.start),
+        _ => literal.span.start,
+    };
+    let spelt = format!("{}::text::{}", quote_literal(&literal.text), type_sql(ty));
+    edits.replace(Span { start, ..literal.span }, [text(spelt)]);
+}

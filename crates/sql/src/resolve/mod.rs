@@ -1,0 +1,133 @@
+//! From the text of a view, check or default to a [`Definition`], which keeps its meaning.
+//!
+//! The text is bound once, and the binder notes what its names and literals turned out to be. Those places
+//! are then replaced. All else stays as it was written.
+
+mod constants;
+mod upgrade;
+mod view;
+
+use lg_catalog::{Catalog, Column, Definition, Part, Table};
+use lg_syntax::ast::{self, Span};
+use lg_types::{Result, error};
+use lg_value::typing::Typer;
+use lg_value::{Context, Expr, Kind};
+
+pub use upgrade::Format1;
+
+use crate::plan::Names;
+use crate::syntax::refuse;
+
+#[derive(Clone, Copy)]
+pub enum Origin {
+    /// A statement, in a session with these settings.
+    Statement(Context),
+    /// A backup, or a catalog of format 1. Nobody is there to correct it, so what cannot be resolved becomes
+    /// a definition that fails when it is used.
+    Stored,
+}
+
+#[derive(Clone, Copy)]
+pub struct Resolver<'a> {
+    pub catalog: &'a Catalog,
+    pub origin: Origin,
+}
+
+impl Resolver<'_> {
+    pub fn default(self, written: &str, column: &Column) -> Result<Definition> {
+        let resolved =
+            self.scalar(written, None, |typer, value| typer.assign(value, &column.name, &column.ty));
+        resolved.map(|(definition, _)| definition).or_else(|cause| {
+            let (failure, ty) = (self.failure(written, cause)?, lg_catalog::type_sql(&column.ty));
+            Ok(Definition::text(format!("CASE WHEN {failure} THEN NULL::{ty} END")))
+        })
+    }
+
+    /// With the positions of the columns that it names.
+    pub fn check(self, written: &str, table: &Table) -> Result<(Definition, Vec<usize>)> {
+        let resolved = self.scalar(written, Some(table), |typer, condition| {
+            let external = condition.any(&mut |part| matches!(part.kind, Kind::External(_)));
+            refuse([(external, "a session's function in CHECK")])?;
+            typer.condition(condition, "CHECK")
+        });
+        resolved.or_else(|cause| Ok((Definition::text(self.failure(written, cause)?), Vec::new())))
+    }
+
+    /// `finish` gives the bound expression the type that its place calls for.
+    fn scalar(
+        self,
+        written: &str,
+        table: Option<&Table>,
+        finish: impl FnOnce(&mut Typer, Expr) -> Result<Expr>,
+    ) -> Result<(Definition, Vec<usize>)> {
+        let (tree, mut typer) = (lg_syntax::expression(written)?, Typer::noting_literals());
+        refuse_parameters(&tree)?;
+        let bound = lg_bind::bind(&mut Names::new(&mut typer, self.catalog, table), &tree)?;
+        finish(&mut typer, bound)?;
+        let (mut edits, mut columns) = (Edits::default(), Vec::new());
+        // A column's type may change, and a literal must not follow it.
+        self.fix_constants(&tree, &typer.literals.unwrap_or_default(), true, &mut edits)?;
+        ast::each_expr(&tree, |expr| {
+            if let (ast::Expr::Column(name), Some(table)) = (expr, table)
+                && let Ok(position) = table.position(&name.name)
+            {
+                edits.replace(name.span, [Part::Column(position)]);
+                columns.extend((!columns.contains(&position)).then_some(position));
+            }
+        });
+        Ok((Definition { parts: edits.apply(written), ..Definition::default() }, columns))
+    }
+
+    /// A condition that raises an error with `cause` and the text, or `cause` itself if there is a client to tell.
+    fn failure(self, written: &str, cause: lg_types::Error) -> Result<String> {
+        if let Origin::Statement(_) = self.origin {
+            return Err(cause);
+        }
+        tracing::warn!(definition = written, %cause, "a stored definition cannot be used until it is replaced");
+        let message = lg_value::quote_literal(&format!("{}, in: {written}", cause.message));
+        Ok(format!("leasegrid_unusable({message}::text)"))
+    }
+}
+
+fn refuse_parameters(tree: &impl ast::Walk) -> Result<()> {
+    match ast::any_expr(tree, |part| matches!(part, ast::Expr::Param(_))) {
+        true => Err(error!(UNDEFINED_PARAMETER, "a definition cannot have parameters")),
+        false => Ok(()),
+    }
+}
+
+fn text(text: impl Into<String>) -> Part {
+    Part::Text(text.into())
+}
+
+/// Replacements for stretches of a text, which do not overlap.
+#[derive(Default)]
+struct Edits(std::collections::BTreeMap<usize, (usize, Vec<Part>)>);
+
+impl Edits {
+    /// The first replacement for a place stands. A node that nobody wrote has no place.
+    fn replace(&mut self, span: Span, parts: impl Into<Vec<Part>>) {
+        if span.start < span.end {
+            self.0.entry(span.start).or_insert((span.end, parts.into()));
+        }
+    }
+
+    fn apply(self, written: &str) -> Vec<Part> {
+        let (mut parts, mut at) = (Vec::new(), 0);
+        for (start, (end, replacement)) in self.0 {
+            // `SELECT*FROM"t"` needs no spaces, but the names that take those places do.
+            let space = |beside: Option<char>| {
+                let joins =
+                    beside.is_some_and(|c| c.is_alphanumeric() || "_$\"".contains(c) || !c.is_ascii());
+                joins.then(|| text(" "))
+            };
+            parts.push(text(&written[at..start]));
+            parts.extend(space(written[..start].chars().next_back()));
+            parts.extend(replacement);
+            parts.extend(space(written[end..].chars().next()));
+            at = end;
+        }
+        parts.push(text(&written[at..]));
+        parts
+    }
+}

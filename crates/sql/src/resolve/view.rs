@@ -1,0 +1,171 @@
+//! A view's query: its relations become holes, and its stars lists of columns.
+
+use lg_catalog::{Definition, Object, Part, Read, name_list, type_sql};
+use lg_query::{Found, Notes};
+use lg_syntax::ast::{self, Span};
+use lg_types::{Result, error};
+use lg_value::quote_identifier as quoted;
+
+use super::{Edits, Origin, Resolver, refuse_parameters, text};
+use crate::plan::Columns;
+use crate::syntax::refuse;
+use crate::system::Vocabulary;
+
+impl Resolver<'_> {
+    /// `named` are its first columns. Their types count only if it is stored, and cannot be resolved.
+    pub fn view(self, written: &str, named: &Columns) -> Result<(Definition, Columns)> {
+        self.query(written, named).or_else(|cause| {
+            let query = format!("{} WHERE {}", select_nulls(named), self.failure(written, cause)?);
+            Ok((Definition::text(query), named.clone()))
+        })
+    }
+
+    fn query(self, written: &str, named: &Columns) -> Result<(Definition, Columns)> {
+        let tree = lg_syntax::query(written)?;
+        refuse_parameters(&tree)?;
+        let (headings, notes) = lg_query::take_notes(&tree, self.catalog, &Vocabulary)?;
+        let mut holes =
+            Holes { resolver: self, written, notes: &notes, edits: Edits::default(), sealed: false };
+        self.fix_constants(&tree, &notes.literals, false, &mut holes.edits)?;
+        ast::Walk::walk(&tree, &mut holes);
+
+        let mut definition = Definition {
+            parts: holes.edits.apply(written),
+            words: notes.names.clone(),
+            sealed: holes.sealed,
+        };
+        definition.words.extend(lg_syntax::words(written));
+        // A sealed relation may come to be read through a subquery, which has neither.
+        let needs_table = |read: &Read| {
+            read.key.is_some() || read.used.iter().any(|&used| read.columns.iter().all(|own| own.0 != used))
+        };
+        refuse([(
+            definition.sealed && definition.reads().any(needs_table),
+            "a view that relies on a table's key, and also renames a join's columns or has * over namesakes,",
+        )])?;
+        let columns = self.columns(&headings, named)?;
+        if columns != headings {
+            rename_outputs(&mut definition, &columns, headings.len());
+        }
+        Ok((definition, columns))
+    }
+
+    fn columns(self, headings: &Columns, named: &Columns) -> Result<Columns> {
+        if named.len() > headings.len() {
+            return Err(error!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns"));
+        }
+        let mut columns = headings.clone();
+        // In format 1 a `*` grew with its table, and the view showed only the columns that it had named.
+        if let Origin::Stored = self.origin {
+            columns.truncate(named.len());
+        }
+        columns.iter_mut().zip(named).for_each(|(column, given)| column.0.clone_from(&given.0));
+        let mut seen = std::collections::BTreeSet::new();
+        match columns.iter().find(|(name, _)| !seen.insert(name)) {
+            Some((name, _)) => Err(error!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once")),
+            None => Ok(columns),
+        }
+    }
+}
+
+pub(super) fn select_nulls(columns: &Columns) -> String {
+    let column = |(name, ty): &(String, _)| format!("NULL::{} AS {}", type_sql(ty), quoted(name));
+    format!("SELECT {}", columns.iter().map(column).collect::<Vec<_>>().join(", "))
+}
+
+/// Makes the query itself give the view's `columns`, which are the first of its `width`.
+fn rename_outputs(definition: &mut Definition, columns: &Columns, width: usize) {
+    let shown = columns.iter().map(|(name, _)| name.clone());
+    let spare = (0..)
+        .map(|number| format!("unused_{number}"))
+        .filter(|name| columns.iter().all(|own| own.0 != *name));
+    definition.parts.insert(0, text(format!("SELECT {} FROM (", name_list(shown.clone()))));
+    definition.parts.push(text(format!(") query({})", name_list(shown.chain(spare).take(width)))));
+}
+
+struct Holes<'a> {
+    resolver: Resolver<'a>,
+    written: &'a str,
+    notes: &'a Notes,
+    edits: Edits,
+    sealed: bool,
+}
+
+impl Holes<'_> {
+    fn read(&self, item: &ast::FromItem, name: &str, found: &Found) -> Option<Read> {
+        let catalog = self.resolver.catalog;
+        let mut columns: Vec<_> =
+            catalog.columns(name).into_iter().map(|(at, own)| (at, own.to_owned())).collect();
+        let given = item.alias.iter().flat_map(|alias| &alias.columns);
+        columns.iter_mut().zip(given).for_each(|(column, given)| column.1.clone_from(given));
+        let key =
+            catalog.tables.get(name).filter(|_| found.by_key).and_then(|table| table.primary_key.as_ref());
+        let of_view = catalog.views.contains_key(name);
+        Some(Read {
+            object: Object { oid: catalog.oid(name)?, name: name.into() },
+            alias: item.alias.as_ref().map_or(name, |alias| &alias.name).into(),
+            used: if of_view { (0..columns.len()).collect() } else { found.used.clone() },
+            columns,
+            key: key.map(|key| key.oid),
+        })
+    }
+
+    fn star(&mut self, span: Span) {
+        match self.notes.stars.get(&span.start) {
+            Some(Some(columns)) => {
+                let list = columns.iter().map(column_sql).collect::<Vec<_>>().join(", ");
+                let is_table_command = !self.written[..span.end].ends_with('*');
+                self.edits.replace(
+                    span,
+                    [text(if is_table_command { format!("SELECT {list} FROM") } else { list })],
+                );
+            }
+            Some(None) => self.sealed = true,
+            None => {}
+        }
+    }
+}
+
+/// Without the schema, which cannot be named once the table needs an alias.
+fn column_sql(name: &ast::Name) -> String {
+    name.qualifier.last().map_or(String::new(), |table| quoted(table) + ".") + &quoted(&name.name)
+}
+
+impl ast::Visitor for Holes<'_> {
+    fn expr(&mut self, expr: &ast::Expr) {
+        if let ast::Expr::Column(name) = expr
+            && name.qualifier.len() > 1
+        {
+            self.edits.replace(name.span, [text(column_sql(name))]);
+        }
+    }
+
+    fn item(&mut self, item: &ast::FromItem) {
+        match &item.source {
+            ast::Source::Relation(name) if let Some(found) = self.notes.relations.get(&name.span.start) => {
+                match &found.system_schema {
+                    Some(schema) => {
+                        self.edits.replace(name.span, [text(format!("{schema}.{}", quoted(&name.name)))])
+                    }
+                    None if let Some(read) = self.read(item, &name.name, found) => {
+                        self.edits.replace(item.span, [Part::Read(read)])
+                    }
+                    None => {}
+                }
+            }
+            ast::Source::Join(_) => {
+                self.sealed |= item.alias.as_ref().is_some_and(|alias| !alias.columns.is_empty())
+            }
+            _ => {}
+        }
+    }
+
+    fn query(&mut self, query: &ast::Query) {
+        let ast::Body::Select(select) = &query.body else { return };
+        for output in &select.outputs {
+            if let ast::Output::Star { span, .. } = output {
+                self.star(*span);
+            }
+        }
+    }
+}
