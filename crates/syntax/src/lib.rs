@@ -6,6 +6,7 @@
 
 pub mod ast;
 mod keyword;
+mod legacy;
 mod lexer;
 mod literal;
 mod parse;
@@ -14,6 +15,7 @@ mod shape;
 use lg_types::{Result, error};
 
 use self::ast::{Command, Expr, Name, Query, TypeName};
+pub use self::legacy::modernized;
 pub use self::lexer::statements;
 use self::parse::Parser;
 pub use self::shape::Shape;

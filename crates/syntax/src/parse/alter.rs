@@ -56,7 +56,7 @@ impl Parser<'_> {
     }
 
     fn owner(&mut self) -> Result<Option<String>> {
-        if self.eat_any(&OWN_ROLE).is_some() { Ok(None) } else { self.unreserved_word().map(Some) }
+        if self.eat_any(&OWN_ROLE).is_some() { Ok(None) } else { self.role_name().map(Some) }
     }
 
     fn rename(&mut self) -> Result<TableChange> {
@@ -93,7 +93,12 @@ impl Parser<'_> {
         } else if self.sees("set (") && self.eat("set") {
             TableChange::SetOptions(self.storage_options()?)
         } else if self.eat("reset") {
-            TableChange::SetOptions(self.bracketed_list(|parser| Ok((parser.option_name()?, None)))?)
+            TableChange::SetOptions(self.bracketed_list(|parser| {
+                match (parser.option_name()?, parser.peek()) {
+                    (_, "=") => Err(parser.mistake("RESET must not include values for parameters")),
+                    (name, _) => Ok((name, None)),
+                }
+            })?)
         } else {
             if !self.sees("rename") {
                 self.refuse_any("ALTER TABLE", CHANGES)?;

@@ -51,7 +51,7 @@ impl Parser<'_> {
         let name = self.label()?;
         let argument = match self.peek() {
             "," | ")" => Vec::new(),
-            "(" => self.bracketed_list(Self::word_or_string)?,
+            "(" => self.bracketed_list(Self::truth_word_or_string)?,
             word @ ("*" | "default") if self.eat(word) => vec![word.into()],
             _ => vec![self.value()?],
         };

@@ -4,7 +4,7 @@ use lg_types::Result;
 
 use super::{Parser, unsupported};
 use crate::ast::{CreateIndex, CreateTable, CreateView, Define, Query, StorageOption};
-use crate::keyword::Class;
+use crate::keyword::{Class, class};
 use crate::lexer::Kind;
 
 impl Parser<'_> {
@@ -80,7 +80,14 @@ impl Parser<'_> {
         self.bracketed_list(|parser| {
             let name = parser.option_name()?;
             let value = parser.after("=", |parser| match parser.kind() {
-                Kind::Word if matches!(parser.ahead(1).text, "," | ")") => parser.label(),
+                Kind::Word if class(parser.peek()) == Class::Reserved || parser.sees("none") => {
+                    parser.label()
+                }
+                Kind::Word | Kind::QuotedName => match parser.type_name()? {
+                    word if word.modifiers.is_empty() && !word.array => Ok(word.name.to_string()),
+                    _ => unsupported("a type as an option's value"),
+                },
+                Kind::Operator if !parser.sees_number() => unsupported("an operator as an option's value"),
                 _ => parser.value(),
             })?;
             Ok((name, value.or_else(|| Some("true".into()))))

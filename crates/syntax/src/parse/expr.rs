@@ -119,14 +119,14 @@ impl Parser<'_> {
         Some(match (self.kind(), self.peek()) {
             (Kind::Operator, symbol) => symbol_level(symbol),
             (_, "::") => Level::Cast,
-            (_, "operator") if second == "(" => Level::Other,
+            (_, "operator") => Level::Other,
             (_, "is") => Level::Is,
             _ if words == Words::Few => return None,
             (_, "or") => Level::Or,
             (_, "and") => Level::And,
             (_, "isnull" | "notnull") => Level::Is,
             (_, "between" | "in" | "like" | "ilike") => Level::Membership,
-            (_, "similar") if second == "to" => Level::Membership,
+            (_, "similar") if second == "to" || self.sees_last_word() => Level::Membership,
             (_, "not") if matches!(second, "between" | "in" | "like" | "ilike" | "similar") => {
                 Level::Membership
             }

@@ -33,6 +33,9 @@ const MAX_BRACKETS: usize = 200;
 /// A tree is built, walked and dropped by recursion. Each operator of a chain adds a level.
 const MAX_HEIGHT: usize = 2_500;
 
+/// Each level that the parser itself descends takes up to 3 KiB of stack.
+const MAX_DEPTH: usize = 1_000;
+
 /// A join or a set operation costs as much stack to plan as this many operators.
 const LINK_HEIGHT: usize = 5;
 
@@ -232,7 +235,7 @@ impl<'a> Parser<'a> {
     /// Counts the levels that a loop puts on top of what it has read.
     fn grow(&mut self, levels: usize) -> Result<()> {
         self.height += levels;
-        if self.depth + self.height > MAX_HEIGHT { Err(too_deep()) } else { Ok(()) }
+        if self.depth > MAX_DEPTH || self.depth + self.height > MAX_HEIGHT { Err(too_deep()) } else { Ok(()) }
     }
 
     /// From the token at `first` through the last that was taken.

@@ -1,6 +1,6 @@
 //! What operators apply to.
 
-use lg_types::Result;
+use lg_types::{Result, error};
 
 use super::{Parser, unsupported};
 use crate::ast::{Expr, Literal, Subscript, TypeName, Yield};
@@ -15,9 +15,11 @@ impl Parser<'_> {
             (Kind::PlainString | Kind::String, _) => Literal::String(self.string()?),
             (Kind::Bits, _) => return unsupported("a bit string"),
             (Kind::Parameter, text) => {
+                let too_high =
+                    |_| error!(LIMIT_EXCEEDED, "a statement can have at most {} parameters", u16::MAX);
+                let number: u16 = text[1..].parse().map_err(too_high)?;
                 self.take();
-                // Too high a number is refused with the others that are.
-                return self.selections(Expr::Param(text[1..].parse().unwrap_or(usize::MAX)));
+                return self.selections(Expr::Param(number.into()));
             }
             (_, "(") => return self.in_brackets(),
             (_, "null") if self.eat("null") => Literal::Null,

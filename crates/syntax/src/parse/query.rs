@@ -260,7 +260,10 @@ impl Parser<'_> {
                 "share" => LockStrength::Share,
                 _ => LockStrength::KeyShare,
             };
-            let of = self.list_after("of", Self::name)?;
+            let of = self.list_after("of", |parser| match (parser.name()?, parser.peek()) {
+                (_, ".") => Err(parser.mistake("a locking clause must specify unqualified relation names")),
+                (name, _) => Ok(name),
+            })?;
             let if_taken = match self.eat_any(&["nowait", "skip locked"]) {
                 Some("nowait") => IfTaken::Fail,
                 Some(_) => IfTaken::Skip,

@@ -1,7 +1,7 @@
 //! Roles and privileges.
 
 use lg_catalog::{DATABASE, Privilege, SCHEMA};
-use lg_types::{Result, error};
+use lg_types::{Error, Result, SqlState, error};
 
 use super::{Parser, unsupported};
 use crate::ast::{Admin, Grant, GrantOn, RoleOption};
@@ -50,7 +50,14 @@ fn privileges(names: &Named) -> Result<Vec<Privilege>> {
 impl Parser<'_> {
     fn role(&mut self) -> Result<String> {
         self.refuse_any("naming a role by", &OWN_ROLE)?;
-        self.unreserved_word()
+        self.role_name()
+    }
+
+    pub(super) fn role_name(&mut self) -> Result<String> {
+        match self.unreserved_word()? {
+            name if name == "none" => Err(Error::new(SqlState(*b"42939"), "role name \"none\" is reserved")),
+            name => Ok(name),
+        }
     }
 
     /// What follows `ROLE` or `USER`.

@@ -62,7 +62,11 @@ impl Parser<'_> {
     }
 
     fn setting(&mut self) -> Result<String> {
-        Ok(self.dotted(Self::name)?.to_string().to_lowercase())
+        let mut name = self.name()?;
+        while let Some(part) = self.after(".", Self::name)? {
+            name.extend([".", &part]);
+        }
+        Ok(name.to_lowercase())
     }
 
     pub(super) fn setting_or_all(&mut self) -> Result<Option<String>> {
@@ -119,7 +123,7 @@ impl Parser<'_> {
             "session authorization" if self.eat("default") => ("session_authorization", None),
             "session authorization" => ("session_authorization", Some(self.word_or_string()?)),
             "role" => ("role", Some(self.word_or_string()?)),
-            "xml option" => ("xmloption", Some(self.expect_any(&["content", "document"])?.into())),
+            "xml option" => ("xmloption", Some(self.expect_any(&["content", "document"])?.to_uppercase())),
             _ if self.at_end() => return Err(self.unexpected()),
             _ => return Ok(Command::SetTransaction { modes: self.modes()?, session: form != "transaction" }),
         };

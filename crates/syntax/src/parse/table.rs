@@ -5,6 +5,16 @@ use lg_types::Result;
 use super::{Parser, unsupported};
 use crate::ast::{ColumnDefinition, ColumnOption, Constraint, Rule};
 
+/// What may follow only some constraints.
+const ATTRIBUTES: &[&str] = &[
+    "deferrable",
+    "not deferrable",
+    "initially deferred",
+    "initially immediate",
+    "enforced",
+    "not enforced",
+];
+
 impl Parser<'_> {
     /// Its keys and checks go to `constraints`.
     pub(super) fn column_definition(
@@ -27,6 +37,9 @@ impl Parser<'_> {
                 Some(_) => ColumnOption::Identity(self.identity()?),
                 None if name.is_some() => return Err(self.unexpected()),
                 None if self.eat("collate") => ColumnOption::Collate(self.dotted(Self::name)?),
+                None if let Some(word) = self.eat_any(ATTRIBUTES) => {
+                    return Err(self.mistake(format_args!("misplaced {} clause", word.to_uppercase())));
+                }
                 None => return Ok(ColumnDefinition { name: column, ty, options }),
             });
         }

@@ -50,7 +50,7 @@ impl Parser<'_> {
     /// A name where every keyword is one.
     pub fn label(&mut self) -> Result<String> {
         match (self.kind(), self.peek()) {
-            (Kind::Word, word) => {
+            (Kind::Word, word) if word != "not" || !self.sees_infix() => {
                 self.take();
                 Ok(word.into())
             }
@@ -137,15 +137,15 @@ impl Parser<'_> {
     }
 
     pub(super) fn word_or_string(&mut self) -> Result<String> {
-        match self.peek() {
-            "true" | "false" | "on" => self.label(),
-            _ if self.is_string(0) => self.string(),
-            _ => self.unreserved_word(),
-        }
+        if self.is_string(0) { self.string() } else { self.unreserved_word() }
+    }
+
+    pub(super) fn truth_word_or_string(&mut self) -> Result<String> {
+        if matches!(self.peek(), "true" | "false" | "on") { self.label() } else { self.word_or_string() }
     }
 
     /// Of a setting or an option.
     pub(super) fn value(&mut self) -> Result<String> {
-        if self.sees_number() { self.number() } else { self.word_or_string() }
+        if self.sees_number() { self.number() } else { self.truth_word_or_string() }
     }
 }

@@ -1,0 +1,242 @@
+//! PostgreSQL's other statements, as our tree would hold them.
+
+use lg_catalog::Privilege;
+use lg_syntax::ast::*;
+use lg_types::Mode;
+
+use crate::define::define;
+use crate::expr::{decimal, expr, literal, type_name};
+use crate::postgres::{Node, Read};
+use crate::query::{data, relation};
+
+fn table(node: &mut Node) -> Read<String> {
+    relation(node)?.relation().map_err(|error| error.message)
+}
+
+pub fn role(node: &mut Node) -> Read<String> {
+    match node.text("roletype").as_str() {
+        "ROLESPEC_CSTRING" => Ok(node.text("rolename")),
+        "ROLESPEC_PUBLIC" => Ok("public".into()),
+        other => Err(other.into()),
+    }
+}
+
+fn values(node: &mut Node) -> Read<Vec<String>> {
+    Ok(vec![match node.kind().as_str() {
+        "List" => return Ok(node.all("items", values)?.concat()),
+        "String" => node.text("sval"),
+        "Integer" => node.number("ival").to_string(),
+        "Float" => decimal(&node.text("fval")),
+        "Boolean" => node.flag("boolval").to_string(),
+        "A_Star" => "*".into(),
+        "RoleSpec" => role(node)?,
+        "TypeName" => type_name(node)?.name.to_string().replace("pg_catalog.", ""),
+        _ => match literal(node)? {
+            Literal::Number(text) | Literal::String(text) => text,
+            _ => return node.unknown(),
+        },
+    }])
+}
+
+pub fn option(node: &mut Node) -> Read<(String, Vec<String>)> {
+    node.is("defaction", "DEFELEM_UNSPEC");
+    Ok((node.text("defname"), node.optional("arg", values)?.unwrap_or_default()))
+}
+
+fn modes(node: &mut Node, field: &str) -> Read<Modes> {
+    let mut modes = Modes::default();
+    for (name, value) in node.all(field, option)? {
+        match (name.as_str(), value[0].as_str()) {
+            ("transaction_isolation", level) => modes.isolation = Isolation::parse(level),
+            ("transaction_read_only", on) => modes.read_only = Some(on == "1"),
+            ("transaction_deferrable", "0") => {}
+            _ => return Err(name),
+        }
+    }
+    Ok(modes)
+}
+
+fn hint(tag: &'static str) -> Command {
+    Command::Hint { tag, tables: Vec::new() }
+}
+
+pub fn command(node: &mut Node) -> Read<Command> {
+    Ok(match node.kind().as_str() {
+        "SelectStmt" | "InsertStmt" | "UpdateStmt" | "DeleteStmt" => Command::Data(data(node)?),
+        "TransactionStmt" => Command::Transaction(transaction(node)?),
+        "VariableSetStmt" => set(node)?,
+        "VariableShowStmt" => {
+            Command::Show(Some(node.text("name").to_lowercase()).filter(|name| name != "all"))
+        }
+        "ExplainStmt" => {
+            let analyze = node.all("options", option)?.into_iter().rfind(|(name, _)| name == "analyze");
+            let analyze = analyze
+                .is_some_and(|(_, value)| !["false", "off", "0"].contains(&&*value.concat().to_lowercase()));
+            Command::Explain { analyze, data: node.one("query", data)? }
+        }
+        "PrepareStmt" => Command::Prepare {
+            name: node.text("name"),
+            types: node.all("argtypes", type_name)?,
+            text: format!("{:?}", Command::Data(node.one("query", data)?)),
+        },
+        "ExecuteStmt" => Command::Execute { name: node.text("name"), arguments: node.all("params", expr)? },
+        "DeallocateStmt" if node.flag("isall") => Command::Deallocate(None),
+        "DeallocateStmt" => Command::Deallocate(node.optional_text("name")),
+        "DeclareCursorStmt" => match node.number("options") {
+            bits if bits & 2 != 0 => return Err("SCROLL".into()),
+            bits => Command::Declare {
+                name: node.text("portalname"),
+                binary: bits & 1 != 0,
+                hold: bits & 0x20 != 0,
+                data: node.one("query", data)?,
+            },
+        },
+        "FetchStmt" if node.is("direction", "FETCH_FORWARD") => Command::Fetch {
+            name: node.text("portalname"),
+            count: Some(node.number("howMany") as u64).filter(|&count| count != i64::MAX as u64),
+            skip: node.flag("ismove"),
+        },
+        "ClosePortalStmt" => Command::Close(node.optional_text("portalname")),
+        "CopyStmt" => copy(node)?,
+        "LockStmt" => Command::Lock {
+            tables: node.all("relations", table)?,
+            mode: match node.number("mode") {
+                5 => Mode::Shared,
+                7 | 8 => Mode::Exclusive,
+                _ => return node.unknown(),
+            },
+            nowait: node.flag("nowait"),
+        },
+        "DiscardStmt" if node.is("target", "DISCARD_ALL") => Command::DiscardAll,
+        "DiscardStmt" if node.is("target", "DISCARD_PLANS") || node.is("target", "DISCARD_TEMP") => {
+            hint("DISCARD")
+        }
+        "UnlistenStmt" => {
+            node.skip(&["conditionname"]);
+            hint("UNLISTEN")
+        }
+        "CheckPointStmt" => hint("CHECKPOINT"),
+        "VacuumStmt" => {
+            node.skip(&["options"]);
+            let tables =
+                node.all("rels", |node| node.texts("va_cols").and_then(|_| node.one("relation", table)))?;
+            Command::Hint { tag: if node.flag("is_vacuumcmd") { "VACUUM" } else { "ANALYZE" }, tables }
+        }
+        "CreateRoleStmt" | "AlterRoleStmt" | "DropRoleStmt" | "GrantStmt" | "GrantRoleStmt" => {
+            Command::Admin(admin(node)?)
+        }
+        _ => Command::Define(Box::new(define(node)?)),
+    })
+}
+
+fn transaction(node: &mut Node) -> Read<TransactionControl> {
+    use TransactionControl::*;
+    Ok(match &node.text("kind")["TRANS_STMT_".len()..] {
+        "BEGIN" => Begin { modes: modes(node, "options")?, tag: "BEGIN" },
+        "START" => Begin { modes: modes(node, "options")?, tag: "START TRANSACTION" },
+        "COMMIT" => Commit { chain: node.flag("chain") },
+        "ROLLBACK" => Rollback { chain: node.flag("chain") },
+        "SAVEPOINT" => Savepoint(node.text("savepoint_name")),
+        "RELEASE" => Release(node.text("savepoint_name")),
+        "ROLLBACK_TO" => RollbackTo(node.text("savepoint_name")),
+        other => return Err(other.into()),
+    })
+}
+
+fn set(node: &mut Node) -> Read<Command> {
+    node.skip(&["jumble_args"]);
+    let (name, local) = (node.text("name").to_lowercase(), node.flag("is_local"));
+    Ok(match node.text("kind").as_str() {
+        "VAR_SET_VALUE" => {
+            Command::Set { name, value: Some(node.all("args", values)?.concat().join(", ")), local }
+        }
+        "VAR_SET_DEFAULT" => Command::Set { name, value: None, local },
+        "VAR_SET_MULTI" => {
+            Command::SetTransaction { modes: modes(node, "args")?, session: name != "transaction" }
+        }
+        "VAR_RESET" => Command::Reset(Some(name)),
+        "VAR_RESET_ALL" => Command::Reset(None),
+        other => return Err(other.into()),
+    })
+}
+
+fn copy(node: &mut Node) -> Read<Command> {
+    // A flag in the notation without brackets is `true` there, and has no argument here.
+    let flag = |node: &mut Node| {
+        let bare = node.clone().node("arg").is_some_and(|arg| arg.kind() == "Boolean");
+        option(node).map(|(name, value)| (name, if bare { Vec::new() } else { value }))
+    };
+    let (columns, options) = (node.texts("attlist")?, node.all("options", flag)?);
+    if node.flag("is_from") {
+        return Ok(Command::CopyFrom { table: node.one("relation", table)?, columns, options });
+    }
+    let Some(name) = node.optional("relation", relation)? else {
+        return Ok(Command::CopyTo { data: node.one("query", data)?, options });
+    };
+    let column = |name: &String| Output::Expr { expr: Expr::Column(Name::new(name)), alias: None };
+    let star = columns.is_empty().then_some(Output::Star { table: None, span: Span::default() });
+    let from = vec![FromItem { source: Source::Relation(name), alias: None, span: Span::default() }];
+    let select =
+        Select { outputs: columns.iter().map(column).chain(star).collect(), from, ..Select::default() };
+    Ok(Command::CopyTo { data: Box::new(Data::Query(select.into())), options })
+}
+
+fn role_options(node: &mut Node) -> Read<Vec<RoleOption>> {
+    let each = |(name, mut value): (String, Vec<String>)| match (name.as_str(), value == ["true"]) {
+        ("superuser", on) => Some(Ok(RoleOption::Superuser(on))),
+        ("canlogin", on) => Some(Ok(RoleOption::Login(on))),
+        ("password", _) => Some(Ok(RoleOption::Password(value.pop()))),
+        ("addroleto", _) => Some(Ok(RoleOption::InRoles(value))),
+        ("inherit", true) | ("createdb" | "createrole" | "isreplication" | "bypassrls", false) => None,
+        _ => Some(Err(name)),
+    };
+    node.all("options", option)?.into_iter().filter_map(each).collect()
+}
+
+fn admin(node: &mut Node) -> Read<Admin> {
+    Ok(match node.kind().as_str() {
+        "CreateRoleStmt" => {
+            let login = RoleOption::Login(node.text("stmt_type") == "ROLESTMT_USER");
+            Admin::CreateRole {
+                name: node.text("role"),
+                options: [login].into_iter().chain(role_options(node)?).collect(),
+            }
+        }
+        "AlterRoleStmt" if node.is("action", 1) => {
+            Admin::AlterRole { name: node.one("role", role)?, options: role_options(node)? }
+        }
+        "DropRoleStmt" => {
+            Admin::DropRoles { names: node.all("roles", role)?, if_exists: node.flag("missing_ok") }
+        }
+        _ => {
+            node.skip(&["behavior"]);
+            let grantees = node.all(if node.has("grantees") { "grantees" } else { "grantee_roles" }, role)?;
+            Admin::Grant(Grant { revoke: !node.flag("is_grant"), on: granted(node)?, grantees })
+        }
+    })
+}
+
+fn granted(node: &mut Node) -> Read<GrantOn> {
+    use Privilege::*;
+    let named = |node: &mut Node| Ok(node.text("priv_name"));
+    if node.has("granted_roles") {
+        return node.all("granted_roles", named).map(GrantOn::Roles);
+    }
+    let names = node.all("privileges", named)?;
+    let has = |name: &str| names.is_empty() || names.iter().any(|own| own == name);
+    let all = [Select, Insert, Update, Delete, Truncate, Usage];
+    let privileges =
+        all.into_iter().filter(|privilege| has(&format!("{privilege:?}").to_lowercase())).collect();
+    Ok(match (node.text("targtype").as_str(), node.text("objtype").as_str()) {
+        ("ACL_TARGET_OBJECT", "OBJECT_TABLE" | "OBJECT_SEQUENCE") => {
+            GrantOn::Relations(node.all("objects", table)?, privileges)
+        }
+        (_, object) => match (object, node.texts("objects")?.iter().all(|name| name == "public")) {
+            ("OBJECT_TABLE", true) => GrantOn::AllTables(privileges),
+            ("OBJECT_SEQUENCE", true) => GrantOn::AllSequences(privileges),
+            ("OBJECT_SCHEMA", true) if has("create") => GrantOn::Create,
+            ("OBJECT_SCHEMA", true) | ("OBJECT_DATABASE", _) => GrantOn::Entry,
+            _ => return node.unknown(),
+        },
+    })
+}

@@ -1,0 +1,275 @@
+//! PostgreSQL's definitions, as our tree would hold them. What we keep as text is held as its printed tree.
+
+use lg_syntax::ast::*;
+
+use crate::command::{option, role};
+use crate::expr::{expr, name, type_name};
+use crate::postgres::{Node, Read};
+use crate::query::{query, relation};
+
+fn written(node: &mut Node) -> Read<Written> {
+    expr(node).map(|tree| format!("{tree:?}"))
+}
+
+/// Does the same to a definition that we have parsed.
+pub fn print_written(define: &mut Define) {
+    let print = |text: &mut Written| *text = format!("{:?}", lg_syntax::expression(text).unwrap());
+    let in_constraint = |constraint: &mut Constraint| {
+        if let Rule::Check(text) = &mut constraint.rule {
+            print(text);
+        }
+    };
+    let in_column = |column: &mut ColumnDefinition| {
+        column.options.sort_by_key(|option| matches!(option, ColumnOption::Collate(_)));
+        for option in &mut column.options {
+            if let ColumnOption::Default(text) = option {
+                print(text);
+            }
+        }
+    };
+    match define {
+        Define::CreateView(view) => view.query = format!("{:?}", lg_syntax::query(&view.query).unwrap()),
+        Define::CreateTable(table) => {
+            table.columns.iter_mut().for_each(in_column);
+            table.constraints.iter_mut().for_each(in_constraint);
+        }
+        Define::AlterTable { changes, .. } => changes.iter_mut().for_each(|change| match change {
+            TableChange::AddColumn { column, constraints, .. } => {
+                in_column(column);
+                constraints.iter_mut().for_each(in_constraint);
+            }
+            TableChange::AddConstraint(constraint) => in_constraint(constraint),
+            TableChange::AlterColumn { change: ColumnChange::SetDefault(text), .. } => print(text),
+            _ => {}
+        }),
+        _ => {}
+    }
+}
+
+fn kind(object: String) -> Read<RelationKind> {
+    Ok(match object.as_str() {
+        "OBJECT_TABLE" => RelationKind::Table,
+        "OBJECT_INDEX" => RelationKind::Index,
+        "OBJECT_VIEW" => RelationKind::View,
+        "OBJECT_SEQUENCE" => RelationKind::Sequence,
+        _ => return Err(object),
+    })
+}
+
+fn cascade(node: &mut Node) -> bool {
+    node.text("behavior") == "DROP_CASCADE"
+}
+
+pub fn define(node: &mut Node) -> Read<Define> {
+    let (if_exists, if_not_exists) = (node.flag("missing_ok"), node.flag("if_not_exists"));
+    Ok(match node.kind().as_str() {
+        "CreateStmt" => {
+            node.is("oncommit", "ONCOMMIT_NOOP");
+            let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+            node.all("tableElts", |element| match element.kind().as_str() {
+                "ColumnDef" => column(element, &mut constraints).map(|column| columns.push(column)),
+                _ => constraint(element, None).map(|constraint| constraints.push(constraint)),
+            })?;
+            let (name, options) = (node.one("relation", relation)?, node.all("options", storage_option)?);
+            Define::CreateTable(CreateTable {
+                name,
+                if_not_exists,
+                columns,
+                constraints,
+                options,
+                query: None,
+            })
+        }
+        "CreateTableAsStmt" if node.is("objtype", "OBJECT_TABLE") => {
+            let (name, options) = node.one("into", |into| {
+                into.is("onCommit", "ONCOMMIT_NOOP");
+                Ok((into.one("rel", relation)?, into.all("options", storage_option)?))
+            })?;
+            let (query, (columns, constraints)) =
+                (Some(Box::new(node.one("query", query)?)), Default::default());
+            Define::CreateTable(CreateTable { name, if_not_exists, columns, constraints, options, query })
+        }
+        "IndexStmt" => {
+            let _ordered = node.is("accessMethod", "btree") || node.is("accessMethod", "hash");
+            let column = |node: &mut Node| {
+                node.skip(&["ordering", "nulls_ordering"]);
+                Ok(node.text("name"))
+            };
+            Define::CreateIndex(CreateIndex {
+                name: node.optional_text("idxname"),
+                if_not_exists,
+                unique: node.flag("unique"),
+                table: node.one("relation", relation)?,
+                columns: node.all("indexParams", column)?,
+                options: node.all("options", storage_option)?,
+            })
+        }
+        "ViewStmt" if node.is("withCheckOption", "NO_CHECK_OPTION") => Define::CreateView(CreateView {
+            name: node.one("view", relation)?,
+            or_replace: node.flag("replace"),
+            columns: node.texts("aliases")?,
+            query: format!("{:?}", node.one("query", query)?),
+        }),
+        "CreateSeqStmt" => Define::CreateSequence {
+            name: node.one("sequence", relation)?,
+            if_not_exists,
+            options: sequence_options(node)?,
+        },
+        "AlterSeqStmt" => Define::AlterSequence {
+            name: node.one("sequence", relation)?,
+            if_exists,
+            options: sequence_options(node)?,
+        },
+        "AlterTableStmt" => {
+            let (name, changes) = (node.one("relation", relation)?, node.all("cmds", change)?);
+            match (kind(node.text("objtype"))?, &changes[..]) {
+                (RelationKind::Table, _) => Define::AlterTable { name, if_exists, changes },
+                (kind, [TableChange::SetOwner(owner)]) => {
+                    Define::SetOwner { kind, name, if_exists, owner: owner.clone() }
+                }
+                _ => return node.unknown(),
+            }
+        }
+        "RenameStmt" => {
+            let _of_table =
+                node.is("relationType", "OBJECT_TABLE") || node.is("relationType", "OBJECT_ACCESS_METHOD");
+            let (name, part, to, _) =
+                (node.one("relation", relation)?, node.text("subname"), node.text("newname"), cascade(node));
+            let change = match node.text("renameType").as_str() {
+                "OBJECT_INDEX" => return Ok(Define::RenameIndex { name, if_exists, to }),
+                "OBJECT_TABLE" => TableChange::Rename { to },
+                "OBJECT_COLUMN" => TableChange::RenameColumn { name: part, to },
+                "OBJECT_TABCONSTRAINT" => TableChange::RenameConstraint { name: part, to },
+                _ => return node.unknown(),
+            };
+            Define::AlterTable { name, if_exists, changes: vec![change] }
+        }
+        "TruncateStmt" => {
+            cascade(node);
+            Define::Truncate {
+                tables: node.all("relations", relation)?,
+                restart_identity: node.flag("restart_seqs"),
+            }
+        }
+        "DropStmt" => Define::Drop {
+            kind: kind(node.text("removeType"))?,
+            names: node.all("objects", |object| object.texts("items").map(name))?,
+            if_exists,
+            cascade: cascade(node),
+        },
+        _ => return node.unknown(),
+    })
+}
+
+fn storage_option(node: &mut Node) -> Read<StorageOption> {
+    option(node).map(|(name, mut value)| (name, value.pop().or(Some("true".into()))))
+}
+
+fn column(node: &mut Node, constraints: &mut Vec<Constraint>) -> Read<ColumnDefinition> {
+    node.flag("is_local");
+    let (column, mut options) = (node.text("colname"), Vec::new());
+    node.all("constraints", |node| {
+        if node.is("contype", "CONSTR_NULL") {
+            options.push(ColumnOption::Null);
+        } else if node.is("contype", "CONSTR_NOTNULL") {
+            options.push(ColumnOption::NotNull);
+        } else if node.is("contype", "CONSTR_DEFAULT") {
+            options.push(ColumnOption::Default(node.one("raw_expr", written)?));
+        } else if node.is("contype", "CONSTR_IDENTITY") {
+            options.push(ColumnOption::Identity(identity(node)?));
+        } else if !["NOT_DEFERRABLE", "IMMEDIATE", "ENFORCED"]
+            .iter()
+            .any(|so| node.is("contype", format!("CONSTR_ATTR_{so}")))
+        {
+            constraints.push(constraint(node, Some(&column))?);
+        }
+        node.skip(&["conname", "is_enforced", "initially_valid"]);
+        Ok(())
+    })?;
+    options.extend(
+        node.optional("collClause", |node| Ok(ColumnOption::Collate(name(node.texts("collname")?))))?,
+    );
+    Ok(ColumnDefinition { name: column, ty: node.one("typeName", type_name)?, options })
+}
+
+fn constraint(node: &mut Node, column: Option<&str>) -> Read<Constraint> {
+    let keys = column.map_or_else(|| node.texts("keys"), |column| Ok(vec![column.into()]))?;
+    let rule = match node.text("contype").as_str() {
+        "CONSTR_PRIMARY" => Rule::PrimaryKey(keys),
+        "CONSTR_UNIQUE" => Rule::Unique(keys),
+        "CONSTR_CHECK" if node.flag("is_enforced") && node.flag("initially_valid") => {
+            Rule::Check(node.one("raw_expr", written)?)
+        }
+        _ => return node.unknown(),
+    };
+    Ok(Constraint { name: node.optional_text("conname"), rule })
+}
+
+fn identity(node: &mut Node) -> Read<Identity> {
+    node.is("contype", "CONSTR_IDENTITY");
+    Ok(Identity { always: node.text("generated_when") == "a", options: sequence_options(node)? })
+}
+
+fn sequence_options(node: &mut Node) -> Read<Vec<SequenceOption>> {
+    let options = node.all("options", |node| {
+        if node.is("defname", "as") {
+            node.skip(&["defaction"]);
+            return Ok(Some(SequenceOption::Type(node.one("arg", type_name)?)));
+        }
+        let (option, mut value) = option(node)?;
+        let number = value.first().and_then(|digits| digits.parse().ok());
+        Ok(Some(match (option.as_str(), number) {
+            ("increment", Some(number)) => SequenceOption::Increment(number),
+            ("start", Some(number)) => SequenceOption::Start(number),
+            ("cache", Some(number)) => SequenceOption::Cache(number),
+            ("minvalue", _) => SequenceOption::Min(number),
+            ("maxvalue", _) => SequenceOption::Max(number),
+            ("restart", _) => SequenceOption::Restart(number),
+            ("sequence_name", _) => SequenceOption::Name(name(value)),
+            ("owned_by", _) => SequenceOption::OwnedBy(
+                value.pop().filter(|_| !value.is_empty()).map(|column| (name(value), column)),
+            ),
+            ("cycle", _) if value == ["false"] => return Ok(None),
+            _ => return Err(option),
+        }))
+    })?;
+    Ok(options.into_iter().flatten().collect())
+}
+
+fn change(node: &mut Node) -> Read<TableChange> {
+    let (name, lenient, cascade) = (node.text("name"), node.flag("missing_ok"), cascade(node));
+    let change = match &node.text("subtype")["AT_".len()..] {
+        "AddColumn" => {
+            let mut constraints = Vec::new();
+            let column = node.one("def", |node| column(node, &mut constraints))?;
+            return Ok(TableChange::AddColumn { column, constraints, if_not_exists: lenient });
+        }
+        "DropColumn" => return Ok(TableChange::DropColumn { name, if_exists: lenient, cascade }),
+        "AddConstraint" => {
+            return node.one("def", |node| constraint(node, None)).map(TableChange::AddConstraint);
+        }
+        "DropConstraint" => return Ok(TableChange::DropConstraint { name, if_exists: lenient, cascade }),
+        "ChangeOwner" => return Ok(TableChange::SetOwner(role(&mut node.node("newowner").unwrap()).ok())),
+        "SetRelOptions" => {
+            return node.one("def", |list| list.all("items", storage_option)).map(TableChange::SetOptions);
+        }
+        "ResetRelOptions" => {
+            let reset = |node: &mut Node| option(node).map(|(name, mut value)| (name, value.pop()));
+            return node.one("def", |list| list.all("items", reset)).map(TableChange::SetOptions);
+        }
+        "SetNotNull" => ColumnChange::SetNotNull,
+        "DropNotNull" => ColumnChange::DropNotNull,
+        "ColumnDefault" => {
+            node.optional("def", written)?.map_or(ColumnChange::DropDefault, ColumnChange::SetDefault)
+        }
+        "AddIdentity" => ColumnChange::AddIdentity(node.one("def", identity)?),
+        "AlterColumnType" => node.one("def", |column| {
+            Ok(ColumnChange::SetType {
+                ty: column.one("typeName", type_name)?,
+                using: column.optional("raw_default", expr)?,
+            })
+        })?,
+        other => return Err(other.into()),
+    };
+    Ok(TableChange::AlterColumn { name, change })
+}

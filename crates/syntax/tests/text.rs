@@ -1,0 +1,136 @@
+//! What the oracle cannot judge: scripts, shapes, limits, the words of errors, and older definitions.
+
+use lg_syntax::{Shape, expression, modernized, parse, query, statements};
+use lg_types::SqlState;
+use lg_value::Type;
+use proptest::prelude::*;
+
+#[test]
+fn semicolons_in_quotes_and_comments_do_not_split() {
+    let script = "; a ';''' \";\" E'\\';' $x$;$$$x$ /* ; /* ; */ ; */ b -- ;\n ;; c$1 $1;-- end";
+    let first = "a ';''' \";\" E'\\';' $x$;$$$x$ /* ; /* ; */ ; */ b";
+    assert_eq!(statements(script).collect::<Vec<_>>(), [first, "c$1 $1"]);
+}
+
+#[test]
+fn a_shape_keeps_what_a_parameter_cannot_stand_for() {
+    let shape = Shape::of("UPDATE t2 SET a='it''s', b=1.5, c=0x10, d='x'\n'y' WHERE id>-3000000000").unwrap();
+    assert_eq!(shape.text, "UPDATE t2 SET a= $1 , b=1.5, c=0x10, d='x'\n'y' WHERE id>- $2 ");
+    assert_eq!(shape.types, [Type::Unknown, Type::Int8]);
+    assert_eq!(shape.literals().collect::<Vec<_>>(), ["it's", "3000000000"]);
+    assert_eq!(Shape::of("SELECT 1, $1"), None);
+    assert_eq!(Shape::of("SELECT '{1}'[1]"), None);
+}
+
+/// On a stack an eighth the size of a node's.
+fn state(text: String) -> Option<SqlState> {
+    let thread = std::thread::Builder::new().stack_size(4 << 20);
+    thread.spawn(move || parse(&text).err().map(|error| error.state)).unwrap().join().unwrap()
+}
+
+#[test]
+fn long_lists_pass_and_long_chains_do_not() {
+    assert_eq!(state(format!("insert into t values (0){}", ", (1, 2 + 3)".repeat(6000))), None);
+    assert_eq!(state(format!("select case{} end", " when a then b".repeat(6000))), None);
+    assert_eq!(state(format!("select a{}", " or a".repeat(2400))), None);
+    assert_eq!(state(format!("select 1 from a{}", ", a join a on a".repeat(6000))), None);
+    let chains = [
+        ("select 1", "+1"),
+        ("select ", "+-"),
+        ("select 1", " and a"),
+        ("select ", "("),
+        ("select ", "not "),
+        ("select ", "case when "),
+        ("select 1", "::int"),
+        ("select 1", " isnull"),
+        ("select (a)", ".a[1]"),
+        ("select 1", " union select 1, 2"),
+        ("select 1", " intersect select 1"),
+        ("select from a", " cross join a"),
+        ("select from a", " join a"),
+    ];
+    for (start, link) in chains {
+        let text = start.to_owned() + &link.repeat(100_000);
+        assert_eq!(state(text), Some(SqlState::STATEMENT_TOO_COMPLEX), "{link}");
+    }
+    let chains_of_chains = format!("select {}1{}", "(".repeat(100), ("+1".repeat(100) + ")").repeat(100));
+    assert_eq!(state(chains_of_chains), Some(SqlState::STATEMENT_TOO_COMPLEX));
+}
+
+#[test]
+fn a_mistake_is_named_and_placed() {
+    for (text, message, position) in [
+        ("/* é */ SELECT 'north' 'south'", "syntax error at or near \"'south'\"", 24),
+        ("SELECT 1 FROM t GROUP kg", "syntax error at or near \"kg\"", 23),
+        ("SELECT 1 +", "syntax error at end of input", 11),
+        ("SELECT 1 < 2 < 3", "syntax error at or near \"<\"", 14),
+        ("SELECT 3kg", "trailing junk after a number at or near \"3kg\"", 8),
+        ("SELECT $1kg", "trailing junk after a number at or near \"$1kg\"", 8),
+        ("SELECT date $1", "syntax error at or near \"$1\"", 13),
+        ("SELECT 'open", "unterminated quoted string at or near \"'open\"", 8),
+        ("CREATE TABEL t ()", "syntax error at or near \"TABEL\"", 8),
+    ] {
+        let error = parse(text).unwrap_err();
+        let found = (error.state, &*error.message, error.position.map(u32::from));
+        assert_eq!(found, (SqlState::SYNTAX_ERROR, message, Some(position)));
+    }
+}
+
+#[test]
+fn what_we_lack_is_refused_by_name() {
+    for (text, feature) in [
+        ("SELECT kg BETWEEN SYMMETRIC 2 AND 1", "BETWEEN SYMMETRIC"),
+        ("SELECT sum(kg) OVER (ROWS 1 PRECEDING EXCLUDE TIES)", "a frame with EXCLUDE TIES"),
+        ("SELECT * FROM t TABLESAMPLE system (1)", "TABLESAMPLE"),
+        ("SELECT count(t.*) FROM t", "a reference to a whole row"),
+        ("WITH gone AS (DELETE FROM t) SELECT", "a write inside WITH"),
+        ("UPDATE t SET stops[2] = 'c'", "assigning to an item of an array or of jsonb"),
+        ("DELETE FROM t WHERE CURRENT OF c", "WHERE CURRENT OF"),
+        ("CREATE TABLE t (a int REFERENCES u)", "a foreign key"),
+        ("CREATE INDEX ON t (a) WHERE a > 0", "a partial index"),
+        ("ALTER TABLE t ALTER a SET STATISTICS 5", "ALTER COLUMN SET STATISTICS"),
+        ("CREATE OR REPLACE FUNCTION f() BEGIN ATOMIC SELECT 1; END", "CREATE OR REPLACE FUNCTION"),
+        ("GRANT SELECT ON t TO a WITH GRANT OPTION", "WITH GRANT OPTION or WITH ADMIN OPTION"),
+    ] {
+        assert_eq!(parse(text).unwrap_err(), lg_types::Error::unsupported(feature));
+    }
+}
+
+#[test]
+fn definitions_of_version_1_are_spelled_as_postgresql_would() {
+    for (old, new) in [
+        ("kg > 0", "kg > 0"),
+        ("Order > 0 AND left > end", r#""order" > 0 AND "left" > "end""#),
+        ("id > 0 AND kg + 1 > 0 = true", "id > 0 AND (kg + 1 > 0) = true"),
+        ("SUBSTR(code FROM 2) <> substr(code, 1)", "substring(code FROM 2) <> substr(code, 1)"),
+        ("INTERVAL '1' DAYS < INTERVAL '2' WEEK", "INTERVAL '1' DAY < INTERVAL '2 weeks'"),
+        ("kg +", "kg +"),
+    ] {
+        assert_eq!(modernized(old, expression), new);
+    }
+    assert_eq!(
+        modernized("SELECT limit, desc AS 'It''s', INTERVAL '3' HOURS FROM t WHERE group = 'é'", query),
+        r#"SELECT "limit", "desc" AS "It's", INTERVAL '3' HOUR FROM t WHERE "group" = 'é'"#
+    );
+    assert_eq!(
+        modernized(
+            "CREATE TABLE t (a date DEFAULT now() AT TIME ZONE 'utc' NOT NULL, b bool DEFAULT NOT f(1, 2))",
+            parse
+        ),
+        "CREATE TABLE t (a date DEFAULT (now() AT TIME ZONE 'utc') NOT NULL, b bool DEFAULT (NOT f(1, 2)))"
+    );
+}
+
+proptest! {
+    #[test]
+    fn any_text_is_cut_into_parts_of_itself(text in "(select |[$'\"eu&\\\\;/*()é1. \n-]){0,30}") {
+        for statement in statements(&text) {
+            prop_assert!(text.contains(statement));
+            let valid = parse(statement).is_ok();
+            if let Some(shape) = Shape::of(statement) {
+                prop_assert_eq!(shape.literals().count(), shape.types.len());
+                prop_assert!(valid || parse(&shape.text).is_err());
+            }
+        }
+    }
+}
