@@ -1,7 +1,6 @@
 //! From a cluster to files.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,7 +11,7 @@ use indicatif::ProgressBar;
 use lg_client::{Client, Url};
 use lg_copy::Direction;
 use lg_reflect::{Script, TableColumns};
-use lg_types::SqlState;
+use lg_types::{SqlState, directory};
 use lg_value::{Type, Value, quote_identifier, quote_literal};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
@@ -31,11 +30,7 @@ const TRIES: usize = 5;
 pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
     let mut client = Client::connect(url).await?;
     let script = definitions(&mut client).await?;
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(dir)
-        .with_context(|| format!("cannot create {}", dir.display()))?;
+    directory::create(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty", dir.display());
 
     let mut tries = 1;
@@ -79,11 +74,12 @@ async fn complete(client: &mut Client, dir: &Path, script: Script, files: Vec<Da
         sequence_values.push(answer.only_row()?.text(0).map(str::parse).transpose()?);
     }
     let clock = client.run("SELECT leasegrid_clock(0)").await?.only_row()?.get(0)?;
+    let taken = crate::tokens::date();
     ensure!(
         definitions(client).await? == script,
         "a table or role was changed during the backup: run it again"
     );
-    let manifest = Manifest { version: VERSION, clock, script, sequence_values, files };
+    let manifest = Manifest { version: VERSION, clock, taken, script, sequence_values, files };
     manifest.save(dir).map(|()| manifest.summary())
 }
 
@@ -153,7 +149,7 @@ impl<'a> Files<'a> {
             }
         };
         let folder: String = table.name.bytes().map(safe).collect();
-        fs::create_dir(dir.join(&folder))?;
+        directory::create(&dir.join(&folder))?;
         let field = |(name, ty): (String, Type)| (Field::new(name, lg_columns::data_type(&ty), true), ty);
         // Parquet counts rows by their columns, so a table that has none gets one of NULLs.
         let filler = table.columns.is_empty().then(|| ("none".into(), Type::Bool));
@@ -191,6 +187,7 @@ impl<'a> Files<'a> {
         if let Some((mut writer, _)) = self.open.take() {
             let rows = writer.finish()?.file_metadata().num_rows() as u64;
             writer.inner().sync_all()?;
+            directory::sync(&self.dir.join(&self.folder))?;
             self.done.push(DataFile {
                 path: self.path(),
                 table: self.table,

@@ -6,6 +6,7 @@
 mod backup;
 mod manifest;
 mod restore;
+mod tokens;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use lg_copy::{Direction, Options};
@@ -14,6 +15,7 @@ use lg_value::{Type, quote_identifier};
 
 pub use backup::backup;
 pub use restore::restore;
+pub use tokens::Tokens;
 
 /// A table's columns as its files hold them. What Parquet has no exact type for is kept as text.
 fn stored_columns(table: &TableColumns) -> Vec<(String, Type)> {

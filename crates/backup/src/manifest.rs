@@ -22,6 +22,9 @@ pub struct Manifest {
     pub version: u32,
     /// Above every token that was issued before the snapshot.
     pub clock: i64,
+    /// When `clock` was read, in seconds since 1970. Zero if that is unknown.
+    #[serde(default)]
+    pub taken: u64,
     pub script: Script,
     /// The last value of each of the script's sequences, if it has given any.
     pub sequence_values: Vec<Option<i64>>,
@@ -67,7 +70,7 @@ impl Manifest {
         let paths = self.files.iter().map(|file| &*file.path).chain([MANIFEST]);
         let lines = paths.map(|path| checksum(dir, path)).collect::<io::Result<Vec<_>>>()?;
         write_durably(&dir.join(CHECKSUMS), &(lines.join("\n") + "\n"))?;
-        Ok(File::open(dir)?.sync_all()?)
+        Ok(lg_types::directory::sync(dir)?)
     }
 
     /// Reads the manifest, after checking it and every file that it names.

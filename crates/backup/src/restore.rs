@@ -14,6 +14,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use crate::backup::definitions;
 use crate::manifest::{DataFile, Manifest};
+use crate::tokens::{self, Tokens};
 use crate::{Summary, copy_options, progress_bar, stored_columns, table_name};
 
 /// Files that load at once.
@@ -24,7 +25,7 @@ const TRIES: usize = 5;
 
 /// Checks the backup in `dir`, and loads it into a cluster that has none of its relations.
 /// Roles that the cluster already has keep their passwords.
-pub async fn restore(url: &Url, dir: &Path) -> Result<Summary> {
+pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     let manifest = Manifest::load(dir)?;
     let script = &manifest.script;
     let mut client = connect(url).await?;
@@ -34,8 +35,11 @@ pub async fn restore(url: &Url, dir: &Path) -> Result<Summary> {
     {
         bail!("the cluster already has \"{name}\": drop it, or restore into a new cluster");
     }
-    // Each tablet's owner hears of this reading when the table is created, and issues only higher tokens.
-    client.run(&format!("SELECT leasegrid_clock({})", manifest.clock)).await?;
+    if tokens == Tokens::Rise {
+        let floor = tokens::floor(manifest.clock, manifest.taken, tokens::date())?;
+        // Each tablet's owner hears of this reading when the table is created, and issues only higher tokens.
+        client.run(&format!("SELECT leasegrid_clock({floor})")).await?;
+    }
     let new_roles = script.roles.iter().filter(|(name, _)| present.roles.iter().all(|own| own.0 != *name));
     transaction(&mut client, new_roles.map(|(_, create)| create).chain(&script.before_rows)).await?;
 

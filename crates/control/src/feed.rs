@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 use crate::delta::Delta;
 use crate::identity::Identity;
 use crate::protocol::{Fetch, Reign, Spread, Update};
+use crate::time::Timekeeper;
 
 /// The leader sends to at most this many nodes, each of which passes the delta on to its share.
 const FAN_OUT: usize = 32;
@@ -32,6 +33,8 @@ pub struct Feed {
     host: Arc<Host>,
     net: Net,
     pub identity: Arc<Identity>,
+    /// A node that has a map has the time, so it issues nothing without.
+    pub time: Arc<Timekeeper>,
     map: watch::Sender<Arc<ClusterMap>>,
     reign: watch::Sender<Option<Reign>>,
     /// Raised when the map seems stale and no neighbour says so.
@@ -54,11 +57,12 @@ struct History {
 }
 
 impl Feed {
-    pub fn start(host: Arc<Host>, net: Net, identity: Arc<Identity>) -> Arc<Feed> {
+    pub fn start(host: Arc<Host>, net: Net, identity: Arc<Identity>, time: Arc<Timekeeper>) -> Arc<Feed> {
         let feed = Arc::new(Feed {
             host,
             net,
             identity,
+            time,
             map: watch::Sender::default(),
             reign: watch::Sender::default(),
             doubts: Notify::new(),
@@ -215,6 +219,9 @@ impl Feed {
     }
 
     async fn fetch(&self, peer: NodeId) {
+        if !self.time.learn_from(peer, FETCH_TIMEOUT).await {
+            return;
+        }
         match timeout(FETCH_TIMEOUT, self.net.call(peer, Lane::Commit, &Fetch { have: self.version() })).await
         {
             Ok(Ok(Update::Deltas(deltas))) => deltas.iter().for_each(|delta| self.offer(delta)),

@@ -12,6 +12,8 @@
 //! | `feed` | every node | The cached map, and passing changes on |
 //! | `witness` | every node | Watching three neighbours |
 //! | `report` | every node | Telling the leader of its tablets |
+//! | `time` | every node | The pace of the hybrid clock |
+//! | `vitals` | every node | What `status` says of clocks and journals |
 //! | `raft` | voters | The log, elections, and distrust of one's own disk |
 //! | `leader` | the leader | Commits, verdicts on suspects, balancing, health, removal |
 //! | `planner`, `placement` | the leader | The rules of the map |
@@ -29,7 +31,9 @@ mod planner;
 mod protocol;
 mod raft;
 mod report;
+mod time;
 mod unsettled;
+mod vitals;
 mod witness;
 
 pub use admin::AdminError;

@@ -1,6 +1,7 @@
 //! A control plane inside one process, for tests of the layers above it.
 //!
 //! It follows the same rules as the real one, but has no Raft, and detects and balances nothing by itself.
+//! Each node's time starts from its own date, so tests can set them far apart.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -9,7 +10,7 @@ use lg_types::cluster::{
     ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodePlan, NodeState, TabletReport,
     Wish,
 };
-use lg_types::{Host, NodeId, TabletId};
+use lg_types::{Host, NodeId, TabletId, Timestamp, YEAR};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -44,6 +45,7 @@ impl LocalCluster {
     /// Adds a node on a machine of its own. A new boot of a known node gives its tablets new epochs, and
     /// leaves the old boot's handle cut off. Handles work for as long as the cluster is kept.
     pub fn join(&self, host: &Host) -> Arc<dyn Control> {
+        host.clock.set_pace(Timestamp::of_date(host.wall.now()), YEAR);
         let control = Arc::new(LocalControl {
             cluster: Arc::downgrade(&self.0),
             map: watch::Sender::new(self.map()),

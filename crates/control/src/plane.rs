@@ -21,6 +21,7 @@ use crate::identity::Identity;
 use crate::protocol::{Answer, Ask, Condition, Reign, Reports, Request, Survey, WhichCluster, Wished};
 use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::Reporter;
+use crate::time::Timekeeper;
 use crate::{leader, witness};
 
 /// Long enough for an election and a slow commit.
@@ -77,8 +78,9 @@ impl Plane {
         disk: Arc<dyn Disk>,
         config: Config,
     ) -> io::Result<Arc<Plane>> {
+        let time = Timekeeper::start(host.clone(), net.clone(), disk.clone()).await;
         let identity = Identity::open(disk.clone(), net.clone()).await?;
-        let feed = Feed::start(host.clone(), net.clone(), identity.clone());
+        let feed = Feed::start(host.clone(), net.clone(), identity.clone(), time.clone());
         net.serve(move |_, WhichCluster, responder| responder.reply(&identity.get()));
         let fatal = watch::Sender::default();
         let voter =
@@ -90,6 +92,7 @@ impl Plane {
         let Plane { host, net, feed, voter, config, .. } = &*plane;
         plane.spawn(witness::beat(host.clone(), net.clone(), feed.clone()));
         plane.spawn(voter.clone().run());
+        plane.spawn(time.run(feed.clone()));
         plane.spawn(leader::run(host.clone(), net.clone(), feed.clone(), voter.clone(), config.clone()));
         Ok(plane)
     }

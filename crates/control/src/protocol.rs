@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::delta::Delta;
 use crate::identity::Marks;
 use crate::raft::Floor;
+use crate::vitals::Vitals;
 
 pub type Reports = BTreeMap<TabletId, TabletReport>;
 
@@ -169,6 +170,7 @@ pub struct Inspected {
     pub tablets: Arc<Reports>,
     pub clock: Timestamp,
     pub condition: Condition,
+    pub vitals: Vitals,
 }
 
 /// What a node's other services say of it.

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::feed::Feed;
 use crate::protocol::{Condition, Inspect, Inspected, Recency, Reports};
+use crate::vitals::Vitals;
 
 /// Owners report a few times a second.
 const FRESH_WITHIN: Duration = Duration::from_millis(800);
@@ -47,7 +48,12 @@ impl Reporter {
                 }
                 let is_recent = |(seen, _): &(u64, _)| tablets == Recency::Any || *seen >= version;
                 let tablets = latest.wait_for(is_recent).await.ok()?.1.clone();
-                responder.reply(&Inspected { tablets, clock: host.clock.now(), condition: condition() });
+                responder.reply(&Inspected {
+                    tablets,
+                    clock: host.clock.now(),
+                    condition: condition(),
+                    vitals: Vitals::of(&host),
+                });
                 Some(())
             }));
         });

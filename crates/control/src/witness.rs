@@ -54,7 +54,7 @@ pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
         beats => held.lock().push((beats, responder)),
     });
     // Neighbours whose clocks agree beat together, so one waking serves them all.
-    let late = host.clock.now().unix_time().as_micros() % BEAT.as_micros();
+    let late = host.wall.now().as_micros() % BEAT.as_micros();
     let mut beats = interval_at(Instant::now() + BEAT - Duration::from_micros(late as u64), BEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {

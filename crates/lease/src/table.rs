@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lg_types::{HashMap, Key, Mode, Span, Timestamp, Token};
+use lg_types::{HashMap, Key, Mode, Span, Timestamp, Token, invariant};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -28,6 +28,8 @@ pub struct LockTable {
     next_sweep: Option<Duration>,
     last_sweep: Duration,
     granted: Vec<Holder>,
+    /// No claim has had a higher token.
+    highest: Token,
 }
 
 struct Claim {
@@ -52,7 +54,7 @@ impl LockTable {
     pub fn begin(&mut self, holder: Holder, since: Token, term: Term) {
         let holding = Holding { holder, since, term, held: SmallVec::new(), waiting: SmallVec::new() };
         let earlier = self.live.insert(holder, self.holdings.insert(holding));
-        assert!(earlier.is_none(), "{holder:?} began twice");
+        invariant!(earlier.is_none(), "{holder:?} began twice");
         self.watch(term);
     }
 
@@ -72,6 +74,8 @@ impl LockTable {
     ///
     /// `token` must be fresh. A new grant takes it, so an upgrade gets a higher one than it had.
     pub fn lock(&mut self, holder: Holder, span: &Span, mode: Mode, token: Token, queue: bool) -> bool {
+        invariant!(token >= self.highest, "token {token} was offered after {}", self.highest);
+        self.highest = token;
         let holding = self.live[&holder];
         if let Some(claim) = self.covering(holding, span, mode) {
             self.claims[claim].token.get_or_insert(token);
@@ -101,6 +105,11 @@ impl LockTable {
     /// shares with the explicit lease it acts under.
     pub fn restore(&mut self, holder: Holder, Grant { span, mode, token }: Grant) {
         let holding = self.live[&holder];
+        if let Holder::Lease(_) = holder {
+            let rival = self.rivals(holder, &span, mode).find(|(rival, _)| matches!(rival, Holder::Lease(_)));
+            invariant!(rival.is_none(), "{holder:?} was granted keys of {rival:?}");
+        }
+        self.highest = self.highest.max(token);
         let claim = self.insert(Claim { holding, span, mode, place: held_place(mode), token: Some(token) });
         self.holdings[holding].held.push(claim);
     }
@@ -161,6 +170,12 @@ impl LockTable {
     pub fn claim_on(&self, holder: Holder, span: &Span, mode: Mode) -> Option<(&Span, Token)> {
         let claim = &self.claims[self.covering(*self.live.get(&holder)?, span, mode)?];
         Some((&claim.span, claim.token?))
+    }
+
+    /// Stops the node unless all who hold a key of `span` do so by `token`, as an explicit lease and its users do.
+    pub fn check_sole_writer(&self, holder: Holder, span: &Span, token: Token) {
+        let rival = self.rivals(holder, span, Mode::Exclusive).find(|(_, theirs)| *theirs != Some(token));
+        invariant!(rival.is_none(), "{holder:?} writes under token {token} to keys of {rival:?}");
     }
 
     /// What a holder holds, leaving out any grant that it has not collected.
@@ -236,6 +251,21 @@ impl LockTable {
 
     fn holding_of(&self, claim: usize) -> &Holding {
         &self.holdings[self.claims[claim].holding]
+    }
+
+    /// The other live holders whose claims conflict with one on `span`, with those claims' tokens.
+    fn rivals<'a>(
+        &'a self,
+        holder: Holder,
+        span: &'a Span,
+        mode: Mode,
+    ) -> impl Iterator<Item = (Holder, Option<Token>)> {
+        let held = if mode == Mode::Shared { Queue::held_exclusive } else { Queue::held };
+        self.index.queues(span).flat_map(held).filter_map(move |&(_, claim)| {
+            let Claim { holding, token, .. } = self.claims[claim];
+            let other = self.holdings[holding].holder;
+            (other != holder && self.live.get(&other) == Some(&holding)).then_some((other, token))
+        })
     }
 
     fn watch(&mut self, term: Term) {

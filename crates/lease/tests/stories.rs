@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lg_lease::{Holder, LockTable, Term};
+use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_types::Mode::{self, Exclusive, Shared};
 use lg_types::{Key, KeyRange, Span, Timestamp, Token, TxnId};
 
@@ -197,4 +197,32 @@ fn random_histories_never_double_a_grant_or_strand_a_waiter() {
         (0..8).for_each(|n| drop(s.end(n)));
         assert!(s.table.is_empty(), "seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "broken invariant: token 1 was offered after 2")]
+fn a_token_that_falls_stops_the_node() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(1), Exclusive) && s.lock(2, row(2), Exclusive));
+    s.table.lock(txn(1), &row(3), Exclusive, Token(1), true);
+}
+
+#[test]
+#[should_panic(expected = "broken invariant: Lease(Token(2)) was granted keys of")]
+fn a_doubled_lease_stops_the_node() {
+    let mut table = LockTable::default();
+    for (token, span) in [(Token(1), range(1, 9)), (Token(2), row(5))] {
+        table.begin(Holder::Lease(token), token, Term::Saving);
+        table.restore(Holder::Lease(token), Grant { span, mode: Exclusive, token });
+    }
+}
+
+#[test]
+#[should_panic(expected = "writes under token 2 to keys of")]
+fn a_write_to_a_key_that_another_holds_stops_the_node() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(1), Shared) && s.lock(2, row(2), Exclusive));
+    s.table.check_sole_writer(txn(2), &row(2), Token(2));
+    s.table.restore(txn(2), Grant { span: row(1), mode: Exclusive, token: Token(2) });
+    s.table.check_sole_writer(txn(2), &row(1), Token(2));
 }

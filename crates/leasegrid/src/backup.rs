@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use lg_backup::Tokens;
 use lg_client::Url;
 use lg_types::say;
 
@@ -17,6 +18,15 @@ pub struct BackupArgs {
     /// A superuser's postgresql:// URL, for a cluster that is not local
     #[arg(long, conflicts_with = "dir")]
     url: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    backup: BackupArgs,
+    /// Let new tokens be lower than the backup's, for a cluster that ran out of them
+    #[arg(long)]
+    restart_tokens: bool,
 }
 
 impl BackupArgs {
@@ -41,7 +51,8 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
     Ok(())
 }
 
-pub async fn restore(args: BackupArgs) -> Result<()> {
-    say(format!("Restored {}.", lg_backup::restore(&args.url().await?, &args.path).await?))?;
+pub async fn restore(RestoreArgs { backup, restart_tokens }: RestoreArgs) -> Result<()> {
+    let tokens = if restart_tokens { Tokens::Restart } else { Tokens::Rise };
+    say(format!("Restored {}.", lg_backup::restore(&backup.url().await?, &backup.path, tokens).await?))?;
     Ok(())
 }

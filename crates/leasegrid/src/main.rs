@@ -63,7 +63,7 @@ enum Command {
     /// Write one consistent snapshot, with its schema and roles, as Parquet files
     Backup(backup::BackupArgs),
     /// Check a backup, and load it into a cluster that has none of its tables
-    Restore(backup::BackupArgs),
+    Restore(backup::RestoreArgs),
     /// Generate load through SQL, and check the answers
     #[command(subcommand)]
     Bench(lg_bench::Workload),

@@ -1,8 +1,8 @@
 //! What every node of a cluster shares, and nobody else may read.
 
-use std::fs::{self, DirBuilder, OpenOptions};
+use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -106,11 +106,7 @@ pub fn random_text() -> Result<String> {
 }
 
 pub fn create_private_dir(dir: &Path) -> Result<()> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(dir)
-        .with_context(|| format!("cannot create {}", dir.display()))
+    lg_types::directory::create(dir).with_context(|| format!("cannot create {}", dir.display()))
 }
 
 /// Atomic and durable.

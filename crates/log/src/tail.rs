@@ -9,6 +9,7 @@ use bytes::Bytes;
 use lg_shard::coding::SHARDS;
 use lg_shard::protocol::{Append, LogId, pack};
 use lg_shard::{Fence, Floor};
+use lg_types::invariant;
 use smallvec::SmallVec;
 
 use crate::channel::{Kind, Rank};
@@ -143,7 +144,7 @@ impl Tail {
     }
 
     pub fn trim(&mut self, through: Lsn) {
-        assert!(through.0 <= self.saved, "only saved records can be trimmed");
+        invariant!(through.0 <= self.saved, "only saved records can be trimmed");
         if through.0 > self.notice.trimmed {
             self.notice.trimmed = through.0;
             self.notice.version += 1;
@@ -235,9 +236,10 @@ impl Tail {
     }
 
     pub fn succeeded(&mut self, seat: usize, sent: Sent) {
-        let seat = &mut self.seats[seat];
+        let (last, seat) = (self.last(), &mut self.seats[seat]);
         match sent {
             Sent::Append { term, through, notice } => {
+                invariant!(through <= last, "record {through} was acknowledged, in a log of {last}");
                 seat.notice_heard = notice;
                 if seat.term == term {
                     seat.durable = through;
@@ -245,6 +247,7 @@ impl Tail {
                 self.advance_saved();
             }
             Sent::Confirm(ticket) => {
+                invariant!(ticket <= self.wanted, "a confirmation came before it was wanted");
                 seat.confirmed = ticket;
                 self.advance_confirmed();
             }
@@ -267,6 +270,12 @@ impl Tail {
         let saved = durable.into_iter().fold(u64::MAX, u64::min);
         let newly_saved = self.unsaved.drain(..(saved - self.saved) as usize);
         self.unsaved_bytes -= newly_saved.map(|record| record.bytes()).sum::<usize>();
+        let has_it = |seat: &&Seat| seat.position.is_some() && seat.durable >= saved;
+        let stores = self.seats.iter().filter(has_it).count();
+        invariant!(
+            saved == self.saved || stores >= SHARDS,
+            "record {saved} counts as saved on {stores} stores"
+        );
         self.saved = saved;
     }
 

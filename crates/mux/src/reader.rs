@@ -97,5 +97,6 @@ fn receive(socket: &TcpStream, buffer: &mut Vec<u8>) -> io::Result<Duration> {
         return Ok(Duration::ZERO);
     }
     let arrived = SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
-    Ok(arrived.elapsed().unwrap_or_default())
+    // The stamp is a date, so a longer wait is more likely a step of the clock.
+    Ok(arrived.elapsed().ok().filter(|waited| waited.as_secs() < 2).unwrap_or_default())
 }

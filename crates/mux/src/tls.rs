@@ -10,9 +10,11 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite};
+use rustls::pki_types::UnixTime;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -42,6 +44,16 @@ impl Credentials {
     }
 }
 
+/// These certificates never expire, so a node's date must not be what keeps it out of its cluster.
+#[derive(Debug)]
+struct FixedDate;
+
+impl TimeProvider for FixedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(57 * lg_types::YEAR))
+    }
+}
+
 fn generate() -> Result<String, rcgen::Error> {
     let mut authority = CertificateParams::default();
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -66,13 +78,13 @@ fn parse(pem: &[u8]) -> Result<Credentials, Box<dyn std::error::Error>> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
     let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
 
-    let mut client = ClientConfig::builder_with_provider(provider.clone())
+    let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots.clone())
         .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
     // All nodes have one name, so a ticket from one would only be offered to another.
     client.resumption = Resumption::disabled();
-    let mut server = ServerConfig::builder_with_provider(provider.clone())
+    let mut server = ServerConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
         .with_single_cert(vec![certificate], key)?;

@@ -6,6 +6,7 @@
 //! - [`protocol`] is what owners send.
 //! - `shelf` decides, with `fence` for tokens and `tail` for each log's shards. It does no I/O.
 //! - `journal` turns the shelf's changes into checksummed frames, and `ring` keeps those in files.
+//! - `scrub` rereads those files.
 //! - `store` joins them to the network and the [`Disk`].
 
 pub mod coding;
@@ -14,6 +15,7 @@ mod fence;
 mod journal;
 pub mod protocol;
 mod ring;
+mod scrub;
 mod shelf;
 mod store;
 mod tail;
@@ -22,4 +24,5 @@ pub use disk::{Disk, MemoryDisk, RealDisk};
 pub use fence::{Fence, Floor};
 #[cfg(feature = "fuzz")]
 pub use journal::replays;
+pub use scrub::SCRUB_REST;
 pub use store::{Config, Store};

@@ -15,7 +15,7 @@ use crate::Disk;
 use crate::disk::BLOCK;
 use crate::journal::Frame;
 
-const DIR: &str = "journal";
+pub(crate) const DIR: &str = "journal";
 const FULL_RETRY: Duration = Duration::from_millis(250);
 /// Free files beyond this many are deleted, slowly, since tails grow and shrink all the time.
 const KEPT_SPARES: usize = 4;
@@ -28,6 +28,8 @@ pub(crate) struct Ring {
     used: VecDeque<UsedFile>,
     /// Where the next frame goes.
     offset: usize,
+    /// Files that end at or before this frame may be damaged or gone, so they are not used again.
+    pub suspect_through: u64,
     spares: watch::Sender<Spares>,
 }
 
@@ -44,6 +46,10 @@ pub(crate) struct Spares {
 }
 
 impl Spares {
+    pub fn contains(&self, name: &str) -> bool {
+        self.names.iter().any(|spare| spare == name)
+    }
+
     /// The journal has no file to go on to, and cannot make one.
     pub fn is_full(&self) -> bool {
         self.no_space && self.names.is_empty()
@@ -94,7 +100,14 @@ impl Ring {
         // Goes on in the same file, so that a restart needs no free space.
         let newest = all().find(|(_, frame)| is_needed(frame) && frame.number == last);
         let offset = newest.map_or(file_bytes, |(offset, frame)| offset + frame.blocks.len());
-        let ring = Ring { disk, file_bytes, used: used.into(), offset, spares: watch::Sender::new(spares) };
+        let ring = Ring {
+            disk,
+            file_bytes,
+            used: used.into(),
+            offset,
+            suspect_through: 0,
+            spares: watch::Sender::new(spares),
+        };
         Ok((ring, Found { frames, damaged }))
     }
 
@@ -137,7 +150,11 @@ impl Ring {
         }
         (file.last_frame, self.offset) = (frame.number, self.offset + len);
         while let Some(file) = self.used.pop_front_if(|file| file.last_frame < frame.oldest) {
-            self.spares.send_modify(|spares| spares.names.push(file.name));
+            if file.last_frame <= self.suspect_through {
+                self.disk.remove(&file.name).await?;
+            } else {
+                self.spares.send_modify(|spares| spares.names.push(file.name));
+            }
         }
         Ok(())
     }
@@ -195,7 +212,7 @@ fn has_room(written: io::Result<()>) -> io::Result<bool> {
 }
 
 /// Every whole frame in a file, with its offset: also those after a bad one, and those of earlier laps.
-fn scan(data: &Bytes) -> io::Result<Vec<(usize, Frame)>> {
+pub(crate) fn scan(data: &Bytes) -> io::Result<Vec<(usize, Frame)>> {
     let (mut frames, mut offset) = (Vec::new(), 0);
     while offset < data.len() {
         let frame = Frame::parse(&data.slice(offset..))?;

@@ -6,7 +6,7 @@
 //! Seals need no journal. An epoch names this run of the store, so a restart seals every log.
 
 use lg_types::cluster::ClusterMap;
-use lg_types::{BootId, Epoch, HashMap, TabletId};
+use lg_types::{BootId, Epoch, HashMap, TabletId, invariant};
 use serde::{Deserialize, Serialize};
 
 use crate::fence::Fences;
@@ -116,6 +116,9 @@ impl Shelf {
     /// The caller acknowledges once the queue's last frame is durable.
     pub fn append(&mut self, append: &Append, map: &ClusterMap) -> Result<Option<Refusal>, Unable> {
         let id = append.log;
+        if append.trimmed > append.saved {
+            return Err(Unable::Malformed);
+        }
         // A log that is not here may be new, or may have been sealed and dropped. The map tells which.
         if !self.confirms(id) && self.admit(id, &decode(append.origin)?, map).is_none_or(|log| log.sealed) {
             return Ok(Some(Refusal::Sealed));
@@ -231,6 +234,8 @@ impl Tablet {
             }
             self.fences.raise(fence);
         }
+        let is_open = self.log(append.log.epoch).is_some_and(|log| !log.sealed);
+        invariant!(is_open, "{:?} took an append after its seal", append.log);
         let frame = queue.push(&Entry::Append(Append { floor: &[], ..*append }));
         self.hold(append, last_record, frame);
         Ok(None)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lg_mux::{Net, Responder};
 use lg_types::cluster::ClusterMap;
-use lg_types::{BootId, Host};
+use lg_types::{BootId, Host, invariant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
@@ -16,6 +16,7 @@ use crate::Disk;
 use crate::journal::Queue;
 use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, unpack};
 use crate::ring::{Ring, Spares};
+use crate::scrub::{SCRUB_REST, Scrubber};
 use crate::shelf::Shelf;
 
 /// A write that takes this long is worth an operator's notice.
@@ -54,6 +55,10 @@ struct Shared {
 struct State {
     shelf: Shelf,
     durable_frame: u64,
+    /// The oldest frame that a restart would need.
+    oldest_frame: u64,
+    /// Some frame up to this one is missing from the disk, so all of them must be released.
+    damaged_through: u64,
     writing_since: Option<Instant>,
     /// Replies, each with the frame that must be durable first.
     waiting: VecDeque<(u64, Verdict, Responder<Verdict>)>,
@@ -68,14 +73,16 @@ impl Store {
         map: watch::Receiver<Arc<ClusterMap>>,
         config: Config,
     ) -> io::Result<Store> {
-        let (mut ring, found) = Ring::open(&host, disk, config.file_bytes).await?;
-        if found.damaged {
+        let (mut ring, found) = Ring::open(&host, disk.clone(), config.file_bytes).await?;
+        let is_damaged = found.damaged;
+        if is_damaged {
             tracing::warn!("the journal is damaged; other stores will stand in for what it lost");
         }
         let last = found.frames.last().map(|frame| (frame.salt, frame.number, frame.oldest));
         let (salt, mut durable_frame, oldest) = last.unwrap_or_else(|| (host.random(), 0, 1));
+        let scrubber = Scrubber { host: host.clone(), disk, spares: ring.spares(), salt };
         let (boot, queue) = (host.boot, Queue::new(salt, durable_frame, oldest, config.file_bytes / 4));
-        let shelf = host.blocking(move || Shelf::replay(boot, &found.frames, found.damaged, queue)).await;
+        let shelf = host.blocking(move || Shelf::replay(boot, &found.frames, is_damaged, queue)).await;
         let mut shelf =
             shelf.map_err(|_| io::Error::other("the journal holds an entry that cannot be decoded"))?;
         // Records this run before any epoch can name it. A store that does not know a run counts as lost.
@@ -85,7 +92,14 @@ impl Store {
             durable_frame = frame.number;
             ring.write(frame).await?;
         }
-        let state = Mutex::new(State { shelf, durable_frame, writing_since: None, waiting: VecDeque::new() });
+        let state = Mutex::new(State {
+            shelf,
+            durable_frame,
+            oldest_frame: oldest,
+            damaged_through: 0,
+            writing_since: None,
+            waiting: VecDeque::new(),
+        });
         let (work, failure) = (Notify::new(), watch::Sender::new(None));
         let shared = Arc::new(Shared { boot, config, map, spares: ring.spares(), state, work, failure });
 
@@ -99,6 +113,7 @@ impl Store {
             responder.reply(&page);
         });
         tokio::spawn(shared.clone().sweep());
+        tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
         tokio::spawn(shared.clone().stop_after(shared.clone().commit(ring)));
         Ok(Store(shared))
@@ -187,10 +202,10 @@ impl Shared {
     async fn commit(self: Arc<Self>, mut ring: Ring) -> io::Result<()> {
         loop {
             let frame = {
-                let State { shelf, writing_since, .. } = &mut *self.state.lock();
-                if let Some(frame) =
-                    ring.frame_to_release(shelf.bytes()).filter(|&frame| frame >= shelf.queue.oldest())
-                {
+                let State { shelf, writing_since, damaged_through, .. } = &mut *self.state.lock();
+                ring.suspect_through = *damaged_through;
+                let frame = ring.frame_to_release(shelf.bytes()).unwrap_or(0).max(*damaged_through);
+                if frame >= shelf.queue.oldest() {
                     shelf.relocate(frame, self.config.file_bytes / 8);
                 }
                 let frame = shelf.queue.pop();
@@ -201,16 +216,51 @@ impl Shared {
                 self.work.notified().await;
                 continue;
             };
-            let number = frame.number;
+            let (number, oldest) = (frame.number, frame.oldest);
             ring.write(frame).await?;
             let state = &mut *self.state.lock();
-            state.durable_frame = number;
+            invariant!(number == state.durable_frame + 1, "frame {number} was written out of turn");
+            (state.durable_frame, state.oldest_frame) = (number, oldest);
             while let Some((_, verdict, responder)) =
                 state.waiting.pop_front_if(|(frame, ..)| *frame <= number)
             {
                 responder.reply(&verdict);
             }
         }
+    }
+
+    /// A gap that was found at the start is closed too, or the next run would also count as lost.
+    async fn scrub(self: Arc<Self>, scrubber: Scrubber, mut is_damaged: bool) {
+        let needed = || {
+            let state = self.state.lock();
+            state.oldest_frame..=state.durable_frame
+        };
+        let mut rest = SCRUB_REST / 3;
+        loop {
+            if is_damaged {
+                self.repair(&scrubber.host).await;
+            }
+            sleep(rest).await;
+            let started = Instant::now();
+            is_damaged = !scrubber.is_whole(needed).await;
+            rest = SCRUB_REST.max(5 * started.elapsed());
+        }
+    }
+
+    /// Has everything that is held written again.
+    async fn repair(&self, host: &Host) {
+        host.meters.journals_damaged.add(1);
+        let through = {
+            let state = &mut *self.state.lock();
+            state.damaged_through = state.durable_frame;
+            state.durable_frame
+        };
+        self.work.notify_one();
+        while self.state.lock().oldest_frame <= through {
+            sleep(SWEEP_PAUSE).await;
+        }
+        tracing::warn!("the store's journal was damaged, and has been written again");
+        host.meters.journals_repaired.add(1);
     }
 
     async fn stop_after(self: Arc<Self>, disk_work: impl Future<Output = io::Result<()>>) {

@@ -8,13 +8,13 @@ use std::time::Duration;
 use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_log::{Fence, Floor, Health, Log, Lsn, Progress};
 use lg_rows::Rows;
-use lg_types::{Host, Key, KeyRange, Mode, NodeId, Span, Timestamp, Token, TxnId, error};
+use lg_types::{Host, Key, KeyRange, Mode, NodeId, Span, Timestamp, Token, TxnId, error, invariant};
 use lg_value::Row;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::job::{Need, Parked, Step};
-use crate::ledger::{Batch, Ledger};
+use crate::ledger::{Batch, Ledger, Prepared};
 use crate::load::Load;
 use crate::ops::{GATEWAY_PATIENCE, Ride};
 use crate::protocol::TRANSACTION_TERM;
@@ -79,6 +79,8 @@ pub struct Tablet {
     /// their own, so a rush of requests that arrive together cannot keep the thread.
     budget: usize,
     saved_ceiling: Timestamp,
+    /// At first, the ceiling of the owner before.
+    last_issued: Timestamp,
     /// False until the map names this log, and again once a move or split has begun.
     serving: bool,
     last_tick: Instant,
@@ -106,6 +108,7 @@ impl Tablet {
             host,
             range: from.range,
             saved_ceiling: from.ledger.ceiling,
+            last_issued: from.ledger.ceiling,
             ledger: from.ledger,
             locks: LockTable::default(),
             rows: from.rows,
@@ -220,6 +223,8 @@ impl Tablet {
     /// A fresh token or timestamp.
     pub fn issue(&mut self) -> Step<Timestamp> {
         let now = self.host.clock.now();
+        invariant!(now > self.last_issued, "{now} was issued after {}", self.last_issued);
+        self.last_issued = now;
         if self.ledger.ceiling < now.plus(CEILING_LEAD / 2) {
             self.raise_ceiling(now);
         }
@@ -228,8 +233,21 @@ impl Tablet {
         if now <= self.saved_ceiling { Ok(now) } else { Err(Need::Change.into()) }
     }
 
+    /// Has the stores check and raise `fence` with the open record.
+    pub fn fence(&mut self, fence: Fence) {
+        self.check_under_ceiling(Timestamp(fence.token.0));
+        self.saving.fences.push(fence);
+    }
+
     /// Adds an entry to the open record, and returns the writes that it commits.
     pub fn log(&mut self, entry: Entry) -> Option<Batch> {
+        match &entry {
+            Entry::Write(batch) | Entry::Prepare(_, Prepared { batch, .. }) if !batch.rows.is_empty() => {
+                self.check_under_ceiling(batch.at)
+            }
+            Entry::Grant(token, _) => self.check_under_ceiling(Timestamp(token.0)),
+            _ => {}
+        }
         self.saving.push(&entry);
         let batch = self.ledger.apply(entry)?;
         if let Some(layout) = &batch.layout {
@@ -387,6 +405,14 @@ impl Tablet {
         self.last_tick + if busy { BUSY_TICK } else { IDLE_TICK }
     }
 
+    fn check_under_ceiling(&self, issued: Timestamp) {
+        invariant!(
+            issued <= self.saved_ceiling,
+            "{issued} is above the saved ceiling, {}",
+            self.saved_ceiling
+        );
+    }
+
     fn raise_ceiling(&mut self, now: Timestamp) {
         self.log(Entry::Ceiling(now.plus(CEILING_LEAD)));
         self.saving.then(Effect::Ceiling(self.ledger.ceiling));
@@ -413,6 +439,11 @@ impl Tablet {
             Effect::Free(holder) => self.free(holder, true),
             Effect::StartTerm(token) => self.start_term(token),
             Effect::Ceiling(ceiling) => {
+                invariant!(
+                    ceiling >= self.saved_ceiling,
+                    "the ceiling fell from {} to {ceiling}",
+                    self.saved_ceiling
+                );
                 self.saved_ceiling = ceiling;
                 self.parked.wake_on_change();
             }

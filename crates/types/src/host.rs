@@ -4,18 +4,19 @@
 //! for more than about 100 µs. Everything longer goes to [`Host::blocking`] or [`Host::background`].
 
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
-use crate::{BootId, Clock, Meters, NodeId, threads};
+use crate::{BootId, Clock, Meters, NodeId, WallClock, threads};
 
 pub struct Host {
     pub node: NodeId,
     pub boot: BootId,
     pub clock: Clock,
+    pub wall: WallClock,
     pub meters: Meters,
     rng: Mutex<fastrand::Rng>,
     simulated: bool,
@@ -23,24 +24,24 @@ pub struct Host {
 
 impl Host {
     pub fn real(node: NodeId) -> Arc<Host> {
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         // The standard library keys this hasher from the operating system's entropy.
-        let seed = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), unix_time);
-        Host::new(node, unix_time, seed, false)
+        let seed = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), WallClock::REAL.now());
+        Host::new(node, WallClock::REAL, seed, false)
     }
 
     /// Runs everything on the current runtime, so that a seed decides the whole run.
     pub fn simulated(node: NodeId, unix_time: Duration, seed: u64) -> Arc<Host> {
-        Host::new(node, unix_time, seed, true)
+        Host::new(node, WallClock::simulated(unix_time), seed, true)
     }
 
-    fn new(node: NodeId, unix_time: Duration, seed: u64, simulated: bool) -> Arc<Host> {
+    fn new(node: NodeId, wall: WallClock, seed: u64, simulated: bool) -> Arc<Host> {
         let mut rng = fastrand::Rng::with_seed(seed);
         let boot = BootId(rng.u64(..));
         Arc::new(Host {
             node,
             boot,
-            clock: Clock::new(node, unix_time),
+            clock: Clock::new(node),
+            wall,
             meters: Meters::default(),
             rng: Mutex::new(rng),
             simulated,

@@ -2,16 +2,18 @@
 
 mod clock;
 pub mod cluster;
+pub mod directory;
 mod error;
 mod host;
 mod id;
+pub mod invariant;
 mod key;
 mod meters;
 mod say;
 pub mod seat;
 pub mod threads;
 
-pub use clock::{Clock, Timestamp, Token};
+pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};
 pub use error::{Error, Result, SqlState};
 pub use host::Host;
 pub use id::{BootId, ClusterId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};

@@ -23,6 +23,10 @@ pub struct Meters {
     pub segment_bytes_repaired: Counter,
     /// Files that this node's store found damaged.
     pub shards_damaged: Counter,
+    /// Times that a scrub found the store's journal or control's damaged.
+    pub journals_damaged: Counter,
+    /// Times that such a journal was then written again from memory.
+    pub journals_repaired: Counter,
 }
 
 #[derive(Default)]

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
 use lg_mux::Lane;
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, TabletInfo, TabletReport};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Leader;
 use crate::protocol::{Inspect, Inspected, Recency, Survey};
@@ -28,7 +28,7 @@ impl Leader {
         let owners: BTreeSet<_> = map.tablets().map(|tablet| tablet.owner.node).collect();
         let linked: BTreeSet<_> = self.net.links().await.into_iter().map(|link| link.peer).collect();
         let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
-        let mut asking = Vec::new();
+        let (mut asking, started) = (Vec::new(), Instant::now());
         for (index, node) in live.enumerate() {
             // A thousand handshakes at once would keep the leader from its heartbeats.
             if !linked.contains(&node) && index % 4 == 3 {
@@ -36,6 +36,10 @@ impl Leader {
             }
             let tablets = if owners.contains(&node) { recency } else { Recency::Any };
             let answer = self.net.call(node, Lane::Commit, &Inspect { version: map.version, tablets });
+            let answer = answer.map_ok(move |answer| Inspected {
+                vitals: answer.vitals.before(started.elapsed()),
+                ..answer
+            });
             asking.push(timeout(INSPECT_TIMEOUT, answer).map(move |answer| (node, answer)));
         }
         let answers = join_all(asking).await.into_iter();

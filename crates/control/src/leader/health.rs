@@ -11,10 +11,10 @@ use tokio::time::timeout;
 use super::Leader;
 use super::census::{Census, INSPECT_TIMEOUT};
 use super::departure::Finding;
-use crate::MIN_NODES;
 use crate::placement::Ring;
 use crate::protocol::{Answer, Inspected, Outcome, Recency, Request};
 use crate::raft::VOTERS;
+use crate::{MIN_NODES, vitals};
 
 /// Past this many kinds of problem, the rest are only counted.
 const MAX_PROBLEMS: usize = 20;
@@ -31,6 +31,8 @@ impl Leader {
             Request::Survey => Answer::Survey(census.survey()),
             _ => {
                 let mut health = assess(this.host.node, &census);
+                let vitals = census.answers.iter().map(|(node, answer)| (*node, answer.vitals)).collect();
+                vitals::assess(&this.host, &vitals, &mut health);
                 health.notes.extend(this.absences(&census).chain(crowding(&census.map)));
                 Answer::Health(health)
             }

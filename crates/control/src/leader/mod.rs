@@ -128,6 +128,7 @@ impl Leader {
         // This also waits until every earlier leader's entries have been applied here.
         self.confirm().await;
         let map = self.identified_map().await;
+        self.feed.time.recall(|| self.raft.voter_ids().collect()).await;
         self.feed.install(&map);
         self.feed.learn(self.reign());
         self.feed.spread(self.reign(), Arc::new(Delta { base: map.version, edits: Vec::new() }));

@@ -1,6 +1,7 @@
 //! Control's one file, described in `docs/formats/control.md`. All of it is also kept in memory.
 //!
 //! Reading stops at the first damaged record. What is left is an old disk, which floors make safe.
+//! Damage that comes while the node runs is found by a scrub, and the file is then written again.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lg_shard::Disk;
+use lg_shard::{Disk, SCRUB_REST};
+use lg_types::Meters;
 use openraft::type_config::alias::{EntryOf, SnapshotMetaOf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -56,7 +58,27 @@ struct Shared {
     writes: Mutex<Option<mpsc::UnboundedSender<Write>>>,
     writing_since: Mutex<Option<Instant>>,
     slow_write: Mutex<Duration>,
+    /// `None` while the file is being replaced, or must be.
+    written: Mutex<Option<Written>>,
+    disk: Arc<dyn Disk>,
     fatal: watch::Sender<Option<Exit>>,
+}
+
+/// What the file should hold.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Written {
+    /// Tells it from the files that it replaced.
+    generation: u64,
+    len: usize,
+    checksum: u32,
+}
+
+impl Written {
+    fn and(self, bytes: &[u8]) -> Written {
+        let mut checksum = crc32fast::Hasher::new_with_initial(self.checksum);
+        checksum.update(bytes);
+        Written { len: self.len + bytes.len(), checksum: checksum.finalize(), ..self }
+    }
 }
 
 struct Write {
@@ -69,17 +91,19 @@ impl Journal {
     pub async fn open(disk: Arc<dyn Disk>, fatal: watch::Sender<Option<Exit>>) -> io::Result<Journal> {
         let bytes = read_if_present(&*disk, FILE).await?;
         let (saved, intact) = Saved::parse(&bytes)?;
+        // A damaged tail goes with the next write. Appending after it would hide the new records too.
+        let written = intact.then(|| Written::default().and(&bytes));
         let (writes, queue) = mpsc::unbounded_channel();
         let journal = Journal(Arc::new(Shared {
             saved: Mutex::new(saved),
             writes: Mutex::new(Some(writes)),
             writing_since: Mutex::default(),
             slow_write: Mutex::default(),
+            written: Mutex::new(written),
+            disk,
             fatal,
         }));
-        // A damaged tail goes with the next write. Appending after it would hide the new records too.
-        let end = Some(bytes.len() as u64).filter(|end| intact && *end > 0);
-        tokio::spawn(journal.clone().write_queued(disk, queue, end));
+        tokio::spawn(journal.clone().write_queued(queue));
         Ok(journal)
     }
 
@@ -98,9 +122,7 @@ impl Journal {
             }
             saved.apply(record);
         }
-        if let Some(writes) = &*self.0.writes.lock() {
-            let _ = writes.send(Write { bytes, replaces_file, done: Box::new(done) });
-        }
+        self.enqueue(Write { bytes, replaces_file, done: Box::new(done) });
     }
 
     /// Never returns if the disk has failed, as the node is then stopping.
@@ -130,24 +152,51 @@ impl Journal {
         self.0.writes.lock().take();
     }
 
-    async fn write_queued(
-        self,
-        disk: Arc<dyn Disk>,
-        mut queue: mpsc::UnboundedReceiver<Write>,
-        mut end: Option<u64>,
-    ) {
+    pub async fn scrub_forever(&self, meters: &Meters) {
+        sleep(SCRUB_REST / 3).await;
+        loop {
+            if self.is_damaged().await {
+                meters.journals_damaged.add(1);
+                let (done, durable) = oneshot::channel();
+                let done = Box::new(move || done.send(()).unwrap_or_default());
+                self.enqueue(Write { bytes: Vec::new(), replaces_file: true, done });
+                let Ok(()) = durable.await else { return };
+                tracing::warn!("{FILE} was damaged, and has been written again");
+                meters.journals_repaired.add(1);
+            }
+            sleep(SCRUB_REST).await;
+        }
+    }
+
+    async fn is_damaged(&self) -> bool {
+        let Some(written) = *self.0.written.lock() else { return false };
+        let file = self.0.disk.reread(FILE).await.unwrap_or_default();
+        let is_replaced = self.0.written.lock().is_none_or(|now| now.generation != written.generation);
+        !is_replaced && file.get(..written.len).map(crc32fast::hash) != Some(written.checksum)
+    }
+
+    fn enqueue(&self, write: Write) {
+        if let Some(writes) = &*self.0.writes.lock() {
+            let _ = writes.send(write);
+        }
+    }
+
+    async fn write_queued(self, mut queue: mpsc::UnboundedReceiver<Write>) {
+        let mut generation = 0;
         while let Some(first) = queue.recv().await {
             // The lock keeps the batch and the state that a rewrite encodes in step.
-            let (batch, bytes, at) = self.read(|saved| {
+            let (batch, bytes, kept) = self.read(|saved| {
                 let batch: Vec<_> =
                     std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())).collect();
-                let at = end.filter(|_| !batch.iter().any(|write| write.replaces_file));
+                let kept = self.0.written.lock().filter(|_| !batch.iter().any(|write| write.replaces_file));
                 let appended = || batch.iter().flat_map(|write| &write.bytes).copied().collect();
-                let bytes = Bytes::from(if at.is_some() { appended() } else { saved.whole_file() });
-                (batch, bytes, at)
+                let bytes = Bytes::from(if kept.is_some() { appended() } else { saved.whole_file() });
+                (batch, bytes, kept)
             });
+            *self.0.written.lock() = kept;
+            generation += u64::from(kept.is_none());
             *self.0.writing_since.lock() = Some(Instant::now());
-            while let Err(error) = self.write(&*disk, at, bytes.clone()).await {
+            while let Err(error) = self.write(kept.map(|kept| kept.len as u64), bytes.clone()).await {
                 if error.kind() != io::ErrorKind::StorageFull {
                     return self.fail(error);
                 }
@@ -156,15 +205,16 @@ impl Journal {
             let took = self.0.writing_since.lock().take().map_or(Duration::ZERO, |since| since.elapsed());
             let slow_write = took.max(self.slow_write() * 3 / 4);
             *self.0.slow_write.lock() = slow_write;
-            end = Some(at.unwrap_or(0) + bytes.len() as u64);
+            *self.0.written.lock() = Some(Written { generation, ..kept.unwrap_or_default() }.and(&bytes));
             batch.into_iter().for_each(|write| (write.done)());
         }
     }
 
-    async fn write(&self, disk: &dyn Disk, at: Option<u64>, bytes: Bytes) -> io::Result<()> {
+    async fn write(&self, at: Option<u64>, bytes: Bytes) -> io::Result<()> {
         if self.0.writes.lock().is_none() {
             return Err(io::Error::other("the node has stopped"));
         }
+        let disk = &self.0.disk;
         let Some(at) = at else { return disk.replace(FILE, bytes).await };
         disk.write(FILE, at, bytes).await?;
         disk.sync(FILE).await

@@ -109,7 +109,7 @@ impl Voter {
     }
 
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(biased; self.remember_voters(), self.campaign_when_due());
+        tokio::join!(biased; self.remember_voters(), self.campaign_when_due(), self.journal.scrub_forever(&self.host.meters));
     }
 
     pub fn shutdown(&self) {

@@ -64,7 +64,7 @@ impl Reading {
         let (meters, lanes) = (&node.host.meters, node.net.totals().await);
         Reading {
             node: node.host.node.0,
-            seconds: node.host.clock.now().unix_time().as_secs_f64(),
+            seconds: node.host.wall.now().as_secs_f64(),
             commits: meters.commits.get(),
             bytes_repaired: meters.segment_bytes_repaired.get(),
             renewal_buckets: meters.renewals.buckets.iter().map(|bucket| bucket.get()).collect(),
@@ -99,6 +99,8 @@ fn counters(meters: &Meters) -> Vec<(&'static str, &'static str, u64)> {
         ("segment_written_bytes", "Flushed and compacted, with parity.", &meters.segment_bytes_written),
         ("segment_repaired_bytes", "Shards rebuilt or moved.", &meters.segment_bytes_repaired),
         ("shards_damaged", "Files that this node's store found damaged.", &meters.shards_damaged),
+        ("journals_damaged", "Times that a scrub found a journal damaged.", &meters.journals_damaged),
+        ("journals_repaired", "Times that a damaged journal was written again.", &meters.journals_repaired),
     ];
     all.map(|(name, help, counter)| (name, help, counter.get())).into()
 }

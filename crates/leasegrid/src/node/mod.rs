@@ -53,13 +53,13 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
 
 /// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a
 /// query thread fails only its query, or reaches here again through `Host::background`; one in a
-/// client's connection ends only that.
+/// client's connection ends only that. A broken invariant ends the process wherever it is found.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         let runs_queries = matches!(std::thread::current().name(), Some("prompt" | "background" | "reserve"));
-        if !runs_queries && !lg_sql::in_connection() {
+        if lg_types::invariant::is_broken() || !(runs_queries || lg_sql::in_connection()) {
             std::process::abort();
         }
     }));
@@ -149,4 +149,31 @@ fn listen(purpose: &str, address: &str, instead: Option<IpAddr>) -> Result<TcpLi
         anyhow::Ok(TcpListener::from_std(socket.into())?)
     };
     listen().with_context(|| format!("cannot listen for {purpose} on {address}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    /// Runs itself again, to fail in a process of its own.
+    #[test]
+    fn a_broken_invariant_ends_the_process_where_another_panic_would_not() {
+        if let Ok(failure) = std::env::var("LEASEGRID_TEST_FAILURE") {
+            super::abort_on_panic();
+            let query = std::thread::Builder::new().name("background".into()).spawn(move || {
+                lg_types::invariant!(failure != "invariant", "for a test");
+                panic!("in a query")
+            });
+            return assert!(query.unwrap().join().is_err());
+        }
+        let [invariant, other] = ["invariant", "other"].map(|failure| {
+            let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+            again.arg("a_broken_invariant_ends").env("LEASEGRID_TEST_FAILURE", failure);
+            again.current_dir(std::env::temp_dir()).output().unwrap().status
+        });
+        assert_eq!(
+            (invariant.signal(), other.code()),
+            (Some(rustix::process::Signal::ABORT.as_raw()), Some(0))
+        );
+    }
 }

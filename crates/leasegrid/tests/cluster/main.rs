@@ -1,12 +1,14 @@
 //! End-to-end tests on real processes. They are modules of one binary, which is linked once.
 
 mod bank;
+mod clocks;
 mod common;
 mod console;
 mod faults;
 mod formats;
 mod full_disk;
 mod indexes;
+mod journals;
 #[cfg(target_os = "linux")]
 mod lab;
 mod lifecycle;

@@ -31,6 +31,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Up to `len` bytes; fewer only at the file's end. `usize::MAX` reads to the end.
     async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
 
+    /// The whole file as the device has it, since a cache would hide damage.
+    async fn reread(&self, name: &str) -> io::Result<Bytes> {
+        self.read(name, 0, usize::MAX).await
+    }
+
     /// The ranges end to end, or `UnexpectedEof`. Call it inside `Host::blocking` or `Host::background`.
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>>;
 

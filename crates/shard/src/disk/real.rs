@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
+use lg_types::directory;
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::{Disk, FileInfo};
@@ -29,7 +30,7 @@ impl RealDisk {
     /// Creates `dir` if it is missing.
     pub fn open(dir: impl Into<PathBuf>) -> io::Result<Arc<RealDisk>> {
         let dir = std::path::absolute(dir.into())?;
-        create_dir(&dir)?;
+        directory::create(&dir)?;
         Ok(Arc::new(RealDisk(Arc::new(Root { dir, stopped: AtomicBool::new(false) }))))
     }
 
@@ -86,6 +87,17 @@ impl Disk for RealDisk {
         self.run(name, move |_, path| read(path, offset, len)).await
     }
 
+    async fn reread(&self, name: &str) -> io::Result<Bytes> {
+        self.run(name, |_, path| {
+            let file = File::open(path)?;
+            uncache(&file)?;
+            let data = read(path, 0, usize::MAX)?;
+            // Reading caches huge pages too, as `overwrite` explains.
+            uncache(&file).map(|()| data)
+        })
+        .await
+    }
+
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
         let path = self.0.dir.join(name);
         let asked = Once::new();
@@ -105,7 +117,7 @@ impl Disk for RealDisk {
 
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         self.change(name, move |_, path| {
-            create_dir(parent(path))?;
+            directory::create(parent(path))?;
             File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(&data, offset)
         })
         .await
@@ -123,9 +135,8 @@ impl Disk for RealDisk {
         self.change(name, move |root, path| {
             let file = File::options().write(true).custom_flags(libc::O_DSYNC).open(path)?;
             // Filling the file left it cached in huge pages, and each commit would walk all of one.
-            #[cfg(target_os = "linux")]
             if offset == 0 {
-                rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+                uncache(&file)?;
             }
             root.stop_unless(file.write_all_at(&data, offset))
         })
@@ -157,6 +168,10 @@ fn read(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
     Ok(data.into())
 }
 
+fn uncache(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
 fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     let len = buffer.len();
     let read = preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)?;
@@ -183,16 +198,6 @@ fn read_ranges(
         fill(&file, &mut data[start..], range.start)?;
     }
     Ok(data)
-}
-
-/// Like `create_dir_all`, but durable.
-fn create_dir(dir: &Path) -> io::Result<()> {
-    if dir.is_dir() {
-        return Ok(());
-    }
-    create_dir(parent(dir))?;
-    fs::create_dir_all(dir)?;
-    File::open(parent(dir))?.sync_all()
 }
 
 fn parent(path: &Path) -> &Path {

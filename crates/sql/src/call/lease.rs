@@ -272,8 +272,8 @@ impl Session {
         let (clock, floor) = (&self.node.host.clock, Timestamp(floor.max(0) as u64));
         if !self.catalog().is_superuser(&self.role) {
             return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may call leasegrid_clock()"));
-        } else if floor > clock.now().plus(365 * MAX_TIME) {
-            return Err(error!(INVALID_PARAMETER_VALUE, "{floor} is more than a year ahead of the clock"));
+        } else if floor.is_near_the_end() {
+            return Err(error!(INVALID_PARAMETER_VALUE, "{floor} would leave too few tokens"));
         }
         clock.observe(floor);
         Ok(clock.now().0 as i64)

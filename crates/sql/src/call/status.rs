@@ -9,16 +9,20 @@ use std::time::Duration;
 use lg_txn::{Locking, Reading, Wait};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, Timestamp, error};
 use lg_value::Value;
+use tokio::time::timeout;
 
 use crate::server::Node;
 use crate::session::Session;
 use crate::store::{self, Section};
 
-/// How long a transaction's fate can be asked, from when it took its id.
-const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
+/// How long a transaction's fate can be asked, from when it took its id: a day, and room for the clock's leaps.
+const REMEMBERED: Duration = Duration::from_secs(26 * 3600);
 
-/// Rows are kept this much longer, in case the node that removes them has a fast clock.
+/// No node's clock is this far ahead of another's.
 const MARGIN: Duration = Duration::from_secs(3600);
+
+/// How long a question waits for a transaction that has prepared.
+const DECISION_WAIT: Duration = Duration::from_secs(1);
 
 /// Each id has one chance in this many of starting a sweep, which removes up to ten times as many rows.
 const SWEEP_EVERY: u64 = 100;
@@ -50,26 +54,35 @@ impl Session {
     }
 
     pub(super) async fn transaction_status(&mut self, id: i64) -> Result<Value> {
-        let (now, given) = (self.node.host.clock.now(), Timestamp(id.max(0) as u64));
-        if given > now.plus(MARGIN) {
-            return Err(error!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future"));
-        } else if given < now.minus(REMEMBERED) {
-            return Ok(Value::Null);
-        }
+        let given = Timestamp(id.max(0) as u64);
         let mut apart = self.node.gateway.session(&self.role);
         let locking = Locking::new(Mode::Shared, Wait::For(Duration::ZERO));
         let status = match apart.lock(store::TABLE, vec![Span::Key(key(given.0))], locking).await {
             Ok(locked) if locked.rows.is_empty() => "aborted",
             Ok(_) => "committed",
-            Err(held) if held.state == SqlState::LOCK_NOT_AVAILABLE => "in progress",
+            Err(held) if held.state == SqlState::LOCK_NOT_AVAILABLE => {
+                // A commit is acknowledged before its tablets free their leases. A read waits for just that.
+                match timeout(DECISION_WAIT, apart.get(store::TABLE, key(given.0))).await {
+                    Ok(Ok(Some(_))) => "committed",
+                    _ => "in progress",
+                }
+            }
             Err(error) => return Err(error),
         };
-        Ok(Value::Text(status.into()))
+        // Read only now that the row's owner has answered, so it is past that of any sweep which took the row.
+        let now = self.node.host.clock.now();
+        if given > now.plus(MARGIN) {
+            Err(error!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future"))
+        } else if status == "aborted" && given < now.minus(REMEMBERED) {
+            Ok(Value::Null)
+        } else {
+            Ok(Value::Text(status.into()))
+        }
     }
 }
 
 async fn sweep(node: &Node) -> Result<()> {
-    let old = KeyRange { start: key(0), end: Some(key(node.host.clock.now().minus(REMEMBERED + MARGIN).0)) };
+    let old = KeyRange { start: key(0), end: Some(key(node.host.clock.now().minus(REMEMBERED).0)) };
     let mut txn = node.gateway.session(crate::ADMIN);
     let reading = Reading { limit: Some(10 * SWEEP_EVERY as usize), ..Reading::default() };
     let rows = txn.scan(store::TABLE, vec![Span::Range(old)], reading).await?.all().await?;

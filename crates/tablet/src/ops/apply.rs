@@ -99,7 +99,8 @@ impl Serve for Apply {
             ride = tablet.take_riders(holder, &self.key, ride);
         }
         if ride.changed {
-            tablet.saving.fences.push(Fence { span, token });
+            tablet.locks.check_sole_writer(holder, &span, token);
+            tablet.fence(Fence { span, token });
             tablet.write(
                 holder,
                 Entry::Write(Batch { at, rows: vec![(self.key.clone(), ride.row)], layout: None }),

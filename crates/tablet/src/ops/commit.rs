@@ -110,7 +110,9 @@ impl Tablet {
             let (claim, token) =
                 self.locks.claim_on(holder, &span, Mode::Exclusive).ok_or_else(not_exclusive)?;
             let run = rest.iter().take_while(|(key, _)| claim.contains(key)).count();
-            fences.push(Fence { span: span_of(&rest[..run]), token });
+            let span = span_of(&rest[..run]);
+            self.locks.check_sole_writer(holder, &span, token);
+            fences.push(Fence { span, token });
             rest = &rest[run..];
         }
         Ok(())
@@ -193,7 +195,7 @@ impl Serve for Commit {
             progress.ticket = None;
             return Ok((at, After::Confirmed));
         }
-        tablet.saving.fences.append(&mut progress.fences);
+        progress.fences.drain(..).for_each(|fence| tablet.fence(fence));
         tablet.write(holder, Entry::Write(batch));
         tablet.log(Entry::Outcome(self.once.id, Outcome::Committed(at)));
         Ok((at, After::Saved))
@@ -232,7 +234,7 @@ impl Serve for Prepare {
         };
         let grants = tablet.locks.grants(Holder::Txn(txn));
         let grants = grants.filter(|grant| !matches!(&grant.span, Span::Key(key) if fenced(key))).collect();
-        tablet.saving.fences.append(&mut progress.fences);
+        progress.fences.drain(..).for_each(|fence| tablet.fence(fence));
         let (vote, participants) = (Vote::Prepared(batch.at), std::mem::take(&mut self.participants));
         let resolve_at = tablet.uptime.now() + GATEWAY_PATIENCE;
         tablet.log(Entry::Prepare(self.once.id, Prepared { txn, batch, grants, participants, resolve_at }));
@@ -260,6 +262,12 @@ impl Serve for Decide {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        if let Some(at) = self.commit {
+            tablet.hear_time(at)?;
+            if tablet.ledger.prepared.get(&self.id).is_some_and(|prepared| at < prepared.batch.at) {
+                return Err(Error::internal("a transaction cannot commit before it was prepared").into());
+            }
+        }
         if tablet.decide(self.id, self.commit, true) {
             return Ok(((), After::Saved));
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lg_lease::{Grant, Holder, Term};
 use lg_log::Fence;
-use lg_types::{Error, HashMap, Key, Mode, Span, Token, TxnId, error};
+use lg_types::{Error, HashMap, Key, Mode, Span, Timestamp, Token, TxnId, error};
 
 use super::{Want, check_count, lost_lease, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
@@ -76,7 +76,10 @@ impl Acquire {
         if self.spans.iter().any(|(span, _)| span.clip(&tablet.range).is_none()) {
             return Err(Error::internal("a lease was sent to the wrong tablet").into());
         }
-        Ok(())
+        self.spans
+            .iter()
+            .filter_map(|(_, brought)| *brought)
+            .try_for_each(|token| tablet.hear_time(Timestamp(token.0)))
     }
 
     /// Holds the part of one span that lies here, unless an earlier try has it.
@@ -112,7 +115,7 @@ impl Acquire {
             }
         }
         if self.mode == Mode::Exclusive {
-            tablet.saving.fences.push(Fence { span: span.clone(), token });
+            tablet.fence(Fence { span: span.clone(), token });
         }
         tablet.locks.begin(Holder::Lease(token), token, Term::Saving);
         tablet.locks.restore(Holder::Lease(token), Grant { span, mode: self.mode, token });
@@ -129,6 +132,11 @@ impl Serve for Acquire {
             self.check(tablet)?;
         }
         let fresh = tablet.issue()?;
+        if fresh > Timestamp::LAST_TOKEN {
+            return Err(
+                error!(LIMIT_EXCEEDED, "the cluster has run out of tokens: see `leasegrid status`").into()
+            );
+        }
         tablet.enter(self.txn, progress, fresh)?;
         let wait = if self.wait == Wait::Skip { Wait::For(Default::default()) } else { self.wait };
         let want = Want { txn: self.txn, mode: self.mode, wait, fresh };

@@ -40,6 +40,10 @@ impl Tablet {
         }
     }
 
+    fn hear_time(&self, time: Timestamp) -> Step<()> {
+        Ok(self.host.clock.hear(time)?)
+    }
+
     /// Starts or renews `txn` on a job's first step, and on later ones checks that it has not ended since.
     /// That is also how a waiter is found to be alive when its turn comes.
     fn enter(&mut self, txn: TxnId, progress: &mut Progress, fresh: Timestamp) -> Step<Token> {

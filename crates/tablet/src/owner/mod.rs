@@ -23,7 +23,7 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use crate::Config;
 use crate::job::{self, Serve};
-use crate::protocol::{self, Op, Request, Response};
+use crate::protocol::{self, Op, Refusal, Request, Response};
 use crate::time::BUSY_TICK;
 use slot::Slot;
 
@@ -106,8 +106,11 @@ impl Node {
                 });
             }
             let host = node.host.clone();
-            host.clock.observe(request.clock);
+            let heard = host.clock.hear(request.clock);
             let reply = move |result| responder.reply(&Response { clock: host.clock.now(), result });
+            if let Err(error) = heard {
+                return reply(Err(Refusal::Failed(error)));
+            }
             let job = job::new(request.op, request.layout, reply);
             if let Some(slot) = node.slot(request.tablet).filter(|slot| slot.info.epoch == request.epoch) {
                 slot.submit(job);

@@ -79,6 +79,7 @@ impl Cluster {
         network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
         let (host, net) =
             (Host::simulated(CLIENT, Duration::from_secs(1_800_000_000), 0), network.start(CLIENT));
+        host.clock.set_pace(Timestamp::of_date(host.wall.now()), lg_types::YEAR);
         // The gateway sees the map through a member that takes no other part.
         let view = control.join(&Host::simulated(NodeId(98), Duration::ZERO, 0));
         control.set_state(NodeId(98), NodeState::Removed);

@@ -4,6 +4,7 @@ mod cluster;
 mod detours;
 mod full_disks;
 mod leases;
+mod nonsense;
 mod prepares;
 mod spreading;
 mod strays;

@@ -1,0 +1,47 @@
+//! Rereads the journal. A running store answers from memory, so nothing else would notice damage until a
+//! restart, when it is too late to repair.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_types::Host;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::Disk;
+use crate::ring::{DIR, Spares, scan};
+
+/// The least time between two scrubs of a journal, the store's or control's.
+pub const SCRUB_REST: Duration = Duration::from_secs(30);
+/// After each file, which makes 20 MiB a second at most.
+const PAUSE: Duration = Duration::from_millis(50);
+
+pub(crate) struct Scrubber {
+    pub host: Arc<Host>,
+    pub disk: Arc<dyn Disk>,
+    pub spares: watch::Receiver<Spares>,
+    pub salt: u64,
+}
+
+impl Scrubber {
+    /// Whether the disk has every frame that is needed. `needed` gives the durable ones, whose ends only rise.
+    pub async fn is_whole(&self, needed: impl Fn() -> RangeInclusive<u64>) -> bool {
+        let (last, mut found) = (*needed().end(), BTreeSet::new());
+        // What cannot be read counts as missing.
+        for file in self.disk.list(DIR).await.unwrap_or_default() {
+            let name = format!("{DIR}/{}", file.name);
+            if !self.spares.borrow().contains(&name)
+                && let Ok(data) = self.disk.reread(&name).await
+            {
+                let frames = self.host.blocking(move || scan(&data)).await.unwrap_or_default();
+                let genuine = frames.iter().filter(|(_, frame)| frame.salt == self.salt);
+                found.extend(genuine.map(|(_, frame)| frame.number));
+                sleep(PAUSE).await;
+            }
+        }
+        // Those released meanwhile may rightly have been overwritten.
+        (*needed().start()..=last).all(|frame| found.contains(&frame))
+    }
+}

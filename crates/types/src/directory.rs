@@ -1,0 +1,23 @@
+//! Directories that outlast a power cut.
+
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+/// Creates `dir` and its missing ancestors, for their owner alone, and syncs the parent of each.
+/// Until then, a power cut may take a new directory with every synced file in it.
+pub fn create(dir: &Path) -> io::Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let parents = dir.ancestors().take_while(|dir| !dir.is_dir()).filter_map(Path::parent);
+    let parents: Vec<_> = parents.collect();
+    if !parents.is_empty() {
+        DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
+    }
+    parents.into_iter().try_for_each(sync)
+}
+
+/// Makes the names in `dir` durable.
+pub fn sync(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
