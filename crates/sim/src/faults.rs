@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use lg_shard::disk::Image;
 use lg_types::cluster::{Command, Control, TabletInfo, Wish};
-use lg_types::{KeyRange, NodeId};
+use lg_types::{Host, KeyRange, NodeId, YEAR};
 
+use crate::clocks::{DateError, Expected, any_time};
 use crate::table;
 use crate::trace::NOW;
 use crate::world::{Link, World};
@@ -36,6 +37,8 @@ pub enum Fault {
     FillDisk,
     FailSync,
     Corrupt,
+    /// Bits flip in the journals of a victim, which goes on running.
+    RotJournals,
     RollBack,
     Wipe,
     /// The power fails everywhere, and both victims come back empty.
@@ -48,17 +51,25 @@ pub enum Fault {
     Merge,
     /// A tablet is asked to split into several at once.
     Cut,
-    JumpWallClock,
+    /// One machine's date is stepped, or every machine's. They may restart on it.
+    WrongDate,
+    /// The cluster's time is lifted at one node, as by a restore.
+    LiftTime,
     JumpMonotonicClock,
+    /// A victim's monotonic clock runs several times too fast.
+    RaceMonotonicClock,
+    /// A victim's monotonic clock gains up to a year at once.
+    LeapMonotonicClock,
 }
 
 use Fault::*;
 
 #[rustfmt::skip]
-const ALL: [Fault; 26] = [
+const ALL: [Fault; 30] = [
     Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, Defect,
     ResetConnections, SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe,
-    Remove, Drain, FalseAlarm, Merge, Cut, JumpWallClock, JumpMonotonicClock,
+    Remove, Drain, FalseAlarm, Merge, Cut, WrongDate, LiftTime, JumpMonotonicClock,
+    RaceMonotonicClock, LeapMonotonicClock, RotJournals,
 ];
 
 type Repair = Box<dyn FnOnce(&mut World)>;
@@ -68,6 +79,7 @@ pub struct Faults {
     pub victims: [NodeId; 2],
     pub removed: Vec<NodeId>,
     pub struck: Vec<Fault>,
+    pub time: Expected,
     mean_gap: Duration,
     next_at: Duration,
     map_version: u64,
@@ -89,9 +101,13 @@ impl Faults {
             let sync_time = Duration::from_millis(world.rng.u64(..6));
             world.machine(node).disk.set_sync_time(sync_time);
         }
-        if enabled.contains(&JumpWallClock) {
-            world.skew = Duration::from_millis(10 << world.rng.u8(..14));
-        }
+        let wrong_dates = match world.rng.u8(..3) {
+            0 if enabled.contains(&WrongDate) => world.nodes(),
+            1 if enabled.contains(&WrongDate) => victims.clone(),
+            _ => Vec::new(),
+        };
+        let error = DateError::draw(&mut world.rng);
+        wrong_dates.iter().for_each(|&node| world.set_date(node, error));
         let (victims, (removed, struck, next_at, repairs, images)) =
             ([victims[0], victims[1]], Default::default());
         Faults {
@@ -99,6 +115,7 @@ impl Faults {
             victims,
             removed,
             struck,
+            time: Expected::at_founding(wrong_dates.len()),
             mean_gap,
             next_at,
             map_version: 0,
@@ -130,6 +147,13 @@ impl Faults {
         }
     }
 
+    pub fn clocks_kept_pace(&self) -> bool {
+        !self
+            .struck
+            .iter()
+            .any(|fault| [JumpMonotonicClock, RaceMonotonicClock, LeapMonotonicClock].contains(fault))
+    }
+
     /// Repairs everything, as an operator would.
     pub fn heal(&mut self, world: &mut World) {
         tracing::info!("healing");
@@ -146,8 +170,13 @@ impl Faults {
         let any = nodes[rng.usize(..nodes.len())];
         let node = tablet.filter(|_| rng.bool()).map_or(any, |tablet| tablet.owner.node);
         let (which, lasts) = (rng.usize(..2), Duration::from_millis(8000).mul_f64(rng.f64().powi(4)));
-        let node =
-            if [Corrupt, RollBack, Wipe, Remove].contains(&fault) { self.victims[which] } else { node };
+        let node = if [Corrupt, RotJournals, RaceMonotonicClock, LeapMonotonicClock, RollBack, Wipe, Remove]
+            .contains(&fault)
+        {
+            self.victims[which]
+        } else {
+            node
+        };
         let others: Vec<NodeId> = nodes.iter().copied().filter(|&other| other != node).collect();
         tracing::info!("{fault:?}, at node {node}, for {lasts:.3?}");
         self.struck.push(fault);
@@ -221,6 +250,10 @@ impl Faults {
                 })
             }
             Corrupt => return (0..world.rng.u8(1..20)).for_each(|_| drop(disk.corrupt(""))),
+            RotJournals => {
+                let journal = if world.rng.u8(..4) == 0 { "control/journal" } else { "journal/" };
+                return (0..world.rng.u8(1..200)).for_each(|_| drop(disk.corrupt(journal)));
+            }
             Remove => return self.remove(node, world),
             Drain => {
                 let drain = move |world: &mut World, drain| {
@@ -253,13 +286,33 @@ impl Faults {
                     world.spawn(any, async move |services| services.plane.wish(tablet.owner.node, wish)),
                 );
             }
-            JumpWallClock => {
-                let jump = world.skew.mul_f64(world.rng.f64());
-                let Some(process) = world.process(node) else { return };
-                let host = process.host.clone();
-                return drop(
-                    world.spawn(node, async move |_| host.clock.observe(host.clock.now().plus(jump))),
-                );
+            WrongDate => {
+                let wrong = if world.rng.u8(..4) == 0 { nodes } else { vec![node] };
+                let (error, restart) = (DateError::draw(&mut world.rng), world.rng.bool());
+                for &node in &wrong {
+                    world.set_date(node, error);
+                    if restart && world.process(node).is_some() {
+                        world.kill(node);
+                        world.start(node);
+                    }
+                }
+                Box::new(move |world| {
+                    wrong.iter().for_each(|&node| world.set_date(node, DateError::default()))
+                })
+            }
+            LiftTime => {
+                let leap = Duration::from_millis(10 << world.rng.u8(..24)).mul_f64(world.rng.f64());
+                self.time.allow_leap(leap);
+                let lift = |host: &Host| host.clock.observe(host.clock.now().plus(leap));
+                return world.process(node).into_iter().for_each(|process| process.read(lift));
+            }
+            RaceMonotonicClock => {
+                world.machine(node).speed = world.rng.u32(2..20);
+                Box::new(move |world| world.machine(node).speed = 1)
+            }
+            LeapMonotonicClock => {
+                let leap = any_time(&mut world.rng).min(YEAR);
+                return world.process(node).into_iter().for_each(|process| process.missed += leap);
             }
             JumpMonotonicClock => {
                 let jump = Duration::from_millis(lasts.as_millis() as u64);

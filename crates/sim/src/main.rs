@@ -6,10 +6,11 @@
 //! - `world` gives each `node` a runtime of its own, and steps them together.
 //! - `workload` runs clients against a `table` of registers, and records their `history`.
 //! - `faults` breaks things; `run` then heals them and demands progress.
-//! - `check` judges the history, one promise to a file.
+//! - `check` judges the history, one promise to a file, and `clocks` the cluster's time.
 
 mod campaign;
 mod check;
+mod clocks;
 mod entropy;
 mod faults;
 mod history;

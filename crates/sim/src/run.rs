@@ -59,13 +59,15 @@ pub fn run(seed: u64) -> Report {
     if progress.is_err() {
         run.world.describe();
     }
+    let wrong_time = run.faults.time.check(&mut run.world, run.faults.struck.len());
     let conditions = Conditions {
         is_calm: run.faults.struck.is_empty(),
-        clocks_keep_pace: !run.faults.struck.contains(&Fault::JumpMonotonicClock),
+        clocks_keep_pace: run.faults.clocks_kept_pace(),
         handovers: &run.world.handovers,
     };
     let mut violations = ALARMS.take();
     violations.extend(check::all(&ops, last_read, conditions));
+    violations.extend(wrong_time);
     violations.extend(progress.err().map(|what| Violation { checker: "progress", what }));
     let report = Report {
         violations,
@@ -138,16 +140,22 @@ impl Run {
     /// Now and then that claim is put to the test, by wiping any two nodes, which may then stay dead.
     fn conclude(&mut self, workload: &Workload, last_read: &mut Option<OpId>) -> Result<(), String> {
         *last_read = Some(self.write_and_read(workload)?);
+        // A flipped bit is a loss until a scrub has found it, and a segment's scrub is too long to wait for.
+        let tests_redundancy = self.world.rng.u8(..3) == 0 && !self.faults.struck.contains(&Fault::Corrupt);
+        let awaits_scrub = tests_redundancy && self.faults.struck.contains(&Fault::RotJournals);
+        let scrubbed_at = NOW.get() + lg_shard::SCRUB_REST + Duration::from_secs(3);
+        while awaits_scrub && self.step_until(scrubbed_at).is_ok() {}
         self.insist("returning to health", async |services| {
             let problems = services.plane.health().await.map_err(|_| services.plane.obstacle())?.problems;
             if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
         })?;
-        // A flipped bit is a loss that the cluster may not have found yet.
-        if self.world.rng.u8(..3) > 0 || self.faults.struck.contains(&Fault::Corrupt) {
+        if !tests_redundancy {
             return Ok(());
         }
         let members = self.members();
-        let stay_dead = members.len() >= lg_control::MIN_NODES + 2 && self.world.rng.bool();
+        let stay_dead = members.len() >= lg_control::MIN_NODES + 2 && self.world.rng.bool() && !awaits_scrub;
+        // Only a restart makes a node read its journals.
+        members.iter().filter(|_| awaits_scrub).for_each(|&node| self.world.cut_power(node));
         for node in self.world.rng.choose_multiple(members, 2) {
             tracing::info!("wiping node {node} of a healthy cluster; it stays dead: {stay_dead}");
             self.world.cut_power(node);

@@ -14,11 +14,9 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use crate::clocks::DateError;
 use crate::node::{self, Services, Sizes};
 use crate::trace::{NODE, NOW};
-
-/// Some day in 2027.
-const START: Duration = Duration::from_secs(1_800_000_000);
 
 /// From one node to another.
 pub type Link = (NodeId, NodeId);
@@ -32,8 +30,6 @@ pub struct World {
     cut: Vec<Link>,
     /// How long each turn lasts.
     tick: Duration,
-    /// Nodes that start get a wall clock that is wrong by up to this much.
-    pub skew: Duration,
     /// Each turn after which some tablet was between two owners.
     pub handovers: Vec<Duration>,
     /// How often tablets became one.
@@ -43,6 +39,9 @@ pub struct World {
 
 pub struct Machine {
     pub disk: Arc<MemoryDisk>,
+    date_error: DateError,
+    /// Of its monotonic clock, where 1 is right.
+    pub speed: u32,
     pub process: Option<Process>,
 }
 
@@ -61,11 +60,17 @@ impl World {
     pub fn new(seed: u64) -> World {
         let mut rng = fastrand::Rng::with_seed(seed);
         let (network, sizes) = (MemoryNetwork::with_clock(rng.u64(..), || NOW.get()), Sizes::draw(&mut rng));
-        let machines =
-            (0..sizes.nodes).map(|_| Machine { disk: MemoryDisk::new(rng.u64(..)), process: None }).collect();
+        let machines = (0..sizes.nodes)
+            .map(|_| Machine {
+                disk: MemoryDisk::new(rng.u64(..)),
+                date_error: DateError::default(),
+                speed: 1,
+                process: None,
+            })
+            .collect();
         let tick = Duration::from_millis(rng.u64(1..=3));
-        let (cut, skew, handovers, merges, last_map) = Default::default();
-        World { rng, network, sizes, machines, cut, tick, skew, handovers, merges, last_map }
+        let (cut, handovers, merges, last_map) = Default::default();
+        World { rng, network, sizes, machines, cut, tick, handovers, merges, last_map }
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -102,7 +107,7 @@ impl World {
         let runtime =
             Builder::new_current_thread().enable_time().start_paused(true).build().expect("it needs no I/O");
         let entered = runtime.enter();
-        let wall_time = START + NOW.get() + self.skew.mul_f64(2.0 * self.rng.f64()) - self.skew;
+        let wall_time = self.machine(node).date_error.date();
         let (host, net) = (Host::simulated(node, wall_time, self.rng.u64(..)), self.network.start(node));
         let (sender, services) = watch::channel(None);
         let life = node::run(host.clone(), net, self.machine(node).disk.clone(), self.sizes.clone(), sender);
@@ -114,6 +119,14 @@ impl World {
         let missed = Duration::ZERO;
         self.machine(node).process =
             Some(Process { host, runtime, main, services, is_stopped: false, missed, has_clients: false });
+    }
+
+    /// Steps the machine's date, which outlasts its process.
+    pub fn set_date(&mut self, node: NodeId, error: DateError) {
+        self.machine(node).date_error = error;
+        self.process(node)
+            .into_iter()
+            .for_each(|process| process.read(|host| host.wall.set_simulated(error.date())));
     }
 
     /// Like `kill -9`: the disk keeps even what was not synced.
@@ -162,7 +175,7 @@ impl World {
         let mut order = self.nodes();
         self.rng.shuffle(&mut order);
         for node in order {
-            let tick = self.tick;
+            let tick = self.tick * self.machine(node).speed;
             if self.process(node).is_some_and(|process| process.take_turn(tick)) {
                 self.kill(node);
             }
@@ -188,6 +201,12 @@ impl World {
 impl Process {
     pub fn has_joined(&self) -> bool {
         self.services.borrow().is_some()
+    }
+
+    /// On the process's own monotonic clock.
+    pub fn read<T>(&self, read: impl FnOnce(&Host) -> T) -> T {
+        let _entered = self.runtime.enter();
+        read(&self.host)
     }
 
     fn services(&self) -> Option<Services> {
