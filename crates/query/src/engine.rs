@@ -8,13 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use datafusion_execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use lg_catalog::Catalog;
 use lg_mux::Net;
 use lg_rows::Storage;
-use lg_syntax::ast;
 use lg_types::cluster::Control;
 use lg_types::{Error, HashMap, Host, KeyRange, Result, error};
-use lg_value::{Type, Value};
+use lg_value::Value;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_util::sync::DropGuard;
@@ -22,14 +20,12 @@ use tokio_util::sync::DropGuard;
 use crate::exchange::Channel;
 use crate::exchange::sieve::Publish;
 use crate::memory::Pool;
-use crate::plan::{Op, Rooted};
+use crate::plan::{Op, Plan};
 use crate::sample::{Draw, Samples};
 use crate::schedule::{Scheduler, Tasks};
 use crate::site::{self, Assign, Site, SiteId, guarded};
 use crate::statement::{Progress, Statement};
-use crate::{
-    Config, MAX_WORKERS, Prepared, Query, Request, Running, Snapshot, System, bind, explain, optimize, run,
-};
+use crate::{Config, MAX_WORKERS, Part, Query, Request, Running, Snapshot, batch, explain, optimize, run};
 
 /// The session's thread encodes each chunk of a result without a break, so chunks are small.
 const CHUNK_ROWS: usize = 256;
@@ -143,49 +139,33 @@ impl Engine {
         });
     }
 
-    /// Resolves names and types. `params` are the declared ones, `Type::Unknown` where there is none.
-    /// The result holds for as long as the catalog's version does. `FOR UPDATE` is refused.
-    pub async fn prepare(
-        &self,
-        query: ast::Query,
-        catalog: Arc<Catalog>,
-        system: Arc<dyn System>,
-        params: Vec<Type>,
-    ) -> Result<Arc<Prepared>> {
-        outcome(self.scheduler.tasks(), async move {
-            bind::bind(&query, &catalog, &*system, params).map(Arc::new)
-        })
-        .await
-    }
-
     /// Optimises for one execution. Take a snapshot of its [`Query::reads`], then pass both to `run`.
-    pub async fn plan(&self, prepared: &Arc<Prepared>, request: Request) -> Result<Query> {
+    pub async fn plan(&self, part: &Arc<Part>, request: Request) -> Result<Query> {
         if request.workers.is_some_and(|workers| workers > MAX_WORKERS) {
             return Err(error!(INVALID_PARAMETER_VALUE, "a query can have at most {MAX_WORKERS} workers"));
         }
-        let prepared = prepared.clone();
+        let part = part.clone();
         outcome(self.scheduler.tasks(), async move {
-            let bound = &prepared.bound;
-            let mut names = bound.names.clone();
+            let (common, mut names) = (&part.common, part.common.names.clone());
             let root = optimize::simplify(
-                bound.root.clone(),
+                part.root.clone(),
                 &request.params,
-                &bound.tables,
+                &common.tables,
                 &mut names,
                 &request.evaluator(),
             );
             let mut reads = Vec::new();
             // Nested and shared plans have not been narrowed yet, so they count as reading whole tables.
-            for op in bound.shared.iter().chain([&root]).flat_map(|rooted: &Rooted| rooted.plan.ops()) {
+            for op in common.with_shared(&root.plan).into_iter().flat_map(Plan::ops) {
                 if let Op::Scan(scan) = op {
                     reads.extend(
                         scan.ranges
                             .iter()
-                            .map(|range: &KeyRange| (bound.tables[scan.table].clone(), range.clone())),
+                            .map(|range: &KeyRange| (common.tables[scan.table].clone(), range.clone())),
                     );
                 }
             }
-            Ok(Query { prepared, request, root, names, reads })
+            Ok(Query { part, request, root, names, reads })
         })
         .await
     }
@@ -196,13 +176,13 @@ impl Engine {
         let own = tasks.clone();
         let work = async move {
             let statement =
-                Statement::new(engine.clone(), own, query.prepared, query.request, query.names, snapshot);
+                Statement::new(engine.clone(), own, query.part, query.request, query.names, snapshot);
             let send_all = async {
                 let _listing = engine.list(&statement);
                 let (mut run, mut next) = statement.begin(query.root, false).await?;
                 while let Some(batch) = next {
                     for chunk in batch.chunks(CHUNK_ROWS, CHUNK_BYTES) {
-                        let rows = chunk.to_rows(statement.prepared.columns.iter().map(|(_, ty)| ty))?;
+                        let rows = chunk.to_rows(batch::types(&statement.part.root.columns))?;
                         statement.progress.rows_sent.fetch_add(rows.len() as u64, Relaxed);
                         chunks.send(Ok(Some(rows))).await.map_err(Error::internal)?;
                     }
@@ -227,7 +207,7 @@ impl Engine {
             let statement = Statement::new(
                 engine.clone(),
                 tasks,
-                query.prepared,
+                query.part,
                 query.request,
                 query.names.clone(),
                 snapshot,

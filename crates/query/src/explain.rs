@@ -56,7 +56,7 @@ fn lines(
         }
         note + ")"
     };
-    let mut lines = describe(plan, names, &statement.prepared.bound.tables, &note);
+    let mut lines = describe(plan, names, &statement.part.common.tables, &note);
     lines.push(format!(
         "Fragments: {}, on {} workers and {} nodes",
         exchanges.len() + 1,

@@ -1,8 +1,9 @@
-//! Distributed queries: planning, fragments, scans and the exchange.
+//! The binder and the plan of every statement, and the engine that runs plans across the cluster.
 //!
 //! A query goes through these modules in turn. `docs/queries.md` follows one.
 //!
-//! - `bind` resolves names and types, and makes a `plan`.
+//! - `bind` resolves names and types, and makes a `plan`. The session hands each `part` that it does not run itself
+//!   to the `engine`.
 //! - `optimize` rewrites it, and decides which operators run on workers.
 //! - `statement` and `placement` find the data and choose the nodes, and `run` starts a `site` on each.
 //! - `operator` and `eval` do a worker's computing, and `exchange` moves rows between workers.
@@ -18,8 +19,9 @@ mod hash;
 mod memory;
 mod operator;
 mod optimize;
+mod part;
 mod placement;
-mod plan;
+pub mod plan;
 mod run;
 mod sample;
 mod schedule;
@@ -36,9 +38,15 @@ use lg_rows::ScanPart;
 use lg_types::{Key, KeyRange, Result, TableId};
 use lg_value::{Context, Row, Type, Value};
 
+pub use bind::{Bound, Effort, Namespace, Yields};
 pub use bind::{Found, Notes, take_notes};
 pub use engine::{Engine, Rows};
-pub use system::{System, SystemTable};
+pub use optimize::push as push_conditions;
+pub use part::{Common, Part, Results};
+pub use system::{Effect, System, SystemTable, misplaced_call};
+
+/// The headings and types of a result.
+pub type Columns = Vec<(String, Type)>;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -48,17 +56,10 @@ pub struct Config {
     pub spill_dir: PathBuf,
 }
 
-pub struct Prepared {
-    pub columns: Vec<(String, Type)>,
-    pub params: Vec<Type>,
-    /// The stored tables and views that the query names itself, for checking privileges.
-    pub relations: Vec<String>,
-    bound: bind::Bound,
-}
-
 pub struct Request {
     pub params: Vec<Value>,
     pub context: Context,
+    pub results: Results,
     pub system: Arc<dyn System>,
     /// `leasegrid.workers`. `None` uses as many as the data calls for.
     pub workers: Option<usize>,
@@ -75,9 +76,9 @@ impl Request {
     }
 }
 
-/// A prepared query with its parameters, waiting for a snapshot.
+/// A part with its parameters, waiting for a snapshot.
 pub struct Query {
-    prepared: Arc<Prepared>,
+    part: Arc<Part>,
     request: Request,
     root: plan::Rooted,
     names: plan::Names,

@@ -10,19 +10,18 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use lg_rows::{ScanOptions, ScanPart};
-use lg_types::{Error, HashMap, Result, SqlState};
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use lg_types::{Error, Result, SqlState};
 
-use crate::batch::{Batch, Batches};
+use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
 use crate::memory::{self, Budget};
-use crate::optimize::{self, Estimator, ScanFacts, Width, ranges};
+use crate::optimize::{self, Estimator, ScanFacts, Width, bounds};
+use crate::part::HeldRows;
 use crate::placement::{self, Located};
 use crate::plan::{Names, Op, Rooted, Scan, Source, expr};
 use crate::run::{Run, Staged};
 use crate::schedule::Tasks;
-use crate::{Engine, Prepared, Request, Snapshot, System};
+use crate::{Engine, Part, Request, Snapshot, System};
 
 /// Long enough for the cluster to notice a dead node and move its tablets.
 const RETRY_FOR: Duration = Duration::from_secs(20);
@@ -30,18 +29,15 @@ const MAX_ATTEMPTS: u32 = 8;
 /// A join of fewer rows takes less time than sampling them.
 const MIN_SAMPLED_ROWS: u64 = 20_000;
 
-type HeldRows = Arc<Vec<Batch>>;
-
 pub struct Statement {
     pub engine: Arc<Engine>,
     pub tasks: Arc<Tasks>,
-    pub prepared: Arc<Prepared>,
+    pub part: Arc<Part>,
     pub request: Request,
     pub budget: Arc<Budget>,
     pub progress: Arc<Progress>,
     snapshot: Arc<dyn Snapshot>,
     names: Names,
-    held: Mutex<HashMap<Source, Arc<OnceCell<HeldRows>>>>,
     held_memory: datafusion_execution::memory_pool::MemoryReservation,
 }
 
@@ -57,25 +53,14 @@ impl Statement {
     pub fn new(
         engine: Arc<Engine>,
         tasks: Arc<Tasks>,
-        prepared: Arc<Prepared>,
+        part: Arc<Part>,
         request: Request,
         names: Names,
         snapshot: Arc<dyn Snapshot>,
     ) -> Arc<Statement> {
         let budget = engine.memory.unreserved();
-        let (progress, held, held_memory) = (Arc::default(), Mutex::default(), budget.reservation());
-        Arc::new(Statement {
-            engine,
-            tasks,
-            prepared,
-            request,
-            budget,
-            progress,
-            snapshot,
-            names,
-            held,
-            held_memory,
-        })
+        let (progress, held_memory) = (Arc::default(), budget.reservation());
+        Arc::new(Statement { engine, tasks, part, request, budget, progress, snapshot, names, held_memory })
     }
 
     pub fn system(&self) -> Arc<dyn System> {
@@ -84,8 +69,8 @@ impl Statement {
 
     /// Runs a simplified plan as far as its first batch, or with `to_end`, until it has no more.
     pub async fn begin(self: &Arc<Self>, root: Rooted, to_end: bool) -> Result<(Run, Option<Batch>)> {
-        let plans = || self.prepared.bound.shared.iter().chain([&root]);
-        let repeatable = !plans().any(|rooted| rooted.plan.any_expr(expr::needs_gateway));
+        let plans = self.part.common.with_shared(&root.plan);
+        let repeatable = !plans.into_iter().any(|plan| plan.any_expr(expr::needs_gateway));
         let (started, mut attempts) = (Instant::now(), 0);
         loop {
             let attempt = async {
@@ -119,7 +104,7 @@ impl Statement {
         let statement = self.clone();
         Box::pin(try_stream! {
             let mut names = statement.names.clone();
-            let (params, tables) = (&statement.request.params, &statement.prepared.bound.tables);
+            let (params, tables) = (&statement.request.params, &statement.part.common.tables);
             names.skip_past(&root.plan);
             let root = optimize::simplify(root, params, tables, &mut names, &statement.request.evaluator());
             let mut run = Run::launch(&statement, statement.stage(root, names).await?, false).await?;
@@ -161,13 +146,13 @@ impl Statement {
     }
 
     async fn locate(&self, scan: &Scan) -> Result<Located> {
-        let table = &self.prepared.bound.tables[scan.table];
+        let table = &self.part.common.tables[scan.table];
         let parts: Vec<Vec<ScanPart>> =
             try_join_all(scan.ranges.iter().map(|range| self.snapshot.plan_scan(table, range))).await?;
         let options = ScanOptions {
             layout: table.layout(),
             columns: scan.columns.iter().map(|(_, position)| *position).collect(),
-            bounds: ranges::column_bounds(scan),
+            bounds: bounds::column_bounds(scan),
             overlay: self.snapshot.unsaved_writes(table.id),
             ordered: false,
         };
@@ -175,7 +160,7 @@ impl Statement {
     }
 
     async fn facts(&self, scan: &Scan, located: &Located, sampled: bool) -> ScanFacts {
-        let (table, engine) = (self.prepared.bound.tables[scan.table].clone(), &self.engine);
+        let (table, engine) = (self.part.common.tables[scan.table].clone(), &self.engine);
         let sample = if sampled {
             engine.samples.get(engine, table.id, &scan.ranges, &located.options, &located.parts).await
         } else {
@@ -186,7 +171,7 @@ impl Statement {
 
     /// The rows of a system table or a shared `WITH` query, read once in the statement.
     async fn hold(self: &Arc<Self>, source: Source) -> Result<HeldRows> {
-        let cell = self.held.lock().entry(source.clone()).or_default().clone();
+        let cell = self.request.results.held.lock().entry(source.clone()).or_default().clone();
         let read = async || {
             let mut batches = Vec::new();
             match &source {
@@ -199,8 +184,16 @@ impl Statement {
                         &system.rows(schema, name).await?,
                     )?);
                 }
+                Source::Shared(index) if let Some(rows) = self.request.results.given.get(index) => {
+                    for rows in rows.chunks(BATCH_ROWS) {
+                        batches.push(Batch::from_rows(
+                            batch::types(&self.part.common.shared[*index].columns),
+                            rows,
+                        )?);
+                    }
+                }
                 Source::Shared(index) => {
-                    let mut rows = self.nested(self.prepared.bound.shared[*index].clone());
+                    let mut rows = self.nested(self.part.common.shared[*index].clone());
                     while let Some(batch) = rows.try_next().await? {
                         self.held_memory
                             .try_grow(batch.bytes())

@@ -2,9 +2,9 @@
 
 use lg_bind::{Argument, Scope};
 use lg_syntax::ast;
-use lg_types::Result;
+use lg_types::{Error, Result};
 use lg_value::typing::Typer;
-use lg_value::{Expr, Type, Value};
+use lg_value::{Expr, Kind, Type, Value};
 
 /// The system catalogs and session functions of one connection. Only the gateway ever calls it.
 #[async_trait::async_trait]
@@ -20,18 +20,47 @@ pub trait System: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// As [`Scope::function`]. A `Kind::External` in the result is computed by [`System::call`], and
-    /// its number must mean the same in every execution of the statement.
+    /// As [`Scope::function`]. The number of a `Kind::External` in the result
+    /// must mean the same in every execution of the statement.
     fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>>;
 
-    /// The function has no effects, and gives one answer for the same arguments throughout a statement.
-    /// With constant arguments it is then called once, and does not tie its operator to the gateway.
-    fn is_stable(&self, _id: usize) -> bool {
-        false
+    /// The key of a new row in a table that has no primary key.
+    fn row_id(&self) -> Expr;
+
+    fn effect(&self, id: usize) -> Effect;
+
+    fn effect_of(&self, expr: &Expr) -> Effect {
+        Effect::of(expr, &|id| self.effect(id))
     }
 
-    /// Runs on a query thread, once for each row.
+    /// Computes a function that has no effect. With constant arguments it is called once, and does not tie its
+    /// operator to the gateway.
     fn call(&self, id: usize, args: &[Value]) -> Result<Value>;
+}
+
+/// What a call does besides giving a value. Only the session makes those that do anything.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Effect {
+    /// It gives one answer for the same arguments throughout a statement.
+    None,
+    Acts,
+    /// It acts on an explicit lease.
+    Leases,
+}
+
+impl Effect {
+    /// The greatest among the calls in `expr`.
+    pub fn of(expr: &Expr, of_call: &dyn Fn(usize) -> Effect) -> Effect {
+        let own = if let Kind::External(id) = expr.kind { of_call(id) } else { Effect::None };
+        expr.args.iter().map(|arg| Effect::of(arg, of_call)).fold(own, Effect::max)
+    }
+}
+
+pub fn misplaced_call() -> Error {
+    Error::unsupported("a lease call, or another function that acts, in this place").with_detail(
+        "It would run an unpredictable number of times there. Put it in the select list of the statement, \
+         or of a subquery in FROM or WITH.",
+    )
 }
 
 #[derive(Clone, Debug)]

@@ -41,7 +41,6 @@ pub struct Activity {
     doing: Mutex<Doing>,
     cancelled: AtomicBool,
     terminated: AtomicBool,
-    leasing: AtomicBool,
     waker: AtomicWaker,
 }
 
@@ -95,22 +94,6 @@ impl Activity {
             (statement, Some(micros_since_1970()), true);
     }
 
-    /// Shows the session as waiting for a lease, until the result is dropped.
-    pub fn leasing(&self) -> impl Drop {
-        struct Waiting<'a>(&'a AtomicBool);
-        impl Drop for Waiting<'_> {
-            fn drop(&mut self) {
-                self.0.store(false, Relaxed);
-            }
-        }
-        self.leasing.store(true, Relaxed);
-        Waiting(&self.leasing)
-    }
-
-    pub fn is_leasing(&self) -> bool {
-        self.leasing.load(Relaxed)
-    }
-
     pub fn interrupt(&self, terminate: bool) {
         if terminate { &self.terminated } else { &self.cancelled }.store(true, SeqCst);
         self.waker.wake();
@@ -159,7 +142,7 @@ impl Sessions {
                 break pid;
             }
         };
-        let (doing, cancelled, terminated, leasing, waker) = Default::default();
+        let (doing, cancelled, terminated, waker) = Default::default();
         let (secret, connected) = (u32::from_be_bytes(secret.expose()), micros_since_1970());
         let activity = Arc::new(Activity {
             pid,
@@ -171,7 +154,6 @@ impl Sessions {
             doing,
             cancelled,
             terminated,
-            leasing,
             waker,
         });
         all.insert(pid, activity.clone());

@@ -1,8 +1,8 @@
 //! SQL on every node: sessions, the catalog, and the statements that need no query engine.
 //!
-//! A statement passes through `connection` (the protocol), `syntax` (text to a command), `plan` (a shared,
-//! cached plan), `session` (transaction blocks and retries) and `run` (rows, leases and writes). Transactions
-//! and leases themselves belong to `lg_txn`, and joins and aggregates to `lg_query`.
+//! A statement passes through `connection` (the protocol), `statement` (parsed, bound and cached), `program` (how
+//! its plan runs), `session` (transaction blocks and retries) and `run` (rows, leases and writes). Transactions
+//! and leases themselves belong to `lg_txn`, and binding, joins and aggregates to `lg_query`.
 
 // Proving a connection's future `Send` walks every statement's future, and then the syntax tree.
 #![recursion_limit = "256"]
@@ -12,7 +12,7 @@ mod call;
 mod connection;
 mod ddl;
 mod heavy;
-mod plan;
+mod program;
 mod resolve;
 mod run;
 mod server;

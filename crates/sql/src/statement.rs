@@ -3,9 +3,10 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use lg_catalog::Catalog;
-use lg_syntax::ast::Data;
-use lg_types::{Result, error};
+use lg_catalog::{Catalog, Privilege};
+use lg_query::{Effort, Namespace};
+use lg_syntax::ast::{self, Data};
+use lg_types::{Result, SqlState, error};
 use lg_value::typing::Typer;
 use lg_value::{Type, Value};
 use lg_wire::Bind;
@@ -14,7 +15,7 @@ use quick_cache::sync::Cache;
 
 use crate::activity::shown;
 use crate::heavy::LIGHT_TEXT_BYTES;
-use crate::plan::{Columns, Plan, Planned, Planner};
+use crate::program::{Columns, Insert, Program};
 use crate::run::Arguments;
 use crate::session::Session;
 use crate::settings;
@@ -42,13 +43,14 @@ impl Statement {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost every statement a miss in the caches")]
 pub enum Kind {
     Planned(Planning),
     Utility(Command),
 }
 
 pub struct Planning {
-    pub plan: Plan,
+    pub program: Program,
     pub purpose: Purpose,
     /// What it was planned from.
     pub catalog: Arc<Catalog>,
@@ -134,6 +136,13 @@ impl Plans {
     }
 }
 
+/// A view reads with its owner's privileges.
+fn check_readable(catalog: &Catalog, role: &str, relation: &str) -> Result<()> {
+    catalog.check_privilege(role, relation, Privilege::Select)?;
+    let Some(view) = catalog.views.get(relation) else { return Ok(()) };
+    view.reads(catalog).iter().try_for_each(|inner| check_readable(catalog, &view.access.owner, inner))
+}
+
 fn text_column(name: &str) -> (String, Type) {
     (name.into(), Type::Text)
 }
@@ -207,7 +216,10 @@ impl Session {
     /// Plans `bound` again, for the session's present catalog.
     pub async fn rebind(&mut self, bound: &mut Bound<'_>) -> Result<()> {
         match bound.simple {
-            Some(text) => *bound = self.prepare_simple(text).await?,
+            Some(text) => {
+                let Bound { statement, arguments, .. } = self.prepare_simple(text).await?;
+                (bound.statement, bound.arguments.params) = (statement, arguments.params);
+            }
             None => bound.statement = self.prepare_again(&bound.statement).await?,
         }
         Ok(())
@@ -254,9 +266,12 @@ impl Session {
     async fn prepare_shape(&mut self, shape: &Shape<'_>) -> Option<Arc<Statement>> {
         let catalog = self.catalog();
         let statement = match self.parse(&shape.text).await {
-            Ok(command) => self.statement(&shape.text, command, &shape.types, &catalog, false).await.ok(),
+            Ok(command) => self.statement(&shape.text, command, &shape.types, &catalog).await.ok(),
             Err(_) => None,
         };
+        // Only the engine would take a parameter for a value where the literal was none, as in `ORDER BY 1`.
+        let statement =
+            statement.filter(|own| !matches!(&own.kind, Kind::Planned(own) if own.program.uses_engine()));
         self.cache(&catalog, &shape.text, &shape.types, true, statement.clone());
         statement
     }
@@ -267,7 +282,7 @@ impl Session {
             // These may hold a password.
             let keep = !matches!(command, Command::Admin(_));
             self.check_not_failed(&command)?;
-            match self.statement(text, command, declared, &catalog, true).await {
+            match self.statement(text, command, declared, &catalog).await {
                 Ok(statement) if keep => {
                     self.cache(&catalog, text, declared, false, Some(statement.clone()));
                     return Ok(statement);
@@ -278,10 +293,46 @@ impl Session {
         }
     }
 
-    pub fn planner<'a>(&'a self, catalog: &'a Arc<Catalog>, declared: &[Type]) -> Planner<'a> {
-        let (engine, system, typer) =
-            (Some(&*self.node.engine), self.system(), Typer { params: declared.into(), literals: None });
-        Planner { catalog, role: &self.role, engine, system, typer, relations: Vec::new() }
+    /// Binds on this thread if that is brief.
+    async fn bound(
+        &self,
+        data: &Data,
+        declared: &[Type],
+        namespace: Namespace<'_>,
+    ) -> Result<lg_query::Bound> {
+        let bound = match namespace.statement(data, declared, Effort::Brief) {
+            Err(error) if error.state == SqlState::STATEMENT_TOO_COMPLEX => {
+                self.venue.heavy().await;
+                namespace.statement(data, declared, Effort::Full)?
+            }
+            bound => bound?,
+        };
+        self.check_privileges(&bound, namespace.catalog).map(|()| bound)
+    }
+
+    /// Binds the query of a definition, in the present catalog.
+    pub async fn bound_query(&self, query: &ast::Query) -> Result<lg_query::Bound> {
+        self.venue.heavy().await;
+        let system = self.system();
+        let bound = system.namespace().query(query)?;
+        self.check_privileges(&bound, system.namespace().catalog).map(|()| bound)
+    }
+
+    fn check_privileges(&self, bound: &lg_query::Bound, catalog: &Catalog) -> Result<()> {
+        bound
+            .privileges
+            .iter()
+            .try_for_each(|(name, needed)| catalog.check_privilege(&self.role, name, *needed))?;
+        bound.relations.iter().try_for_each(|relation| check_readable(catalog, &self.role, relation))
+    }
+
+    /// The insert that `COPY FROM` amounts to, and the columns that its data must have.
+    pub fn copy_from(&self, table: &str, columns: &[String]) -> Result<(Insert, Columns)> {
+        let system = self.system();
+        let (namespace, catalog) = (system.namespace(), system.namespace().catalog);
+        let stored = namespace.table_to_write(table)?;
+        catalog.check_privilege(&self.role, table, Privilege::Insert)?;
+        Insert::of_given(namespace, stored, columns)
     }
 
     async fn statement(
@@ -290,7 +341,6 @@ impl Session {
         command: Command,
         declared: &[Type],
         catalog: &Arc<Catalog>,
-        may_use_engine: bool,
     ) -> Result<Arc<Statement>> {
         let (data, purpose): (Box<Data>, _) = match command {
             Command::Data(data) => (data, Purpose::Send),
@@ -308,10 +358,11 @@ impl Session {
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };
-        let mut planner = self.planner(catalog, declared);
-        planner.engine = planner.engine.filter(|_| may_use_engine);
-        let Planned { plan, params, columns: own } = planner.plan(*data).await?;
-        let own = own.map(Arc::new);
+        let system = self.system();
+        let bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
+        let (params, own) = (bound.params.clone(), bound.columns.clone().map(Arc::new));
+        let needs_fresh_catalog =
+            system.shows_catalog() || bound.relations.iter().any(|name| catalog.views.contains_key(name));
         let columns = match purpose {
             Purpose::Send => own.clone(),
             Purpose::Explain { .. } => Some(Arc::new(vec![text_column("QUERY PLAN")])),
@@ -323,10 +374,8 @@ impl Session {
             }
             _ => None,
         };
-        let needs_fresh_catalog = planner.system.shows_catalog()
-            || planner.relations.iter().any(|name| catalog.views.contains_key(name));
         let planning = Planning {
-            plan,
+            program: Program::new(bound, &[])?,
             purpose,
             catalog: catalog.clone(),
             columns: own.unwrap_or_default(),

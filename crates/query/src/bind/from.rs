@@ -9,7 +9,7 @@ use lg_types::{Error, KeyRange, Result, error};
 use lg_value::{Comparison, Expr, Kind, Type};
 
 use super::query::rename;
-use super::{Binder, Clause, Field, Reach, find_unqualified, refuse};
+use super::{Binder, Clause, Effort, Field, Reach, find_unqualified, refuse};
 use crate::plan::{Column, JoinKind, Op, Plan, Rooted, Scan, Source, expr};
 
 /// The key of a table that has no primary key. A query may name it, though `*` leaves it out.
@@ -24,7 +24,30 @@ struct Item {
 impl Binder<'_> {
     /// Brings the clause's names into the current level.
     pub(super) fn from(&mut self, items: &[ast::FromItem]) -> Result<Plan> {
-        let mut all = Item { plan: Plan::unit(), fields: Vec::new() };
+        self.join_all(Item { plan: Plan::unit(), fields: Vec::new() }, items)
+    }
+
+    /// The table that an `UPDATE` or `DELETE` writes, joined to the items of its `FROM` or `USING`.
+    pub(super) fn joined_to_target(
+        &mut self,
+        table: &Arc<Table>,
+        alias: &str,
+        items: &[ast::FromItem],
+    ) -> Result<(Plan, Vec<Column>)> {
+        let target = self.table_as(table, alias);
+        let columns = target.plan.columns();
+        self.level().fields.clone_from(&target.fields);
+        Ok((self.join_all(target, items)?, columns))
+    }
+
+    /// Brings the row that an `INSERT` has written into the current level.
+    pub(super) fn written_row(&mut self, table: &Arc<Table>, alias: &str) -> Vec<(Column, usize)> {
+        let (columns, fields) = self.stored_columns(table, alias);
+        self.level().fields = fields;
+        columns
+    }
+
+    fn join_all(&mut self, mut all: Item, items: &[ast::FromItem]) -> Result<Plan> {
         for item in items {
             let item = self.item(item)?;
             all = self.join(all, JoinKind::Inner, item, &JoinCondition::Cross)?;
@@ -182,7 +205,7 @@ impl Binder<'_> {
                 self.relations.push(name.clone());
             }
             if let Some(table) = catalog.tables.get(&name) {
-                let item = self.table(table);
+                let item = self.table_as(table, &name);
                 self.note_table(written, table, &item.fields);
                 return Ok(item);
             }
@@ -205,7 +228,7 @@ impl Binder<'_> {
         Ok(item((headings, held)))
     }
 
-    fn table(&mut self, table: &Arc<Table>) -> Item {
+    fn stored_columns(&mut self, table: &Table, alias: &str) -> (Vec<(Column, usize)>, Vec<Field>) {
         let (mut columns, mut fields) = (Vec::new(), Vec::new());
         for (position, stored) in
             table.columns.iter().enumerate().filter(|(_, c)| !c.hidden || c.name == ROW_ID)
@@ -213,13 +236,18 @@ impl Binder<'_> {
             let column = self.names.column(&stored.name, stored.ty.clone());
             let reach = if stored.hidden { Reach::Named } else { Reach::Plain };
             fields.push(Field {
-                table: Some(table.name.clone()),
+                table: Some(alias.into()),
                 name: stored.name.clone(),
                 expr: column.expr(),
                 reach,
             });
             columns.push((column, position));
         }
+        (columns, fields)
+    }
+
+    fn table_as(&mut self, table: &Arc<Table>, alias: &str) -> Item {
+        let (columns, fields) = self.stored_columns(table, alias);
         let key = columns
             .iter()
             .filter(|(_, position)| table.key.contains(position))
@@ -230,12 +258,23 @@ impl Binder<'_> {
         let index = known.unwrap_or(self.tables.len());
         self.tables.extend(known.is_none().then(|| table.clone()));
         let ranges = vec![KeyRange::default()];
-        let scan = Scan { table: index, columns, filter: Vec::new(), ranges, slot: 0, sieves: Vec::new() };
+        let scan = Scan {
+            table: index,
+            columns,
+            filter: Vec::new(),
+            lookup: None,
+            ranges,
+            slot: 0,
+            sieves: Vec::new(),
+        };
         Item { plan: Plan::new(Op::Scan(scan), Vec::new()), fields }
     }
 
     /// A view sees none of the names around its use.
     fn view(&mut self, view: &View) -> Result<(Vec<String>, Rooted)> {
+        if self.effort == Effort::Brief {
+            return Err(error!(STATEMENT_TOO_COMPLEX, "a view may take long to bind"));
+        }
         let query = lg_syntax::query(&view.query.sql(self.catalog))
             .map_err(|cause| Error::internal(format!("view \"{}\" does not parse: {cause}", view.name)))?;
         let around = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.in_view);
@@ -253,7 +292,7 @@ impl Binder<'_> {
         alias: &Option<ast::Alias>,
     ) -> Result<Item> {
         let name = call.name.name.as_str();
-        let args: Vec<_> = call.args.iter().map(super::aggregate::plain).collect::<Result<_>>()?;
+        let args: Vec<_> = call.args.iter().collect();
         let calls = if name == "unnest" && args.len() > 1 {
             args.into_iter().map(|arg| vec![arg]).collect()
         } else {
@@ -261,11 +300,16 @@ impl Binder<'_> {
         };
         let heading =
             alias.as_ref().filter(|_| calls.len() == 1).map_or(name.into(), |alias| alias.name.clone());
-        let call = |binder: &mut Self, args: Vec<&ast::Expr>| {
-            let bind = |arg| Ok(Argument { name: None, value: lg_bind::bind(binder, arg)? });
+        let call = |binder: &mut Self, args: Vec<&ast::Argument>| {
+            let bind = |arg: &ast::Argument| {
+                Ok(Argument { name: arg.name.clone(), value: lg_bind::bind(binder, &arg.value)? })
+            };
             let mut args = args.into_iter().map(bind).collect::<Result<Vec<_>>>()?;
             match binder.function(name, &mut args)? {
                 Some(bound) => Ok(bound),
+                None if args.iter().any(|arg| arg.name.is_some()) => {
+                    Err(Error::unsupported("a named argument of this function in FROM"))
+                }
                 None => binder.typer.call(name, args.into_iter().map(|arg| arg.value).collect()),
             }
         };

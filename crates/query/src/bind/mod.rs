@@ -1,26 +1,35 @@
-//! From a parsed query to a plan, with PostgreSQL's rules for names and types.
+//! From a parsed statement to a plan, with PostgreSQL's rules for names and types.
 //!
 //! `lg_bind` types the scalar expressions. This module is the [`Scope`] that it asks about columns, and
 //! it takes over at subqueries, aggregates and windows: each becomes an operator and a new column.
 
 mod aggregate;
+mod first;
 mod from;
 mod group;
+mod insert;
+mod lock;
+mod modify;
 mod notes;
 mod query;
+mod row;
 mod select;
 mod sets;
+mod statement;
 mod subquery;
 mod window;
 
 use std::sync::Arc;
 
 use lg_bind::{Argument, Scope};
-use lg_catalog::{Catalog, Table};
+use lg_catalog::{Catalog, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
+use lg_value::Expr;
 use lg_value::typing::Typer;
-use lg_value::{Expr, Type};
+
+pub use first::Yields;
+pub use statement::{Bound, Effort, Namespace};
 
 pub use self::notes::{Found, Notes, take_notes};
 use crate::System;
@@ -28,36 +37,11 @@ use crate::plan::{Call, Column, Id, JoinKind, Names, Op, Plan, Rooted, expr};
 
 /// Every later pass recurses over the plan, so its depth must fit a thread's stack.
 const MAX_RELATIONS: usize = 1000;
+const MAX_BRIEF_RELATIONS: usize = 8;
 /// Views and `WITH` queries that name each other twice would otherwise double the plan at each level.
 const MAX_COLUMNS: usize = 200_000;
-
-/// A query whose names and types are resolved.
-pub struct Bound {
-    pub root: Rooted,
-    /// The `WITH` queries that must run only once.
-    pub shared: Vec<Rooted>,
-    pub tables: Vec<Arc<Table>>,
-    pub names: Names,
-}
-
-pub fn bind(
-    query: &ast::Query,
-    catalog: &Catalog,
-    system: &dyn System,
-    params: Vec<Type>,
-) -> Result<crate::Prepared> {
-    let mut binder = Binder::new(catalog, system, Typer::default());
-    binder.typer.params = params;
-    let relation = binder.query(query)?;
-    let (headings, root) = binder.settle(relation)?;
-    let Binder { typer, names, tables, shared, relations, .. } = binder;
-    Ok(crate::Prepared {
-        columns: headings.into_iter().zip(root.columns.iter().map(|column| column.ty.clone())).collect(),
-        params: typer.finish(),
-        relations,
-        bound: Bound { root, shared, tables, names },
-    })
-}
+/// The protocol counts them in 16 bits.
+const MAX_PARAMS: usize = u16::MAX as usize;
 
 struct Binder<'a> {
     catalog: &'a Catalog,
@@ -66,9 +50,16 @@ struct Binder<'a> {
     names: Names,
     tables: Vec<Arc<Table>>,
     shared: Vec<Rooted>,
+    /// Those of `shared` that lease rows.
+    leasing: Vec<usize>,
+    firsts: Vec<(usize, Yields)>,
     relations: Vec<String>,
+    privileges: Vec<(String, Privilege)>,
+    effort: Effort,
     relation_count: usize,
     in_view: bool,
+    /// Names the clause, while it is one whose columns are positions in a row. It allows no subquery.
+    over_one_row: Option<&'static str>,
     /// The enclosing `SELECT`s, outermost first.
     levels: Vec<Level>,
     ctes: Vec<query::Cte>,
@@ -148,17 +139,22 @@ enum Reach {
 }
 
 impl<'a> Binder<'a> {
-    fn new(catalog: &'a Catalog, system: &'a dyn System, typer: Typer) -> Self {
+    fn new(Namespace { catalog, system }: Namespace<'a>) -> Binder<'a> {
         Binder {
             catalog,
             system,
-            typer,
+            typer: Typer::default(),
             names: Names::default(),
             tables: Vec::new(),
             shared: Vec::new(),
+            leasing: Vec::new(),
+            firsts: Vec::new(),
             relations: Vec::new(),
+            privileges: Vec::new(),
+            effort: Effort::Full,
             relation_count: 0,
             in_view: false,
+            over_one_row: None,
             levels: Vec::new(),
             ctes: Vec::new(),
             notes: None,
@@ -191,7 +187,8 @@ impl<'a> Binder<'a> {
 
     fn count_relation(&mut self, count: usize) -> Result<()> {
         self.relation_count += count;
-        if self.relation_count > MAX_RELATIONS || self.names.count() > MAX_COLUMNS {
+        let too_long = self.effort == Effort::Brief && self.relation_count > MAX_BRIEF_RELATIONS;
+        if too_long || self.relation_count > MAX_RELATIONS || self.names.count() > MAX_COLUMNS {
             return Err(error!(
                 STATEMENT_TOO_COMPLEX,
                 "the query has over {MAX_RELATIONS} tables and subqueries, or over {MAX_COLUMNS} columns"
@@ -291,6 +288,9 @@ impl Scope for Binder<'_> {
 
     fn intercept(&mut self, expr: &ast::Expr) -> Result<Option<Expr>> {
         self.note_expr(expr)?;
+        if matches!(expr, ast::Expr::Param(number) if *number > MAX_PARAMS) {
+            return Err(error!(LIMIT_EXCEEDED, "a statement can have at most {MAX_PARAMS} parameters"));
+        }
         if let Some((_, key)) = self.level().grouped.iter().find(|(written, _)| written == expr) {
             return Ok(Some(key.clone()));
         }

@@ -11,7 +11,7 @@ use lg_types::Result;
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type};
 
-use super::{Binder, Field};
+use super::{Binder, Field, Namespace};
 use crate::System;
 use crate::plan::{Id, expr};
 
@@ -45,7 +45,7 @@ pub fn take_notes(
     catalog: &Catalog,
     system: &dyn System,
 ) -> Result<(Vec<(String, Type)>, Notes)> {
-    let mut binder = Binder::new(catalog, system, Typer::noting_literals());
+    let mut binder = Binder { typer: Typer::noting_literals(), ..Binder::new(Namespace { catalog, system }) };
     binder.notes = Some(Notes::default());
     let (headings, root) = binder.settled_query(query)?;
     let columns = headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty)).collect();

@@ -1,12 +1,12 @@
 //! What surrounds a `SELECT`: `WITH`, set operations, `VALUES`, `ORDER BY` and `LIMIT`.
 
 use lg_syntax::ast::{self, Body, SetOperator, Walk};
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 use lg_value::typing::common_type;
 use lg_value::{Coercion, Comparison, Expr, Type};
 
 use super::{Binder, Clause, Relation, refuse};
-use crate::plan::{Call, Column, Held, Op, Plan, Recursive, Reduce, Rooted, SetCall, Source, expr};
+use crate::plan::{Call, Column, Op, Plan, Recursive, Reduce, Rooted, SetCall, Source, expr};
 
 /// A `WITH` query. Each reference gets its own copy of the plan.
 pub struct Cte {
@@ -17,23 +17,16 @@ pub struct Cte {
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Relation> {
-        refuse([(!query.locks.is_empty(), "FOR UPDATE or FOR SHARE in this position")])?;
-        self.count_relation(1)?;
-        let outer_ctes = self.ctes.len();
-        if let Some(with) = &query.with {
-            for (index, cte) in with.queries.iter().enumerate() {
-                let cte = self.cte(cte, with.recursive, query)?;
-                if self.ctes[self.ctes.len() - index..].iter().any(|earlier| earlier.name == cte.name) {
-                    return Err(error!(
-                        DUPLICATE_ALIAS,
-                        "WITH query name \"{}\" specified more than once", cte.name
-                    ));
-                }
-                self.ctes.push(cte);
-            }
+        if let Some(clause) = self.over_one_row {
+            return Err(Error::unsupported(format_args!("a subquery in {clause}")));
         }
+        self.count_relation(1)?;
+        let (outer_ctes, mut late) = (self.with(&query.with, query)?, Vec::new());
         let mut relation = match &query.body {
-            Body::Select(select) => self.in_level(|binder| binder.select(select, &query.order))?,
+            Body::Select(select) => self.in_level(|binder| binder.locked_select(select, query, &mut late))?,
+            _ if !query.locks.is_empty() => {
+                return Err(Error::unsupported("FOR UPDATE or FOR SHARE with VALUES or a set operation"));
+            }
             Body::Values(rows) => self.in_level(|binder| binder.values(rows))?,
             Body::SetOperation { operator, all, left, right } => {
                 let sides = vec![self.query(left)?, self.query(right)?];
@@ -43,11 +36,27 @@ impl Binder<'_> {
         if !query.order.is_empty() && !matches!(query.body, Body::Select(_)) {
             relation = self.in_level(|binder| binder.sort_result(relation, &query.order))?;
         }
-        if let Some(limit) = self.in_level(|binder| binder.limit(query))? {
-            relation.plan = relation.plan.then(limit);
-        }
+        let limit = self.in_level(|binder| binder.limit(query))?;
+        relation.plan = self.limited(relation.plan, limit, late);
         self.ctes.truncate(outer_ctes);
         Ok(relation)
+    }
+
+    /// Brings the `WITH` queries of `within` into scope. Returns how many were in scope before.
+    pub(super) fn with(&mut self, with: &Option<ast::With>, within: &dyn Walk) -> Result<usize> {
+        let outer = self.ctes.len();
+        let Some(with) = with else { return Ok(outer) };
+        for cte in &with.queries {
+            let cte = self.cte(cte, with.recursive, within)?;
+            if self.ctes[outer..].iter().any(|earlier| earlier.name == cte.name) {
+                return Err(error!(
+                    DUPLICATE_ALIAS,
+                    "WITH query name \"{}\" specified more than once", cte.name
+                ));
+            }
+            self.ctes.push(cte);
+        }
+        Ok(outer)
     }
 
     fn values(&mut self, values: &[Vec<ast::Expr>]) -> Result<Relation> {
@@ -149,7 +158,7 @@ impl Binder<'_> {
         Ok(Some(limit))
     }
 
-    fn cte(&mut self, cte: &ast::NamedQuery, recursive: bool, within: &ast::Query) -> Result<Cte> {
+    fn cte(&mut self, cte: &ast::NamedQuery, recursive: bool, within: &dyn Walk) -> Result<Cte> {
         let name = cte.alias.name.clone();
         let (mut headings, mut rooted) = if recursive && mentions(&cte.query, &name) > 0 {
             self.recursive(&name, cte)?
@@ -158,14 +167,12 @@ impl Binder<'_> {
         };
         rename(&mut headings, &cte.alias)?;
         let differs = rooted.plan.any_expr(expr::is_volatile)
+            || self.leases(&rooted.plan)
             || mentions(within, &name) > 1 && depends_on_order(&rooted.plan);
-        if differs && rooted.plan.outer_ids().is_empty() {
-            let held = self.held(
-                Source::Shared(self.shared.len()),
-                &headings,
-                rooted.columns.iter().map(|c| c.ty.clone()),
-            );
-            self.shared.push(std::mem::replace(&mut rooted, held));
+        if differs && rooted.plan.stands_alone() {
+            let types = Vec::from_iter(rooted.columns.iter().map(|column| column.ty.clone()));
+            let source = Source::Shared(self.share(rooted));
+            rooted = self.held(source, &headings, types.into_iter());
         }
         Ok(Cte { name, headings, rooted })
     }
@@ -221,8 +228,11 @@ impl Binder<'_> {
     ) -> Rooted {
         let columns: Vec<_> =
             headings.iter().zip(types).map(|(name, ty)| self.names.column(name, ty)).collect();
-        let held = Held { source, columns: columns.iter().cloned().zip(0..).collect(), batches: None };
-        Rooted { plan: Plan::new(Op::Held(held), Vec::new()), columns }
+        Rooted { plan: Plan::held(source, &columns), columns }
+    }
+
+    pub(super) fn is_cte(&self, name: &str) -> bool {
+        self.ctes.iter().any(|cte| cte.name == name)
     }
 
     pub(super) fn cte_named(&mut self, name: &str) -> Result<Option<(Vec<String>, Rooted)>> {
@@ -258,7 +268,7 @@ pub fn rename(headings: &mut [String], alias: &ast::Alias) -> Result<()> {
     Ok(())
 }
 
-fn mentions(query: &ast::Query, name: &str) -> usize {
+fn mentions(query: &dyn Walk, name: &str) -> usize {
     struct Mentions<'a>(&'a str, usize);
     impl ast::Visitor for Mentions<'_> {
         fn item(&mut self, item: &ast::FromItem) {

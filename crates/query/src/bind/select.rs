@@ -143,7 +143,7 @@ impl Binder<'_> {
         )]))
     }
 
-    fn outputs<'q>(&mut self, items: &'q [ast::Output]) -> Result<Vec<Output<'q>>> {
+    pub(super) fn outputs<'q>(&mut self, items: &'q [ast::Output]) -> Result<Vec<Output<'q>>> {
         let of_field =
             |field: &Field| Output { name: field.name.clone(), source: Source::Field(field.expr.clone()) };
         let mut outputs = Vec::new();
@@ -175,7 +175,7 @@ impl Binder<'_> {
                 }
             }
             if outputs.len() > MAX_OUTPUTS {
-                return Err(error!(LIMIT_EXCEEDED, "target lists can have at most {MAX_OUTPUTS} entries"));
+                return Err(error!(TOO_MANY_COLUMNS, "target lists can have at most {MAX_OUTPUTS} entries"));
             }
         }
         Ok(outputs)

@@ -5,8 +5,8 @@ use lg_syntax::ast::{self, Candidates, Yield};
 use lg_types::{Error, Result, error};
 use lg_value::{Comparison, Expr, Kind, Type, Value};
 
-use super::{Binder, Clause};
-use crate::plan::{Call, Column, JoinKind, Op, Plan, Reduce, Rooted, expr};
+use super::{Binder, Clause, Yields};
+use crate::plan::{Call, Column, JoinKind, Plan, Reduce, Rooted, expr};
 
 impl Binder<'_> {
     /// Joins `plan` to the subqueries that have been bound since the last call.
@@ -26,7 +26,8 @@ impl Binder<'_> {
                         if symbol == "=" =>
                     {
                         let (rows, _, test) = binder.comparison(left, Comparison::Eq, query)?;
-                        conditions.push(binder.exists(rows.plan.filter(vec![test])));
+                        let first = binder.first_any(&rows, &test);
+                        conditions.push(first.unwrap_or_else(|| binder.exists(rows.plan.filter(vec![test]))));
                     }
                     other => {
                         let bound = lg_bind::bind(binder, other)?;
@@ -43,13 +44,16 @@ impl Binder<'_> {
             ast::Expr::Subquery(Yield::Value, query) => self.scalar(query)?,
             ast::Expr::Subquery(Yield::Exists, query) => {
                 let plan = self.query(query)?.plan;
-                self.exists(plan)
+                self.first_exists(&plan).unwrap_or_else(|| self.exists(plan))
             }
             ast::Expr::Quantified { left, symbol, all, right: Candidates::Query(query) } => {
                 self.any(left, comparison(symbol, *all)?, query)?.negated_if(*all)
             }
             ast::Expr::Subquery(Yield::Array, query) => {
                 let (plan, item) = self.one_column(query)?;
+                if let Some(array) = self.first(&plan, &item, Yields::Array) {
+                    return Ok(Some(array));
+                }
                 let ty = super::aggregate::array_of(&item.ty)?;
                 let [array] =
                     self.summarize(plan, [(Call::new(Reduce::Array, vec![item.expr()]), ty.clone())]);
@@ -91,7 +95,9 @@ impl Binder<'_> {
 
     fn scalar(&mut self, query: &ast::Query) -> Result<Expr> {
         let (plan, column) = self.one_column(query)?;
-        if has_one_row(&plan) {
+        if let Some(value) = self.first(&plan, &column, Yields::Value) {
+            return Ok(value);
+        } else if plan.has_one_row() {
             self.ask(JoinKind::Inner, plan);
             return Ok(column.expr());
         }
@@ -131,7 +137,11 @@ impl Binder<'_> {
 
     /// True if the test holds for some row, NULL if it is NULL for some row, and otherwise false.
     fn any(&mut self, left: &ast::Expr, op: Comparison, query: &ast::Query) -> Result<Expr> {
-        let (Rooted { plan, columns }, values, test) = self.comparison(left, op, query)?;
+        let (rows, values, test) = self.comparison(left, op, query)?;
+        if let Some(found) = self.first_any(&rows, &test) {
+            return Ok(found);
+        }
+        let Rooted { plan, columns } = rows;
         self.count_relation(plan.ops().len() / 4)?;
         let found = self.exists(plan.clone().filter(vec![test.clone()]));
         let unknown = if let ([value], [column]) = (&values[..], &columns[..]) {
@@ -145,14 +155,6 @@ impl Binder<'_> {
             self.exists(plan.filter(vec![expr::is_null(test)]))
         };
         Ok(expr::any(vec![found, expr::all(vec![unknown, expr::null(Type::Bool)])]))
-    }
-}
-
-fn has_one_row(plan: &Plan) -> bool {
-    match &plan.op {
-        Op::Aggregate(aggregate) => aggregate.keys.is_empty(),
-        Op::Compute(_) => has_one_row(&plan.inputs[0]),
-        _ => plan.is_unit(),
     }
 }
 

@@ -18,7 +18,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, UInt32Array};
 use arrow::compute;
 use arrow::datatypes::{DataType, Decimal128Type};
 use lg_columns::{Builder, Reader};
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result};
 use lg_value::{Context, Env, Expr, Kind, Type, Value};
 
 use crate::System;
@@ -57,7 +57,7 @@ impl Vector {
 
 impl Evaluator {
     pub fn is_stable(&self, external: usize) -> bool {
-        external != ONLY_ROW && self.system.as_ref().is_some_and(|system| system.is_stable(external))
+        external != ONLY_ROW && self.system.is_some()
     }
 
     pub fn value(&self, expr: &Expr, row: &[Value]) -> Result<Value> {
@@ -212,14 +212,10 @@ impl<F: Fn(usize) -> Result<Value>> Env for Row<'_, F> {
 
     fn external(&self, id: usize, args: &[Expr]) -> Result<Value> {
         let args = args.iter().map(|arg| arg.eval(self)).collect::<Result<Vec<_>>>()?;
-        match (id, &args[..], &self.evaluator.system) {
-            (ONLY_ROW, [Value::Int(2..), _], _) => Err(error!(
-                CARDINALITY_VIOLATION,
-                "more than one row returned by a subquery used as an expression"
-            )),
-            (ONLY_ROW, [_, value], _) => Ok(value.clone()),
-            (_, _, Some(system)) => system.call(id, &args),
-            (_, _, None) => Err(Error::internal("a worker was asked to call the session")),
+        match &self.evaluator.system {
+            _ if id == ONLY_ROW => expr::only_row(&args),
+            Some(system) => system.call(id, &args),
+            None => Err(Error::internal("a worker was asked to call the session")),
         }
     }
 }

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use async_stream::try_stream;
 use futures::{StreamExt, TryStreamExt, stream};
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 use lg_value::{Expr, Value};
 
 pub use scan::ScanWork;
@@ -110,6 +110,7 @@ impl Worker {
                     sort::sort(self, input()?, types, keys, *keep)?
                 }
             }
+            Op::Lock(_) | Op::Write(_) => return Err(Error::internal("only a session can lease or write")),
             Op::Recursive(recursive) => nested::recursive(self, recursive, plan)?,
         };
         let kept = positions(&plan.output, &plan.columns_from(|input| input.output.clone()))?;

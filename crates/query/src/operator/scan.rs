@@ -21,8 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{Worker, positions};
 use crate::batch::{Batch, Batches};
 use crate::exchange::sieve::Sifter;
-use crate::optimize::ranges;
-use crate::plan::{Column, Plan, Scan, expr};
+use crate::plan::{Column, Plan, Scan, expr, passing};
 use crate::site::Site;
 
 /// What one worker may have opened ahead. It holds their stored pages, which are smaller.
@@ -122,10 +121,7 @@ fn narrow(sifter: &Sifter, options: &mut Arc<ScanOptions>, range: &mut Option<Ke
         *range = None;
     } else if key.ty.is_integer() && options.layout.key.first() == Some(&column) {
         for (op, limit) in [(Comparison::Ge, min), (Comparison::Le, max)] {
-            *range = range
-                .as_ref()
-                .zip(ranges::passing(&[], op, &limit.into()))
-                .and_then(|(a, b)| a.intersect(&b));
+            *range = range.as_ref().zip(passing(&[], op, &limit.into())).and_then(|(a, b)| a.intersect(&b));
         }
     }
 }

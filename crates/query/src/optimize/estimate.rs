@@ -9,7 +9,7 @@ use lg_catalog::Table;
 use lg_types::{HashMap, Result};
 use lg_value::{Comparison, Expr, Kind};
 
-use super::ranges;
+use super::bounds;
 use crate::batch::Batch;
 use crate::eval::Evaluator;
 use crate::hash::Keys;
@@ -216,9 +216,9 @@ impl Domain {
         // Haas and Stokes: values that were seen once stand for those that were not seen.
         let once = counts.values().filter(|&&count| count == 1.0).count() as f64;
         self.distinct = size * counts.len() as f64 / (size - once + once * size / self.rows.max(size));
-        if ranges::has_bounds(&column.ty) {
+        if bounds::has_bounds(&column.ty) {
             let values = lg_columns::to_values(&column.ty, &sample.columns[0])?;
-            let numbers = || values.iter().filter_map(ranges::as_integer);
+            let numbers = || values.iter().filter_map(bounds::as_integer);
             if let Some((min, max)) = numbers().min().zip(numbers().max()) {
                 // A few repeats among neighbouring rows say little of how many keys there are.
                 let most = if once > size * 0.9 { self.rows } else { self.distinct };

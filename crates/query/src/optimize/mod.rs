@@ -3,6 +3,7 @@
 //! [`simplify`] needs only the parameters, and finds which keys the query reads. Once those are located
 //! and sampled, [`arrange`] orders the joins and cuts the plan into fragments.
 
+pub mod bounds;
 mod decorrelate;
 mod distribute;
 mod estimate;
@@ -10,16 +11,16 @@ mod join_order;
 mod predicate;
 mod prune;
 mod pushdown;
-pub mod ranges;
 mod sieve;
 
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_value::{Expr, Kind, Type, Value};
+use lg_value::{Expr, Inputs, Kind, Type, Value};
 
 pub use distribute::Width;
 pub use estimate::{Estimator, ScanFacts};
+pub use pushdown::push;
 
 use crate::eval::Evaluator;
 use crate::plan::{Names, Op, Plan, Rooted, SetCall, expr};
@@ -33,10 +34,11 @@ pub fn simplify(
 ) -> Rooted {
     let Rooted { mut plan, columns } = root;
     plan.each_expr(&mut |expr| expr.rewrite(&mut |expr| fold(expr, params, eval)));
-    plan = pushdown::push(decorrelate::decorrelate(plan, names), Vec::new());
+    plan = push(decorrelate::decorrelate(plan, names), Vec::new());
     plan.each_node(&mut |node| {
         if let Op::Scan(scan) = &mut node.op {
-            scan.ranges = ranges::key_ranges(scan, &tables[scan.table]);
+            scan.ranges =
+                scan.by_key(&tables[scan.table]).ranges(&Inputs { row: &[], params, context: &eval.context });
         }
         limit_early(node);
         keep_first_rows(node);

@@ -50,7 +50,7 @@ pub fn push(mut plan: Plan, conditions: Vec<Expr>) -> Plan {
             };
             return plan.map_inputs(filter_branch).filter(staying);
         }
-        Op::Expand { .. } | Op::Sort { keep: None, .. } => {
+        Op::Expand { .. } | Op::Sort { keep: None, .. } | Op::Lock(_) => {
             hold(&mut moving, &|condition| expr::reads(condition, &added))
         }
         Op::Apply { .. } => {

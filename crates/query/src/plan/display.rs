@@ -78,6 +78,8 @@ impl Writer<'_> {
                 keep.map(|rows| format!(", keeping {rows}")).unwrap_or_default()
             ),
             Op::Limit { offset, count } => format!("Limit {} offset {}", self.expr(count), self.expr(offset)),
+            Op::Lock(_) => "Lease rows".into(),
+            Op::Write(write) => format!("Write {}", write.table.name),
             Op::Union { .. } => "Union".into(),
             Op::Recursive(_) => "Recursive union".into(),
             Op::Exchange(Route::Gather) => "Gather".into(),

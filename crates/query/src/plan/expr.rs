@@ -1,6 +1,6 @@
 //! Small tools for building and inspecting expressions over numbered columns.
 
-use lg_types::{Error, Result};
+use lg_types::{Error, Result, error};
 use lg_value::{Coercion, Comparison, Expr, Kind, Type, Value};
 
 use super::{Column, Id, Ids};
@@ -8,6 +8,17 @@ use super::{Column, Id, Ids};
 /// The one `Kind::External` that is ours. Given a scalar subquery's row count and value, it is that
 /// value, or an error if there were several rows.
 pub const ONLY_ROW: usize = usize::MAX;
+
+/// Computes [`ONLY_ROW`].
+pub fn only_row(args: &[Value]) -> Result<Value> {
+    match args {
+        [Value::Int(2..), _] => Err(error!(
+            CARDINALITY_VIOLATION,
+            "more than one row returned by a subquery used as an expression"
+        )),
+        _ => Ok(args.last().cloned().unwrap_or_default()),
+    }
+}
 
 pub fn int(n: i64) -> Expr {
     Expr::constant(n, Type::Int8)

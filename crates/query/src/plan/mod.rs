@@ -1,18 +1,22 @@
-//! The tree of operators that a query becomes. One form serves from binding to execution.
+//! The tree of operators that a statement becomes. One form serves from binding to execution.
 //!
 //! Expressions name columns by numbers that are unique in the statement, so a rewrite can move an
 //! operator without touching them. Numbers become positions only when a worker starts an operator.
 
+mod access;
 mod display;
 pub mod expr;
 mod op;
+mod write;
 
 use lg_types::{HashMap, HashSet};
 use lg_value::{Expr, Kind, Type};
 use serde::{Deserialize, Serialize};
 
+pub use access::{Access, Demand, Reach, passing};
 pub use display::describe;
 pub use op::*;
+pub use write::*;
 
 pub type Id = usize;
 pub type Ids = HashSet<Id>;
@@ -87,6 +91,13 @@ impl Plan {
         Plan::new(Op::Values { columns: Vec::new(), rows: vec![Vec::new()] }, Vec::new())
     }
 
+    pub fn held(source: Source, columns: &[Column]) -> Plan {
+        Plan::new(
+            Op::Held(Held { source, columns: columns.iter().cloned().zip(0..).collect(), batches: None }),
+            Vec::new(),
+        )
+    }
+
     pub fn is_unit(&self) -> bool {
         matches!(&self.op, Op::Values { columns, rows } if columns.is_empty() && rows.len() == 1)
     }
@@ -138,6 +149,7 @@ impl Plan {
     pub fn columns_from(&self, delivered: impl Fn(&Plan) -> Vec<Column>) -> Vec<Column> {
         let mut columns = match &self.op {
             Op::Aggregate(_) | Op::Union { .. } | Op::Recursive(_) => Vec::new(),
+            Op::Write(write) if matches!(write.action, Action::Insert { .. }) => Vec::new(),
             Op::Join(join) => {
                 let sides = self.inputs.iter().zip(join.kind.shows());
                 sides.filter(|(_, shown)| *shown).flat_map(|(input, _)| delivered(input)).collect()
@@ -205,9 +217,49 @@ impl Plan {
         }
         read
     }
+
+    /// It reads nothing of an enclosing query or recursion, so one run of it serves the whole statement.
+    pub fn stands_alone(&self) -> bool {
+        let ops = self.ops();
+        let is_own = |table| ops.iter().any(|op| matches!(op, Op::Recursive(own) if own.table == table));
+        let is_outer =
+            |op: &&Op| matches!(op, Op::Held(Held { source: Source::Working(table), .. }) if !is_own(*table));
+        !ops.iter().any(is_outer) && self.outer_ids().is_empty()
+    }
+
+    /// The places of the shared queries that it reads, once for each time.
+    pub fn shared_reads(&self) -> Vec<usize> {
+        let index = |op: &Op| {
+            if let Op::Held(Held { source: Source::Shared(index), .. }) = op { Some(*index) } else { None }
+        };
+        self.ops().into_iter().filter_map(index).collect()
+    }
+
+    /// The scan among its nodes that reads `column`.
+    pub fn scan_of(&self, column: &Expr) -> Option<&Scan> {
+        self.nodes().into_iter().find_map(|node| match &node.op {
+            Op::Scan(scan) if scan.columns.iter().any(|(own, _)| Some(own.id) == expr::as_column(column)) => {
+                Some(scan)
+            }
+            _ => None,
+        })
+    }
+
+    pub fn has_one_row(&self) -> bool {
+        match &self.op {
+            Op::Aggregate(aggregate) => aggregate.keys.is_empty(),
+            Op::Compute(_) => self.inputs[0].has_one_row(),
+            _ => self.is_unit(),
+        }
+    }
 }
 
 impl Rooted {
+    /// Moves it out, and leaves its columns behind.
+    pub fn take(&mut self) -> Rooted {
+        Rooted { plan: std::mem::replace(&mut self.plan, Plan::unit()), columns: self.columns.clone() }
+    }
+
     /// A copy whose columns have numbers of their own, so that it can be joined to the original.
     pub fn renumbered(&self, names: &mut Names) -> Rooted {
         let mut copy = self.clone();

@@ -6,7 +6,7 @@ use lg_types::KeyRange;
 use lg_value::Expr;
 use serde::{Deserialize, Serialize};
 
-use super::{Column, Plan};
+use super::{Access, Action, Column, Locked, Plan, Write};
 use crate::batch::Batch;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +58,11 @@ pub enum Op {
     Recursive(Recursive),
     /// Moves rows between nodes. The operators from one exchange down to the next are a fragment.
     Exchange(Route),
+    /// Leases the rows of some scans beneath it, and tests again those that have changed since they were read.
+    #[serde(skip)]
+    Lock(Vec<Locked>),
+    #[serde(skip)]
+    Write(Box<Write>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +72,9 @@ pub struct Scan {
     /// With their positions in the table.
     pub columns: Vec<(Column, usize)>,
     pub filter: Vec<Expr>,
+    /// How the session looks its rows up. Without one, workers read `ranges` of the table.
+    #[serde(skip)]
+    pub lookup: Option<Access>,
     /// Sorted and disjoint. They hold every key that can pass the filter.
     pub ranges: Vec<KeyRange>,
     /// Among the scans whose parts this run has located.
@@ -82,7 +90,7 @@ pub struct Held {
     /// With their positions in `batches`.
     pub columns: Vec<(Column, usize)>,
     #[serde(skip)]
-    pub batches: Option<Arc<Vec<Batch>>>,
+    pub(crate) batches: Option<Arc<Vec<Batch>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -350,6 +358,12 @@ macro_rules! parts {
                     }
                     Op::Sort { keys, .. } => all.extend(keys.$iter().map(|SortKey { expr, .. }| expr)),
                     Op::Limit { offset, count } => all.extend([offset, count]),
+                    Op::Lock(locked) => all.extend(locked.$iter().map(|Locked { scan, .. }| scan)),
+                    Op::Write(write) => match &$($mut)? write.action {
+                        Action::Insert { rows, .. } => all.extend(rows.$iter().flatten()),
+                        Action::Update(set) => all.extend(set.$iter().map(|(_, expr)| expr)),
+                        Action::Delete => {}
+                    },
                 }
                 all
             }
@@ -371,6 +385,10 @@ macro_rules! parts {
                     Op::Expand { calls, ordinal } => firsts(calls).chain(ordinal).collect(),
                     Op::Aggregate(Aggregate { keys, calls, .. }) => firsts(keys).chain(firsts(calls)).collect(),
                     Op::Window(Window { calls, .. }) => firsts(calls).collect(),
+                    Op::Write(write) => match &$($mut)? write.action {
+                        Action::Insert { columns, .. } => firsts(columns).collect(),
+                        Action::Update(_) | Action::Delete => Vec::new(),
+                    },
                     _ => Vec::new(),
                 }
             }

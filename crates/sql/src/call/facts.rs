@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lg_types::Result;
 use lg_value::Value;
 
-use super::{Call, misplaced};
+use super::Call;
 use crate::settings::{self, Isolation, Settings};
 
 /// What the functions that tell facts know of a session.
@@ -40,7 +40,7 @@ impl Facts {
                 value => value.map(|value| Value::Text(value.into())),
             },
             (Call::Setting, _) => Ok(Value::Null),
-            _ => Err(misplaced()),
+            _ => Err(lg_query::misplaced_call()),
         }
     }
 }

@@ -12,12 +12,13 @@ mod status;
 
 use std::time::Duration;
 
-use lg_types::{Error, Result};
+use lg_query::Effect;
+use lg_types::Result;
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 pub use facts::Facts;
 pub use sequence::{SequenceMark, Sequences};
-pub use signature::{bind, intercept, names_action, row_id};
+pub use signature::{bind, intercept, row_id};
 
 use crate::session::Session;
 
@@ -53,8 +54,14 @@ pub enum Call {
 }
 
 impl Call {
-    fn acts(self) -> bool {
-        !matches!(self, Call::Setting | Call::Role | Call::Pid)
+    fn effect(self) -> Effect {
+        use Call::*;
+        match self {
+            Setting | Role | Pid => Effect::None,
+            Acquire | TryAcquire | AcquireRange | TryAcquireRange | Renew | Release | Use | Revoke
+            | RevokeRange => Effect::Leases,
+            _ => Effect::Acts,
+        }
     }
 
     pub fn is_acquire(self) -> bool {
@@ -62,15 +69,21 @@ impl Call {
     }
 }
 
-/// Whether `expr` makes a call that acts.
-pub fn acts(expr: &Expr) -> bool {
-    expr.any(&mut |part| matches!(part.kind, Kind::External(id) if Call::numbered(id).is_ok_and(Call::acts)))
+/// Of a `Kind::External`. Those that are not numbered here only compute.
+pub fn effect_of_call(id: usize) -> Effect {
+    signature::call_numbered(id).map_or(Effect::None, Call::effect)
 }
 
-pub fn misplaced() -> Error {
-    Error::unsupported("a lease call, or another function that acts, in this place").with_detail(
-        "It would run an unpredictable number of times there. Put it in the select list of the statement, \
-         or of a subquery in FROM or WITH.",
+/// The greatest among the calls in `expr`.
+pub fn effect(expr: &Expr) -> Effect {
+    Effect::of(expr, &effect_of_call)
+}
+
+/// Whether a call in `expr` acts on the transaction, which a statement that runs at its row's owner does not have.
+pub fn needs_transaction(expr: &Expr) -> bool {
+    let acts = |call: Call| call.effect() != Effect::None && !matches!(call, Call::NextValue | Call::RowId);
+    expr.any(
+        &mut |part| matches!(part.kind, Kind::External(id) if signature::call_numbered(id).is_some_and(acts)),
     )
 }
 

@@ -112,12 +112,13 @@ static FUNCTIONS: [Signature; 37] = [
     function("pg_backend_pid", Call::Pid, &[], Type::Int4),
 ];
 
+pub(super) fn call_numbered(id: usize) -> Option<Call> {
+    FUNCTIONS.get(id).map(|function| function.call)
+}
+
 impl Call {
     pub fn numbered(id: usize) -> Result<Call> {
-        FUNCTIONS
-            .get(id)
-            .map(|function| function.call)
-            .ok_or_else(|| Error::internal(format!("no function {id}")))
+        call_numbered(id).ok_or_else(|| Error::internal(format!("no function {id}")))
     }
 }
 
@@ -126,30 +127,25 @@ pub fn row_id() -> Expr {
     Expr::new(Kind::External(0), Type::Int8, Vec::new())
 }
 
-/// Whether `expr` is itself a call that acts.
-pub fn names_action(expr: &ast::Expr) -> bool {
-    let ast::Expr::Call(call) = expr else { return false };
-    let name = lg_bind::function_name(call);
-    FUNCTIONS.iter().any(|function| function.name == name && function.call.acts())
-}
-
-/// Lets a relation be written `'name'::regclass`, as PostgreSQL prints defaults.
+/// Lets a call name a relation as `'name'::regclass`, as PostgreSQL prints defaults. The name is looked up when the
+/// call is made, so the statement does not depend on the catalog.
 pub fn intercept(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
-    let is_regclass = |to: &ast::TypeName| to.name.builtin() == Some("regclass") && !to.array;
-    if !names_action(expr)
-        || !ast::any_expr(expr, |part| matches!(part, ast::Expr::Cast(_, to) if is_regclass(to)))
-    {
-        return Ok(None);
+    fn without_regclass(arg: &ast::Argument) -> Option<&ast::Expr> {
+        let ast::Expr::Cast(name, to) = &arg.value else { return None };
+        (to.name.builtin() == Some("regclass") && !to.array).then_some(name)
     }
-    let mut plain = expr.clone();
-    ast::rewrite(&mut plain, |part| {
-        if let ast::Expr::Cast(_, to) = part
-            && is_regclass(to)
-        {
-            **to = ast::TypeName::new("text");
-        }
-    });
-    lg_bind::bind(scope, &plain).map(Some)
+    let ast::Expr::Call(call) = expr else { return Ok(None) };
+    let is_ours = |name: &&str| FUNCTIONS.iter().any(|function| function.name == *name);
+    let Some(name) = call.args.iter().find_map(without_regclass).and(call.name.builtin()).filter(is_ours)
+    else {
+        return Ok(None);
+    };
+    let bind = |arg: &ast::Argument| {
+        let value = lg_bind::bind(scope, without_regclass(arg).unwrap_or(&arg.value))?;
+        Ok(Argument { name: arg.name.clone(), value })
+    };
+    let mut args = call.args.iter().map(bind).collect::<Result<_>>()?;
+    scope.function(name, &mut args)
 }
 
 /// As [`Scope::function`].
@@ -206,7 +202,9 @@ pub fn bind(
             None => Expr::constant(Value::Null, ty),
             Some(key) if takes == Takes::Key => lease::bind_key(typer, key, &key_types)?,
             // Some drivers declare every string as varchar.
-            Some(argument) if argument.ty.is_string() => typer.coerce(argument, &ty, Coercion::Explicit)?,
+            Some(argument) if argument.ty.is_string() || argument.ty == Type::Reference => {
+                typer.coerce(argument, &ty, Coercion::Explicit)?
+            }
             Some(argument) => typer.coerce(argument, &ty, Coercion::Assignment)?,
         });
     }

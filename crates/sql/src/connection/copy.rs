@@ -5,7 +5,7 @@ use lg_types::{Result, SqlState, error};
 use lg_wire::{Frame, Message, framed};
 
 use super::{Client, Connection, watch};
-use crate::plan::{Columns, Insert};
+use crate::program::{Columns, Insert};
 use crate::run::{Arguments, Count, Output, Values};
 use crate::statement::Bound;
 use crate::syntax::CopyOption;
@@ -52,7 +52,7 @@ impl Connection {
     fn plan_copy(&mut self, table: &str, columns: &[String]) -> Result<(Insert, Columns)> {
         let catalog = self.session.catalog();
         self.session.follow_catalog(&catalog)?;
-        self.session.planner(&catalog, &[]).copy_from(table, columns)
+        self.session.copy_from(table, columns)
     }
 
     async fn receive_rows(

@@ -5,8 +5,8 @@ use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
 
 use super::{Client, Connection, watch};
-use crate::plan::Columns;
-use crate::run::{Count, Output};
+use crate::program::Columns;
+use crate::run::{ALL, Count, Output};
 use crate::session::State;
 use crate::statement::{Bound, Kind, Purpose};
 use crate::syntax::Command;
@@ -63,6 +63,7 @@ impl Connection {
                 if !hold && last {
                     self.session.check_in_block("DECLARE CURSOR")?;
                 }
+                bound.arguments.wanted = (!hold).then_some(0);
                 let state = State::Running(self.execute_apart(bound, false).await?);
                 self.session.portals.open(
                     name,
@@ -76,7 +77,10 @@ impl Connection {
             Kind::Planned(planning) if let Purpose::Copy(options) = &planning.purpose => {
                 Box::pin(self.copy_out(bound, options, last)).await?
             }
-            _ => self.session.execute(bound, last, &mut watch!(self)).await?,
+            _ => {
+                bound.arguments.wanted = limit.map(|rows| rows as usize);
+                self.session.execute(bound, last, &mut watch!(self)).await?
+            }
         };
         let columns = bound.statement.columns.as_deref();
         if describes && columns.is_some() {
@@ -136,7 +140,7 @@ impl Connection {
                 if output.more.is_none() {
                     break;
                 }
-                Box::pin(self.refill(output)).await?;
+                Box::pin(self.refill(output, limit.map_or(ALL, |limit| (limit - sent) as usize))).await?;
                 continue;
             };
             encode(self.writer.buffer(), &row);
@@ -148,11 +152,11 @@ impl Connection {
         Ok(sent)
     }
 
-    async fn refill(&mut self, output: &mut Output) -> Result<()> {
+    async fn refill(&mut self, output: &mut Output, wanted: usize) -> Result<()> {
         let Some(stream) = &mut output.more else { return Ok(()) };
         self.session.venue.pause().await;
         watch!(self).check()?;
-        match watch!(self).over(self.session.next_rows(stream)).await? {
+        match watch!(self).over(self.session.next_rows(stream, wanted)).await? {
             Some(rows) => output.rows = rows.into(),
             None => output.more = None,
         }
@@ -176,6 +180,7 @@ impl Connection {
         self.session.transaction.check_not_failed()?;
         let mut cursor = self.session.portals.take(name)?;
         if let State::Bound(bound) = &mut cursor.state {
+            bound.arguments.wanted = Some(0);
             cursor.state = State::Running(self.execute_apart(bound, false).await?);
         }
         let (State::Running(output), Some(columns)) = (&mut cursor.state, &cursor.columns) else {

@@ -10,10 +10,10 @@ use super::Editor;
 use super::column::{check_column_name, check_storable, hide_column};
 use super::constraint::Declared;
 use super::table::set_options;
-use crate::plan::Names;
 use crate::run::Arguments;
 use crate::session::needs_lease;
 use crate::syntax::refuse;
+use crate::system::Vocabulary;
 
 impl Editor<'_> {
     pub(super) async fn alter_table(&mut self, name: &str, changes: &[Change]) -> Result<()> {
@@ -189,7 +189,12 @@ impl Editor<'_> {
         refuse([(!ty.is_ordered() && keyed.any(|&keyed| keyed == position), "a key or index on this type")])?;
         let column = &mut table.columns[position];
         let value = match using {
-            Some(using) => lg_bind::bind(&mut Names::new(&mut typer, &self.catalog, Some(&old)), using)?,
+            Some(using) => Vocabulary::beside(&self.catalog).scalar(
+                &mut typer,
+                Some(&old),
+                using,
+                "transform expressions",
+            )?,
             None => Expr::column(position, column.ty.clone()),
         };
         if old.require_lease && !is_cast_of(&value, position) {

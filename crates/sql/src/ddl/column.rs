@@ -3,12 +3,11 @@
 use lg_catalog::{Column, Definition, Identity, Object, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnOption, SequenceOption};
 use lg_types::{Error, Result, error};
-use lg_value::typing::Typer;
 use lg_value::{Expr, Type, Value};
 
 use super::{Editor, check_name, free_name};
-use crate::plan::Names;
 use crate::syntax::relation_name;
+use crate::system::Vocabulary;
 
 /// PostgreSQL's limit. Dropped columns count.
 const MAX_COLUMNS: usize = 1600;
@@ -111,7 +110,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn default_of(&self, table: &Table, position: usize) -> Result<Expr> {
-        Names::new(&mut Typer::default(), &self.catalog, None).assigned(table, position, None)
+        Vocabulary::beside(&self.catalog).default(table, position)
     }
 
     pub(super) fn make_identity(

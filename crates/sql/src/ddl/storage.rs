@@ -10,9 +10,10 @@ use lg_value::{Expr, Layout};
 
 use super::Editor;
 use super::fill::{Fill, Unique};
-use crate::plan::{Stored, Writing, constraints};
+use crate::program::Writing;
 use crate::run::{Arguments, Edit, Values, index};
 use crate::session::{Session, needs_lease};
+use crate::system::Vocabulary;
 
 /// A table's latest rows, with the transaction's own writes, as its definition was when this began.
 pub(super) struct Rows {
@@ -191,9 +192,8 @@ impl Editor<'_> {
     fn writing(&mut self, table: &Table) -> Result<(Writing, Arguments)> {
         // A copy changes no row.
         let copy = Arc::new(Table { require_lease: false, ..table.clone() });
-        let (stored, constraints) = (Stored::new(&copy), constraints(&self.catalog, table, |_| true)?);
-        let arguments = Arguments::new(Vec::new(), self.session.context());
-        Ok((Writing { stored, constraints, returning: None, at_owner: None }, arguments))
+        let writing = Writing::of(Vocabulary::beside(&self.catalog), &copy)?;
+        Ok((writing, Arguments::new(Vec::new(), self.session.context())))
     }
 
     /// Copies the rows of `old` to new storage for `table`. `computed` gives a column's value over the old row.
@@ -238,7 +238,7 @@ impl Editor<'_> {
     pub(super) async fn validate(&mut self, table: &Table) -> Result<()> {
         let (mut rows, (writing, arguments)) = (self.rows(table).await?, self.writing(table)?);
         while let Some(page) = rows.next().await? {
-            page.iter().try_for_each(|(_, row)| writing.check(row, &arguments))?;
+            page.iter().try_for_each(|(_, row)| self.session.check(&writing, row, &arguments))?;
         }
         Ok(())
     }

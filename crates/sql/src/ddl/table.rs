@@ -7,7 +7,7 @@ use lg_types::{Result, TableId, error};
 use super::Editor;
 use super::column::{plain_column, row_id_column};
 use super::constraint::Declared;
-use crate::plan::{Body, Plan};
+use crate::program::Program;
 use crate::run::{Arguments, Count, Output};
 use crate::settings::boolean;
 use crate::syntax::{refuse, relation_name};
@@ -51,14 +51,16 @@ impl Editor<'_> {
         self.catalog.tables.insert(table.name.clone(), table.clone().into());
         set_options(&mut table, &create.options)?;
         create.columns.iter().try_for_each(|column| self.define_column(&mut table, column))?;
-        let catalog = self.session.catalog();
         let mut source = None;
         if let Some(query) = &create.query {
-            let mut planner = self.session.planner(&catalog, &[]);
-            let (select, columns) = planner.select((**query).clone()).await?;
-            refuse([(!planner.typer.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
-            columns.into_iter().try_for_each(|(name, ty)| plain_column(&mut table, name, ty))?;
-            source = Some(select);
+            let bound = self.session.bound_query(query).await?;
+            refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
+            bound
+                .columns
+                .iter()
+                .flatten()
+                .try_for_each(|(name, ty)| plain_column(&mut table, name.clone(), ty.clone()))?;
+            source = Some(Program::new(bound, &[])?);
         }
         let (keys, others): (Vec<_>, Vec<_>) =
             create.constraints.iter().map(Declared::of).partition(Declared::is_primary_key);
@@ -76,12 +78,9 @@ impl Editor<'_> {
         // Its first rows are part of its creation.
         self.put_table(&Table { require_lease: false, ..table.clone() });
         self.publish();
-        let (mut insert, _) =
-            self.session.planner(&self.session.catalog(), &[]).copy_from(&table.name, &[])?;
-        insert.source = source.into();
-        let plan = Plan::new(Vec::new(), Body::Insert(Box::new(insert)));
+        let program = source.feeding(self.session.copy_from(&table.name, &[])?.0)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
-        let count: Count = self.session.run(&plan, &arguments).await?.count;
+        let count: Count = self.session.run(&program, &arguments).await?.count;
         self.put_table(&table);
         Ok(Output::rows("SELECT", count, Vec::new()))
     }

@@ -9,7 +9,8 @@ use lg_types::{Error, Result, error};
 use lg_value::Type;
 
 use super::Editor;
-use crate::syntax::relation_name;
+use crate::program::changes_anything;
+use crate::syntax::{refuse, relation_name};
 
 /// Of views on views, which are planned by recursion.
 const MAX_DEPTH: usize = 32;
@@ -28,8 +29,8 @@ impl Editor<'_> {
         let named = create.columns.iter().map(|name| (name.clone(), Type::Text)).collect();
         let (query, columns) = self.resolver()?.view(&create.query, &named)?;
         // This checks the role's privileges, and that what is stored can be run.
-        let (catalog, stored) = (self.session.catalog(), lg_syntax::query(&query.sql(&self.catalog))?);
-        self.session.planner(&catalog, &[]).engine_query(stored).await?;
+        let bound = self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?).await?;
+        refuse([(changes_anything(&bound), "a view that locks rows or calls a function that acts")])?;
         let (oid, access) = match old {
             Some(old) if columns.starts_with(&old.columns) => (old.oid, old.access.clone()),
             Some(_) => {

@@ -15,8 +15,8 @@ use lg_value::{Context, Expr, Kind};
 
 pub use upgrade::Format1;
 
-use crate::plan::Names;
 use crate::syntax::refuse;
+use crate::system::Vocabulary;
 
 #[derive(Clone, Copy)]
 pub enum Origin {
@@ -62,7 +62,8 @@ impl Resolver<'_> {
     ) -> Result<(Definition, Vec<usize>)> {
         let (tree, mut typer) = (lg_syntax::expression(written)?, Typer::noting_literals());
         refuse_parameters(&tree)?;
-        let bound = lg_bind::bind(&mut Names::new(&mut typer, self.catalog, table), &tree)?;
+        let clause = if table.is_some() { "check constraints" } else { "DEFAULT expressions" };
+        let bound = Vocabulary::beside(self.catalog).scalar(&mut typer, table, &tree, clause)?;
         finish(&mut typer, bound)?;
         let (mut edits, mut columns) = (Edits::default(), Vec::new());
         // A column's type may change, and a literal must not follow it.

@@ -11,7 +11,7 @@ use lg_value::{Type, Value};
 use serde::Deserialize;
 
 use super::{Origin, Resolver};
-use crate::plan::Columns;
+use crate::program::Columns;
 
 #[derive(Default)]
 pub struct Format1 {

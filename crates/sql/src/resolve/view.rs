@@ -7,7 +7,7 @@ use lg_types::{Result, error};
 use lg_value::quote_identifier as quoted;
 
 use super::{Edits, Origin, Resolver, refuse_parameters, text};
-use crate::plan::Columns;
+use crate::program::Columns;
 use crate::syntax::refuse;
 use crate::system::Vocabulary;
 

@@ -6,14 +6,17 @@
 
 use std::cell::Cell;
 
+use lg_query::plan::expr::{ONLY_ROW, only_row};
+use lg_query::{Effect, System};
 use lg_types::{Error, Result, SqlState};
 use lg_value::{Context, Env, Expr, Inputs, Kind, Value};
 
 use super::{Arguments, Values};
-use crate::call::{Call, Request};
+use crate::call::{self, Call, Request};
 use crate::session::Session;
 
-struct Attempt<'a> {
+pub(super) struct Attempt<'a> {
+    session: &'a Session,
     inputs: Inputs<'a>,
     answers: Cell<&'a [(usize, Value)]>,
     unanswered: Cell<Option<(usize, Request)>>,
@@ -38,8 +41,12 @@ impl Env for Attempt<'_> {
     }
 
     fn external(&self, id: usize, args: &[Expr]) -> Result<Value> {
-        let values = args.iter().map(|arg| arg.eval(self)).collect::<Result<_>>()?;
-        if let [(answered, answer), rest @ ..] = self.answers.get()
+        let values = args.iter().map(|arg| arg.eval(self)).collect::<Result<Values>>()?;
+        if id == ONLY_ROW {
+            return only_row(&values);
+        } else if call::effect_of_call(id) == Effect::None {
+            return self.session.system().call(id, &values);
+        } else if let [(answered, answer), rest @ ..] = self.answers.get()
             && *answered == id
         {
             self.answers.set(rest);
@@ -50,19 +57,13 @@ impl Env for Attempt<'_> {
     }
 }
 
-fn attempt(expr: &Expr, inputs: Inputs, answers: &mut Vec<(usize, Value)>) -> Result<Step> {
-    let attempt = Attempt { inputs, answers: Cell::new(answers), unanswered: Cell::new(None) };
-    let result = expr.eval(&attempt);
-    let Some((id, request)) = attempt.unanswered.take() else { return result.map(Step::Done) };
-    // Answers are left over only if `random()` chose another branch this time.
-    answers.truncate(answers.len() - attempt.answers.get().len());
-    Ok(Step::Asks(id, request))
-}
-
 fn count_calls(exprs: &[Expr]) -> usize {
     exprs
         .iter()
-        .map(|expr| usize::from(matches!(expr.kind, Kind::External(_))) + count_calls(&expr.args))
+        .map(|expr| {
+            usize::from(matches!(expr.kind, Kind::External(id) if call::effect_of_call(id) != Effect::None))
+                + count_calls(&expr.args)
+        })
         .sum()
 }
 
@@ -71,18 +72,56 @@ pub(super) fn is_whole_row(exprs: &[Expr], width: usize) -> bool {
     exprs.len() == width && exprs.iter().enumerate().all(|(place, expr)| expr.kind == Kind::Column(place))
 }
 
-/// Whether the only call in this select list acquires a lease, so that all its rows can acquire together.
+/// Whether the only call that acts in this select list acquires a lease, so that all its rows can acquire together.
 pub fn acquires_together(exprs: &[Expr]) -> bool {
     let acquires = |expr: &Expr| matches!(expr.kind, Kind::External(id) if Call::numbered(id).is_ok_and(Call::is_acquire));
     exprs.iter().any(|expr| expr.any(&mut { acquires })) && count_calls(exprs) == 1
 }
 
 impl Session {
+    /// For expressions that make no call that acts.
+    pub(super) fn env<'a>(&'a self, inputs: Inputs<'a>) -> Attempt<'a> {
+        Attempt { session: self, inputs, answers: Cell::new(&[]), unanswered: Cell::new(None) }
+    }
+
+    fn attempt(&self, expr: &Expr, inputs: Inputs, answers: &mut Vec<(usize, Value)>) -> Result<Step> {
+        let attempt = Attempt { answers: Cell::new(answers), ..self.env(inputs) };
+        let result = expr.eval(&attempt);
+        let Some((id, request)) = attempt.unanswered.take() else { return result.map(Step::Done) };
+        // Answers are left over only if `random()` chose another branch this time.
+        answers.truncate(answers.len() - attempt.answers.get().len());
+        Ok(Step::Asks(id, request))
+    }
+
+    pub(super) fn compute(&self, expr: &Expr, inputs: Inputs) -> Result<Value> {
+        expr.eval(&self.env(inputs))
+    }
+
+    pub(super) fn passes(
+        &self,
+        condition: Option<&Expr>,
+        row: &[Value],
+        arguments: &Arguments,
+    ) -> Result<bool> {
+        condition.map_or(Ok(true), |condition| condition.is_true(&self.env(arguments.over(row))))
+    }
+
+    pub(super) fn passing(
+        &self,
+        condition: &Expr,
+        rows: Vec<Values>,
+        arguments: &Arguments,
+    ) -> Result<Vec<Values>> {
+        let kept =
+            |row: Values| self.passes(Some(condition), &row, arguments).map(|passes| passes.then_some(row));
+        rows.into_iter().filter_map(|row| kept(row).transpose()).collect()
+    }
+
     /// `rows_left` counts this row and those like it that follow, for which a sequence is asked at once.
     pub async fn evaluate(&mut self, expr: &Expr, inputs: Inputs<'_>, rows_left: usize) -> Result<Value> {
         let mut answers = Vec::new();
         loop {
-            match attempt(expr, inputs, &mut answers)? {
+            match self.attempt(expr, inputs, &mut answers)? {
                 Step::Done(value) => return Ok(value),
                 Step::Asks(id, request) => answers.push((id, self.call(request, rows_left).await?)),
             }
@@ -134,7 +173,7 @@ impl Session {
         for (row_number, row) in rows.iter().enumerate() {
             let mut result = Vec::with_capacity(exprs.len());
             for (column, expr) in exprs.iter().enumerate() {
-                result.push(match attempt(expr, arguments.over(row), &mut Vec::new())? {
+                result.push(match self.attempt(expr, arguments.over(row), &mut Vec::new())? {
                     Step::Done(value) => value,
                     Step::Asks(id, request) => {
                         requests.push(request);
@@ -147,7 +186,7 @@ impl Session {
         }
         for ((row, column, id), token) in askers.into_iter().zip(self.acquire_all(&requests).await?) {
             if let Step::Done(value) =
-                attempt(&exprs[column], arguments.over(&rows[row]), &mut vec![(id, token)])?
+                self.attempt(&exprs[column], arguments.over(&rows[row]), &mut vec![(id, token)])?
             {
                 results[row][column] = value;
             }

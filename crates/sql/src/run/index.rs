@@ -10,7 +10,8 @@ use lg_types::{Error, Key, KeyRange, Result, Span, Timestamp};
 use lg_value::{Layout, Row, Type, Value, key};
 
 use super::BATCH_ROWS;
-use crate::plan::{Lookup, Stored};
+use super::lookup::{Cursor, find};
+use crate::program::Stored;
 use crate::session::Session;
 
 /// An index's layout never changes, until dropping it raises this.
@@ -62,21 +63,15 @@ pub struct IndexScan {
     snapshot: Option<Snapshot>,
 }
 
-/// What a lookup through an index starts with.
-pub enum Opened {
-    All(Vec<(Key, Row)>),
-    Scan(Box<IndexScan>),
-}
-
 impl Session {
     pub(super) async fn open_index(
         &mut self,
-        lookup: &Lookup,
+        stored: &Stored,
         index: &Index,
         spans: Vec<Span>,
         mut reading: Reading,
-    ) -> Result<Opened> {
-        if self.transaction.isolation() == lg_txn::Isolation::ReadCommitted {
+    ) -> Result<Cursor> {
+        if self.transaction.isolation() == lg_txn::Isolation::ReadCommitted && reading.snapshot.is_none() {
             // A first look shows which tablets the snapshot must ask: far fewer than all of the table's.
             let limit = Some(reading.limit.map_or(BATCH_ROWS, |limit| limit.min(BATCH_ROWS)));
             let began = self.node.host.clock.now();
@@ -87,12 +82,10 @@ impl Session {
                 first.len() <= FEW_ENTRIES && (Some(first.len()) != limit || limit == reading.limit);
             let are_ranges = spans.iter().all(|span| matches!(span, Span::Range(_)));
             let still_since = (is_whole && are_ranges && look.newest <= began).then_some(began);
-            if let Some(rows) =
-                self.without_snapshot(&lookup.stored, index, &spans, &first, still_since).await?
-            {
-                return Ok(Opened::All(rows));
+            if let Some(rows) = self.without_snapshot(stored, index, &spans, &first, still_since).await? {
+                return Ok(Cursor::Read(rows.into_iter()));
             }
-            let table = lookup.stored.storage();
+            let table = stored.storage();
             let mut ranges: Vec<_> = spans.iter().map(|span| (storage(index), span.to_range())).collect();
             match first.len() {
                 // A row that joins these later was written after this statement began.
@@ -107,7 +100,7 @@ impl Session {
         }
         let snapshot = reading.snapshot.clone();
         let entries = self.txn.scan(storage(index), spans, reading).await?;
-        Ok(Opened::Scan(Box::new(IndexScan { entries, table: lookup.stored.storage(), snapshot })))
+        Ok(Cursor::Index(Box::new(IndexScan { entries, table: stored.storage(), snapshot })))
     }
 
     /// No entries are an answer in themselves. So is one row that still has the unique values asked for.
@@ -153,7 +146,7 @@ impl Session {
         let spans = keys.iter().cloned().map(Span::Key).collect();
         let mut scan = self.txn.scan(table, spans, Reading { snapshot, ..Reading::default() }).await?;
         let rows = scan.all().await?;
-        let found = |key: Key| super::read::find(&rows, &key).cloned().map(|row| (key, row));
+        let found = |key: Key| find(&rows, &key).cloned().map(|row| (key, row));
         Ok((keys.into_iter().filter_map(found).collect(), scan.newest))
     }
 }

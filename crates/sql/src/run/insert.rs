@@ -1,14 +1,14 @@
 //! Runs `INSERT`, with or without `ON CONFLICT`.
 
+use lg_query::plan::OnConflict;
 use lg_txn::Locking;
 use lg_types::{HashSet, Key, Mode, Result, error};
 use lg_value::{Row, Value};
 
 use super::eval::is_whole_row;
 use super::modify::Written;
-use super::read::passes;
-use super::{Arguments, BATCH_ROWS, Edit, Output, Values, index};
-use crate::plan::{Insert, OnConflict, Stored, Writing};
+use super::{ALL, Arguments, BATCH_ROWS, Edit, Execution, Output, Values, index};
+use crate::program::{Insert, Source, Stored, Writing};
 use crate::session::Session;
 
 /// The key that `row` needs in the table or a unique index, if only one row may have it.
@@ -20,15 +20,21 @@ fn claim(stored: &Stored, arbiter: Option<usize>, row: &[Value]) -> Option<(lg_t
 }
 
 impl Session {
-    pub(super) async fn insert(&mut self, insert: &Insert, arguments: &Arguments) -> Result<Output> {
-        let mut source = self.select(&insert.source, arguments).await?;
+    pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
+        let (mut source, arguments) =
+            (self.select(&insert.source, execution, None).await?, &execution.arguments);
+        if let (Some(stream), Source::Lookup(lookup)) = (&mut source.more, &insert.source.source)
+            && lookup.stored.table.id == insert.writing.stored.table.id
+        {
+            self.read_ahead(stream).await?;
+        }
         let (mut written, mut touched, mut pending) =
             (Written::default(), HashSet::default(), Vec::from(source.rows));
         loop {
             while pending.len() < 4 * BATCH_ROWS
                 && let Some(stream) = &mut source.more
             {
-                match self.next_rows(stream).await? {
+                match self.next_rows(stream, ALL).await? {
                     Some(rows) => pending.extend(rows),
                     None => source.more = None,
                 }
@@ -109,7 +115,7 @@ impl Session {
         touched: &mut HashSet<Key>,
     ) -> Result<()> {
         let (stored, locking) = (&writing.stored, Locking::new(Mode::Exclusive, self.patience()));
-        rows.iter().try_for_each(|row| writing.check(row, arguments))?;
+        rows.iter().try_for_each(|row| self.check(writing, row, arguments))?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
             let (storage, keys): (Vec<_>, Vec<_>) =
@@ -135,7 +141,7 @@ impl Session {
                             .layout
                             .decode(&self.lease_key(stored.storage(), &key).await?.ok_or_else(missing)?)?;
                         let both = [&old[..], &proposed].concat();
-                        if !passes(&update.filter, &both, arguments)? {
+                        if !self.passes(update.filter.as_ref(), &both, arguments)? {
                             continue;
                         }
                         let mut new = self.updated(&update.set, &both, arguments, 1).await?;

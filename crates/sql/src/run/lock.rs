@@ -1,48 +1,30 @@
-//! Finds the rows of a write or a locking read, and leases them.
+//! Leases the rows of a write or a locking read.
 //!
 //! Keys and plain ranges are leased outright, and the grant brings their rows. Otherwise candidates come from
-//! a snapshot, and each is checked again once it is held, since it may have changed meanwhile.
+//! a snapshot, and each is checked again once it is held, if it has changed meanwhile.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use lg_query::plan::{JoinKind, Reach, RowLock};
 use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, Locking, Wait};
-use lg_types::{Error, HashSet, Key, Result, Span};
-use lg_value::{Row, key};
+use lg_types::{Error, Key, Result, Span, error};
+use lg_value::{Row, Value};
 
-use super::read::{Window, find, passes};
-use super::{Arguments, BATCH_ROWS, Held, Values};
-use crate::plan::{Lookup, Reach, RowLock, Search, Select, Source, Stored};
+use super::lookup::find;
+use super::query::Seen;
+use super::{ALL, Execution, Values};
+use crate::program::{Ask, Lock, Lookup, Recheck, Target};
 use crate::session::Session;
 
-/// The latest version of a row that is now leased, and what the search computed for it.
-pub(super) struct Found {
-    pub key: Key,
-    pub row: Row,
-    pub extra: Values,
+/// Rows are known only by their keys, so one that has moved can be found only by a new search.
+pub(super) fn row_may_have_moved() -> Error {
+    error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent change of a row's key")
 }
 
-impl Found {
-    /// The row that the plan's expressions are over.
-    pub fn values(&mut self, stored: &Stored) -> Result<Values> {
-        let mut values = stored.layout.decode(&self.row)?;
-        values.append(&mut self.extra);
-        Ok(values)
-    }
-}
-
-impl Source {
-    fn leased_table(&self) -> Result<&Stored> {
-        match self {
-            Source::Lookup(lookup) => Ok(&lookup.stored),
-            Source::Search(search) => Ok(&search.targets[0].stored),
-            Source::Unit | Source::Query(_) => Err(Error::internal("there are no rows to lease")),
-        }
-    }
-}
-
-fn keeps(lookup: &Lookup, row: &Row, arguments: &Arguments) -> Result<bool> {
-    Ok(lookup.filter.is_none() || passes(&lookup.filter, &lookup.stored.layout.decode(row)?, arguments)?)
+fn differ(old: &Value, new: &Value) -> bool {
+    old.compare(new).is_ne()
 }
 
 impl Session {
@@ -51,180 +33,128 @@ impl Session {
         self.settings.lock_timeout.map_or(Wait::Forever, Wait::For)
     }
 
-    pub(super) fn patience_for(&self, lock: RowLock) -> Wait {
-        match lock.if_taken {
+    pub(super) fn locking(&self, RowLock { mode, if_taken }: RowLock) -> Locking {
+        let wait = match if_taken {
             IfTaken::Wait => self.patience(),
             IfTaken::Fail => Wait::For(Duration::ZERO),
             IfTaken::Skip => Wait::Skip,
-        }
-    }
-
-    pub(super) async fn select_locked(
-        &mut self,
-        select: &Select,
-        lock: RowLock,
-        mut window: Window,
-        arguments: &Arguments,
-    ) -> Result<Vec<Values>> {
-        if matches!(select.source, Source::Unit) {
-            return Ok(vec![
-                self.evaluate_all(select.output.as_deref().unwrap_or_default(), arguments.over(&[]), 1)
-                    .await?,
-            ]);
-        }
-        let mut found = self.lease_rows(&select.source, lock, window, arguments).await?;
-        window.cut(&mut found);
-        let stored = select.source.leased_table()?;
-        let mut rows = found.into_iter().map(|mut found| found.values(stored)).collect::<Result<Vec<_>>>()?;
-        self.project(select.output.as_deref().unwrap_or_default(), &mut rows, arguments).await?;
-        Ok(rows)
-    }
-
-    pub(super) async fn lease_rows(
-        &mut self,
-        source: &Source,
-        lock: RowLock,
-        window: Window,
-        arguments: &Arguments,
-    ) -> Result<Vec<Found>> {
-        let wait = self.patience_for(lock);
-        let (locking, wanted) = (Locking::new(lock.mode, wait), window.end());
-        match source {
-            Source::Lookup(lookup) if self.leases_outright(lookup, wait, wanted) => {
-                let spans = lookup.spans(&arguments.over(&[]))?;
-                self.venue.heavy_if_rows(spans.len()).await;
-                let rows = self.lease(lookup.stored.storage(), spans, locking).await?;
-                self.venue.heavy_if_page(&rows).await;
-                let mut found = Vec::with_capacity(rows.len());
-                for (key, row) in rows {
-                    if keeps(lookup, &row, arguments)? {
-                        found.push(Found { key, row, extra: Vec::new() });
-                    }
-                }
-                if lookup.reverse {
-                    found.reverse();
-                }
-                Ok(found)
-            }
-            Source::Lookup(lookup) => {
-                Box::pin(self.lease_looked_up(lookup, locking, wanted, arguments)).await
-            }
-            Source::Search(search) => loop {
-                // Leases are kept, so each round finds fewer rows that could still change.
-                if let Some(found) = Box::pin(self.lease_searched(search, locking, wanted, arguments)).await?
-                {
-                    return Ok(found);
-                }
-            },
-            other => other.leased_table().map(|_| Vec::new()),
-        }
+        };
+        Locking::new(mode, wait)
     }
 
     /// A range's lease also holds its gaps, which REPEATABLE READ would take for a conflict if they were filled.
-    fn leases_outright(&self, lookup: &Lookup, wait: Wait, wanted: Option<usize>) -> bool {
+    pub(super) fn leases_outright(&self, lookup: &Lookup, lock: RowLock, wanted: usize) -> bool {
         let whole_range = lookup.filter.is_none()
-            && wait != Wait::Skip
+            && lock.if_taken != IfTaken::Skip
             && self.transaction.isolation() != Isolation::RepeatableRead;
-        match lookup.reach() {
-            _ if lookup.index.is_some() => false,
-            _ if wanted.is_some() => wanted > Some(0) && lookup.is_one_row(),
+        match lookup.access.reach() {
+            _ if lookup.access.index.is_some() => false,
+            _ if wanted < ALL => wanted > 0 && lookup.access.is_one_row(),
             Reach::Rows => true,
             Reach::Prefix | Reach::ClosedRange => whole_range,
             Reach::OpenRange | Reach::Everything => false,
         }
     }
 
-    async fn lease_looked_up(
+    /// Returns the rows that are now leased and still qualify. They were found by a query that saw `seen`, if by any.
+    pub(super) async fn lock(
         &mut self,
-        lookup: &Lookup,
-        locking: Locking,
-        wanted: Option<usize>,
-        arguments: &Arguments,
-    ) -> Result<Vec<Found>> {
-        let (mut found, mut held, limit) = (Vec::new(), Held::default(), wanted.unwrap_or(usize::MAX));
-        // Some candidates will be gone or taken, so the scan cannot stop at the limit.
-        let mut cursor = self.open(lookup, None, arguments).await?;
-        while found.len() < limit
-            && let Some(page) = self.next_stored(&mut cursor).await?
-        {
-            let mut candidates = page.into_iter().filter_map(|(key, row)| {
-                keeps(lookup, &row, arguments).map(|keep| keep.then_some(key)).transpose()
-            });
-            loop {
-                let keys = candidates
-                    .by_ref()
-                    .take(BATCH_ROWS.min(limit - found.len()))
-                    .collect::<Result<Vec<_>>>()?;
-                if keys.is_empty() {
-                    break;
-                }
-                let latest = self.lease_keys(lookup.stored.storage(), keys.iter(), locking).await?;
-                for key in keys {
-                    let Some(row) = find(&latest, &key) else { continue };
-                    if passes(&lookup.condition, &lookup.stored.layout.decode(row)?, arguments)? {
-                        held.add(size_of::<Found>() + row.0.len())?;
-                        found.push(Found { key, row: row.clone(), extra: Vec::new() });
-                    }
-                }
+        lock: &Lock,
+        rows: Vec<Values>,
+        execution: &Execution,
+        seen: Option<&Arc<Seen>>,
+    ) -> Result<Vec<Values>> {
+        let mut rows: Vec<_> = rows.into_iter().map(|row| (row, false)).collect();
+        for target in &lock.targets {
+            rows = self.lock_target(target, rows, execution).await?;
+        }
+        let mut kept = Vec::with_capacity(rows.len());
+        for (mut row, changed) in rows {
+            if !changed || self.recheck(&lock.recheck, &mut row, execution, seen).await? {
+                kept.push(row);
             }
         }
-        Ok(found)
+        Ok(kept)
     }
 
-    /// `None` if something that the engine relied on has changed.
-    async fn lease_searched(
+    /// Each row comes with whether a watched column of it has changed.
+    async fn lock_target(
         &mut self,
-        search: &Search,
-        locking: Locking,
-        wanted: Option<usize>,
-        arguments: &Arguments,
-    ) -> Result<Option<Vec<Found>>> {
-        let (mut found, mut held, limit) = (Vec::new(), Held::default(), wanted.unwrap_or(usize::MAX));
-        let (mut rows, mut stale) = (self.start_query(&search.query, arguments).await?, false);
-        while found.len() < limit
-            && let Some(batch) = rows.next().await?
-        {
-            self.venue.heavy_if_rows(batch.len()).await;
-            let mut batch = batch.into_iter();
-            while found.len() < limit && batch.len() > 0 {
-                let candidates: Vec<_> = batch.by_ref().take(limit - found.len()).collect();
-                let mut leased = Vec::new();
-                for target in &search.targets {
-                    // The key is NULL where an outer join found no row.
-                    let key_of = |row: &Values| {
-                        (!row[target.key[0]].is_null())
-                            .then(|| key::encode(target.key.iter().map(|&at| &row[at])))
-                    };
-                    let keys: Vec<_> = candidates.iter().map(key_of).collect();
-                    let latest =
-                        self.lease_keys(target.stored.storage(), keys.iter().flatten(), locking).await?;
-                    leased.push((keys, latest));
-                }
-                'candidates: for (number, extra) in candidates.into_iter().enumerate() {
-                    let mut first = Found { key: Key::default(), row: Row::encode([]), extra: Vec::new() };
-                    for (position, (target, (keys, latest))) in search.targets.iter().zip(&leased).enumerate()
-                    {
-                        let Some(key) = &keys[number] else { continue };
-                        let Some(row) = find(latest, key) else { continue 'candidates };
-                        let values = target.stored.layout.decode(row)?;
-                        if position == 0 {
-                            if !passes(&search.filter, &values, arguments)? {
-                                continue 'candidates;
-                            }
-                            (first.key, first.row) = (key.clone(), row.clone());
-                        }
-                        stale |= target
-                            .watched
-                            .iter()
-                            .any(|&(column, at)| values[column].compare(&extra[at]).is_ne());
-                    }
-                    held.add(size_of::<Found>() + first.row.0.len())?;
-                    held.add_values(&extra)?;
-                    found.push(Found { extra, ..first });
-                }
+        Target { stored, lock, start, watched }: &Target,
+        rows: Vec<(Values, bool)>,
+        execution: &Execution,
+    ) -> Result<Vec<(Values, bool)>> {
+        let keys: Vec<_> = rows.iter().map(|(row, _)| stored.layout.key_of(&row[*start..])).collect();
+        let leased = self.lease_keys(stored.storage(), keys.iter(), self.locking(*lock)).await?;
+        self.venue.heavy_if_page(&leased).await;
+        // `SKIP LOCKED` promises nothing of a row that someone else has held.
+        let keys_moved = lock.if_taken != IfTaken::Skip && self.txn.keys_changed_since(execution.began);
+        let mut kept = Vec::with_capacity(rows.len());
+        for ((mut row, changed_before), key) in rows.into_iter().zip(keys) {
+            let latest = find(&leased, &key).map(|row| stored.layout.decode(row)).transpose()?;
+            let changed = latest
+                .as_ref()
+                .is_none_or(|new| watched.iter().any(|&at| differ(&row[start + at], &new[at])));
+            if changed && keys_moved {
+                return Err(row_may_have_moved());
+            } else if let Some(mut latest) = latest {
+                row[*start..][..latest.len()].swap_with_slice(&mut latest);
+                kept.push((row, changed || changed_before));
             }
         }
-        Ok((!stale).then_some(found))
+        Ok(kept)
+    }
+
+    async fn recheck(
+        &mut self,
+        steps: &[Recheck],
+        row: &mut Values,
+        execution: &Execution,
+        seen: Option<&Arc<Seen>>,
+    ) -> Result<bool> {
+        for step in steps {
+            let stays = match step {
+                Recheck::Test(condition) => self.passes(Some(condition), row, &execution.arguments)?,
+                Recheck::Set(columns) => {
+                    let values =
+                        columns.iter().map(|(_, value)| self.compute(value, execution.arguments.over(row)));
+                    for ((position, _), value) in columns.iter().zip(values.collect::<Result<Vec<_>>>()?) {
+                        row[*position] = value;
+                    }
+                    true
+                }
+                Recheck::Ask(ask) => {
+                    Box::pin(self.ask(ask, row, Execution { seen: seen.cloned(), ..execution.clone() }))
+                        .await?
+                }
+            };
+            if !stays {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Of a lateral subquery's many rows, only the one that `row` was joined to counts.
+    async fn ask(&mut self, ask: &Ask, row: &mut Values, mut execution: Execution) -> Result<bool> {
+        execution.arguments.params.extend(ask.inputs.iter().map(|&position| row[position].clone()));
+        let ((mut rows, _), mut answer) = (self.start_query(&ask.query, &execution).await?, None);
+        let counts = |new: &Values| {
+            ask.has_one_row || !new.iter().zip(&ask.outputs).any(|(new, &at)| differ(&row[at], new))
+        };
+        while answer.is_none()
+            && let Some(batch) = rows.next().await?
+        {
+            answer = batch.into_iter().find(counts);
+        }
+        let values = match (&ask.kind, answer) {
+            (JoinKind::Mark(_), answer) => vec![answer.is_some().into()],
+            (_, Some(values)) => values,
+            (JoinKind::Left, None) => vec![Value::Null; ask.outputs.len()],
+            (_, None) => return Ok(false),
+        };
+        ask.outputs.iter().zip(values).for_each(|(&position, value)| row[position] = value);
+        Ok(true)
     }
 
     /// The latest rows, in key order, of those keys that have one and were not skipped.
@@ -244,13 +174,6 @@ impl Session {
         spans: Vec<Span>,
         locking: Locking,
     ) -> Result<Vec<(Key, Row)>> {
-        let _waiting = self.activity.leasing();
         Ok(self.txn.lock(table, spans, locking).await?.rows)
     }
-}
-
-/// A join can reach a row more than once, and it is written only the first time.
-pub(super) fn keep_first_of_each(found: &mut Vec<Found>) {
-    let mut seen = HashSet::default();
-    found.retain(|found| seen.insert(found.key.clone()));
 }

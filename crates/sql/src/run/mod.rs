@@ -1,13 +1,16 @@
-//! Runs plans inside a session's transaction.
+//! Runs programs inside a session's transaction.
 
 mod eval;
+mod explain;
 pub mod index;
 mod insert;
 mod lock;
+mod lookup;
 mod modify;
 mod point;
 mod query;
-mod read;
+mod stages;
+mod stream;
 mod write;
 
 use std::collections::VecDeque;
@@ -15,11 +18,11 @@ use std::collections::VecDeque;
 use lg_types::{Result, error};
 use lg_value::{Context, Inputs, Value};
 
-pub use point::Point;
-pub use read::Stream;
+use stages::Execution;
+pub use stream::{ALL, Stream};
 pub use write::{Edit, check_key_size};
 
-use crate::plan::{Body, Columns, Plan, Yields};
+use crate::program::Program;
 use crate::session::Session;
 
 pub type Values = Vec<Value>;
@@ -30,18 +33,18 @@ pub const BATCH_ROWS: usize = 1024;
 /// The most that a session keeps in memory of one result: `RETURNING`, `FOR UPDATE` or a held cursor.
 const MAX_HELD_BYTES: usize = 1 << 30;
 
-/// What one execution of a plan is given.
+/// What one execution of a program is given.
 #[derive(Clone, Default)]
 pub struct Arguments {
     pub params: Values,
     pub context: Context,
-    /// The rows of the subplans that yield tables.
-    tables: Vec<(Columns, Vec<Values>)>,
+    /// How many rows the client has asked for so far, if it may stop before the end.
+    pub wanted: Option<usize>,
 }
 
 impl Arguments {
     pub fn new(params: Values, context: Context) -> Arguments {
-        Arguments { params, context, tables: Vec::new() }
+        Arguments { params, context, wanted: None }
     }
 
     pub fn over<'a>(&'a self, row: &'a [Value]) -> Inputs<'a> {
@@ -93,6 +96,16 @@ impl Held {
         Ok(())
     }
 
+    fn keep(&mut self, batch: Vec<Values>, rows: &mut Vec<Values>) -> Result<()> {
+        batch.iter().try_for_each(|row| self.add_values(row))?;
+        if rows.is_empty() {
+            *rows = batch
+        } else {
+            rows.extend(batch)
+        }
+        Ok(())
+    }
+
     pub fn add_values(&mut self, values: &[Value]) -> Result<()> {
         values.iter().try_for_each(|value| match value {
             Value::Text(text) => self.add(size_of::<Value>() + text.len()),
@@ -104,55 +117,18 @@ impl Held {
 }
 
 impl Session {
-    pub async fn run(&mut self, plan: &Plan, arguments: &Arguments) -> Result<Output> {
-        match plan.point() {
-            Some(point) => self.run_point(point, arguments).await,
-            None => Box::pin(self.run_in_batches(plan, arguments)).await,
+    pub async fn run(&mut self, program: &Program, arguments: &Arguments) -> Result<Output> {
+        match &program.point {
+            Some(point) if arguments.wanted != Some(0) => self.run_point(point, arguments).await,
+            _ => Box::pin(self.run_in_batches(program, arguments)).await,
         }
-    }
-
-    async fn run_in_batches(&mut self, plan: &Plan, arguments: &Arguments) -> Result<Output> {
-        let extended;
-        let arguments = if plan.subplans.is_empty() {
-            arguments
-        } else {
-            extended = Box::pin(self.run_subplans(plan, arguments.clone())).await?;
-            &extended
-        };
-        match &plan.body {
-            Body::Select(select) => self.select(select, arguments).await,
-            Body::Modify(modify) => self.modify(modify, arguments).await,
-            Body::Insert(insert) => Box::pin(self.insert(insert, arguments)).await,
-        }
-    }
-
-    async fn run_subplans(&mut self, plan: &Plan, mut arguments: Arguments) -> Result<Arguments> {
-        for subplan in &plan.subplans {
-            let mut output = self.select(&subplan.select, &arguments).await?;
-            self.drain(&mut output).await?;
-            let rows = Vec::from(output.rows);
-            match subplan.yields {
-                Yields::Table => arguments.tables.push((subplan.columns.clone(), rows)),
-                Yields::Array => arguments.params.push(Value::Array(rows.concat())),
-                Yields::Value if rows.len() <= 1 => {
-                    arguments.params.push(rows.concat().pop().unwrap_or(Value::Null))
-                }
-                Yields::Value => {
-                    return Err(error!(
-                        CARDINALITY_VIOLATION,
-                        "more than one row returned by a subquery used as an expression"
-                    ));
-                }
-            }
-        }
-        Ok(arguments)
     }
 
     /// Brings all of an output's rows into memory.
     pub async fn drain(&mut self, output: &mut Output) -> Result<()> {
         let mut held = Held::default();
         while let Some(stream) = &mut output.more {
-            match self.next_rows(stream).await? {
+            match self.next_rows(stream, ALL).await? {
                 Some(rows) => {
                     rows.iter().try_for_each(|row| held.add_values(row))?;
                     output.rows.extend(rows);

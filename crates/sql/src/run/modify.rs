@@ -1,14 +1,18 @@
 //! Runs `UPDATE` and `DELETE`.
 
-use lg_syntax::ast::IfTaken;
-use lg_types::{Mode, Result};
-use lg_value::{Expr, Value};
+use lg_types::{HashSet, Key, Result};
+use lg_value::{Expr, Row, Value};
 
-use super::lock::keep_first_of_each;
-use super::read::Window;
-use super::{Arguments, BATCH_ROWS, Count, Edit, Held, Output, Values};
-use crate::plan::{Modify, RowLock, Source, Writing};
+use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Held, Output, Values};
+use crate::program::{Modify, Source, Writing};
 use crate::session::Session;
+
+/// A leased row, in its smaller stored form, and what else its source computed.
+struct Found {
+    key: Key,
+    row: Row,
+    extra: Values,
+}
 
 /// Counts a write's rows, and collects what it returns.
 #[derive(Default)]
@@ -25,18 +29,34 @@ impl Written {
 }
 
 impl Session {
-    pub(super) async fn modify(&mut self, modify: &Modify, arguments: &Arguments) -> Result<Output> {
-        let (stored, lock) =
-            (&modify.writing.stored, RowLock { mode: Mode::Exclusive, if_taken: IfTaken::Wait });
-        let mut found = self.lease_rows(&modify.source, lock, Window::ALL, arguments).await?;
-        if let Source::Search(_) = modify.source {
-            keep_first_of_each(&mut found);
+    /// Finds every row before it changes any, so that it never meets its own writes.
+    async fn rows_to_modify(&mut self, modify: &Modify, execution: &Execution) -> Result<Vec<Found>> {
+        let (layout, source) = (&modify.writing.stored.layout, &modify.source);
+        let (mut found, mut held, mut reached) = (Vec::new(), Held::default(), HashSet::default());
+        let mut progress = self.start(source, execution, ALL).await?;
+        while let Some(rows) = self.advance(source, execution, &mut progress, ALL).await? {
+            for mut values in rows {
+                let (extra, key) = (values.split_off(layout.columns.len()), layout.key_of(&values));
+                // A join can reach a row more than once, and it is written only the first time.
+                if matches!(source.source, Source::Lookup(_)) || reached.insert(key.clone()) {
+                    let row = Row::encode(&values);
+                    held.add(size_of::<Found>() + row.0.len()).and_then(|()| held.add_values(&extra))?;
+                    found.push(Found { key, row, extra });
+                }
+            }
         }
+        Ok(found)
+    }
+
+    pub(super) async fn modify(&mut self, modify: &Modify, execution: &Execution) -> Result<Output> {
+        let (stored, arguments) = (&modify.writing.stored, &execution.arguments);
+        let mut found = self.rows_to_modify(modify, execution).await?;
         let (mut written, mut rows_left) = (Written::default(), found.len());
         for batch in found.chunks_mut(BATCH_ROWS) {
             let mut edits = Vec::with_capacity(batch.len());
             for found in batch {
-                let mut old = found.values(stored)?;
+                let mut old = stored.layout.decode(&found.row)?;
+                old.append(&mut found.extra);
                 let mut new = match &modify.set {
                     Some(set) => Some(self.updated(set, &old, arguments, rows_left).await?),
                     None => None,

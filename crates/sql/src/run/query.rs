@@ -1,32 +1,34 @@
-//! Hands a query to the engine, with a snapshot that follows the transaction's rules.
+//! Hands a part of a statement to the engine, with a snapshot that follows the transaction's rules.
 
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_query::{Prepared, Query, Request, Rows};
+use lg_query::{Part, Query, Request, Rows};
 use lg_rows::ScanPart;
 use lg_tablet::protocol::PlanScan;
-use lg_txn::Gateway;
+use lg_txn::{Gateway, Isolation};
 use lg_types::{HashMap, Key, KeyRange, Result, TableId};
-use lg_value::{Row, Value};
+use lg_value::Row;
 
-use super::{Arguments, Count, Output};
-use crate::plan::{Body, Plan, Select, Source};
+use super::{Execution, index};
+use crate::program::{Body, Lookup, Source};
 use crate::session::Session;
 
-struct Seen {
+/// The saved rows at one time, and the transaction's own writes from before the statement.
+pub(super) struct Seen {
     gateway: Arc<Gateway>,
-    snapshot: lg_txn::Snapshot,
+    pub snapshot: lg_txn::Snapshot,
     tables: HashMap<TableId, (lg_txn::Table, Writes)>,
 }
 
 type Writes = Vec<(Key, Option<Row>)>;
 
+type Reads = Vec<(lg_txn::Table, KeyRange)>;
+
 #[async_trait::async_trait]
 impl lg_query::Snapshot for Seen {
     async fn plan_scan(&self, table: &Table, range: &KeyRange) -> Result<Vec<ScanPart>> {
-        let planned = lg_txn::Table::new(table.id, table.version);
-        let saved = self.tables.get(&table.id).map_or(planned, |(saved, _)| *saved);
+        let saved = self.tables.get(&table.id).map_or(storage(table), |(saved, _)| *saved);
         let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at: self.snapshot.at() };
         Ok(self.gateway.ask_each(saved, range, plan).await?.into_iter().flatten().collect())
     }
@@ -36,103 +38,92 @@ impl lg_query::Snapshot for Seen {
     }
 }
 
+fn storage(table: &Table) -> lg_txn::Table {
+    lg_txn::Table::new(table.id, table.version)
+}
+
+fn reads_of(query: &Query) -> Reads {
+    query.reads().iter().map(|(table, range)| (storage(table), range.clone())).collect()
+}
+
 impl Session {
     pub(super) async fn start_query(
         &mut self,
-        prepared: &Arc<Prepared>,
-        arguments: &Arguments,
-    ) -> Result<Rows> {
-        let (query, seen) = self.plan_query(prepared, arguments).await?;
-        Ok(self.node.engine.run(query, seen))
+        part: &Arc<Part>,
+        execution: &Execution,
+    ) -> Result<(Rows, Arc<Seen>)> {
+        let (query, seen) = self.plan_query(part, execution).await?;
+        Ok((self.node.engine.run(query, seen.clone()), seen))
     }
 
-    async fn plan_query(
+    pub(super) async fn plan_query(
         &mut self,
-        prepared: &Arc<Prepared>,
-        arguments: &Arguments,
+        part: &Arc<Part>,
+        execution: &Execution,
     ) -> Result<(Query, Arc<Seen>)> {
-        let mut system = self.system();
-        system.staged.clone_from(&arguments.tables);
+        let query = self.optimize(part, execution).await?;
+        let seen = match &execution.seen {
+            Some(seen) => seen.clone(),
+            None => self.view_of(&reads_of(&query), &part.common.tables).await?,
+        };
+        Ok((query, seen))
+    }
+
+    async fn optimize(&mut self, part: &Arc<Part>, execution: &Execution) -> Result<Query> {
         let request = Request {
-            params: arguments.params.clone(),
-            context: arguments.context,
-            system: Arc::new(system),
+            params: execution.arguments.params.clone(),
+            context: execution.arguments.context,
+            results: execution.results.clone(),
+            system: Arc::new(self.system()),
             workers: self.settings.workers,
             text: self.activity.statement(),
             role: self.role.to_string(),
         };
-        let query = self.node.engine.plan(prepared, request).await?;
-        let storage = |(table, range): &(Arc<Table>, KeyRange)| {
-            (lg_txn::Table::new(table.id, table.version), range.clone())
-        };
-        let reads: Vec<_> = query.reads().iter().map(storage).collect();
-        let (snapshot, mut tables) = (self.txn.snapshot(&reads).await?, HashMap::default());
+        self.node.engine.plan(part, request).await
+    }
+
+    /// One view for all of `bodies`, unless each may as well take its own.
+    pub(super) async fn shared_view(
+        &mut self,
+        bodies: &[&Body],
+        execution: &Execution,
+    ) -> Result<Option<Arc<Seen>>> {
+        let readers = bodies.iter().filter(|body| body.source().needs_snapshot()).count();
+        let reads_after_write =
+            readers > 0 && bodies.iter().rev().skip(1).any(|body| body.writing().is_some());
+        if readers < 2 && !reads_after_write {
+            return Ok(None);
+        }
+        let (mut reads, mut scanned) = (Reads::new(), &[][..]);
+        for pipeline in bodies.iter().map(|body| body.source()).filter(|pipeline| pipeline.needs_snapshot()) {
+            match &pipeline.source {
+                Source::Query(part) => {
+                    reads.extend(reads_of(&self.optimize(part, execution).await?));
+                    scanned = &part.common.tables;
+                }
+                // At the other levels a lookup has the transaction's snapshot, or leases what it reads.
+                Source::Lookup(Lookup { stored, access, .. })
+                    if self.transaction.isolation() == Isolation::ReadCommitted =>
+                {
+                    let ranges = access.ranges(&execution.arguments.over(&[]));
+                    let index = access.index.map(|position| index::storage(&stored.table.indexes[position]));
+                    reads.extend(ranges.into_iter().map(|range| (index.unwrap_or(stored.storage()), range)));
+                    reads.extend(index.map(|_| (stored.storage(), KeyRange::default())));
+                }
+                _ => {}
+            }
+        }
+        self.view_of(&reads, scanned).await.map(Some)
+    }
+
+    /// A snapshot of `reads`, for queries that may scan the `scanned` tables.
+    async fn view_of(&mut self, reads: &Reads, scanned: &[Arc<Table>]) -> Result<Arc<Seen>> {
+        let (snapshot, mut tables) = (self.txn.snapshot(reads).await?, HashMap::default());
         self.venue.heavy_if(self.txn.holds_leases()).await;
-        for (table, _) in reads {
-            tables.insert(
-                table.id,
-                (self.txn.as_saved(table)?, self.txn.unsaved_writes(table.id, &KeyRange::default())),
-            );
+        for table in scanned {
+            let writes = self.txn.unsaved_writes(table.id, &KeyRange::default());
+            tables.insert(table.id, (self.txn.as_saved(storage(table))?, writes));
         }
-        Ok((query, Arc::new(Seen { gateway: self.node.gateway.clone(), snapshot, tables })))
+        Ok(Arc::new(Seen { gateway: self.node.gateway.clone(), snapshot, tables }))
     }
-
-    pub async fn explain(&mut self, plan: &Plan, analyze: bool, arguments: &Arguments) -> Result<Output> {
-        let (mut lines, source) = match &plan.body {
-            Body::Select(select) => {
-                (Vec::from_iter(select.lock.map(|_| "Lease rows".to_owned())), &select.source)
-            }
-            Body::Insert(insert) => (vec![describe_write("INSERT", &insert.writing)], &insert.source.source),
-            Body::Modify(modify) => (vec![describe_write(modify.command(), &modify.writing)], &modify.source),
-        };
-        let all_in_engine = plan.subplans.is_empty()
-            && matches!(&plan.body, Body::Select(select) if matches!(**select, Select { output: None, .. }));
-        let query = match source {
-            Source::Query(query) => Some(query),
-            Source::Search(search) => Some(&search.query),
-            Source::Lookup(lookup) => {
-                let table = &lookup.stored.table;
-                let through = lookup.index.map_or(table.key_name(), |index| &table.indexes[index].name);
-                let filtered = if lookup.filter.is_some() { ", then filter" } else { "" };
-                lines.push(format!(
-                    "Lookup on {} using {through}: {}{filtered}",
-                    table.name,
-                    lookup.reach().name()
-                ));
-                None
-            }
-            Source::Unit => {
-                lines.push("Result".into());
-                None
-            }
-        };
-        if let Some(query) = query.filter(|_| plan.subplans.is_empty()) {
-            let (query, seen) = self.plan_query(query, arguments).await?;
-            lines.extend(self.node.engine.explain(query, seen, analyze && all_in_engine).await?);
-        }
-        if analyze && !all_in_engine {
-            let started = std::time::Instant::now();
-            let mut output = self.run(plan, arguments).await?;
-            self.drain(&mut output).await?;
-            let rows = if let Count::Affected(rows) = output.count { rows } else { output.rows.len() as u64 };
-            lines.push(format!(
-                "Execution Time: {:.3} ms, {rows} rows",
-                started.elapsed().as_secs_f64() * 1e3
-            ));
-        }
-        Ok(Output::rows(
-            "EXPLAIN",
-            Count::None,
-            lines.into_iter().map(|line| vec![Value::Text(line)]).collect(),
-        ))
-    }
-}
-
-fn describe_write(command: &str, writing: &crate::plan::Writing) -> String {
-    let at_owner = if writing.at_owner.is_some() {
-        " (outside a transaction: one request to the row's owner)"
-    } else {
-        ""
-    };
-    format!("{command} on {}{at_owner}", writing.stored.table.name)
 }

@@ -4,9 +4,9 @@ use lg_txn::Locking;
 use lg_types::{Error, HashSet, Key, Mode, Result, error};
 use lg_value::{Row, Value};
 
-use super::read::find;
+use super::lookup::find;
 use super::{Arguments, Values, index};
-use crate::plan::Writing;
+use crate::program::Writing;
 use crate::session::Session;
 
 /// Keys travel with every lease and beside every shard.
@@ -38,22 +38,6 @@ pub fn check_key_size(key: &Key) -> Result<()> {
 }
 
 impl Writing {
-    pub fn check(&self, row: &[Value], arguments: &Arguments) -> Result<()> {
-        let table = &self.stored.table;
-        let broken = self
-            .constraints
-            .iter()
-            .try_for_each(|constraint| constraint.check(&table.name, &arguments.over(row)));
-        broken.map_err(|error| match table.primary_key {
-            Some(_) => error.with_detail(format!(
-                "The failing row has the key ({})=({}).",
-                table.names(&table.key),
-                self.show(&table.key, row, arguments)
-            )),
-            None => error,
-        })
-    }
-
     fn show(&self, columns: &[usize], row: &[Value], arguments: &Arguments) -> String {
         let text = |&at: &usize| {
             if row[at].is_null() {
@@ -76,6 +60,21 @@ impl Writing {
 }
 
 impl Session {
+    /// Tests a new row against the table's constraints.
+    pub fn check(&self, writing: &Writing, row: &[Value], arguments: &Arguments) -> Result<()> {
+        let (table, env) = (&writing.stored.table, self.env(arguments.over(row)));
+        let broken =
+            writing.constraints.iter().try_for_each(|constraint| constraint.check(&table.name, &env));
+        broken.map_err(|error| match table.primary_key {
+            Some(_) => error.with_detail(format!(
+                "The failing row has the key ({})=({}).",
+                table.names(&table.key),
+                writing.show(&table.key, row, arguments)
+            )),
+            None => error,
+        })
+    }
+
     pub async fn write(&mut self, writing: &Writing, edits: &[Edit], arguments: &Arguments) -> Result<()> {
         let (stored, mut moves) = (&writing.stored, Moves::default());
         for (position, Edit { old, new }) in edits.iter().enumerate() {
@@ -85,13 +84,16 @@ impl Session {
                 moves.freed.extend(old.cloned());
                 continue;
             };
-            writing.check(new, arguments).inspect_err(|_| self.blame(position))?;
+            self.check(writing, new, arguments).inspect_err(|_| self.blame(position))?;
             let (key, row) = (stored.layout.key_of(new), Row::encode(new));
             check_size(&key, &row).inspect_err(|_| self.blame(position))?;
             self.check_write(&stored.table, &key).inspect_err(|_| self.blame(position))?;
             if old == Some(&key) {
                 self.buffer(stored.storage(), key, Some(row))?;
             } else {
+                if old.is_some() {
+                    self.txn.note_key_change(stored.table.id);
+                }
                 moves.freed.extend(old.cloned());
                 moves.filled.push((key, row, position));
             }

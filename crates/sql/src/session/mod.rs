@@ -24,7 +24,8 @@ pub use transaction::{Block, Transaction, micros_since_1970};
 use crate::activity::Activity;
 use crate::call::{Facts, Sequences};
 use crate::heavy::Venue;
-use crate::run::{Output, Point};
+use crate::program::Point;
+use crate::run::Output;
 use crate::server::Node;
 use crate::settings::{Isolation, Settings};
 use crate::statement::{Bound, Kind, Planning, Purpose, Statement};
@@ -283,7 +284,7 @@ impl Session {
         }
         // A renewal needs no privilege, and must not wait for the catalog.
         if self.doubts_rights()
-            && !matches!(&bound.statement.kind, Kind::Planned(planning) if matches!(planning.plan.point(), Some(Point::Compute(_))))
+            && !matches!(&bound.statement.kind, Kind::Planned(planning) if matches!(planning.program.point, Some(Point::Compute(_))))
         {
             watch.over(Box::pin(self.node.check_rights())).await?;
         }
@@ -294,28 +295,29 @@ impl Session {
             watch.over(Box::pin(self.rebind(bound))).await?;
         }
         bound.arguments.context = self.context();
-        let (Kind::Planned(Planning { plan, purpose, catalog, .. }), arguments) =
+        let (Kind::Planned(Planning { program, purpose, catalog, .. }), arguments) =
             (&bound.statement.kind, &bound.arguments)
         else {
             return Err(Error::internal("a statement lost its plan"));
         };
         self.follow_catalog(catalog)?;
-        let writes = plan.write_command().filter(|_| !matches!(purpose, Purpose::Explain { analyze: false }));
+        let writes =
+            program.write_command.filter(|_| !matches!(purpose, Purpose::Explain { analyze: false }));
         if let Some(command) = writes {
             self.check_writable(command)?;
             if self.portals.would_see_writes() {
                 watch.over(Box::pin(self.settle_portals(false))).await?;
             }
         }
-        self.venue.heavy_if(plan.may_be_slow).await;
+        self.venue.heavy_if(program.may_be_slow).await;
         let output = match *purpose {
             Purpose::Explain { analyze } => {
-                watch.over(Box::pin(self.explain(plan, analyze, arguments))).await?
+                watch.over(Box::pin(self.explain(program, analyze, arguments))).await?
             }
-            Purpose::Send if self.progress.alone && plan.runs_at_owner() => {
-                self.apply(plan, arguments, watch.tripped()).await?
+            Purpose::Send if self.progress.alone && program.runs_at_owner() => {
+                self.apply(program, arguments, watch.tripped()).await?
             }
-            _ => watch.over(std::pin::pin!(self.run(plan, arguments))).await?,
+            _ => watch.over(std::pin::pin!(self.run(program, arguments))).await?,
         };
         if self.progress.alone && output.more.is_none() {
             self.commit().await?;

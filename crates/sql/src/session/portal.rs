@@ -7,7 +7,7 @@ use lg_types::{Result, error};
 use lg_wire::Formats;
 
 use super::{MAX_NAMED, Session};
-use crate::plan::Columns;
+use crate::program::Columns;
 use crate::run::Output;
 use crate::statement::Bound;
 
@@ -118,8 +118,10 @@ impl Session {
         while let Some((name, mut portal)) =
             { self.portals.named.extract_if(.., |_, portal| portal.must_settle(committing)).next() }
         {
-            if let State::Running(output) = &mut portal.state {
-                self.drain(output).await?;
+            match &mut portal.state {
+                State::Running(output) if committing => self.drain(output).await?,
+                State::Running(Output { more: Some(stream), .. }) => self.read_ahead(stream).await?,
+                _ => {}
             }
             self.portals.put_back(&name, portal);
         }

@@ -11,7 +11,7 @@ use lg_value::typing::Typer;
 use lg_value::{Coercion, Value};
 
 use super::Session;
-use crate::plan::Names;
+use crate::program::Stored;
 use crate::run::{Arguments, Count, Output};
 use crate::settings::{self, Isolation, Settings};
 use crate::statement::Bound;
@@ -145,7 +145,8 @@ impl Session {
         self.node.store.refresh().await?;
         let wait = if nowait { Wait::For(Duration::ZERO) } else { self.patience() };
         for name in tables {
-            let stored = self.planner(&self.catalog(), &[]).table(name, Privilege::Update)?;
+            let stored = Stored::new(self.system().namespace().table_to_write(name)?);
+            self.catalog().check_privilege(&self.role, name, Privilege::Update)?;
             let locking = Locking { wait, ..Locking::without_rows(mode) };
             self.lease(stored.storage(), vec![Span::Range(KeyRange::default())], locking).await?;
         }
@@ -156,14 +157,14 @@ impl Session {
     /// `EXECUTE name (arguments)`.
     pub async fn bind_named(&mut self, name: &str, given: &[ast::Expr]) -> Result<Bound<'static>> {
         self.transaction.check_not_failed()?;
-        let (statement, catalog) = (self.named_statement(name).await?, self.catalog());
+        let statement = self.named_statement(name).await?;
         if given.len() != statement.params.len() {
             return Err(error!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\""));
         }
         let (mut typer, none) = (Typer::default(), Arguments::new(Vec::new(), self.context()));
         let mut arguments = none.clone();
         for (expr, ty) in given.iter().zip(&statement.params) {
-            let bound = lg_bind::bind(&mut Names::new(&mut typer, &catalog, None), expr)?;
+            let bound = self.system().namespace().scalar(&mut typer, None, expr, "EXECUTE parameters")?;
             let converted = typer.coerce(bound, ty, Coercion::Assignment)?;
             arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
         }

@@ -103,11 +103,7 @@ impl Gather {
                     text(state),
                     private(text(&doing.statement)),
                     text("client backend"),
-                    if session.is_leasing() || waiting.contains(&session.pid) {
-                        text("Lock")
-                    } else {
-                        Value::Null
-                    },
+                    if waiting.contains(&session.pid) { text("Lock") } else { Value::Null },
                 ]
             })),
             Topic::Queries => Vec::from_iter(node.engine.running().into_iter().map(|query| {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lg_bind::{Argument, Scope};
 use lg_catalog::Catalog;
-use lg_query::{System, SystemTable};
+use lg_query::{Effect, Namespace, System, SystemTable};
 use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::typing::Typer;
@@ -20,7 +20,6 @@ pub use gather::serve;
 pub use vocabulary::Vocabulary;
 
 use crate::call::{self, Call, Facts};
-use crate::plan::Columns;
 use crate::run::Values;
 use crate::server::Node;
 use crate::session::Session;
@@ -45,8 +44,6 @@ const TABLES: [(&str, &str, &str); 8] = [
 /// A session, as one statement finds it.
 #[derive(Clone)]
 pub struct Viewer {
-    /// The results of the statement's subplans: columns while it is planned, and rows while it runs.
-    pub staged: Vec<(Columns, Vec<Values>)>,
     node: Arc<Node>,
     catalog: Arc<Catalog>,
     facts: Facts,
@@ -57,7 +54,6 @@ pub struct Viewer {
 impl Session {
     pub fn system(&self) -> Viewer {
         Viewer {
-            staged: Vec::new(),
             node: self.node.clone(),
             catalog: self.catalog(),
             facts: self.facts(),
@@ -66,22 +62,17 @@ impl Session {
     }
 }
 
-/// No statement can spell this name, since its text cannot hold a zero byte.
-pub fn staged_name(number: usize) -> String {
-    format!("\0{number}")
-}
-
 impl Viewer {
+    pub fn namespace(&self) -> Namespace<'_> {
+        Namespace { catalog: &self.catalog, system: self }
+    }
+
     pub fn shows_catalog(&self) -> bool {
         self.shows_catalog.load(Relaxed)
     }
 
     fn noting<T>(&self, found: Option<T>) -> Option<T> {
         found.inspect(|_| self.shows_catalog.store(true, Relaxed))
-    }
-
-    fn staged(&self, name: &str) -> Option<&(Columns, Vec<Values>)> {
-        self.staged.get(name.strip_prefix('\0')?.parse::<usize>().ok()?)
     }
 }
 
@@ -115,13 +106,6 @@ fn millis(time: std::time::Duration) -> Value {
 #[async_trait::async_trait]
 impl System for Viewer {
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable> {
-        if let Some((columns, _)) = self.staged(name) {
-            return Some(SystemTable {
-                schema: "leasegrid".into(),
-                name: name.into(),
-                columns: columns.clone(),
-            });
-        }
         let table = cluster_table(schema, name).or_else(|| self.noting(catalog_table(schema, name)))?;
         self.noting(["tablets", "leases"].contains(&name).then_some(()));
         Some(table)
@@ -129,7 +113,6 @@ impl System for Viewer {
 
     async fn rows(&self, schema: &str, name: &str) -> Result<Vec<Values>> {
         match (schema, name) {
-            _ if let Some((_, rows)) = self.staged(name) => Ok(rows.clone()),
             ("leasegrid", "nodes") => Ok(self.nodes()),
             ("leasegrid", "health") => self.health().await,
             ("leasegrid", "tablets") => Ok(self.tablets().await),
@@ -147,19 +130,25 @@ impl System for Viewer {
     }
 
     fn intercept(&self, scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
-        lg_reflect::intercept(scope, expr).map(|found| self.noting(found))
+        match call::intercept(scope, expr)? {
+            Some(own) => Ok(Some(own)),
+            None => lg_reflect::intercept(scope, expr).map(|found| self.noting(found)),
+        }
     }
 
     fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
         match call::bind(typer, &self.catalog, name, args)? {
-            Some(own) if call::acts(&own) => Err(call::misplaced()),
             Some(own) => Ok(Some(own)),
             None => lg_reflect::function(typer, name, args).map(|found| self.noting(found)),
         }
     }
 
-    fn is_stable(&self, _id: usize) -> bool {
-        true
+    fn row_id(&self) -> Expr {
+        call::row_id()
+    }
+
+    fn effect(&self, id: usize) -> Effect {
+        call::effect_of_call(id)
     }
 
     fn call(&self, id: usize, args: &[Value]) -> Result<Value> {

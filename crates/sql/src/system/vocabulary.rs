@@ -2,7 +2,7 @@
 
 use lg_bind::{Argument, Scope};
 use lg_catalog::Catalog;
-use lg_query::{System, SystemTable};
+use lg_query::{Effect, Namespace, System, SystemTable};
 use lg_syntax::ast;
 use lg_types::{Error, Result};
 use lg_value::typing::Typer;
@@ -11,6 +11,12 @@ use lg_value::{Expr, Value};
 use crate::call;
 
 pub struct Vocabulary;
+
+impl Vocabulary {
+    pub fn beside(catalog: &Catalog) -> Namespace<'_> {
+        Namespace { catalog, system: &Vocabulary }
+    }
+}
 
 #[async_trait::async_trait]
 impl System for Vocabulary {
@@ -23,7 +29,7 @@ impl System for Vocabulary {
     }
 
     fn intercept(&self, scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
-        lg_reflect::intercept(scope, expr)
+        call::intercept(scope, expr)?.map_or_else(|| lg_reflect::intercept(scope, expr), |own| Ok(Some(own)))
     }
 
     fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
@@ -31,6 +37,14 @@ impl System for Vocabulary {
             None => lg_reflect::function(typer, name, args),
             own => Ok(own),
         }
+    }
+
+    fn row_id(&self) -> Expr {
+        call::row_id()
+    }
+
+    fn effect(&self, id: usize) -> Effect {
+        call::effect_of_call(id)
     }
 
     fn call(&self, id: usize, _: &[Value]) -> Result<Value> {

@@ -1,55 +1,9 @@
-//! What a scan can skip: keys outside its filter's ranges, and files outside its columns' bounds.
+//! The bounds that a scan's filter sets on its columns, by which it skips files.
 
-use lg_catalog::Table;
 use lg_rows::ColumnBounds;
-use lg_types::KeyRange;
-use lg_value::{Comparison, Type, Value, key};
+use lg_value::{Comparison, Type, Value};
 
 use crate::plan::{Id, Scan, expr};
-
-/// Each range is planned on its own, so a longer `IN` list is read as one range.
-const MAX_RANGES: usize = 32;
-
-/// Follows the primary key while its columns are fixed, then bounds the next one.
-pub fn key_ranges(scan: &Scan, table: &Table) -> Vec<KeyRange> {
-    let mut prefixes: Vec<Vec<&Value>> = vec![Vec::new()];
-    let mut limits = Vec::new();
-    for position in &table.key {
-        let Some((column, _)) = scan.columns.iter().find(|(_, own)| own == position) else { break };
-        let Some(values) =
-            choices(scan, column.id).filter(|values| values.len() * prefixes.len() <= MAX_RANGES)
-        else {
-            limits = tests(scan, column.id);
-            break;
-        };
-        prefixes = prefixes
-            .iter()
-            .flat_map(|prefix| values.iter().map(|&value| [&prefix[..], &[value]].concat()))
-            .collect();
-    }
-    let range = |prefix: &Vec<&Value>| {
-        let whole = KeyRange::with_prefix(key::encode(prefix.iter().copied()));
-        limits.iter().try_fold(whole, |range, (op, value)| range.intersect(&passing(prefix, *op, value)?))
-    };
-    let mut ranges: Vec<_> = prefixes.iter().filter_map(range).collect();
-    ranges.sort_by(|a, b| a.start.cmp(&b.start));
-    ranges.dedup();
-    ranges
-}
-
-/// The keys that start with `prefix` and whose next column passes a test. It may include others.
-pub fn passing(prefix: &[&Value], op: Comparison, value: &Value) -> Option<KeyRange> {
-    let equal = KeyRange::with_prefix(key::encode(prefix.iter().copied().chain([value])));
-    Some(match op {
-        _ if value.is_null() => return None,
-        Comparison::Eq => equal,
-        Comparison::Ne => KeyRange::default(),
-        Comparison::Lt => KeyRange { end: Some(equal.start), ..KeyRange::default() },
-        Comparison::Le => KeyRange { end: equal.end, ..KeyRange::default() },
-        Comparison::Gt => KeyRange { start: equal.end?, end: None },
-        Comparison::Ge => KeyRange { end: None, ..equal },
-    })
-}
 
 /// The filter's comparisons of a column with constants. A list counts as its least and greatest item.
 fn tests(scan: &Scan, id: Id) -> Vec<(Comparison, &Value)> {

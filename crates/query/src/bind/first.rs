@@ -1,0 +1,75 @@
+//! Subqueries in expressions that lease rows. Each runs once, before the query around it.
+//!
+//! Its result is a parameter where it can be, so that `WHERE id = (SELECT .. FOR UPDATE)` is a lookup by key.
+
+use lg_value::{Comparison, Expr, Kind, Type};
+
+use super::Binder;
+use crate::plan::{Column, Op, Plan, Rooted, Source, expr};
+
+/// Such parameters are numbered from here until it is known how many the statement has of its own.
+pub const FIRST_PARAM: usize = usize::MAX / 2;
+
+/// What a query's one column becomes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Yields {
+    /// Its only value, or NULL.
+    Value,
+    Array,
+}
+
+impl Binder<'_> {
+    pub(super) fn leases(&self, plan: &Plan) -> bool {
+        plan.ops().into_iter().any(|op| match op {
+            Op::Held(held) if let Source::Shared(index) = held.source => self.leasing.contains(&index),
+            op => matches!(op, Op::Lock(_)),
+        })
+    }
+
+    fn runs_first(&self, plan: &Plan) -> bool {
+        self.leases(plan) && plan.stands_alone()
+    }
+
+    /// Keeps a query apart, to be run only once. Returns its place among the statement's.
+    pub(super) fn share(&mut self, rooted: Rooted) -> usize {
+        self.leasing.extend(self.leases(&rooted.plan).then_some(self.shared.len()));
+        self.shared.push(rooted);
+        self.shared.len() - 1
+    }
+
+    /// The parameter that stands for a subquery, if it runs first.
+    pub(super) fn first(&mut self, plan: &Plan, column: &Column, yields: Yields) -> Option<Expr> {
+        let ty = match yields {
+            _ if !self.runs_first(plan) => return None,
+            Yields::Value => column.ty.clone(),
+            Yields::Array => super::aggregate::array_of(&column.ty).ok()?,
+        };
+        let shared = self.share(Rooted { plan: plan.clone(), columns: vec![column.clone()] });
+        self.firsts.push((shared, yields));
+        Some(Expr::new(Kind::Param(FIRST_PARAM + self.firsts.len() - 1), ty, Vec::new()))
+    }
+
+    /// `EXISTS`, which leases only the row that settles it.
+    pub(super) fn first_exists(&mut self, plan: &Plan) -> Option<Expr> {
+        self.runs_first(plan).then_some(())?;
+        let found = self.names.column("exists", Type::Int8);
+        let one = plan.clone().then(Op::Limit { offset: expr::int(0), count: expr::int(1) });
+        let value = self.first(&one.compute(vec![(found.clone(), expr::int(1))]), &found, Yields::Value)?;
+        Some(expr::not(expr::is_null(value)))
+    }
+
+    /// Whether `test` holds for any of `rows`, if they run first and the test is a plain comparison.
+    pub(super) fn first_any(&mut self, rows: &Rooted, test: &Expr) -> Option<Expr> {
+        let (&Kind::Compare(op), [value, item], [_]) = (&test.kind, &test.args[..], &rows.columns[..]) else {
+            return None;
+        };
+        self.runs_first(&rows.plan).then_some(())?;
+        let column = self.names.column("subquery", item.ty.clone());
+        let items = rows.plan.clone().compute(vec![(column.clone(), item.clone())]);
+        Some(any(op, value.clone(), self.first(&items, &column, Yields::Array)?))
+    }
+}
+
+fn any(op: Comparison, value: Expr, array: Expr) -> Expr {
+    expr::test(Kind::Quantified { op, any: true }, vec![value, array])
+}

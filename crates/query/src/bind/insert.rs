@@ -1,0 +1,187 @@
+//! `INSERT`, and the insert that `COPY FROM` amounts to.
+
+use std::sync::Arc;
+
+use lg_catalog::{Identity, IndexKind, Privilege, Table};
+use lg_syntax::ast;
+use lg_types::{Result, error};
+use lg_value::{Expr, Update};
+
+use super::{Binder, Clause, Namespace, Relation};
+use crate::Columns;
+use crate::plan::{Action, OnConflict, Op, Plan, Write};
+
+/// What an insert's rows must fit.
+struct Shape {
+    table: Arc<Table>,
+    /// The positions of the named columns, or of all.
+    targets: Vec<usize>,
+    /// Without a column list, trailing columns may be left out.
+    listed: bool,
+    overriding_identity: bool,
+    defaults: Vec<Expr>,
+}
+
+impl Namespace<'_> {
+    /// The types of the named columns, or of all, and a whole row over the positions of their values.
+    pub fn given_row(self, table: &Arc<Table>, columns: &[String]) -> Result<(Columns, Vec<Expr>)> {
+        let mut binder = Binder::new(self);
+        let shape = binder.shape(table, columns, true)?;
+        let given = shape.targets.iter().map(|&position| &table.columns[position]);
+        let given: Columns = given.map(|column| (column.name.clone(), column.ty.clone())).collect();
+        let values = given.iter().enumerate().map(|(place, (_, ty))| Some(Expr::column(place, ty.clone())));
+        let row = binder.whole_row(&shape, values.collect())?;
+        Ok((given, row))
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<Relation> {
+        let table = self.target_table(&insert.table.name, Privilege::Insert)?;
+        let shape = self.shape(&table, &insert.columns, insert.overriding_identity)?;
+        let (plan, rows) = match &insert.source {
+            None => (Plan::unit(), vec![shape.defaults]),
+            Some(query) => self.proposed_rows(&shape, query)?,
+        };
+        let alias = insert.table.alias.as_ref().unwrap_or(&table.name);
+        let on_conflict =
+            insert.on_conflict.as_ref().map(|on| self.on_conflict(&table, alias, on)).transpose()?;
+        let constraints = self.constraints(&table, |_| true)?;
+        self.in_level(|binder| {
+            let columns = binder.written_row(&table, alias);
+            let own = columns.iter().map(|(column, _)| column.id).collect();
+            let write = Write {
+                table: table.clone(),
+                action: Action::Insert { rows, on_conflict, columns },
+                constraints,
+            };
+            binder.returning(plan.then(Op::Write(Box::new(write))), &insert.returning, &table, &own)
+        })
+    }
+
+    fn shape(&mut self, table: &Arc<Table>, names: &[String], overriding_identity: bool) -> Result<Shape> {
+        let targets: Vec<_> = match names {
+            [] => table.visible().map(|(position, _)| position).collect(),
+            _ => names.iter().map(|name| table.position(name)).collect::<Result<_>>()?,
+        };
+        if let Some(at) = (0..names.len()).find(|&at| targets[..at].contains(&targets[at])) {
+            return Err(error!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", names[at]));
+        }
+        let defaults =
+            (0..table.columns.len()).map(|position| self.default(table, position)).collect::<Result<_>>()?;
+        Ok(Shape { table: table.clone(), targets, listed: !names.is_empty(), overriding_identity, defaults })
+    }
+
+    /// `None` among the values stands for a default.
+    fn whole_row(&mut self, shape: &Shape, values: Vec<Option<Expr>>) -> Result<Vec<Expr>> {
+        if values.len() > shape.targets.len() {
+            return Err(error!(SYNTAX_ERROR, "INSERT has more expressions than target columns"));
+        } else if shape.listed && values.len() < shape.targets.len() {
+            return Err(error!(SYNTAX_ERROR, "INSERT has more target columns than expressions"));
+        }
+        let mut row = shape.defaults.clone();
+        for (value, &position) in values.into_iter().zip(&shape.targets) {
+            let (Some(value), column) = (value, &shape.table.columns[position]) else { continue };
+            if column.identity == Some(Identity::Always) && !shape.overriding_identity {
+                let name = &column.name;
+                return Err(error!(
+                    GENERATED_ALWAYS,
+                    "cannot insert a non-DEFAULT value into column \"{name}\""
+                ));
+            }
+            row[position] = self.typer.assign(value, &column.name, &column.ty)?;
+        }
+        Ok(row)
+    }
+
+    /// A plan, and the whole rows that each of its rows yields. The values of a bare `VALUES` need no common type.
+    fn proposed_rows(&mut self, shape: &Shape, query: &ast::Query) -> Result<(Plan, Vec<Vec<Expr>>)> {
+        let is_bare = query.order.is_empty()
+            && query.limit.is_none()
+            && query.offset.is_none()
+            && query.locks.is_empty();
+        let (ast::Body::Values(rows), true) = (&query.body, is_bare) else {
+            let Relation { plan, outputs } = self.query(query)?;
+            let row = self.whole_row(shape, outputs.into_iter().map(|(_, value)| Some(value)).collect())?;
+            return Ok((plan, vec![row]));
+        };
+        if rows.iter().any(|row| row.len() != rows[0].len()) {
+            return Err(error!(SYNTAX_ERROR, "VALUES lists must all be the same length"));
+        }
+        let outer_ctes = self.with(&query.with, query)?;
+        let bound = self.in_level(|binder| {
+            binder.level().clause = Clause::Scalar("VALUES");
+            let mut whole = Vec::with_capacity(rows.len());
+            for row in rows {
+                let value =
+                    |value| (value != &ast::Expr::Default).then(|| lg_bind::bind(binder, value)).transpose();
+                let values = row.iter().map(value).collect::<Result<_>>()?;
+                whole.push(binder.whole_row(shape, values)?);
+            }
+            Ok((binder.attach_subqueries(Plan::unit()), whole))
+        });
+        self.ctes.truncate(outer_ctes);
+        bound
+    }
+
+    fn on_conflict(&mut self, table: &Table, alias: &str, on: &ast::OnConflict) -> Result<OnConflict> {
+        let arbiters = arbiters(table, on.arbiter.as_ref())?;
+        let Some(assignments) = &on.set else { return Ok(OnConflict { arbiters, update: None }) };
+        if on.arbiter.is_none() {
+            return Err(error!(
+                SYNTAX_ERROR,
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name"
+            ));
+        } else if alias == "excluded" {
+            return Err(error!(DUPLICATE_ALIAS, "table name \"excluded\" specified more than once"));
+        }
+        self.privileges.extend([Privilege::Update, Privilege::Select].map(|own| (table.name.clone(), own)));
+        let mut update = self.over_rows(table, &[alias, "excluded"], "ON CONFLICT DO UPDATE", |binder| {
+            let set = binder.assignments(table, assignments)?;
+            Ok(Update {
+                filter: on.filter.as_ref().map(|filter| binder.test(filter, "WHERE")).transpose()?,
+                set,
+            })
+        })?;
+        // ORMs write `SET id = excluded.id`, which would otherwise look like a move.
+        let same_key = |(column, value): &(usize, Expr)| {
+            let ty = &table.columns[*column].ty;
+            table.key.contains(column)
+                && ty.is_integer()
+                && *value == Expr::column(table.columns.len() + column, ty.clone())
+        };
+        update.set.retain(|assignment| arbiters != [None] || !same_key(assignment));
+        Ok(OnConflict { arbiters, update: Some(update) })
+    }
+}
+
+fn arbiters(table: &Table, target: Option<&ast::Arbiter>) -> Result<Vec<Option<usize>>> {
+    let primary = table.primary_key.iter().map(|key| (None, Some(&key.name), &table.key));
+    let unique = table.indexes.iter().enumerate().filter(|(_, index)| index.is_unique());
+    let unique = unique.map(|(at, index)| {
+        (Some(at), (index.kind == IndexKind::Constraint).then_some(&index.name), &index.columns)
+    });
+    let all = primary.chain(unique);
+    match target {
+        None => Ok(all.map(|(arbiter, ..)| arbiter).collect()),
+        Some(ast::Arbiter::Constraint(name)) => {
+            let found =
+                all.into_iter().find(|(_, own, _)| *own == Some(name)).map(|(arbiter, ..)| vec![arbiter]);
+            found.ok_or_else(|| table.no_such_constraint(name))
+        }
+        Some(ast::Arbiter::Columns(names)) => {
+            let given = names.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()?;
+            let same = |own: &[usize]| {
+                own.iter().all(|at| given.contains(at)) && given.iter().all(|at| own.contains(at))
+            };
+            let found: Vec<_> = all.filter(|(.., own)| same(own)).map(|(arbiter, ..)| arbiter).collect();
+            if found.is_empty() {
+                return Err(error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "there is no unique constraint matching the ON CONFLICT specification"
+                ));
+            }
+            Ok(found)
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! `UPDATE` and `DELETE`, and what they share with `INSERT`.
+
+use std::sync::Arc;
+
+use lg_catalog::{Identity, Privilege, Table};
+use lg_syntax::ast;
+use lg_types::{Error, Result, error};
+use lg_value::Expr;
+
+use super::select::{Output, Source};
+use super::{Binder, Clause, Namespace, Relation};
+use crate::plan::{Action, Ids, Locked, Op, Plan, RowLock, Write, expr};
+
+impl<'a> Namespace<'a> {
+    pub fn table_to_write(self, name: &str) -> Result<&'a Arc<Table>> {
+        let Namespace { catalog, system } = self;
+        match catalog.table(name) {
+            Err(_) if catalog.views.contains_key(name) => {
+                Err(Error::unsupported("writing or locking through a view"))
+            }
+            Err(_) if catalog.has_relation(name) => {
+                Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"))
+            }
+            Err(_) if system.table(None, name).is_some() => {
+                Err(Error::unsupported("writing or locking a system table"))
+            }
+            found => found,
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn modify(&mut self, modify: &ast::Modify) -> Result<Relation> {
+        let privilege = if modify.set.is_some() { Privilege::Update } else { Privilege::Delete };
+        let table = self.target_table(&modify.table.name, privilege)?;
+        self.in_level(|binder| {
+            let alias = modify.table.alias.as_ref().unwrap_or(&table.name);
+            let (mut plan, columns) = binder.joined_to_target(&table, alias, &modify.from)?;
+            let (own, scan) = (columns.iter().map(|column| column.id).collect(), columns[0].expr());
+            if let Some(filter) = &modify.filter {
+                let conditions = binder.conditions(filter, Clause::Scalar("WHERE"))?;
+                plan = binder.attach_subqueries(plan).filter(conditions);
+            }
+            let set = modify.set.as_ref().map(|set| binder.assignments(&table, set)).transpose()?;
+            let constraints =
+                binder.constraints(&table, |column| set.iter().flatten().any(|(own, _)| *own == column))?;
+            let write = Write {
+                table: table.clone(),
+                action: set.map_or(Action::Delete, Action::Update),
+                constraints,
+            };
+            let plan =
+                binder.attach_subqueries(plan).then(Op::Lock(vec![Locked { scan, lock: RowLock::TO_WRITE }]));
+            binder.returning(plan.then(Op::Write(Box::new(write))), &modify.returning, &table, &own)
+        })
+    }
+
+    /// The stored table that a statement writes or locks. A `WITH` query of the same name does not hide it.
+    pub(super) fn target_table(&mut self, name: &ast::Name, privilege: Privilege) -> Result<Arc<Table>> {
+        let table =
+            Namespace { catalog: self.catalog, system: self.system }.table_to_write(&name.relation()?)?;
+        self.privileges.push((table.name.clone(), privilege));
+        Ok(table.clone())
+    }
+
+    /// The list of `SET`.
+    pub(super) fn assignments(
+        &mut self,
+        table: &Table,
+        list: &[ast::Assignment],
+    ) -> Result<Vec<(usize, Expr)>> {
+        let mut set = Vec::new();
+        for ast::Assignment { column: name, value } in list {
+            let position = table.position(name)?;
+            if set.iter().any(|(other, _)| *other == position) {
+                return Err(error!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\""));
+            }
+            let column = &table.columns[position];
+            let value = match value {
+                ast::Expr::Default => self.default(table, position)?,
+                _ if column.identity == Some(Identity::Always) => {
+                    return Err(error!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT"));
+                }
+                _ => {
+                    let value =
+                        self.in_clause(Clause::Scalar("UPDATE"), |binder| lg_bind::bind(binder, value))?;
+                    self.typer.assign(value, name, &column.ty)?
+                }
+            };
+            set.push((position, value));
+        }
+        Ok(set)
+    }
+
+    /// Completes a write to `table`. Its role must also be allowed to read the table if it reads the `own` columns.
+    pub(super) fn returning(
+        &mut self,
+        write: Plan,
+        list: &[ast::Output],
+        table: &Table,
+        own: &Ids,
+    ) -> Result<Relation> {
+        self.level().clause = Clause::Scalar("RETURNING");
+        let mut outputs = Vec::new();
+        for Output { name, source } in self.outputs(list)? {
+            outputs.push(match source {
+                Source::Written(written) => (name, self.typed(written)?),
+                Source::Field(expr) => (name, expr),
+            });
+        }
+        let plan = self.attach_subqueries(write);
+        let written = plan.ops().into_iter().filter(|op| !matches!(op, Op::Lock(_))).flat_map(Op::exprs);
+        if written.chain(outputs.iter().map(|(_, expr)| expr)).any(|expr| expr::reads(expr, own)) {
+            self.privileges.push((table.name.clone(), Privilege::Select));
+        }
+        Ok(Relation { plan, outputs })
+    }
+}

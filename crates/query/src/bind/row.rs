@@ -1,0 +1,126 @@
+//! Expressions over a single row, whose columns they name by position: defaults, checks and the like.
+
+use lg_catalog::Table;
+use lg_syntax::ast;
+use lg_types::{Result, error};
+use lg_value::typing::Typer;
+use lg_value::{Constraint, Expr};
+
+use super::{Binder, Clause, Level, Namespace, Reach};
+use crate::plan::expr;
+use crate::{Effect, misplaced_call};
+
+impl Namespace<'_> {
+    /// An expression over a row of `table`, or over none. It may be untyped yet.
+    pub fn scalar(
+        self,
+        typer: &mut Typer,
+        table: Option<&Table>,
+        written: &ast::Expr,
+        clause: &'static str,
+    ) -> Result<Expr> {
+        let mut binder = Binder { typer: std::mem::take(typer), ..Binder::new(self) };
+        let bound = binder.over_row(table, clause, |binder| lg_bind::bind(binder, written));
+        *typer = binder.typer;
+        match typer.params.len() {
+            0 => bound,
+            number => Err(error!(UNDEFINED_PARAMETER, "there is no parameter ${number}")),
+        }
+    }
+
+    /// The value that a column gets if a row gives it none.
+    pub fn default(self, table: &Table, position: usize) -> Result<Expr> {
+        Binder::new(self).default(table, position)
+    }
+
+    /// All of a table's `NOT NULL` and `CHECK` constraints.
+    pub fn constraints(self, table: &Table) -> Result<Vec<Constraint>> {
+        Binder::new(self).constraints(table, |_| true)
+    }
+}
+
+impl Binder<'_> {
+    /// Sees nothing but one row of `table` under each of `aliases`, side by side. A bare name is the first's.
+    pub(super) fn over_rows<T>(
+        &mut self,
+        table: &Table,
+        aliases: &[&str],
+        clause: &'static str,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let mut fields = Vec::new();
+        for (number, alias) in aliases.iter().enumerate() {
+            fields.extend(table.visible().map(|(position, column)| {
+                let expr = Expr::column(number * table.columns.len() + position, column.ty.clone());
+                let reach = if number == 0 { Reach::Plain } else { Reach::Qualified };
+                super::Field { table: Some(alias.to_string()), name: column.name.clone(), expr, reach }
+            }));
+        }
+        self.seeing_only(fields, clause, work)
+    }
+
+    fn over_row<T>(
+        &mut self,
+        table: Option<&Table>,
+        clause: &'static str,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        match table {
+            Some(table) => self.over_rows(table, &[&table.name], clause, work),
+            None => self.seeing_only(Vec::new(), clause, work),
+        }
+    }
+
+    fn seeing_only<T>(
+        &mut self,
+        fields: Vec<super::Field>,
+        clause: &'static str,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let level = Level { fields, clause: Clause::Scalar(clause), ..Level::default() };
+        let around = (std::mem::replace(&mut self.levels, vec![level]), self.over_one_row.replace(clause));
+        let result = work(self);
+        (self.levels, self.over_one_row) = around;
+        result
+    }
+
+    /// A condition, which may make no call that acts.
+    pub(super) fn test(&mut self, written: &ast::Expr, clause: &str) -> Result<Expr> {
+        let bound = lg_bind::bind(self, written)?;
+        if self.system.effect_of(&bound) != Effect::None {
+            return Err(misplaced_call());
+        }
+        self.typer.condition(bound, clause)
+    }
+
+    pub(super) fn default(&mut self, table: &Table, position: usize) -> Result<Expr> {
+        let column = &table.columns[position];
+        let written = match &column.default {
+            Some(default) => lg_syntax::expression(&default.sql(self.catalog))?,
+            None if column.hidden && table.key == [position] => return Ok(self.system.row_id()),
+            None => return Ok(expr::null(column.ty.clone())),
+        };
+        let bound = self.over_row(None, "DEFAULT expressions", |binder| lg_bind::bind(binder, &written))?;
+        self.typer.assign(bound, &column.name, &column.ty)
+    }
+
+    /// The constraints that a write could break, if it changes the columns that pass `changes`.
+    pub(super) fn constraints(
+        &mut self,
+        table: &Table,
+        changes: impl Fn(usize) -> bool,
+    ) -> Result<Vec<Constraint>> {
+        let required = table.visible().filter(|(position, column)| column.not_null && changes(*position));
+        let mut all: Vec<_> =
+            required.map(|(column, own)| Constraint::NotNull { column, name: own.name.clone() }).collect();
+        for check in &table.checks {
+            if check.columns.is_empty() || check.columns.iter().any(|&column| changes(column)) {
+                let written = lg_syntax::expression(&check.sql(self.catalog, table))?;
+                let condition =
+                    self.over_row(Some(table), "check constraints", |binder| binder.test(&written, "CHECK"))?;
+                all.push(Constraint::Check { name: check.name.clone(), condition });
+            }
+        }
+        Ok(all)
+    }
+}

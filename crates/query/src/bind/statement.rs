@@ -1,0 +1,95 @@
+//! A whole statement, and what its binding leaves.
+
+use std::sync::Arc;
+
+use lg_catalog::{Catalog, Privilege, Table};
+use lg_syntax::ast;
+use lg_types::Result;
+use lg_value::typing::Typer;
+use lg_value::{Kind, Type};
+
+use super::first::{FIRST_PARAM, Yields};
+use super::{Binder, Relation};
+use crate::plan::{Names, Rooted};
+use crate::{Columns, System};
+
+/// A statement whose names and types are resolved. It holds for as long as the catalog's version does.
+pub struct Bound {
+    pub root: Rooted,
+    /// `None` for a write that returns no rows.
+    pub columns: Option<Columns>,
+    pub params: Vec<Type>,
+    /// The queries inside it that must run only once.
+    pub shared: Vec<Rooted>,
+    /// Those of `shared` whose results follow `params`, as further parameters.
+    pub firsts: Vec<(usize, Yields)>,
+    /// The tables that it scans.
+    pub tables: Vec<Arc<Table>>,
+    pub names: Names,
+    /// The stored tables and views that it reads, apart from what those views read.
+    pub relations: Vec<String>,
+    /// What else its role must be allowed.
+    pub privileges: Vec<(String, Privilege)>,
+}
+
+/// What names can mean.
+#[derive(Clone, Copy)]
+pub struct Namespace<'a> {
+    pub catalog: &'a Catalog,
+    pub system: &'a dyn System,
+}
+
+/// How long binding may take.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effort {
+    /// A statement that names a view or many tables fails with `STATEMENT_TOO_COMPLEX`.
+    Brief,
+    Full,
+}
+
+impl<'a> Namespace<'a> {
+    /// `params` are the declared types, `Type::Unknown` where there is none.
+    pub fn statement(self, statement: &ast::Data, params: &[Type], effort: Effort) -> Result<Bound> {
+        let mut binder =
+            Binder { effort, typer: Typer { params: params.into(), literals: None }, ..Binder::new(self) };
+        let (relation, returns) = match statement {
+            ast::Data::Query(query) => (binder.query(query)?, true),
+            ast::Data::Insert(insert) => {
+                binder.with(&insert.with, statement)?;
+                (binder.insert(insert)?, !insert.returning.is_empty())
+            }
+            ast::Data::Modify(modify) => {
+                binder.with(&modify.with, statement)?;
+                (binder.modify(modify)?, !modify.returning.is_empty())
+            }
+        };
+        binder.finish(relation, returns)
+    }
+
+    /// A query without parameters of its own, as a definition has it.
+    pub fn query(self, query: &ast::Query) -> Result<Bound> {
+        let mut binder = Binder::new(self);
+        let relation = binder.query(query)?;
+        binder.finish(relation, true)
+    }
+}
+
+impl Binder<'_> {
+    fn finish(mut self, relation: Relation, returns: bool) -> Result<Bound> {
+        let (headings, mut root) = self.settle(relation)?;
+        let Binder { typer, names, tables, mut shared, firsts, relations, privileges, .. } = self;
+        let params = typer.finish();
+        for rooted in shared.iter_mut().chain([&mut root]).filter(|_| !firsts.is_empty()) {
+            rooted.plan.each_expr(&mut |expr| {
+                expr.rewrite(&mut |part| {
+                    if let Kind::Param(number @ FIRST_PARAM..) = &mut part.kind {
+                        *number = *number - FIRST_PARAM + params.len();
+                    }
+                })
+            });
+        }
+        let types = root.columns.iter().map(|column| column.ty.clone());
+        let columns = returns.then(|| headings.into_iter().zip(types).collect());
+        Ok(Bound { root, columns, params, shared, firsts, tables, names, relations, privileges })
+    }
+}

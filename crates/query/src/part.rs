@@ -1,0 +1,53 @@
+//! The parts of a statement that the engine runs, and what they have in common.
+
+use std::sync::Arc;
+
+use lg_catalog::Table;
+use lg_types::HashMap;
+use lg_value::Value;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::batch::Batch;
+use crate::plan::{Names, Plan, Rooted, Source};
+
+/// A whole query, or what is left of a statement below its session's operators. It is optimised for each run.
+pub struct Part {
+    pub root: Rooted,
+    pub common: Arc<Common>,
+}
+
+/// What the operators of one statement refer to by number.
+pub struct Common {
+    /// One whose rows the session gives needs only its columns here.
+    pub shared: Vec<Rooted>,
+    pub tables: Vec<Arc<Table>>,
+    pub names: Names,
+}
+
+impl Common {
+    /// `plan`, and the shared plans that it reads, directly or not.
+    pub fn with_shared<'a>(&'a self, plan: &'a Plan) -> Vec<&'a Plan> {
+        let (mut plans, mut seen, mut next) = (vec![plan], Vec::new(), 0);
+        while let Some(plan) = plans.get(next) {
+            for index in plan.shared_reads() {
+                if !seen.contains(&index) {
+                    seen.push(index);
+                    plans.push(&self.shared[index].plan);
+                }
+            }
+            next += 1;
+        }
+        plans
+    }
+}
+
+pub(crate) type HeldRows = Arc<Vec<Batch>>;
+
+/// The results that all parts share in one execution of their statement.
+#[derive(Clone, Default)]
+pub struct Results {
+    /// The rows of the shared queries that the session has run.
+    pub given: HashMap<usize, Arc<Vec<Vec<Value>>>>,
+    pub(crate) held: Arc<Mutex<HashMap<Source, Arc<OnceCell<HeldRows>>>>>,
+}

@@ -1,0 +1,59 @@
+//! The operators that lease and write rows. Only a session runs them, so they never travel.
+
+use std::sync::Arc;
+
+use lg_catalog::Table;
+use lg_syntax::ast::IfTaken;
+use lg_types::Mode;
+use lg_value::{Constraint, Expr, Update};
+
+use super::Column;
+
+#[derive(Clone, Copy, Debug)]
+pub struct RowLock {
+    pub mode: Mode,
+    pub if_taken: IfTaken,
+}
+
+impl RowLock {
+    pub const TO_WRITE: RowLock = RowLock { mode: Mode::Exclusive, if_taken: IfTaken::Wait };
+}
+
+/// A scan whose rows are leased. Above the lock, its columns hold each row's latest values.
+#[derive(Clone, Debug)]
+pub struct Locked {
+    /// Any one of the scan's columns.
+    pub scan: Expr,
+    pub lock: RowLock,
+}
+
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub table: Arc<Table>,
+    pub action: Action,
+    /// Those that it could break, over the positions of the new row.
+    pub constraints: Vec<Constraint>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Insert {
+        /// Each row of the input yields one row for each of these, which have an expression for every position.
+        rows: Vec<Vec<Expr>>,
+        on_conflict: Option<OnConflict>,
+        /// The row that was written, with its columns' positions in the table.
+        columns: Vec<(Column, usize)>,
+    },
+    /// Its input is a lock. Above it, the locked scan's columns hold the new row.
+    Update(Vec<(usize, Expr)>),
+    /// Its input is a lock.
+    Delete,
+}
+
+#[derive(Clone, Debug)]
+pub struct OnConflict {
+    /// Positions of unique indexes. `None` is the primary key.
+    pub arbiters: Vec<Option<usize>>,
+    /// Over the positions of the existing row, followed by those of `excluded`. `None` does nothing.
+    pub update: Option<Update>,
+}

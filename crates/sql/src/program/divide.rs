@@ -1,0 +1,204 @@
+//! Divides a plan between the session and the engine.
+//!
+//! Only the session can lease, write or make a call that acts, and it can do little else: filter, compute and stop
+//! at a limit. So a *chain* of those operators is the session's from its top down to the last that needs it. A chain
+//! beneath any other operator is cut off as a stage, and the engine reads its rows.
+
+use lg_query::plan::{Column, Held, Ids, Names, Op, Plan, Rooted, Source, expr};
+use lg_query::{Bound, Effect, Yields, misplaced_call, push_conditions};
+use lg_types::{Error, Result};
+use lg_value::{Expr, Kind};
+
+use super::StageResult;
+use crate::call;
+
+fn acts(expr: &Expr) -> bool {
+    call::effect(expr) != Effect::None
+}
+
+fn is_sessions(op: &Op) -> bool {
+    matches!(op, Op::Lock(_) | Op::Write(_)) || op.exprs().into_iter().any(acts)
+}
+
+/// Whether any operator of `plan` leases, writes or acts.
+fn needs_session(plan: &Plan) -> bool {
+    plan.ops().into_iter().any(is_sessions)
+}
+
+pub fn changes_anything(bound: &Bound) -> bool {
+    bound.shared.iter().chain([&bound.root]).any(|rooted| needs_session(&rooted.plan))
+}
+
+pub(super) fn is_link(op: &Op) -> bool {
+    matches!(op, Op::Filter(_) | Op::Compute(_) | Op::Limit { .. } | Op::Lock(_) | Op::Write(_))
+}
+
+/// Whether the session must run the top operator.
+pub(super) fn heads_chain(plan: &Plan) -> bool {
+    match &plan.op {
+        op @ Op::Values { .. } => is_sessions(op),
+        op => is_link(op) && (is_sessions(op) || heads_chain(&plan.inputs[0])),
+    }
+}
+
+/// Adds what it cuts off to `shared`. Returns those of `shared` that the session must run, in order.
+pub(super) fn divide(
+    root: &mut Rooted,
+    shared: &mut Vec<Rooted>,
+    firsts: &[(usize, Yields)],
+    own_params: usize,
+    names: &mut Names,
+) -> Result<Vec<(usize, StageResult)>> {
+    let reads: Vec<_> = shared.iter().chain([&*root]).flat_map(|rooted| rooted.plan.shared_reads()).collect();
+    let written = shared.len();
+    shared.push(root.take());
+    // Each reads only those before it.
+    for index in 0..=written {
+        let mut plan = shared[index].take().plan;
+        // The engine does this itself, and better, once it knows the parameters.
+        if needs_session(&plan) || reads_one_table(&plan) {
+            plan = push_conditions(plan, Vec::new());
+        }
+        continue_chain(&mut plan, shared, &reads);
+        shared[index].plan = plan;
+    }
+    for index in 0..=written {
+        let mut rooted = shared[index].take();
+        if needs_session(&rooted.plan) {
+            rooted.plan.each_node(&mut |node| compute_arguments(node, names));
+            let mut read = expr::ids(rooted.plan.ops().into_iter().flat_map(Op::exprs));
+            read.extend(rooted.columns.iter().map(|column| column.id));
+            Cutter { shared, read, acted: Ids::default() }.follow(&mut rooted.plan)?;
+        }
+        shared[index] = rooted;
+    }
+    *root = shared[written].take();
+    let mut order = Order { shared, firsts, own_params, seen: Vec::new(), stages: Vec::new() };
+    order.add_needs_of(&root.plan);
+    Ok(order.stages)
+}
+
+fn reads_one_table(plan: &Plan) -> bool {
+    match &plan.op {
+        Op::Scan(_) => true,
+        op => (is_link(op) || matches!(op, Op::Sort { .. })) && reads_one_table(&plan.inputs[0]),
+    }
+}
+
+/// A `WITH` query that is read once, at the foot of a chain, becomes part of it, and so stops when the chain does.
+fn continue_chain(plan: &mut Plan, shared: &mut [Rooted], reads: &[usize]) {
+    match &plan.op {
+        Op::Held(Held { source: Source::Shared(index), columns, .. })
+            if reads.iter().filter(|&read| read == index).count() == 1
+                && heads_chain(&shared[*index].plan) =>
+        {
+            let inner = shared[*index].take();
+            let renamed =
+                columns.iter().map(|(column, position)| (column.clone(), inner.columns[*position].expr()));
+            *plan = inner.plan.compute(renamed.collect());
+        }
+        op if is_link(op) => continue_chain(&mut plan.inputs[0], shared, reads),
+        _ => {}
+    }
+}
+
+/// Turns `count(call)` into the count of a column that is computed beneath it.
+fn compute_arguments(plan: &mut Plan, names: &mut Names) {
+    let Op::Aggregate(aggregate) = &mut plan.op else { return };
+    let unfiltered = aggregate.calls.iter_mut().filter(|(_, call)| call.filter.is_none());
+    let compute = |arg: &mut Expr| {
+        let column = names.column("call", arg.ty.clone());
+        (column.clone(), std::mem::replace(arg, column.expr()))
+    };
+    let columns =
+        unfiltered.flat_map(|(_, call)| &mut call.args).filter(|arg| acts(arg)).map(compute).collect();
+    plan.inputs[0] = plan.take_input(0).compute(columns);
+}
+
+struct Cutter<'a> {
+    shared: &'a mut Vec<Rooted>,
+    /// The columns that anything reads.
+    read: Ids,
+    /// The columns whose calls have a place already.
+    acted: Ids,
+}
+
+impl Cutter<'_> {
+    /// `plan` is run once, and the session takes its rows.
+    fn follow(&mut self, plan: &mut Plan) -> Result<()> {
+        if !heads_chain(plan) {
+            return self.cut_within(plan, false);
+        }
+        let in_place = match &plan.op {
+            // Grouping sets copy their input.
+            Op::Compute(columns) => {
+                columns.iter().all(|(column, own)| !acts(own) || self.acted.insert(column.id))
+            }
+            op @ (Op::Filter(_) | Op::Limit { .. }) => !op.exprs().into_iter().any(acts),
+            _ => true,
+        };
+        if in_place {
+            plan.inputs.iter_mut().try_for_each(|input| self.follow(input))
+        } else {
+            Err(misplaced_call())
+        }
+    }
+
+    /// The engine takes the rows of `plan`. If that is `nested`, it may do so many times, or never.
+    fn cut_within(&mut self, plan: &mut Plan, nested: bool) -> Result<()> {
+        if plan.op.exprs().into_iter().any(acts) && (nested || !heads_chain(plan)) {
+            return Err(misplaced_call());
+        } else if heads_chain(plan) && plan.stands_alone() && !(nested && plan.any_expr(acts)) {
+            let columns: Vec<Column> =
+                plan.columns().into_iter().filter(|own| self.read.contains(&own.id)).collect();
+            self.follow(plan)?;
+            let held = Plan::held(Source::Shared(self.shared.len()), &columns);
+            self.shared.push(Rooted { plan: std::mem::replace(plan, held), columns });
+            return Ok(());
+        } else if is_sessions(&plan.op) {
+            return Err(Error::unsupported(
+                "FOR UPDATE or FOR SHARE in a subquery that refers to the query around it",
+            ));
+        }
+        plan.inputs.iter_mut().try_for_each(|input| self.cut_within(input, nested))?;
+        plan.op.nested_mut().map_or(Ok(()), |inner| self.cut_within(inner, true))
+    }
+}
+
+/// Puts each stage after those that it reads. One that nothing reads never runs.
+struct Order<'a> {
+    shared: &'a [Rooted],
+    firsts: &'a [(usize, Yields)],
+    own_params: usize,
+    seen: Vec<usize>,
+    stages: Vec<(usize, StageResult)>,
+}
+
+impl Order<'_> {
+    fn add_needs_of(&mut self, plan: &Plan) {
+        let mut needs: Vec<_> =
+            plan.shared_reads().into_iter().map(|index| (index, StageResult::Shared(index))).collect();
+        plan.any_expr(|expr| {
+            expr.any(&mut |part| {
+                if let Kind::Param(number) = part.kind
+                    && let Some(&(index, yields)) =
+                        number.checked_sub(self.own_params).and_then(|at| self.firsts.get(at))
+                {
+                    needs.push((index, StageResult::Param(number, yields)));
+                }
+                false
+            })
+        });
+        needs.sort_by_key(|(index, _)| *index);
+        for (index, result) in needs {
+            if !self.seen.contains(&index) {
+                self.seen.push(index);
+                let plan = &self.shared[index].plan;
+                self.add_needs_of(plan);
+                if heads_chain(plan) || matches!(result, StageResult::Param(..)) {
+                    self.stages.push((index, result));
+                }
+            }
+        }
+    }
+}

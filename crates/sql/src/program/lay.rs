@@ -1,0 +1,153 @@
+//! Lays a chain of operators out as a pipeline, in which a column's number becomes its position in the row.
+
+use std::sync::Arc;
+
+use lg_catalog::Table;
+use lg_query::plan::{Column, Id, Ids, Op, Plan, Rooted, expr};
+use lg_query::{Common, Effect, Part};
+use lg_types::{Error, Result, TableId};
+use lg_value::Expr;
+
+use super::divide::heads_chain;
+use super::lookup::is_local;
+use super::{Body, Lookup, Pipeline, Source, Step, Stored};
+use crate::call;
+
+/// Stands for a stored column that the statement cannot name.
+const UNNAMED: Id = Id::MAX;
+
+pub(super) struct Layer<'a> {
+    pub common: Arc<Common>,
+    /// How many the statement has, with those that its stages add.
+    pub params: usize,
+    pub unreadable_indexes: &'a [TableId],
+}
+
+/// A pipeline, and the columns of its rows.
+pub(super) struct Laid {
+    pub pipeline: Pipeline,
+    pub row: Vec<Column>,
+}
+
+/// A row of `table`, of which `named` has some columns with their positions.
+pub(super) fn whole_row(table: &Table, named: &[(Column, usize)]) -> Vec<Column> {
+    let mut row: Vec<_> =
+        table.columns.iter().map(|column| Column { id: UNNAMED, ty: column.ty.clone() }).collect();
+    named.iter().for_each(|(column, position)| row[*position].id = column.id);
+    row
+}
+
+/// `columns` without repeats, and then the others that `exprs` read.
+pub(super) fn with_read<'a>(columns: &[Column], exprs: impl IntoIterator<Item = &'a Expr>) -> Vec<Column> {
+    let mut known = Ids::default();
+    let mut all: Vec<_> = columns.iter().filter(|column| known.insert(column.id)).cloned().collect();
+    for expr in exprs {
+        expr.any(&mut |part| {
+            all.extend(
+                expr::as_column(part)
+                    .filter(|&id| known.insert(id))
+                    .map(|id| Column { id, ty: part.ty.clone() }),
+            );
+            false
+        });
+    }
+    all
+}
+
+/// Whether `exprs` are the columns of a row of this width, in order, with constants and parameters among them.
+fn only_adds_constants(exprs: &[Expr], width: usize) -> bool {
+    exprs.iter().filter(|expr| !expr.is_stable()).map(expr::as_column).eq((0..width).map(Some))
+}
+
+impl Laid {
+    pub fn then(mut self, step: Step) -> Laid {
+        self.pipeline.steps.push(step);
+        self
+    }
+
+    /// Makes its rows `row`, whose values are `exprs`.
+    pub fn project(mut self, row: Vec<Column>, exprs: &[Expr]) -> Result<Laid> {
+        let exprs = expr::all_positioned(exprs, &std::mem::replace(&mut self.row, row))?;
+        let is_unit = self.pipeline.is_unit();
+        let last = match (&mut self.pipeline.source, self.pipeline.steps.last_mut()) {
+            (_, Some(Step::Project(last))) => Some(last),
+            (Source::Values(rows), None) if rows.len() == 1 => rows.first_mut(),
+            _ => None,
+        };
+        match last {
+            Some(last) if is_unit || only_adds_constants(&exprs, last.len()) => {
+                let mut earlier = std::mem::take(last).into_iter();
+                *last = exprs
+                    .into_iter()
+                    .map(|expr| expr::as_column(&expr).and_then(|_| earlier.next()).unwrap_or(expr))
+                    .collect();
+            }
+            _ => self.pipeline.steps.push(Step::Project(exprs)),
+        }
+        Ok(self)
+    }
+}
+
+impl Layer<'_> {
+    /// A write that `returns` nothing has no columns to give.
+    pub fn body(&self, Rooted { mut plan, columns }: Rooted, returns: bool) -> Result<Body> {
+        self.choose_lookup(&mut plan);
+        let mut outputs: Vec<_> = columns.iter().map(Column::expr).collect();
+        if let (Op::Compute(computed), [Plan { op: Op::Write(_), .. }]) = (&plan.op, &plan.inputs[..]) {
+            outputs.iter_mut().for_each(|output| expr::inline(output, computed));
+            plan = plan.take_input(0);
+        }
+        if let Op::Write(write) = plan.op {
+            return self.write(*write, plan.inputs.remove(0), returns.then_some(outputs));
+        }
+        let laid = self.lay(plan, &columns)?;
+        let laid = if laid.row == columns { laid } else { laid.project(columns, &outputs)? };
+        Ok(Body::Select(Arc::new(laid.pipeline)))
+    }
+
+    /// The rows have at least the `wanted` columns.
+    pub fn lay(&self, mut plan: Plan, wanted: &[Column]) -> Result<Laid> {
+        let of = |source, row| Laid { pipeline: Pipeline { source, steps: Vec::new() }, row };
+        if !heads_chain(&plan) && !is_local(&plan) {
+            return Ok(of(Source::Query(self.part(plan, wanted)), wanted.to_vec()));
+        }
+        Ok(match (plan.op, plan.inputs.pop()) {
+            (Op::Values { columns, rows }, _) => of(Source::Values(rows), columns),
+            (Op::Scan(scan), _) if let Some(access) = scan.lookup.clone() => {
+                let stored = Stored::new(&self.common.tables[scan.table]);
+                let row = whole_row(&stored.table, &scan.columns);
+                let filter =
+                    (!access.exact).then(|| expr::positioned(&expr::all(scan.filter), &row)).transpose()?;
+                of(Source::Lookup(Lookup { stored, access, filter }), row)
+            }
+            (Op::Filter(conditions), Some(input)) => {
+                let laid = self.lay(input, &with_read(wanted, &conditions))?;
+                let condition = expr::positioned(&expr::all(conditions), &laid.row)?;
+                laid.then(Step::Filter(condition))
+            }
+            (Op::Limit { offset, count }, Some(input)) => {
+                self.lay(input, wanted)?.then(Step::Limit { offset, count })
+            }
+            (Op::Compute(computed), Some(input)) => self.compute(&computed, input, wanted)?,
+            (Op::Lock(locked), Some(input)) => self.lock(&locked, input, wanted)?,
+            _ => return Err(Error::internal("the session was given an operator of the engine's")),
+        })
+    }
+
+    pub fn part(&self, plan: Plan, columns: &[Column]) -> Arc<Part> {
+        Arc::new(Part { root: Rooted { plan, columns: columns.to_vec() }, common: self.common.clone() })
+    }
+
+    /// Calls that act are made whether or not their values are wanted, once each, and in the order written.
+    fn compute(&self, computed: &[(Column, Expr)], input: Plan, wanted: &[Column]) -> Result<Laid> {
+        let acting = computed.iter().filter(|(_, expr)| call::effect(expr) != Effect::None);
+        let acting: Vec<_> = acting.map(|(column, _)| column.clone()).collect();
+        let mut row = with_read(&[wanted, &acting].concat(), []);
+        if !acting.is_empty() {
+            row.sort_by_key(|column| column.id);
+        }
+        let mut exprs: Vec<_> = row.iter().map(Column::expr).collect();
+        exprs.iter_mut().for_each(|expr| expr::inline(expr, computed));
+        self.lay(input, &with_read(&[], &exprs))?.project(row, &exprs)
+    }
+}

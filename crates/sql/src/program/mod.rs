@@ -1,0 +1,337 @@
+//! How a session runs a bound plan. Nothing here sees syntax.
+//!
+//! The session itself runs a [`Pipeline`]: a source of rows, then filters, limits, locks and calls, and perhaps a
+//! write. The source is a lookup if the plan's scan has a good way to its rows, and otherwise a part for the query
+//! engine. Where the engine needs a pipeline's rows, that pipeline runs first, as a [`Stage`].
+//!
+//! `divide` cuts the plan into those pieces, `lookup` picks their scans' ways, and `lay` gives each piece its final
+//! form, with the help of `recheck` and `write`. Programs are immutable and shared.
+
+mod divide;
+mod lay;
+mod lookup;
+mod point;
+mod recheck;
+mod write;
+
+use std::sync::Arc;
+
+use lg_catalog::Table;
+use lg_query::plan::{Access, JoinKind, OnConflict, Reach, RowLock};
+use lg_query::{Bound, Common, Effect, Part, Yields};
+use lg_types::{Result, TableId};
+use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan};
+
+pub use divide::changes_anything;
+pub use lg_query::Columns;
+pub use point::Point;
+
+use crate::call;
+
+pub struct Program {
+    /// A shorter way to run the whole program, if it has one.
+    pub point: Option<Point>,
+    /// These run first, in order.
+    pub stages: Vec<Stage>,
+    pub body: Body,
+    /// How many parameters its stages add to the statement's own.
+    pub added_params: usize,
+    /// What to call it when a read-only transaction refuses it.
+    pub write_command: Option<&'static str>,
+    /// It calls a function whose cost does not show in its text, so it must leave its session's thread.
+    pub may_be_slow: bool,
+}
+
+pub struct Stage {
+    pub body: Body,
+    pub result: StageResult,
+}
+
+/// What becomes of a stage's rows.
+#[derive(Clone, Copy)]
+pub enum StageResult {
+    /// The engine reads them as the statement's shared query with this number.
+    Shared(usize),
+    /// They make the parameter with this number.
+    Param(usize, Yields),
+}
+
+pub enum Body {
+    Select(Arc<Pipeline>),
+    Insert(Box<Insert>),
+    Modify(Box<Modify>),
+}
+
+/// Its expressions name columns by their positions in the row that reaches them.
+pub struct Pipeline {
+    pub source: Source,
+    pub steps: Vec<Step>,
+}
+
+pub enum Source {
+    Values(Vec<Vec<Expr>>),
+    /// Gives whole rows of its table.
+    Lookup(Lookup),
+    Query(Arc<Part>),
+}
+
+/// No step gives more rows than it takes, so each can tell how many it needs.
+pub enum Step {
+    Filter(Expr),
+    /// Replaces the row.
+    Project(Vec<Expr>),
+    Limit {
+        offset: Expr,
+        count: Expr,
+    },
+    Lock(Lock),
+}
+
+/// A table, with its layout worked out once.
+#[derive(Clone)]
+pub struct Stored {
+    pub table: Arc<Table>,
+    pub layout: Arc<Layout>,
+}
+
+#[derive(Clone)]
+pub struct Lookup {
+    pub stored: Stored,
+    pub access: Access,
+    /// `None` if `access` reaches no other rows than those wanted.
+    pub filter: Option<Expr>,
+}
+
+/// Leases the stored rows inside each row, and puts their latest values in place of those that were read.
+pub struct Lock {
+    pub targets: Vec<Target>,
+    /// What to do again for a row in which a watched column has changed.
+    pub recheck: Vec<Recheck>,
+}
+
+pub struct Target {
+    pub stored: Stored,
+    pub lock: RowLock,
+    /// Where the row has the table's columns, all of them in order. Only the key and `watched` need come filled.
+    pub start: usize,
+    /// The positions in the table that the recheck reads.
+    pub watched: Vec<usize>,
+}
+
+pub enum Recheck {
+    /// Drops the row unless this is true.
+    Test(Expr),
+    /// Computes all of these values, and then stores them.
+    Set(Vec<(usize, Expr)>),
+    Ask(Ask),
+}
+
+/// A subquery that reads a locked row.
+pub struct Ask {
+    pub kind: JoinKind,
+    pub query: Arc<Part>,
+    /// It always gives exactly one row.
+    pub has_one_row: bool,
+    /// The positions whose values it takes as further parameters.
+    pub inputs: Vec<usize>,
+    /// Where its columns go, or its mark.
+    pub outputs: Vec<usize>,
+}
+
+/// What every write to a table needs.
+pub struct Writing {
+    pub stored: Stored,
+    pub constraints: Vec<Constraint>,
+    /// Over the new row or the deleted one, and then whatever else its source's row had.
+    pub returning: Option<Vec<Expr>>,
+    /// The whole statement, in a form that one row's owner can run, if it has one.
+    pub at_owner: Option<SharedPlan>,
+}
+
+pub struct Insert {
+    pub writing: Writing,
+    pub source: Arc<Pipeline>,
+    /// Each row of the source yields one row for each of these, which have an expression for every column.
+    pub rows: Vec<Vec<Expr>>,
+    pub on_conflict: Option<OnConflict>,
+}
+
+pub struct Modify {
+    pub writing: Writing,
+    /// Its rows start with a leased row of the table.
+    pub source: Pipeline,
+    /// `None` deletes.
+    pub set: Option<Vec<(usize, Expr)>>,
+}
+
+impl Program {
+    /// It reads through none of `unreadable_indexes`.
+    pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
+        let Bound { mut root, columns, params, mut shared, firsts, tables, mut names, .. } = bound;
+        let staged = divide::divide(&mut root, &mut shared, &firsts, params.len(), &mut names)?;
+        // The engine needs to know only the columns of what the session gives it.
+        let take = |(index, result): (usize, _)| (shared[index].take(), result);
+        let staged: Vec<_> = staged.into_iter().map(take).collect();
+        let common = Arc::new(Common { shared, tables, names });
+        let layer = lay::Layer { common, params: params.len() + firsts.len(), unreadable_indexes };
+        let stage = |(rooted, result)| Ok(Stage { body: layer.body(rooted, true)?, result });
+        let stages = staged.into_iter().map(stage).collect::<Result<Vec<_>>>()?;
+        let mut body = layer.body(root, columns.is_some())?;
+        if stages.is_empty() {
+            body.offer_to_owner();
+        }
+        Ok(Program::of(stages, body, firsts.len()))
+    }
+
+    fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
+        let bodies = || stages.iter().map(|stage| &stage.body).chain([&body]);
+        let locks = bodies().any(|body| body.source().lock().is_some());
+        let write_command = bodies().find_map(Body::write_command).or(locks.then_some("SELECT FOR UPDATE"));
+        let may_be_slow = bodies().flat_map(Body::exprs).any(Expr::may_be_slow);
+        let point = stages.is_empty().then(|| Point::of(&body)).flatten();
+        Program { point, stages, body, added_params, write_command, may_be_slow }
+    }
+
+    /// Inserts the rows of this query, as `insert` would those of a `COPY`.
+    pub fn feeding(self, insert: Insert) -> Result<Program> {
+        let Body::Select(source) = self.body else {
+            return Err(lg_types::Error::internal("a write has no rows to give"));
+        };
+        Ok(Program::of(self.stages, Body::Insert(Box::new(Insert { source, ..insert })), self.added_params))
+    }
+
+    pub fn bodies(&self) -> impl Iterator<Item = &Body> {
+        self.stages.iter().map(|stage| &stage.body).chain([&self.body])
+    }
+
+    pub fn uses_engine(&self) -> bool {
+        self.bodies().any(|body| matches!(body.source().source, Source::Query(_)))
+    }
+
+    /// Whether [`Session::apply`](crate::session::Session::apply) can run it.
+    pub fn runs_at_owner(&self) -> bool {
+        match (&self.point, &self.body) {
+            (Some(point), _) => matches!(point, Point::Change { .. }),
+            (None, Body::Insert(insert)) => insert.writing.at_owner.is_some(),
+            (None, _) => false,
+        }
+    }
+}
+
+impl Body {
+    pub fn source(&self) -> &Pipeline {
+        match self {
+            Body::Select(pipeline) => pipeline,
+            Body::Insert(insert) => &insert.source,
+            Body::Modify(modify) => &modify.source,
+        }
+    }
+
+    pub fn writing(&self) -> Option<&Writing> {
+        match self {
+            Body::Select(_) => None,
+            Body::Insert(insert) => Some(&insert.writing),
+            Body::Modify(modify) => Some(&modify.writing),
+        }
+    }
+
+    pub fn write_command(&self) -> Option<&'static str> {
+        match self {
+            Body::Select(_) => None,
+            Body::Insert(_) => Some("INSERT"),
+            Body::Modify(modify) => Some(modify.command()),
+        }
+    }
+
+    /// All that the session computes for it, rechecks apart.
+    pub fn exprs(&self) -> Vec<&Expr> {
+        let mut all = self.source().exprs();
+        all.extend(self.writing().into_iter().flat_map(Writing::exprs));
+        match self {
+            Body::Select(_) => {}
+            Body::Insert(insert) => {
+                let update = insert.on_conflict.iter().flat_map(|own| &own.update);
+                all.extend(insert.rows.iter().flatten().chain(update.flat_map(write::exprs_of)));
+            }
+            Body::Modify(modify) => all.extend(modify.set.iter().flatten().map(|(_, value)| value)),
+        }
+        all
+    }
+}
+
+impl Pipeline {
+    /// One row of no columns.
+    pub fn unit() -> Pipeline {
+        Pipeline { source: Source::Values(vec![Vec::new()]), steps: Vec::new() }
+    }
+
+    fn is_unit(&self) -> bool {
+        self.steps.is_empty() && matches!(&self.source, Source::Values(rows) if *rows == [[]])
+    }
+
+    pub fn lock(&self) -> Option<&Lock> {
+        self.steps.iter().find_map(|step| if let Step::Lock(lock) = step { Some(lock) } else { None })
+    }
+
+    /// Its lookup, if the rows of that go straight to a lock.
+    pub fn locked_lookup(&self) -> Option<(&Lookup, RowLock)> {
+        match (&self.source, self.steps.first()) {
+            (Source::Lookup(lookup), Some(Step::Lock(lock))) => Some((lookup, lock.targets[0].lock)),
+            _ => None,
+        }
+    }
+
+    /// Whether it reads stored rows other than those whose keys it names and leases.
+    pub fn needs_snapshot(&self) -> bool {
+        match &self.source {
+            Source::Values(_) => false,
+            Source::Lookup(Lookup { access, .. }) => {
+                self.locked_lookup().is_none() || access.index.is_some() || access.reach() != Reach::Rows
+            }
+            Source::Query(part) => !part.common.tables.is_empty(),
+        }
+    }
+
+    /// Whether it matters how many of its rows are made.
+    pub fn has_effects(&self) -> bool {
+        self.lock().is_some() || self.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None)
+    }
+
+    fn exprs(&self) -> Vec<&Expr> {
+        let mut all = match &self.source {
+            Source::Values(rows) => rows.iter().flatten().collect(),
+            Source::Lookup(lookup) => lookup.filter.iter().collect(),
+            Source::Query(_) => Vec::new(),
+        };
+        for step in &self.steps {
+            match step {
+                Step::Filter(condition) => all.push(condition),
+                Step::Project(exprs) => all.extend(exprs),
+                Step::Limit { offset, count } => all.extend([offset, count]),
+                Step::Lock(_) => {}
+            }
+        }
+        all
+    }
+}
+
+impl Stored {
+    pub fn new(table: &Arc<Table>) -> Stored {
+        Stored { table: table.clone(), layout: Arc::new(table.layout()) }
+    }
+
+    pub fn storage(&self) -> lg_txn::Table {
+        lg_txn::Table::new(self.table.id, self.table.version)
+    }
+}
+
+impl Modify {
+    pub fn command(&self) -> &'static str {
+        if self.set.is_some() { "UPDATE" } else { "DELETE" }
+    }
+}
+
+/// Only the session can compute it.
+fn asks_session(expr: &Expr) -> bool {
+    expr.any(&mut |part| matches!(part.kind, Kind::External(_)))
+}

@@ -1,0 +1,199 @@
+//! Lays out a lock, with what it must do again for a row that has changed since it was read.
+//!
+//! As in PostgreSQL, the row keeps the partners that it was joined to, and subqueries keep their snapshot. So the
+//! recheck is those conditions, values and subqueries between the locked scans and the lock that can now differ.
+
+use lg_query::plan::{Column, Ids, JoinKind, Locked, Op, Plan, Scan, expr};
+use lg_types::{Error, Result};
+use lg_value::{Expr, Kind};
+
+use super::lay::{Laid, Layer, whole_row, with_read};
+use super::{Ask, Lock, Recheck, Source, Step, Stored, Target};
+
+/// A [`Recheck`] whose columns have no positions yet.
+enum Again {
+    Test(Expr),
+    Set(Vec<(Column, Expr)>),
+    Ask { kind: JoinKind, inner: Box<Plan>, outputs: Vec<Column> },
+}
+
+struct Finder<'a> {
+    locked: &'a [Locked],
+    /// The columns whose values may differ the second time.
+    changing: Ids,
+    found: Vec<Again>,
+}
+
+impl Finder<'_> {
+    fn is_locked_in(&self, plan: &Plan) -> bool {
+        self.locked.iter().any(|locked| plan.scan_of(&locked.scan).is_some())
+    }
+
+    fn may_differ(&self, expr: &Expr) -> bool {
+        expr::reads(expr, &self.changing) || expr::is_volatile(expr)
+    }
+
+    fn test(&mut self, conditions: &[Expr]) {
+        let tests: Vec<_> =
+            conditions.iter().filter(|own| self.may_differ(own)).cloned().map(Again::Test).collect();
+        self.found.extend(tests);
+    }
+
+    fn set(&mut self, columns: Vec<(Column, Expr)>) {
+        self.changing.extend(columns.iter().map(|(column, _)| column.id));
+        self.found.push(Again::Set(columns));
+    }
+
+    fn visit(&mut self, plan: &Plan) -> Result<()> {
+        if !self.is_locked_in(plan) {
+            return Ok(());
+        }
+        plan.inputs.iter().try_for_each(|input| self.visit(input))?;
+        match &plan.op {
+            Op::Scan(scan) => {
+                self.changing.extend(scan.columns.iter().map(|(column, _)| column.id));
+                self.test(&scan.filter);
+            }
+            Op::Sort { .. } => {}
+            Op::Filter(conditions) => self.test(conditions),
+            Op::Compute(columns) => {
+                self.set(columns.iter().filter(|(_, own)| self.may_differ(own)).cloned().collect())
+            }
+            Op::Join(join) if join.kind == JoinKind::Inner => self.test(&join.on),
+            Op::Join(join) => {
+                let keeps = join.kind.keeps();
+                for (padded, _) in plan.inputs.iter().rev().zip(keeps).filter(|(_, kept)| *kept) {
+                    if self.is_locked_in(padded) {
+                        return Err(Error::unsupported(
+                            "FOR UPDATE or FOR SHARE of the nullable side of an outer join",
+                        ));
+                    }
+                    let unless_parted = |column: Column| {
+                        let args =
+                            vec![expr::all(join.on.clone()), column.expr(), expr::null(column.ty.clone())];
+                        (column.clone(), Expr::new(Kind::Case, column.ty, args))
+                    };
+                    self.set(padded.columns().into_iter().map(unless_parted).collect());
+                }
+            }
+            Op::Apply { inner, .. } if inner.outer_ids().is_disjoint(&self.changing) => {}
+            Op::Apply { kind, inner } => {
+                let outputs =
+                    if let JoinKind::Mark(mark) = kind { vec![mark.clone()] } else { inner.columns() };
+                self.changing.extend(outputs.iter().map(|column| column.id));
+                self.found.push(Again::Ask { kind: kind.clone(), inner: inner.clone(), outputs });
+            }
+            _ => {
+                return Err(Error::unsupported(
+                    "FOR UPDATE or FOR SHARE with grouping, aggregates, window functions or set-returning functions",
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The columns of the enclosing row that `inner` reads.
+fn outer_columns(inner: &Plan) -> Vec<Column> {
+    let (outer, mut read) = (inner.outer_ids(), with_read(&[], inner.ops().into_iter().flat_map(Op::exprs)));
+    read.retain(|column| outer.contains(&column.id));
+    read
+}
+
+/// Drops what bears on no test and no `wanted` column. Returns the columns that the rest reads.
+fn trim(steps: &mut Vec<Again>, wanted: &[Column]) -> Vec<Column> {
+    let mut read = Vec::new();
+    for mut step in std::mem::take(steps).into_iter().rev() {
+        let is_needed =
+            |column: &Column| wanted.iter().chain(&read).any(|other: &Column| other.id == column.id);
+        read = match &mut step {
+            Again::Test(condition) => with_read(&read, [&*condition]),
+            Again::Set(columns) => {
+                columns.retain(|(column, _)| is_needed(column));
+                with_read(&read, columns.iter().map(|(_, expr)| expr))
+            }
+            Again::Ask { kind, inner, outputs } => {
+                outputs.retain(is_needed);
+                if outputs.is_empty() && (*kind != JoinKind::Inner || inner.has_one_row()) {
+                    continue;
+                }
+                with_read(&[read, outer_columns(inner)].concat(), [])
+            }
+        };
+        steps.push(step);
+    }
+    steps.reverse();
+    read
+}
+
+impl Layer<'_> {
+    /// Its rows start with the whole row of each locked table.
+    pub(super) fn lock(&self, locked: &[Locked], input: Plan, wanted: &[Column]) -> Result<Laid> {
+        let mut finder = Finder { locked, changing: Ids::default(), found: Vec::new() };
+        finder.visit(&input)?;
+        let read = trim(&mut finder.found, wanted);
+        let (mut row, mut needed, mut targets) = (Vec::new(), Vec::new(), Vec::new());
+        for Locked { scan, lock } in locked {
+            let Scan { table, columns, .. } =
+                input.scan_of(scan).ok_or_else(|| Error::internal("a lock has lost its scan"))?;
+            let stored = Stored::new(&self.common.tables[*table]);
+            let whole = whole_row(&stored.table, columns);
+            let watched: Vec<_> =
+                (0..whole.len()).filter(|&at| read.iter().any(|own| own.id == whole[at].id)).collect();
+            needed.extend(stored.table.key.iter().chain(&watched).map(|&at| whole[at].clone()));
+            targets.push(Target { stored, lock: *lock, start: row.len(), watched });
+            row.extend(whole);
+        }
+        let mut others = with_read(&[wanted, &read].concat(), []);
+        others.retain(|column| row.iter().all(|own| own.id != column.id));
+        row.extend(others.iter().cloned());
+        let needed = with_read(&[needed, others].concat(), []);
+        let mut laid = self.lay(input, &needed)?;
+        if !(matches!(laid.pipeline.source, Source::Lookup(_)) && laid.row == row) {
+            let value = |column: &Column| {
+                if needed.iter().any(|own| own.id == column.id) {
+                    column.expr()
+                } else {
+                    expr::null(column.ty.clone())
+                }
+            };
+            let values: Vec<_> = row.iter().map(value).collect();
+            laid = laid.project(row, &values)?;
+        }
+        let recheck =
+            finder.found.into_iter().map(|again| self.recheck(again, &laid.row)).collect::<Result<_>>()?;
+        Ok(laid.then(Step::Lock(Lock { targets, recheck })))
+    }
+
+    fn recheck(&self, again: Again, row: &[Column]) -> Result<Recheck> {
+        let positions =
+            |columns: &[Column]| columns.iter().map(|own| expr::position(own.id, row)).collect::<Result<_>>();
+        Ok(match again {
+            Again::Test(condition) => Recheck::Test(expr::positioned(&condition, row)?),
+            Again::Set(columns) => {
+                let place = |(column, value): &(Column, Expr)| {
+                    Ok((expr::position(column.id, row)?, expr::positioned(value, row)?))
+                };
+                Recheck::Set(columns.iter().map(place).collect::<Result<_>>()?)
+            }
+            Again::Ask { kind, mut inner, outputs } => {
+                let inputs = outer_columns(&inner);
+                let param = |id| {
+                    let at = expr::position(id, &inputs).ok()?;
+                    Some(Expr::new(Kind::Param(self.params + at), inputs[at].ty.clone(), Vec::new()))
+                };
+                inner.each_expr(&mut |expr| expr::substitute(expr, param));
+                let (has_one_row, shown) =
+                    (inner.has_one_row(), if kind.shows()[1] { &outputs[..] } else { &[] });
+                let query = self.part(*inner, shown);
+                Recheck::Ask(Ask {
+                    kind,
+                    query,
+                    has_one_row,
+                    inputs: positions(&inputs)?,
+                    outputs: positions(&outputs)?,
+                })
+            }
+        })
+    }
+}

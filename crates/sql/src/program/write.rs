@@ -1,0 +1,133 @@
+//! Lays out a write, and offers one that names a single row to that row's owner.
+
+use std::sync::Arc;
+
+use lg_catalog::Table;
+use lg_query::Namespace;
+use lg_query::plan::{self, OnConflict, Plan, Write, expr};
+use lg_types::Result;
+use lg_value::{Action, ChangePlan, Conflict, Constraint, Expr, Update};
+
+use super::lay::{Laid, Layer, whole_row, with_read};
+use super::{Body, Columns, Insert, Modify, Pipeline, Stored, Writing, asks_session};
+use crate::call;
+
+pub(super) fn exprs_of(update: &Update) -> impl Iterator<Item = &Expr> {
+    update.set.iter().map(|(_, value)| value).chain(&update.filter)
+}
+
+/// Whether setting these columns moves the row, or one of its index entries.
+fn moves_keys(table: &Table, set: &[(usize, Expr)]) -> bool {
+    let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key);
+    keyed.any(|keyed| set.iter().any(|(column, _)| column == keyed))
+}
+
+impl Layer<'_> {
+    pub(super) fn write(&self, write: Write, input: Plan, returning: Option<Vec<Expr>>) -> Result<Body> {
+        let Write { table, action, constraints } = write;
+        let writing = |row: &[_]| -> Result<Writing> {
+            let returning = returning.as_ref().map(|exprs| expr::all_positioned(exprs, row)).transpose()?;
+            Ok(Writing { stored: Stored::new(&table), constraints, returning, at_owner: None })
+        };
+        let mut set = match action {
+            plan::Action::Update(set) => Some(set),
+            plan::Action::Delete => None,
+            plan::Action::Insert { mut rows, on_conflict, columns } => {
+                let Laid { pipeline, row } = self.lay(input, &with_read(&[], rows.iter().flatten()))?;
+                for value in rows.iter_mut().flatten().filter(|_| !row.is_empty()) {
+                    *value = expr::positioned(value, &row)?;
+                }
+                let (writing, source) = (writing(&whole_row(&table, &columns))?, Arc::new(pipeline));
+                return Ok(Body::Insert(Box::new(Insert { writing, source, rows, on_conflict })));
+            }
+        };
+        let read = set.iter().flatten().map(|(_, value)| value).chain(returning.iter().flatten());
+        let Laid { pipeline: source, row } = self.lay(input, &with_read(&[], read))?;
+        for (_, value) in set.iter_mut().flatten() {
+            *value = expr::positioned(value, &row)?;
+        }
+        Ok(Body::Modify(Box::new(Modify { writing: writing(&row)?, source, set })))
+    }
+}
+
+impl Insert {
+    /// Inserts rows that are handed to it, with values for the named columns or for all. Also returns those columns.
+    pub fn of_given(namespace: Namespace, table: &Arc<Table>, names: &[String]) -> Result<(Insert, Columns)> {
+        let (columns, row) = namespace.given_row(table, names)?;
+        let (writing, source) = (Writing::of(namespace, table)?, Arc::new(Pipeline::unit()));
+        Ok((Insert { writing, source, rows: vec![row], on_conflict: None }, columns))
+    }
+
+    fn action_at_owner(&self) -> Option<Action> {
+        let table = &self.writing.stored.table;
+        let [row] = &self.rows[..] else { return None };
+        if !self.source.is_unit() || !table.indexes.is_empty() || row.iter().any(call::needs_transaction) {
+            return None;
+        }
+        Some(Action::Insert(match &self.on_conflict {
+            None => Conflict::Fail { constraint: table.key_name().into(), columns: table.names(&table.key) },
+            Some(OnConflict { update: None, .. }) => Conflict::Nothing,
+            Some(OnConflict { update: Some(update), .. }) if moves_keys(table, &update.set) => return None,
+            Some(OnConflict { update: Some(update), .. }) => Conflict::Update(update.clone()),
+        }))
+    }
+}
+
+impl Modify {
+    fn action_at_owner(&self) -> Option<Action> {
+        let (lookup, _) = self.source.locked_lookup().filter(|(lookup, _)| lookup.access.is_one_row())?;
+        let (table, filter) = (&lookup.stored.table, lookup.filter.clone());
+        match &self.set {
+            Some(set) => {
+                (!moves_keys(table, set)).then(|| Action::Update(Update { filter, set: set.clone() }))
+            }
+            None => table.indexes.is_empty().then_some(Action::Delete { filter }),
+        }
+    }
+}
+
+impl Body {
+    pub(super) fn offer_to_owner(&mut self) {
+        match self {
+            Body::Select(_) => {}
+            Body::Insert(insert) => insert.writing.offer(insert.action_at_owner()),
+            Body::Modify(modify) => modify.writing.offer(modify.action_at_owner()),
+        }
+    }
+}
+
+impl Writing {
+    /// For whole new rows.
+    pub fn of(namespace: Namespace, table: &Arc<Table>) -> Result<Writing> {
+        Ok(Writing {
+            stored: Stored::new(table),
+            constraints: namespace.constraints(table)?,
+            returning: None,
+            at_owner: None,
+        })
+    }
+
+    pub(super) fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let checks = self.constraints.iter().filter_map(|constraint| match constraint {
+            Constraint::Check { condition, .. } => Some(condition),
+            Constraint::NotNull { .. } => None,
+        });
+        checks.chain(self.returning.iter().flatten())
+    }
+
+    /// Lets the row's owner run `action`, unless one of its expressions needs the session, or could hold
+    /// up the owner's thread.
+    fn offer(&mut self, action: Option<Action>) {
+        let Some(action) = action else { return };
+        let own: Vec<_> = match &action {
+            Action::Update(update) | Action::Insert(Conflict::Update(update)) => exprs_of(update).collect(),
+            Action::Delete { filter } => filter.iter().collect(),
+            Action::Insert(_) => Vec::new(),
+        };
+        if !own.into_iter().chain(self.exprs()).any(|expr| expr.may_be_slow() || asks_session(expr)) {
+            let returning = self.returning.clone().unwrap_or_default();
+            let (table, constraints) = (self.stored.table.name.clone(), self.constraints.clone());
+            self.at_owner = Some(ChangePlan { table, action, constraints, returning }.into());
+        }
+    }
+}

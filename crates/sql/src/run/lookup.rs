@@ -1,0 +1,110 @@
+//! Reads the rows of a lookup, a page at a time.
+
+use std::vec;
+
+use lg_query::plan::RowLock;
+use lg_txn::{Reading, Scan};
+use lg_types::{Key, Result};
+use lg_value::Row;
+
+use super::index::IndexScan;
+use super::{ALL, Arguments, BATCH_ROWS, Execution, Held, Values};
+use crate::program::Lookup;
+use crate::session::Session;
+
+/// The stored rows that a lookup reaches, before its filter.
+#[expect(clippy::large_enum_variant, reason = "a box would cost every lookup an allocation")]
+pub(super) enum Cursor {
+    Scan(Scan),
+    Index(Box<IndexScan>),
+    Read(vec::IntoIter<(Key, Row)>),
+}
+
+impl Cursor {
+    /// An index's entries are fixed when the scan starts, but each page of rows is a new read.
+    pub fn sees_later_writes(&self) -> bool {
+        matches!(self, Cursor::Index(_))
+    }
+}
+
+/// In rows that are sorted by key.
+pub(super) fn find<'a>(rows: &'a [(Key, Row)], key: &Key) -> Option<&'a Row> {
+    rows.binary_search_by(|(own, _)| own.cmp(key)).ok().map(|position| &rows[position].1)
+}
+
+impl Session {
+    /// No more than `wanted` rows need pass the filter.
+    pub(super) async fn open(
+        &mut self,
+        lookup: &Lookup,
+        wanted: usize,
+        execution: &Execution,
+    ) -> Result<Cursor> {
+        let Lookup { stored, access, filter } = lookup;
+        let spans = access.spans(&execution.arguments.over(&[]))?;
+        self.venue.heavy_if_rows(spans.len()).await;
+        let reading = Reading {
+            reverse: access.reverse,
+            limit: (wanted < ALL && filter.is_none()).then_some(wanted),
+            snapshot: execution.seen.as_ref().map(|seen| seen.snapshot.clone()),
+        };
+        match access.index {
+            None => self.txn.scan(stored.storage(), spans, reading).await.map(Cursor::Scan),
+            Some(index) => {
+                Box::pin(self.open_index(stored, &stored.table.indexes[index], spans, reading)).await
+            }
+        }
+    }
+
+    /// Leases the lookup's keys and ranges, whose grants bring their latest rows.
+    pub(super) async fn lease_outright(
+        &mut self,
+        lookup: &Lookup,
+        lock: RowLock,
+        arguments: &Arguments,
+    ) -> Result<Cursor> {
+        let spans = lookup.access.spans(&arguments.over(&[]))?;
+        self.venue.heavy_if_rows(spans.len()).await;
+        let mut rows = self.lease(lookup.stored.storage(), spans, self.locking(lock)).await?;
+        if lookup.access.reverse {
+            rows.reverse();
+        }
+        Ok(Cursor::Read(rows.into_iter()))
+    }
+
+    /// Those of the next page that pass the filter.
+    pub(super) async fn next_looked_up(
+        &mut self,
+        lookup: &Lookup,
+        cursor: &mut Cursor,
+        arguments: &Arguments,
+    ) -> Result<Option<Vec<Values>>> {
+        let Some(page) = self.next_stored(cursor).await? else { return Ok(None) };
+        let mut rows = Vec::with_capacity(page.len());
+        for (_, row) in page {
+            let row = lookup.stored.layout.decode(&row)?;
+            rows.extend(self.passes(lookup.filter.as_ref(), &row, arguments)?.then_some(row));
+        }
+        Ok(Some(rows))
+    }
+
+    pub(super) async fn read_to_end(&mut self, cursor: &mut Cursor) -> Result<()> {
+        let (mut rows, mut held) = (Vec::new(), Held::default());
+        while let Some(page) = self.next_stored(cursor).await? {
+            page.iter().try_for_each(|(_, row)| held.add(size_of::<(Key, Row)>() + row.0.len()))?;
+            rows.extend(page);
+        }
+        *cursor = Cursor::Read(rows.into_iter());
+        Ok(())
+    }
+
+    async fn next_stored(&mut self, cursor: &mut Cursor) -> Result<Option<Vec<(Key, Row)>>> {
+        let rows = match cursor {
+            Cursor::Scan(scan) => scan.next(usize::MAX).await?,
+            Cursor::Index(scan) => Box::pin(self.next_indexed(scan)).await?,
+            Cursor::Read(rows) => (rows.len() > 0).then(|| rows.take(BATCH_ROWS).collect()),
+        };
+        self.venue.heavy_if_page(rows.as_deref().unwrap_or_default()).await;
+        Ok(rows)
+    }
+}

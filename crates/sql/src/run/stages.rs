@@ -1,0 +1,113 @@
+//! Runs a program's stages, and then its body.
+
+use std::sync::Arc;
+
+use lg_query::{Effect, Results, Yields};
+use lg_types::{Result, Timestamp};
+use lg_value::Value;
+
+use super::lock::row_may_have_moved;
+use super::query::Seen;
+use super::{ALL, Arguments, Output};
+use crate::call;
+use crate::program::{Body, Program, Stage, StageResult};
+use crate::session::Session;
+
+/// One run of a program.
+#[derive(Clone)]
+pub(super) struct Execution {
+    /// With the parameters that its stages add.
+    pub arguments: Arguments,
+    /// It has read nothing before this time.
+    pub began: Timestamp,
+    pub results: Results,
+    /// What it sees, if several of its bodies read.
+    pub seen: Option<Arc<Seen>>,
+}
+
+impl Session {
+    pub(super) fn execution(&self, arguments: &Arguments) -> Execution {
+        Execution {
+            arguments: arguments.clone(),
+            began: self.node.host.clock.now(),
+            results: Results::default(),
+            seen: None,
+        }
+    }
+
+    /// Starts again if a row may have moved. It keeps its leases, so fewer rows can do that each time.
+    pub(super) async fn run_in_batches(
+        &mut self,
+        program: &Program,
+        arguments: &Arguments,
+    ) -> Result<Output> {
+        let bookmark = self.bookmark();
+        loop {
+            let mut execution = self.execution(arguments);
+            let result = if program.stages.is_empty() {
+                self.run_body(&program.body, &execution).await
+            } else {
+                Box::pin(self.run_stages(program, &mut execution)).await
+            };
+            match result {
+                Err(error)
+                    if error == row_may_have_moved() && !self.progress.acted && !self.progress.wrote =>
+                {
+                    self.return_to(&bookmark)
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn run_body(&mut self, body: &Body, execution: &Execution) -> Result<Output> {
+        match body {
+            Body::Select(pipeline) => self.select(pipeline, execution, execution.arguments.wanted).await,
+            Body::Modify(modify) => Box::pin(self.modify(modify, execution)).await,
+            Body::Insert(insert) => Box::pin(self.insert(insert, execution)).await,
+        }
+    }
+
+    async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
+        let (bodies, mut written) = (Vec::from_iter(program.bodies()), None);
+        let params = execution.arguments.params.len() + program.added_params;
+        // The keys that a body may read are worked out before the parameters that stages add are known.
+        let unstaged = execution.clone();
+        execution.arguments.params.resize(params, Value::Null);
+        for (place, Stage { body, result }) in program.stages.iter().enumerate() {
+            if execution.seen.is_none() {
+                execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
+            }
+            let rows = match body {
+                Body::Select(pipeline) => {
+                    // A second row is enough to tell that there are too many.
+                    let wanted = if let StageResult::Param(_, Yields::Value) = result { 2 } else { ALL };
+                    let rows = self.first_rows(pipeline, execution, wanted).await?;
+                    // What is read under a lease must show all that was saved before its grant.
+                    execution.seen.take_if(|_| {
+                        body.exprs().into_iter().any(|expr| call::effect(expr) == Effect::Leases)
+                    });
+                    rows
+                }
+                _ => std::mem::take(&mut written.insert(self.run_body(body, execution).await?).rows).into(),
+            };
+            match *result {
+                StageResult::Shared(index) => drop(execution.results.given.insert(index, Arc::new(rows))),
+                StageResult::Param(number, Yields::Array) => {
+                    execution.arguments.params[number] = Value::Array(rows.concat())
+                }
+                StageResult::Param(number, Yields::Value) => {
+                    let counted = [Value::Int(rows.len() as i64), rows.concat().pop().unwrap_or_default()];
+                    execution.arguments.params[number] = lg_query::plan::expr::only_row(&counted)?;
+                }
+            }
+        }
+        let mut output = self.run_body(&program.body, execution).await?;
+        // The body was a write's `RETURNING`.
+        if let Some(Output { command, count, .. }) = written {
+            self.drain(&mut output).await?;
+            (output.command, output.count) = (command, count);
+        }
+        Ok(output)
+    }
+}

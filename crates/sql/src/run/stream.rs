@@ -1,0 +1,310 @@
+//! Runs a pipeline, a batch of rows at a time.
+//!
+//! Its consumer says how many rows it is sure to use, and no more than that pass through any step. So a limit or a
+//! cursor leases the same rows as in PostgreSQL, and makes the same calls.
+
+use std::sync::Arc;
+use std::vec;
+
+use lg_types::{Error, Result, error};
+use lg_value::{Expr, Value};
+
+use super::eval::acquires_together;
+use super::lookup::Cursor;
+use super::query::Seen;
+use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
+use crate::heavy::LIGHT_ROWS;
+use crate::program::{Pipeline, Source, Step};
+use crate::session::Session;
+
+/// A demand for every row.
+pub const ALL: usize = usize::MAX;
+
+/// The rest of a `SELECT`.
+pub struct Stream {
+    pipeline: Arc<Pipeline>,
+    execution: Execution,
+    progress: Progress,
+}
+
+/// How far a pipeline has come.
+pub(super) struct Progress {
+    origin: Origin,
+    /// Rows of the source that no step has seen yet.
+    ready: vec::IntoIter<Values>,
+    /// What is left of each limit, by the place of its step.
+    windows: Vec<(usize, Window)>,
+    /// The lookup leased its rows as it read them, which leaves nothing for the lock to do.
+    leased: bool,
+    /// What the source's query sees.
+    seen: Option<Arc<Seen>>,
+}
+
+enum Origin {
+    /// How many rows it has given.
+    Values(usize),
+    Lookup(Cursor),
+    Query(lg_query::Rows),
+    Finished,
+}
+
+struct Window {
+    skip: usize,
+    take: usize,
+}
+
+impl Window {
+    /// How many rows it must see to give `wanted`.
+    fn demand(&self, wanted: usize) -> usize {
+        match wanted.min(self.take) {
+            0 => 0,
+            taken => taken.saturating_add(self.skip),
+        }
+    }
+
+    fn cut(&mut self, rows: &mut Vec<Values>) {
+        self.skip -= rows.drain(..self.skip.min(rows.len())).len();
+        rows.truncate(self.take);
+        if self.take < ALL {
+            self.take -= rows.len();
+        }
+    }
+}
+
+impl Progress {
+    /// How many rows must enter the first of `steps` before `wanted` can have left the last.
+    fn demand(&self, steps: std::ops::Range<usize>, wanted: usize) -> usize {
+        let limits = self.windows.iter().rev().filter(|(place, _)| steps.contains(place));
+        limits.fold(wanted, |wanted, (_, window)| window.demand(wanted))
+    }
+
+    fn is_finished(&self) -> bool {
+        matches!(self.origin, Origin::Finished) && self.ready.len() == 0
+    }
+}
+
+impl Stream {
+    /// Whether its later rows would show what this transaction writes meanwhile.
+    pub fn sees_later_writes(&self) -> bool {
+        matches!(&self.progress.origin, Origin::Lookup(cursor) if cursor.sees_later_writes())
+    }
+}
+
+impl Session {
+    /// Runs a `SELECT` as far as its first rows. With `wanted`, its consumer may stop after that many.
+    pub(super) async fn select(
+        &mut self,
+        pipeline: &Arc<Pipeline>,
+        execution: &Execution,
+        wanted: Option<usize>,
+    ) -> Result<Output> {
+        let wanted = wanted.filter(|_| pipeline.has_effects()).unwrap_or(ALL);
+        let mut progress = self.start(pipeline, execution, wanted).await?;
+        // Until a row has been sent, a statement whose locks go wrong can be tried again.
+        let (locks, is_query) = (pipeline.lock().is_some(), matches!(pipeline.source, Source::Query(_)));
+        // A short result is complete here, and so needs no stream. A query's first rows do not wait for more.
+        let suffices = |rows: usize| !locks && (rows > LIGHT_ROWS || rows > 0 && is_query);
+        let rows = self.collect(pipeline, execution, &mut progress, wanted, suffices).await?;
+        let more = (!progress.is_finished())
+            .then(|| Box::new(Stream { pipeline: pipeline.clone(), execution: execution.clone(), progress }));
+        Ok(Output { more, ..Output::rows("SELECT", Count::Returned, rows) })
+    }
+
+    /// The first `wanted` rows of a pipeline, or all that it has.
+    pub(super) async fn first_rows(
+        &mut self,
+        pipeline: &Pipeline,
+        execution: &Execution,
+        wanted: usize,
+    ) -> Result<Vec<Values>> {
+        let mut progress = self.start(pipeline, execution, wanted).await?;
+        self.collect(pipeline, execution, &mut progress, wanted, |_| false).await
+    }
+
+    /// At most `wanted` rows, or `None` at the end. The batch before that may be empty.
+    pub async fn next_rows(&mut self, stream: &mut Stream, wanted: usize) -> Result<Option<Vec<Values>>> {
+        self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await
+    }
+
+    /// Reads the rest of the stream's source now, so that it sees no later write. Its steps still wait.
+    pub async fn read_ahead(&mut self, stream: &mut Stream) -> Result<()> {
+        match &mut stream.progress.origin {
+            Origin::Lookup(cursor) if cursor.sees_later_writes() => self.read_to_end(cursor).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// `wanted` is how many rows its consumer is sure to use.
+    pub(super) async fn start(
+        &mut self,
+        pipeline: &Pipeline,
+        execution: &Execution,
+        wanted: usize,
+    ) -> Result<Progress> {
+        let mut progress = Progress {
+            origin: Origin::Values(0),
+            ready: Vec::new().into_iter(),
+            windows: Vec::new(),
+            leased: false,
+            seen: None,
+        };
+        for (place, step) in pipeline.steps.iter().enumerate() {
+            if let Step::Limit { offset, count } = step {
+                progress.windows.push((place, self.window(offset, count, execution)?));
+            }
+        }
+        match &pipeline.source {
+            Source::Values(_) => {}
+            Source::Lookup(lookup) => {
+                let demand = progress.demand(0..pipeline.steps.len(), wanted);
+                let outright =
+                    pipeline.locked_lookup().filter(|&(_, lock)| self.leases_outright(lookup, lock, demand));
+                // Past a step that drops rows, a limit no longer tells how many to read.
+                let drops = |step: &Step| matches!(step, Step::Filter(_) | Step::Lock(_));
+                let certain = pipeline.steps.iter().position(drops).unwrap_or(pipeline.steps.len());
+                progress.leased = outright.is_some();
+                progress.origin = Origin::Lookup(match outright {
+                    Some((_, lock)) => self.lease_outright(lookup, lock, &execution.arguments).await?,
+                    None => self.open(lookup, progress.demand(0..certain, ALL), execution).await?,
+                });
+            }
+            Source::Query(part) => {
+                let (rows, seen) = Box::pin(self.start_query(part, execution)).await?;
+                (progress.origin, progress.seen) = (Origin::Query(rows), Some(seen));
+            }
+        }
+        Ok(progress)
+    }
+
+    fn window(&self, offset: &Expr, count: &Expr, execution: &Execution) -> Result<Window> {
+        let number = |expr, default, negative: fn() -> Error| match self
+            .compute(expr, execution.arguments.over(&[]))?
+        {
+            Value::Int(number) => usize::try_from(number).map_err(|_| negative()),
+            _ => Ok(default),
+        };
+        Ok(Window {
+            skip: number(offset, 0, || error!(INVALID_OFFSET, "OFFSET must not be negative"))?,
+            take: number(count, ALL, || error!(INVALID_LIMIT, "LIMIT must not be negative"))?,
+        })
+    }
+
+    /// Advances until it has `wanted` rows, or a number that `suffices`.
+    async fn collect(
+        &mut self,
+        pipeline: &Pipeline,
+        execution: &Execution,
+        progress: &mut Progress,
+        wanted: usize,
+        suffices: impl Fn(usize) -> bool,
+    ) -> Result<Vec<Values>> {
+        let (mut rows, mut held) = (Vec::new(), Held::default());
+        while rows.len() < wanted
+            && !suffices(rows.len())
+            && let Some(batch) = self.advance(pipeline, execution, progress, less(wanted, rows.len())).await?
+        {
+            held.keep(batch, &mut rows)?;
+        }
+        Ok(rows)
+    }
+
+    pub(super) async fn advance(
+        &mut self,
+        pipeline: &Pipeline,
+        execution: &Execution,
+        progress: &mut Progress,
+        wanted: usize,
+    ) -> Result<Option<Vec<Values>>> {
+        let steps = &pipeline.steps;
+        // An acquire takes the leases of all its rows or none, so those rows are gathered first.
+        let acquires =
+            steps.iter().position(|step| matches!(step, Step::Project(exprs) if acquires_together(exprs)));
+        let gathered = acquires.unwrap_or(steps.len());
+        let (wanted, mut rows, mut held) =
+            (progress.demand(gathered..steps.len(), wanted), Vec::new(), Held::default());
+        while rows.len() < wanted || wanted == 0 {
+            let demand = progress.demand(0..gathered, less(wanted, rows.len()));
+            let Some(batch) = self.take(pipeline, execution, progress, demand).await? else { break };
+            let batch = self.pass(pipeline, 0..gathered, batch, execution, progress).await?;
+            if acquires.is_none() {
+                return Ok(Some(batch));
+            }
+            held.keep(batch, &mut rows)?;
+        }
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        Box::pin(self.pass(pipeline, gathered..steps.len(), rows, execution, progress)).await.map(Some)
+    }
+
+    /// At most `demand` rows of the source. A demand for none ends it.
+    async fn take(
+        &mut self,
+        pipeline: &Pipeline,
+        execution: &Execution,
+        progress: &mut Progress,
+        demand: usize,
+    ) -> Result<Option<Vec<Values>>> {
+        self.venue.pause().await;
+        let (arguments, most) = (&execution.arguments, demand.min(BATCH_ROWS));
+        if progress.ready.len() == 0 || demand == 0 {
+            let batch = match (&mut progress.origin, &pipeline.source) {
+                _ if demand == 0 => None,
+                (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
+                    let mut batch = Vec::new();
+                    for row in rows[*given..].iter().take(most) {
+                        batch.push(self.evaluate_all(row, arguments.over(&[]), 1).await?);
+                    }
+                    *given += batch.len();
+                    Some(batch)
+                }
+                (Origin::Lookup(cursor), Source::Lookup(lookup)) => {
+                    self.next_looked_up(lookup, cursor, arguments).await?
+                }
+                (Origin::Query(rows), _) => rows.next().await?,
+                _ => None,
+            };
+            let Some(batch) = batch else {
+                (progress.origin, progress.ready) = (Origin::Finished, Vec::new().into_iter());
+                return Ok(None);
+            };
+            self.venue.heavy_if_rows(batch.len()).await;
+            if batch.len() <= most {
+                return Ok(Some(batch));
+            }
+            progress.ready = batch.into_iter();
+        }
+        Ok(Some(progress.ready.by_ref().take(most).collect()))
+    }
+
+    async fn pass(
+        &mut self,
+        pipeline: &Pipeline,
+        steps: std::ops::Range<usize>,
+        mut rows: Vec<Values>,
+        execution: &Execution,
+        progress: &mut Progress,
+    ) -> Result<Vec<Values>> {
+        for place in steps {
+            match &pipeline.steps[place] {
+                Step::Filter(condition) => rows = self.passing(condition, rows, &execution.arguments)?,
+                Step::Project(exprs) => self.project(exprs, &mut rows, &execution.arguments).await?,
+                Step::Limit { .. } => progress
+                    .windows
+                    .iter_mut()
+                    .filter(|(own, _)| *own == place)
+                    .for_each(|(_, window)| window.cut(&mut rows)),
+                Step::Lock(_) if progress.leased => {}
+                Step::Lock(lock) => {
+                    rows = Box::pin(self.lock(lock, rows, execution, progress.seen.as_ref())).await?
+                }
+            }
+        }
+        Ok(rows)
+    }
+}
+
+/// What is left of a demand.
+fn less(wanted: usize, given: usize) -> usize {
+    if wanted == ALL { ALL } else { wanted - given }
+}
