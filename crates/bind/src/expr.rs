@@ -28,6 +28,24 @@ fn constant(literal: &Literal) -> Result<Expr> {
     }
 }
 
+/// `INTERVAL '90' DAY` counts days, and drops smaller units. `None` if `to` is any other type, or a plain interval.
+fn qualified_interval(text: &str, to: &ast::TypeName) -> Result<Option<Interval>> {
+    if to.name.builtin() != Some("interval") || to.array {
+        return Ok(None);
+    }
+    let precision = match to.modifiers[..] {
+        [] if to.fields.is_some() => None,
+        [precision] if precision >= 0 => Some(precision as u32),
+        _ => return Ok(None),
+    };
+    let fields = match to.fields {
+        Some([first, last]) if first != last => format!("{first:?} to {last:?}"),
+        Some([only, _]) => format!("{only:?}"),
+        None => String::new(),
+    };
+    Interval::qualified(text, &fields.to_lowercase(), precision).map(Some)
+}
+
 fn test(kind: Kind, args: Vec<Expr>) -> Expr {
     Expr::new(kind, Type::Bool, args)
 }
@@ -54,11 +72,6 @@ impl Binder<'_> {
         exprs.into_iter().map(|expr| self.bind(expr)).collect()
     }
 
-    fn call<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {
-        let args = self.all(args)?;
-        self.typer().call(name, args)
-    }
-
     fn condition(&mut self, expr: &ast::Expr, clause: &str) -> Result<Expr> {
         let bound = self.bind(expr)?;
         self.typer().condition(bound, clause)
@@ -75,11 +88,7 @@ impl Binder<'_> {
             E::Param(number) => self.typer().param(number.wrapping_sub(1)),
             E::Default => Err(error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")),
             E::Cast(operand, to) => self.cast(operand, to),
-            E::Operator { left: None, symbol, right } if symbol == "@" => self.call("abs", [&**right]),
-            E::Operator { left: None, symbol, right } if symbol == "|/" => self.call("sqrt", [&**right]),
-            E::Operator { left, symbol, right } => {
-                self.call(symbol, left.as_deref().into_iter().chain([&**right]))
-            }
+            E::Operator { left, symbol, right } => self.operator(symbol, left.as_deref(), right),
             E::And(parts) => self.chain(Kind::And, "AND", parts),
             E::Or(parts) => self.chain(Kind::Or, "OR", parts),
             E::Not(operand) => Ok(self.condition(operand, "NOT")?.negated_if(true)),
@@ -130,7 +139,16 @@ impl Binder<'_> {
             return Err(Error::unsupported("a second subscript of an array"));
         }
         for subscript in subscripts {
-            let name = if value.ty == Type::Jsonb { "->" } else { "subscript" };
+            match (&value.ty, subscript) {
+                (Type::Jsonb, Subscript::Slice(..)) => {
+                    return Err(error!(DATATYPE_MISMATCH, "jsonb subscript does not support slices"));
+                }
+                (Type::Name, _) => return Err(Error::unsupported("a subscript of a name")),
+                (ty, _) if ty.element().is_none() && *ty != Type::Jsonb => {
+                    return Err(error!(DATATYPE_MISMATCH, "cannot subscript type {ty}"));
+                }
+                _ => {}
+            }
             let mut bound = |bound: &Option<ast::Expr>, open: i32| {
                 bound.as_ref().map_or(Ok(Expr::constant(open, Type::Int4)), |bound| self.bind(bound))
             };
@@ -142,24 +160,24 @@ impl Binder<'_> {
                 *arg = self.typer().coerce(arg.clone(), &Type::Int4, Coercion::Assignment)?;
             }
             args.insert(0, value);
-            value = self.typer().call(name, args)?;
+            value = self.typer().call("subscript", args)?;
         }
         Ok(value)
     }
 
     fn cast(&mut self, operand: &ast::Expr, to: &ast::TypeName) -> Result<Expr> {
-        // `INTERVAL '90' DAY` counts days, and drops smaller units.
-        if let (ast::Expr::Literal(Literal::String(text), _), Some([_, last]), [], false) =
-            (operand, to.fields, &to.modifiers[..], to.array)
+        if let ast::Expr::Literal(Literal::String(text), _) = operand
+            && let Some(interval) = qualified_interval(text, to)?
         {
-            let unit = format!("{last:?}").to_lowercase();
-            let kept = if unit == "second" { "microsecond" } else { &unit };
-            return Ok(Expr::constant(Interval::parse(text, &unit)?.truncated(kept)?, Type::Interval));
+            return Ok(Expr::constant(interval, Type::Interval));
         }
         let to = data_type(to)?;
         if let (ast::Expr::Array(items), Some(element)) = (operand, to.element()) {
-            let items = self.all(items)?.into_iter();
-            let items = items.map(|item| self.typer().coerce(item, element, Coercion::Explicit));
+            let items = self.all(items)?;
+            if items.iter().any(|item| item.ty.element().is_some()) {
+                return Err(Error::unsupported("a multidimensional array"));
+            }
+            let items = items.into_iter().map(|item| self.typer().coerce(item, element, Coercion::Explicit));
             return Ok(Expr::new(Kind::List, to.clone(), items.collect::<Result<_>>()?));
         }
         let value = self.bind(operand)?;
@@ -208,30 +226,44 @@ impl Binder<'_> {
         results.insert(0, otherwise.map_or(Ok(untyped(Value::Null)), |otherwise| self.bind(otherwise))?);
         let typer = self.typer();
         let (mut results, ty) = typer.unify(results, "CASE")?;
-        if let Some(operand) = &operand
-            && operand.any(&mut |part| matches!(part.kind, Kind::Call(function) if function.is_volatile()))
-        {
-            return pick_once(typer, operand.clone(), tests, results);
+        let otherwise = results.remove(0);
+        // `CASE random(1, 3) WHEN ..` must draw one number, not one for each branch.
+        let (kind, mut args, tests) = match operand {
+            Some(operand)
+                if may_vary(&operand) && operand.ty.is_ordered() && operand.ty != Type::Reference =>
+            {
+                let mut operand = typer.unify([vec![operand], tests].concat(), "CASE/WHEN")?.0;
+                let choices = operand.split_off(1);
+                (Kind::Switch, operand, choices)
+            }
+            operand => {
+                let condition = |test| match &operand {
+                    Some(operand) => typer.compare(Comparison::Eq, operand.copy()?, test),
+                    None => typer.condition(test, "CASE/WHEN"),
+                };
+                (Kind::Case, Vec::new(), tests.into_iter().map(condition).collect::<Result<_>>()?)
+            }
+        };
+        args.extend(tests.into_iter().zip(results).flat_map(<[Expr; 2]>::from).chain([otherwise]));
+        Ok(Expr::new(kind, ty, args))
+    }
+
+    fn operator(&mut self, symbol: &str, left: Option<&ast::Expr>, right: &ast::Expr) -> Result<Expr> {
+        let args = self.all(left.into_iter().chain([right]))?;
+        // Ordering rows reads each field but the last several times.
+        let repeats = |row: &Expr| row.is_row() && row.args.iter().rev().skip(1).any(Expr::is_volatile);
+        if matches!(symbol, "<" | "<=" | ">" | ">=") && args.iter().any(repeats) {
+            return Err(Error::unsupported("ordering rows by a volatile field"));
         }
-        let (otherwise, mut args) = (results.remove(0), Vec::new());
-        for (test, result) in tests.into_iter().zip(results) {
-            args.push(match &operand {
-                Some(operand) => typer.compare(Comparison::Eq, operand.copy()?, test)?,
-                None => typer.condition(test, "CASE/WHEN")?,
-            });
-            args.push(result);
-        }
-        args.push(otherwise);
-        Ok(Expr::new(Kind::Case, ty, args))
+        let name = match (left, symbol) {
+            (None, "@") => "abs",
+            (None, "|/") => "sqrt",
+            _ => symbol,
+        };
+        self.typer().call(name, args)
     }
 }
 
-/// `CASE random(1, 3) WHEN ..` must draw one number, not one for each branch, so it becomes a look-up.
-/// `results` starts with the `ELSE`.
-fn pick_once(typer: &mut Typer, operand: Expr, choices: Vec<Expr>, results: Vec<Expr>) -> Result<Expr> {
-    let int = |n| Expr::constant(n, Type::Int4);
-    let (choices, results) = (typer.array(choices)?, typer.array(results)?);
-    let branch = typer.call("array_position", vec![choices, operand])?;
-    let place = typer.call("+", vec![Expr::new(Kind::Coalesce, Type::Int4, vec![branch, int(0)]), int(1)])?;
-    typer.call("subscript", vec![results, place])
+fn may_vary(expr: &Expr) -> bool {
+    expr.is_volatile() || expr.any(&mut |part| matches!(part.kind, Kind::External(_)))
 }

@@ -2,7 +2,7 @@
 
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
-use lg_value::Type;
+use lg_value::{Type, missing};
 
 /// The heading of a result column that has no alias.
 pub fn column_name(expr: &ast::Expr) -> String {
@@ -83,38 +83,13 @@ fn numeric(precision: i32, scale: i32) -> Result<Type> {
 }
 
 fn named_type(name: &ast::Name) -> Result<Type> {
-    const LACKING: [&str; 25] = [
-        "bit",
-        "varbit",
-        "point",
-        "tsvector",
-        "tsquery",
-        "record",
-        "money",
-        "inet",
-        "cidr",
-        "macaddr",
-        "xml",
-        "timetz",
-        "tsrange",
-        "tstzrange",
-        "daterange",
-        "int4range",
-        "int8range",
-        "numrange",
-        "jsonpath",
-        "unknown",
-        "void",
-        "regclass",
-        "regproc",
-        "regtype",
-        "regnamespace",
-    ];
     match name.builtin() {
         Some("xid" | "xid8") => Ok(Type::Int8),
-        Some(name) if LACKING.contains(&name) => Err(Error::unsupported(format_args!("the type {name}"))),
-        builtin => builtin
-            .and_then(Type::from_name)
-            .ok_or_else(|| error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
+        // Values have these types, but no cast or column can ask for them.
+        Some(name @ ("unknown" | "void" | "regclass")) => {
+            Err(Error::unsupported(format_args!("the type {name}")))
+        }
+        Some(name) => Type::from_name(name).ok_or_else(|| missing::data_type(name)),
+        None => Err(error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
     }
 }

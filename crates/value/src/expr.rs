@@ -47,6 +47,8 @@ pub enum Kind {
     /// `ARRAY[..]` or `ROW(..)`, by its type.
     List,
     Call(Function),
+    /// As `Case`, after an operand that is computed once, and with values to equal it in place of conditions.
+    Switch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -166,6 +168,11 @@ impl Expr {
         })
     }
 
+    /// It calls a built-in function that gives another answer each time.
+    pub fn is_volatile(&self) -> bool {
+        self.any(&mut |expr| matches!(expr.kind, Kind::Call(function) if function.is_volatile()))
+    }
+
     /// See [`Function::may_be_slow`].
     pub fn may_be_slow(&self) -> bool {
         self.any(&mut |expr| {
@@ -245,6 +252,15 @@ impl Expr {
             (Kind::Case, [branches @ .., otherwise]) => {
                 for [condition, result] in branches.as_chunks().0 {
                     if condition.is_true(env)? {
+                        return result.eval(env);
+                    }
+                }
+                otherwise.eval(env)?
+            }
+            (Kind::Switch, [operand, branches @ .., otherwise]) => {
+                let operand = operand.eval(env)?;
+                for [choice, result] in branches.as_chunks().0 {
+                    if Comparison::Eq.test(&operand, &choice.eval(env)?) == Some(true) {
                         return result.eval(env);
                     }
                 }

@@ -7,9 +7,10 @@ use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::{Coercion, Comparison, Expr, Kind, Type};
 
-use super::window::Over;
-use super::{Binder, Clause, refuse};
-use crate::plan::{Call, Reduce, WindowFunction, expr};
+use super::select::check_equality;
+use super::window::{self, Over};
+use super::{Binder, Clause, refuse, steps};
+use crate::plan::{Call, Ids, Reduce, SortKey, WindowFunction, expr};
 
 /// A sum has room for 10^12 values of the greatest size.
 const SUM_DIGITS: u16 = 12;
@@ -22,6 +23,7 @@ const AGGREGATES: [&str; 22] = [
 ];
 
 /// What surrounds a call's arguments, and so applies to each reduction in its formula.
+#[derive(Clone)]
 struct Use {
     name: String,
     /// Its `reduce` and `args` are not set.
@@ -34,17 +36,23 @@ impl Binder<'_> {
         let name = lg_bind::function_name(function);
         let is_aggregate = AGGREGATES.contains(&name.as_str());
         if !is_aggregate && function.over.is_none() {
+            let is_window = window::FUNCTIONS.contains(&name.as_str());
+            if function.within_group && (is_window || name == "mode") {
+                return Err(Error::unsupported(format_args!("{name} with WITHIN GROUP")));
+            } else if is_window {
+                return Err(error!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause"));
+            }
             return Ok(None);
         }
         let clause = self.level().clause;
         if function.over.is_some() && clause != Clause::Select {
             return Err(error!(WINDOWING_ERROR, "window functions are not allowed in {}", clause.name()));
         }
+        let inside = if function.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
+        let (args, call) = self.in_clause(inside, |binder| binder.arguments(name, function))?;
         if !matches!(clause, Clause::Select | Clause::Having | Clause::WindowArgument) {
             return Err(error!(GROUPING_ERROR, "aggregate functions are not allowed in {}", clause.name()));
         }
-        let inside = if function.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
-        let (args, call) = self.in_clause(inside, |binder| binder.arguments(name, function))?;
         match &call.over {
             Some(over) if !is_aggregate => {
                 refuse([(
@@ -62,7 +70,8 @@ impl Binder<'_> {
         if function.args.is_empty() && !function.star && name == "count" {
             return Err(error!(WRONG_OBJECT_TYPE, "count(*) must be used to count rows"));
         }
-        let args: Vec<_> =
+        let earlier_steps = self.steps().len();
+        let mut args: Vec<_> =
             function.args.iter().map(|arg| lg_bind::bind(self, plain(arg)?)).collect::<Result<_>>()?;
         let mut template = Call::new(Reduce::Count, Vec::new());
         template.distinct = function.distinct;
@@ -74,29 +83,76 @@ impl Binder<'_> {
         }
         template.order = self.sort_keys(&function.order)?;
         if let Some(filter) = &function.filter {
-            template.filter =
-                Some(expr::all(self.conditions(filter, self.levels[self.levels.len() - 1].clause)?));
+            let clause = self.level().clause;
+            let filter = expr::all(self.conditions(filter, clause)?);
+            template.filter = Some(self.once(filter));
         }
         let over = function.over.as_ref().map(|over| self.over(over)).transpose()?;
         let arranged = template.distinct || !template.order.is_empty();
-        let (read, outer) =
-            (expr::ids(&args), self.levels.iter().rev().skip(1).flat_map(|level| &level.fields));
-        refuse([
-            (over.is_some() && arranged, "DISTINCT or ORDER BY in a window function's arguments"),
-            (
-                over.is_none()
-                    && !read.is_empty()
-                    && read.is_subset(&expr::ids(outer.map(|field| &field.expr))),
-                "an aggregate of only an outer query's columns",
-            ),
-        ])?;
+        refuse([(over.is_some() && arranged, "DISTINCT or ORDER BY in a window function's arguments")])?;
+        if template.distinct {
+            args.iter().try_for_each(|arg| check_equality(&arg.ty))?;
+            let typed = args.iter().map(|arg| self.typer.settle(arg.clone())).collect::<Result<Vec<_>>>()?;
+            if template.order.iter().any(|key| !typed.contains(&key.expr)) {
+                return Err(error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+                ));
+            }
+        }
+        let (fractions, terms) =
+            if function.within_group { (&args[..], &[][..]) } else { (&[][..], &args[..]) };
+        if over.is_none() {
+            let mut read = expr::ids(
+                terms.iter().chain(template.order.iter().map(|key| &key.expr)).chain(&template.filter),
+            );
+            let own_steps = &self.steps()[earlier_steps..];
+            read = &(&read | &steps::reads(own_steps)) - &steps::adds(own_steps);
+            self.check_own(&read)?;
+            self.level().fractions.extend_from_slice(fractions);
+        }
+        if name != "grouping" && AGGREGATES.contains(&name.as_str()) {
+            self.compute_once(&mut args, &mut template);
+        }
         Ok((args, Use { name, template, over }))
+    }
+
+    /// A call that reads only the columns of a query around it would belong to that query, and group its rows.
+    fn check_own(&self, read: &Ids) -> Result<()> {
+        let outer = self.levels.iter().rev().skip(1).flat_map(|level| &level.fields);
+        let is_outer = !read.is_empty() && read.is_subset(&expr::ids(outer.map(|field| &field.expr)));
+        refuse([(is_outer, "an aggregate of only an outer query's columns")])
+    }
+
+    /// A formula may read an argument several times, and so may `ORDER BY`.
+    fn compute_once(&mut self, args: &mut [Expr], template: &mut Call) {
+        for arg in args {
+            if self.varies(arg) {
+                let column = self.once(guarded(arg.clone(), &template.filter));
+                template
+                    .order
+                    .iter_mut()
+                    .filter(|key| key.expr == *arg)
+                    .for_each(|key| key.expr = column.clone());
+                *arg = column;
+            }
+        }
+        for key in &mut template.order {
+            key.expr = self.once(guarded(key.expr.clone(), &template.filter));
+        }
     }
 
     fn formula(&mut self, call: &Use, mut args: Vec<Expr>) -> Result<Expr> {
         let name = call.name.as_str();
         match (name, &mut args[..]) {
             ("percentile_cont" | "percentile_disc", [fraction]) if call.template.order.len() == 1 => {
+                refuse([
+                    (fraction.ty.element().is_some(), "an array of percentiles"),
+                    (
+                        name == "percentile_cont" && call.template.order[0].expr.ty == Type::Interval,
+                        "percentile_cont of intervals",
+                    ),
+                ])?;
                 let interpolate = name == "percentile_cont";
                 let mut value = call.template.order[0].expr.clone();
                 if interpolate {
@@ -109,6 +165,7 @@ impl Binder<'_> {
             ("bool_and" | "bool_or" | "every", [arg]) => *arg = self.typer.condition(arg.clone(), name)?,
             _ => {}
         }
+        let given = args.clone();
         let args = args.into_iter().map(|arg| self.typer.settle(arg)).collect::<Result<Vec<_>>>()?;
         let same = |binder: &mut Self, reduce| binder.reduce(call, reduce, args.clone(), args[0].ty.clone());
         let adds = |arg: &Expr| arg.ty.is_number() || arg.ty == Type::Interval;
@@ -133,7 +190,7 @@ impl Binder<'_> {
             ("json_agg" | "jsonb_agg", [arg]) => {
                 let binary = name == "jsonb_agg";
                 let item = self.typer.call(if binary { "to_jsonb" } else { "to_json" }, vec![arg.clone()])?;
-                self.json_array(call, item)?
+                self.json_array(call, arg, item)?
             }
             ("string_agg", [a, b]) if is_text(a) && is_text(b) => {
                 self.reduce(call, Reduce::Concat, args, Type::Text)
@@ -148,19 +205,13 @@ impl Binder<'_> {
                 self.level().groupings.push((column.clone(), args));
                 column.expr()
             }
-            _ => {
-                let types: Vec<_> = args.iter().map(|arg| arg.ty.base().to_string()).collect();
-                return Err(error!(
-                    UNDEFINED_FUNCTION,
-                    "function {name}({}) does not exist",
-                    types.join(", ")
-                ));
-            }
+            _ => return Err(no_function(name, &given)),
         })
     }
 
     /// The column that holds one reduction. Equal ones share it.
     fn reduce(&mut self, call: &Use, reduce: Reduce, args: Vec<Expr>, ty: Type) -> Expr {
+        let args = args.into_iter().map(|arg| guarded(arg, &call.template.filter)).collect();
         if let Some(over) = &call.over {
             return self.window_column(
                 &call.name,
@@ -231,14 +282,39 @@ impl Binder<'_> {
     }
 
     /// Joins JSON items as text, between brackets.
-    fn json_array(&mut self, call: &Use, item: Expr) -> Result<Expr> {
+    fn json_array(&mut self, call: &Use, arg: &Expr, item: Expr) -> Result<Expr> {
         let text = |text: &str| Expr::constant(text, Type::Text);
         let ty = item.ty.clone();
         let item = Expr::new(Kind::Coalesce, Type::Text, vec![expr::cast(item, &Type::Text), text("null")]);
-        let items = self.reduce(call, Reduce::Concat, vec![item, text(", ")], Type::Text);
+        let mut separator = text(", ");
+        if ty == Type::Json && matches!(arg.ty, Type::Array(_) | Type::Record(_)) {
+            separator =
+                Expr::new(Kind::Case, Type::Text, vec![expr::is_null(arg.clone()), separator, text(", \n ")]);
+        }
+        let mut call = call.clone();
+        // `DISTINCT` sorts by the values, not by their text.
+        if call.template.distinct && call.template.order.is_empty() {
+            call.template.order.push(SortKey::ascending(guarded(arg.clone(), &call.template.filter)));
+        }
+        let items = self.reduce(&call, Reduce::Concat, vec![item, separator], Type::Text);
         let opened = self.typer.call("||", vec![text("["), items])?;
         Ok(expr::cast(self.typer.call("||", vec![opened, text("]")])?, &ty))
     }
+}
+
+/// Computed only for the rows that `filter` passes, so that the others cause no error.
+fn guarded(expr: Expr, filter: &Option<Expr>) -> Expr {
+    match filter {
+        Some(filter) if !matches!(expr.kind, Kind::Const(_) | Kind::Param(_) | Kind::Column(_)) => {
+            let (ty, null) = (expr.ty.clone(), expr::null(expr.ty.clone()));
+            Expr::new(Kind::Case, ty, vec![filter.clone(), expr, null])
+        }
+        _ => expr,
+    }
+}
+
+pub fn no_function(name: &str, args: &[Expr]) -> Error {
+    lg_value::missing::function(name, &Vec::from_iter(args.iter().map(|arg| &arg.ty)))
 }
 
 pub fn array_of(item: &Type) -> Result<Type> {

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use lg_bind::{Argument, Scope};
-use lg_catalog::{SCHEMA, Table, View, no_such_relation};
+use lg_catalog::{SCHEMA, Table, View};
 use lg_syntax::ast::{self, JoinCondition};
 use lg_types::{Error, KeyRange, Result, error};
-use lg_value::{Comparison, Expr, Kind, Type};
+use lg_value::{Comparison, Expr, Kind, Type, missing};
 
 use super::query::rename;
-use super::{Binder, Clause, Effort, Field, Reach, find_unqualified, refuse};
+use super::{Binder, Clause, Effort, Field, Reach, find_unqualified, refuse, steps};
 use crate::plan::{Column, JoinKind, Op, Plan, Rooted, Scan, Source, expr};
 
 /// The key of a table that has no primary key. A query may name it, though `*` leaves it out.
@@ -118,18 +118,19 @@ impl Binder<'_> {
     }
 
     /// Also places the subqueries that the conditions asked for.
-    fn join_plans(&mut self, mut left: Plan, kind: JoinKind, mut right: Plan, on: Vec<Expr>) -> Result<Plan> {
+    fn join_plans(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
         if kind == JoinKind::Inner {
             let both = if left.is_unit() { right } else { correlate(left, kind, right, Vec::new())? };
             return Ok(self.attach_subqueries(both).filter(on));
         }
-        for (how, subquery) in std::mem::take(&mut self.level().subqueries) {
-            if subquery.outer_ids().is_disjoint(&right.ids()) {
-                left = left.apply(how, subquery);
-            } else {
-                right = right.apply(how, subquery);
-            }
-        }
+        let mut before_left = std::mem::take(&mut self.level().steps);
+        let computes = before_left.iter().any(|step| matches!(step, Op::Compute(_)));
+        refuse([(computes, "comparing a volatile value with a subquery in an outer join's condition")])?;
+        let before_right = steps::take_dependent(&mut before_left, right.ids());
+        let (left, right) = (
+            before_left.into_iter().fold(left, Plan::then),
+            before_right.into_iter().fold(right, Plan::then),
+        );
         correlate(left, kind, right, on)
     }
 
@@ -215,8 +216,10 @@ impl Binder<'_> {
             }
             refuse([(catalog.has_relation(&name), "selecting from a sequence or an index")])?;
         }
-        let missing =
-            || no_such_relation(&schema.as_ref().map_or(name.clone(), |schema| format!("{schema}.{name}")));
+        let missing = || match schema.as_deref() {
+            Some(schema) => missing::relation(&format!("{schema}.{name}")),
+            None => missing::relation(&name),
+        };
         let table = self.system.table(schema.as_deref(), &name).ok_or_else(missing)?;
         self.note_relation(written, Some(&table.schema));
         let (headings, types): (Vec<_>, Vec<_>) = table.columns.into_iter().unzip();
@@ -320,7 +323,7 @@ impl Binder<'_> {
         exprs.extend(ordinal.as_ref().map(Column::expr));
         headings.extend(ordinality.then(|| "ordinality".into()));
         let plan = self.attach_subqueries(Plan::unit());
-        let plan = match self.level().stages.pop() {
+        let plan = match self.level().expand.take() {
             Some(Op::Expand { calls, .. }) => plan.then(Op::Expand { calls, ordinal }),
             _ => plan.compute(ordinal.map(|column| (column, expr::int(1))).into_iter().collect()),
         };

@@ -2,24 +2,38 @@
 
 use lg_syntax::ast;
 use lg_types::{Result, error};
-use lg_value::{Expr, Type};
+use lg_value::{Comparison, Expr, Kind, Type};
 
-use super::select::{Output, Source, ordinal};
-use super::{Binder, Clause, find_unqualified};
-use crate::plan::{Column, Ids, Names, Op, Plan, expr};
+use super::select::{Output, Source, check_equality, ordinal};
+use super::{Binder, Clause, Level, Notes, find_unqualified, steps};
+use crate::plan::{Call, Column, Ids, JoinKind, Names, Op, Plan, expr, zero_counts};
 
-/// Each set reads the input again.
+/// Each set takes a copy of every row.
 const MAX_GROUPING_SETS: usize = 64;
 
 /// The keys of each grouping set. A plain `GROUP BY` has one.
 type Sets = Vec<Vec<Expr>>;
 
+/// A `GROUP BY` clause while it is bound.
+struct Keys<'o, 'q> {
+    outputs: &'o mut [Output<'q>],
+    /// Some set may lack a key, which is then NULL.
+    has_sets: bool,
+    /// The keys so far that are outputs, with their places.
+    shown: Vec<(usize, Expr)>,
+}
+
 impl Binder<'_> {
-    pub(super) fn group_by(&mut self, items: &[ast::Grouping], outputs: &[Output]) -> Result<Option<Sets>> {
-        let mut sets = vec![Vec::new()];
+    pub(super) fn group_by(
+        &mut self,
+        items: &[ast::Grouping],
+        outputs: &mut [Output],
+    ) -> Result<Option<Sets>> {
+        let has_sets = items.iter().any(|item| !matches!(item, ast::Grouping::Keys(_)));
+        let (mut keys, mut sets) = (Keys { outputs, has_sets, shown: Vec::new() }, vec![Vec::new()]);
         for item in items {
             let choices =
-                self.in_clause(Clause::Scalar("GROUP BY"), |binder| binder.group_item(item, outputs))?;
+                self.in_clause(Clause::Scalar("GROUP BY"), |binder| binder.group_item(item, &mut keys))?;
             within_limit(sets.len() * choices.len())?;
             sets = sets
                 .iter()
@@ -29,26 +43,25 @@ impl Binder<'_> {
         Ok((!items.is_empty()).then_some(sets))
     }
 
-    fn group_item(&mut self, item: &ast::Grouping, outputs: &[Output]) -> Result<Sets> {
-        let mut keys = |items: &[ast::Expr]| {
-            items.iter().map(|item| self.group_key(item, outputs)).collect::<Result<Vec<_>>>()
+    fn group_item(&mut self, item: &ast::Grouping, keys: &mut Keys) -> Result<Sets> {
+        let mut bind = |lists: &[Vec<ast::Expr>]| -> Result<Sets> {
+            lists.iter().map(|list| list.iter().map(|item| self.group_key(item, keys)).collect()).collect()
         };
         Ok(match item {
-            ast::Grouping::Keys(items) => vec![keys(items)?],
+            ast::Grouping::Keys(list) => bind(std::slice::from_ref(list))?,
             ast::Grouping::Rollup(lists) => {
-                let lists = lists.iter().map(|list| keys(list)).collect::<Result<Sets>>()?;
-                (0..=lists.len()).rev().map(|count| lists[..count].concat()).collect()
+                let (count, lists) = (within_limit(lists.len() + 1)?, bind(lists)?);
+                (0..count).rev().map(|count| lists[..count].concat()).collect()
             }
             ast::Grouping::Cube(lists) => {
-                let lists = lists.iter().map(|list| keys(list)).collect::<Result<Sets>>()?;
-                let count = within_limit(2usize.saturating_pow(lists.len() as u32))?;
+                let (count, lists) = (within_limit(2usize.saturating_pow(lists.len() as u32))?, bind(lists)?);
                 let chosen = |mask: usize| (0..lists.len()).filter(move |bit| mask >> bit & 1 == 0);
                 (0..count).map(|mask| chosen(mask).flat_map(|bit| lists[bit].clone()).collect()).collect()
             }
             ast::Grouping::Sets(items) => {
                 let mut sets = Vec::new();
                 for item in items {
-                    sets.extend(self.group_item(item, outputs)?);
+                    sets.extend(self.group_item(item, keys)?);
                     within_limit(sets.len())?;
                 }
                 sets
@@ -56,61 +69,76 @@ impl Binder<'_> {
         })
     }
 
-    /// A bare name is a column of `FROM` if there is one, and otherwise an output.
-    fn group_key(&mut self, item: &ast::Expr, outputs: &[Output]) -> Result<Expr> {
-        let output = match item {
-            ast::Expr::Column(name)
-                if let Some(name) = name.bare()
-                    && find_unqualified(&self.level().fields, name)?.is_none() =>
-            {
-                outputs.iter().position(|output| output.name == name)
-            }
-            _ => ordinal(item, "GROUP BY", outputs.len())?,
-        };
-        let written = match output.map(|index| &outputs[index].source) {
-            Some(Source::Field(expr)) => return Ok(expr.clone()),
-            Some(Source::Written(written)) => written,
-            None => item,
-        };
-        let key = self.typed(written)?;
-        if !key.is_stable() {
+    fn group_key(&mut self, item: &ast::Expr, keys: &mut Keys) -> Result<Expr> {
+        let place = self.grouped_output(item, keys.outputs)?;
+        let (written, mut key) =
+            match place.map_or(Source::Written(item), |place| keys.outputs[place].source.clone()) {
+                Source::Written(written) => (Some(written), self.typed(written)?),
+                Source::Field(field) => (None, field),
+            };
+        check_equality(&key.ty)?;
+        // Later expressions find a key by being equal to it. That fails for a constant, which also stands for
+        // itself, and for two outputs of one value, either of which a set may lack.
+        let is_twin =
+            |(other, known): &(usize, Expr)| *known == key && place.is_some_and(|own| own != *other);
+        let twin = keys.shown.iter().any(is_twin);
+        if keys.has_sets && (twin || key.is_stable() || key.is_volatile()) {
+            key = self.computed("key", key);
+            place.inspect(|&place| keys.outputs[place].source = Source::Field(key.clone()));
+        }
+        keys.shown.extend(place.map(|place| (place, key.clone())));
+        if let Some(written) = written.filter(|written| !matches!(written, ast::Expr::Literal(..)))
+            && !key.is_stable()
+        {
             self.level().grouped.push((written.clone(), key.clone()));
         }
         Ok(key)
+    }
+
+    /// The output that an item stands for. A bare name is a column of `FROM` if there is one.
+    fn grouped_output(&mut self, item: &ast::Expr, outputs: &[Output]) -> Result<Option<usize>> {
+        if let ast::Expr::Column(name) = item
+            && let Some(name) = name.bare()
+            && find_unqualified(&self.level().fields, name)?.is_none()
+            && let Some(first) = outputs.iter().position(|output| output.name == name)
+        {
+            if outputs.iter().any(|other| other.name == name && other.source != outputs[first].source) {
+                return Err(error!(AMBIGUOUS_COLUMN, "GROUP BY \"{name}\" is ambiguous"));
+            }
+            return Ok(Some(first));
+        }
+        if let Some(place) = ordinal(item, "GROUP BY", outputs.len())? {
+            return Ok(Some(place));
+        }
+        let same = outputs.iter().position(|output| output.source == Source::Written(item));
+        same.map(|place| self.note_repeated(item).map(|()| place)).transpose()
     }
 
     /// Groups `input`, and rewrites all that comes `later` to read the keys.
     pub(super) fn group(&mut self, input: Plan, mut sets: Sets, later: Vec<&mut Expr>) -> Result<Plan> {
         let ungrouped = input.ids();
         let level = self.levels.last_mut().expect("a SELECT has a level");
-        for (key, columns) in &level.keys {
-            let has = |set: &[Expr], id| set.iter().any(|expr| expr::as_column(expr) == Some(id));
-            if sets.iter().all(|set| key.iter().all(|&id| has(set, id))) {
-                let used = used_ids(level, &later);
-                let determined = columns.iter().filter(|column| used.contains(&column.id));
-                if let Some(notes) = &mut self.notes
-                    && determined.clone().any(|column| !sets.iter().all(|set| has(set, column.id)))
-                {
-                    notes.grouped_by_key(key[0]);
-                }
-                sets.iter_mut().for_each(|set| set.extend(determined.clone().map(Column::expr)));
-            }
-        }
+        add_determined_columns(&mut sets, level, &later, &mut self.notes);
         let mut keys: Vec<(Column, Expr)> = Vec::new();
         for key in sets.iter().flatten() {
             if !keys.iter().any(|(_, known)| known == key) {
-                let own = expr::as_column(key).filter(|id| ungrouped.contains(id));
+                let id = expr::as_column(key);
+                let name = id.map_or("key", |id| self.names.name(id)).to_owned();
+                let own = id.filter(|id| ungrouped.contains(id) && sets.iter().all(|set| set.contains(key)));
                 let column = own.map(|id| Column { id, ty: key.ty.clone() });
-                keys.push((column.unwrap_or_else(|| self.names.column("key", key.ty.clone())), key.clone()));
+                keys.push((column.unwrap_or_else(|| self.names.column(&name, key.ty.clone())), key.clone()));
             }
         }
 
         let mut outcome = Ok(());
         let mut rewrite =
             |expr: &mut Expr| outcome = outcome.clone().and(regroup(expr, &keys, &ungrouped, &self.names));
-        later.into_iter().for_each(&mut rewrite);
-        level.subqueries.iter_mut().for_each(|(_, plan)| plan.each_expr(&mut rewrite));
-        level.stages.iter_mut().flat_map(Op::exprs_mut).for_each(&mut rewrite);
+        later.into_iter().chain(&mut level.fractions).for_each(&mut rewrite);
+        for op in level.steps.iter_mut().chain(&mut level.windows) {
+            op.exprs_mut().into_iter().for_each(&mut rewrite);
+            op.nested_mut().into_iter().for_each(|plan| plan.each_expr(&mut rewrite));
+        }
+        level.expand.iter_mut().flat_map(Op::exprs_mut).for_each(&mut rewrite);
         outcome?;
 
         let (calls, groupings) =
@@ -118,27 +146,88 @@ impl Binder<'_> {
         if groupings.iter().flat_map(|(_, args)| args).any(|arg| !keys.iter().any(|(_, key)| key == arg)) {
             return Err(error!(GROUPING_ERROR, "arguments to GROUPING must be grouping expressions"));
         }
-        let input =
-            level.early_subqueries.drain(..).fold(input, |plan, (kind, inner)| plan.apply(kind, inner));
-        let branch = |set: &Vec<Expr>| {
-            let (present, absent): (Vec<_>, Vec<_>) =
-                keys.iter().cloned().partition(|(_, key)| set.contains(key));
-            let nulls = absent.into_iter().map(|(column, key)| (column, expr::null(key.ty)));
-            let bits =
-                |args: &[Expr]| args.iter().fold(0i64, |bits, arg| bits << 1 | i64::from(!set.contains(arg)));
-            let masks = groupings
-                .iter()
-                .map(|(column, args)| (column.clone(), Expr::constant(bits(args), Type::Int4)));
-            input.clone().aggregate(present, calls.clone()).compute(nulls.chain(masks).collect())
-        };
-        let mut branches: Vec<Plan> = sets.iter().map(branch).collect();
-        if branches.len() == 1 {
-            return Ok(branches.remove(0));
+        let input = level.early_steps.drain(..).fold(input, Plan::then);
+        Ok(match &sets[..] {
+            // `HAVING` alone makes one row, whatever the input holds.
+            [_] if keys.is_empty() && calls.is_empty() => Plan::unit(),
+            [set] => {
+                let masks = groupings.into_iter().map(|(column, args)| (column, missing_bits(&args, set)));
+                input.aggregate(keys, calls).compute(masks.collect())
+            }
+            _ => self.group_by_sets(input, &sets, keys, calls, groupings),
+        })
+    }
+
+    /// Reads the input once, so that totals agree with their parts even if it would differ a second time.
+    /// Each row is paired with every set, and has NULL there for the keys that the set lacks.
+    fn group_by_sets(
+        &mut self,
+        mut input: Plan,
+        sets: &Sets,
+        mut keys: Vec<(Column, Expr)>,
+        mut calls: Vec<(Column, Call)>,
+        groupings: Vec<(Column, Vec<Expr>)>,
+    ) -> Plan {
+        let [copy, number] = [(); 2].map(|()| self.names.column("grouping_set", Type::Int8));
+        let each = |value: &dyn Fn(&Vec<Expr>) -> Expr| sets.iter().map(value).collect::<Vec<_>>();
+        let flag = |value: bool| Expr::constant(value, Type::Bool);
+        let numbers: Vec<_> = (0..sets.len() as i64).map(expr::int).collect();
+        let mut before = vec![(copy.clone(), numbers.clone())];
+        let members: Vec<_> = keys.iter().map(|(_, key)| each(&|set| flag(set.contains(key)))).collect();
+        if sets.iter().any(|set| keys.iter().all(|(_, key)| set.contains(key))) {
+            input = self.group_finest(input, &mut keys, &mut calls);
         }
-        self.count_relation(branches.len() * input.nodes().len() / 4)?;
-        let columns = branches[0].columns();
-        let sources = vec![columns.iter().map(Column::expr).collect(); branches.len()];
-        Ok(Plan::new(Op::Union { columns, sources }, branches))
+        for ((_, key), members) in
+            keys.iter_mut().zip(members).filter(|(_, members)| members.contains(&flag(false)))
+        {
+            let kept = self.names.column("in_set", Type::Bool);
+            *key = Expr::new(
+                Kind::Case,
+                key.ty.clone(),
+                vec![kept.expr(), key.clone(), expr::null(key.ty.clone())],
+            );
+            before.push((kept, members));
+        }
+        keys.push((copy.clone(), copy.expr()));
+        let counts = zero_counts(&mut calls, &mut self.names);
+        let groups = input.join(JoinKind::Inner, table(before), Vec::new()).aggregate(keys, calls);
+
+        // A set without keys has a row even for no input.
+        let total = self.names.column("is_total", Type::Bool);
+        let mut after = vec![(number.clone(), numbers), (total.clone(), each(&|set| flag(set.is_empty())))];
+        after.extend(
+            groupings.into_iter().map(|(column, args)| (column, each(&|set| missing_bits(&args, set)))),
+        );
+        let same_set = expr::compare(Comparison::Eq, copy.expr(), number.expr());
+        let wanted = expr::any(vec![total.expr(), expr::not(expr::is_null(copy.expr()))]);
+        groups.join(JoinKind::Right, table(after), vec![same_set]).filter(vec![wanted]).compute(counts)
+    }
+
+    /// If the calls can be merged, groups by all keys first, so that only those groups are copied for each set.
+    /// `keys` and `calls` then read the groups.
+    fn group_finest(
+        &mut self,
+        input: Plan,
+        keys: &mut [(Column, Expr)],
+        calls: &mut [(Column, Call)],
+    ) -> Plan {
+        let Some(merges) = calls.iter().map(|(_, call)| call.merge()).collect::<Option<Vec<_>>>() else {
+            return input;
+        };
+        let mut part = |of: &Column| {
+            let name = self.names.name(of.id).to_owned();
+            self.names.column(&name, of.ty.clone())
+        };
+        let (mut first_keys, mut first_calls) = (Vec::new(), Vec::new());
+        for (column, key) in keys {
+            let part = part(column);
+            first_keys.push((part.clone(), std::mem::replace(key, part.expr())));
+        }
+        for ((column, call), merge) in calls.iter_mut().zip(merges) {
+            let part = part(column);
+            first_calls.push((part.clone(), std::mem::replace(call, Call::new(merge, vec![part.expr()]))));
+        }
+        input.aggregate(first_keys, first_calls)
     }
 }
 
@@ -149,11 +238,38 @@ fn within_limit(sets: usize) -> Result<usize> {
     Ok(sets)
 }
 
-/// The columns that are read after grouping.
-fn used_ids(level: &super::Level, later: &[&mut Expr]) -> Ids {
-    let mut used = expr::ids(later.iter().map(|expr| &**expr).chain(level.stages.iter().flat_map(Op::exprs)));
-    used.extend(level.subqueries.iter().flat_map(|(_, plan)| plan.outer_ids()));
-    used
+/// `VALUES`, given column by column.
+fn table(columns: Vec<(Column, Vec<Expr>)>) -> Plan {
+    let row = |row: usize| columns.iter().map(|(_, values)| values[row].clone()).collect();
+    let rows = (0..columns[0].1.len()).map(row).collect();
+    Plan::new(
+        Op::Values { columns: columns.into_iter().map(|(column, _)| column).collect(), rows },
+        Vec::new(),
+    )
+}
+
+/// The value of `GROUPING(args)` in `set`.
+fn missing_bits(args: &[Expr], set: &[Expr]) -> Expr {
+    Expr::constant(args.iter().fold(0i64, |bits, arg| bits << 1 | i64::from(!set.contains(arg))), Type::Int4)
+}
+
+/// If every set has a table's primary key, those of its other columns that are read later become keys too.
+fn add_determined_columns(sets: &mut Sets, level: &Level, later: &[&mut Expr], notes: &mut Option<Notes>) {
+    let mut used = expr::ids(later.iter().map(|expr| &**expr).chain(&level.fractions));
+    used.extend([&level.steps, &level.windows, level.expand.as_slice()].into_iter().flat_map(steps::reads));
+    for (key, columns) in &level.keys {
+        let has = |set: &[Expr], id| set.iter().any(|expr| expr::as_column(expr) == Some(id));
+        if sets.iter().all(|set| key.iter().all(|&id| has(set, id))) {
+            let is_key = |column: &Column| sets.iter().any(|set| has(set, column.id));
+            let determined = columns.iter().filter(|column| used.contains(&column.id) && !is_key(column));
+            let determined: Vec<_> = determined.map(Column::expr).collect();
+            notes
+                .iter_mut()
+                .filter(|_| !determined.is_empty())
+                .for_each(|notes| notes.grouped_by_key(key[0]));
+            sets.iter_mut().for_each(|set| set.extend_from_slice(&determined));
+        }
+    }
 }
 
 fn regroup(expr: &mut Expr, keys: &[(Column, Expr)], ungrouped: &Ids, names: &Names) -> Result<()> {

@@ -12,10 +12,12 @@ mod lock;
 mod modify;
 mod notes;
 mod query;
+mod recursion;
 mod row;
 mod select;
 mod sets;
 mod statement;
+mod steps;
 mod subquery;
 mod window;
 
@@ -33,7 +35,7 @@ pub use statement::{Bound, Effort, Namespace};
 
 pub use self::notes::{Found, Notes, take_notes};
 use crate::System;
-use crate::plan::{Call, Column, Id, JoinKind, Names, Op, Plan, Rooted, expr};
+use crate::plan::{Call, Column, Id, Ids, Names, Op, Plan, Rooted, expr};
 
 /// Every later pass recurses over the plan, so its depth must fit a thread's stack.
 const MAX_RELATIONS: usize = 1000;
@@ -42,6 +44,8 @@ const MAX_BRIEF_RELATIONS: usize = 8;
 const MAX_COLUMNS: usize = 200_000;
 /// The protocol counts them in 16 bits.
 const MAX_PARAMS: usize = u16::MAX as usize;
+/// PostgreSQL gives every table these.
+const SYSTEM_COLUMNS: [&str; 6] = ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
 
 struct Binder<'a> {
     catalog: &'a Catalog,
@@ -80,17 +84,21 @@ struct Level {
     /// Each table's primary key, and the columns that it determines.
     keys: Vec<(Vec<Id>, Vec<Column>)>,
     clause: Clause,
-    subqueries: Vec<(JoinKind, Plan)>,
+    /// Subqueries to join and columns to compute, before the expressions that asked for them.
+    steps: Vec<Op>,
     /// Those inside aggregates' arguments, which must run before grouping.
-    early_subqueries: Vec<(JoinKind, Plan)>,
+    early_steps: Vec<Op>,
     /// The `GROUP BY` items, as written and as bound.
     grouped: Vec<(ast::Expr, Expr)>,
     aggregates: Vec<(Column, Call)>,
+    /// The arguments of percentiles, which must have one value in each group.
+    fractions: Vec<Expr>,
     /// Calls of `GROUPING()`.
     groupings: Vec<(Column, Vec<Expr>)>,
     named_windows: Vec<(String, ast::Window)>,
-    /// The windows, then the `Expand` for set-returning functions.
-    stages: Vec<Op>,
+    windows: Vec<Op>,
+    /// For the set-returning functions.
+    expand: Option<Op>,
 }
 
 /// Where an expression stands, which decides what it may contain.
@@ -225,7 +233,15 @@ impl<'a> Binder<'a> {
 
     fn settled_query(&mut self, query: &ast::Query) -> Result<(Vec<String>, Rooted)> {
         let relation = self.query(query)?;
-        self.settle(relation)
+        let (headings, Rooted { plan, mut columns }) = self.settle(relation)?;
+        // Two outputs of one value are two columns to the query around them, whose grouping may blank just one.
+        let (mut seen, mut copies) = (Ids::default(), Vec::new());
+        for (column, name) in columns.iter_mut().zip(&headings).filter(|(column, _)| !seen.insert(column.id))
+        {
+            let original = std::mem::replace(column, self.names.column(name, column.ty.clone()));
+            copies.push((column.clone(), original.expr()));
+        }
+        Ok((headings, Rooted { plan: plan.compute(copies), columns }))
     }
 
     /// The fields of the nearest table called `table`.
@@ -272,9 +288,13 @@ impl Scope for Binder<'_> {
 
     fn column(&mut self, written: &ast::Name) -> Result<Expr> {
         let ast::Name { qualifier, name, .. } = written;
+        let missing = || match SYSTEM_COLUMNS.contains(&name.as_str()) {
+            true => Error::unsupported(format_args!("the system column {name}")),
+            false if qualifier.is_empty() => error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+            false => error!(UNDEFINED_COLUMN, "column {written} does not exist"),
+        };
         if let Some(table) = qualifier.last() {
             let field = find_field(self.table_fields(table)?, name)?;
-            let missing = || error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist");
             return field.map(|field| field.expr.clone()).ok_or_else(missing);
         }
         for level in self.levels.iter().rev() {
@@ -283,7 +303,7 @@ impl Scope for Binder<'_> {
             }
         }
         refuse([(self.table_fields(name).is_ok(), "a reference to a whole row")])?;
-        Err(error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
+        Err(missing())
     }
 
     fn intercept(&mut self, expr: &ast::Expr) -> Result<Option<Expr>> {

@@ -109,10 +109,14 @@ impl Binder<'_> {
             let column = self.column(name)?;
             self.note_use(&column);
         } else if self.level().grouped.iter().any(|(key, _)| key == written) {
-            // It will stand for that key without being bound, but has names and literals of its own.
-            self.in_level(|binder| binder.typed(written))?;
+            self.in_level(|binder| binder.note_repeated(written))?;
         }
         Ok(())
+    }
+
+    /// For an expression that stands for an earlier one without being bound, but has names and literals of its own.
+    pub(super) fn note_repeated(&mut self, written: &ast::Expr) -> Result<()> {
+        if self.notes.is_some() { self.typed(written).map(drop) } else { Ok(()) }
     }
 
     pub(super) fn note_names<'n>(&mut self, names: impl IntoIterator<Item = &'n String>) {

@@ -5,6 +5,8 @@ use lg_types::{Error, Result, error};
 use lg_value::typing::common_type;
 use lg_value::{Coercion, Comparison, Expr, Type};
 
+use super::recursion::{self, mentions};
+use super::select::check_equality;
 use super::{Binder, Clause, Relation, refuse};
 use crate::plan::{Call, Column, Op, Plan, Recursive, Reduce, Rooted, SetCall, Source, expr};
 
@@ -46,7 +48,10 @@ impl Binder<'_> {
     pub(super) fn with(&mut self, with: &Option<ast::With>, within: &dyn Walk) -> Result<usize> {
         let outer = self.ctes.len();
         let Some(with) = with else { return Ok(outer) };
-        for cte in &with.queries {
+        for (index, cte) in with.queries.iter().enumerate() {
+            if with.recursive {
+                recursion::check_order(cte, &with.queries[index + 1..])?;
+            }
             let cte = self.cte(cte, with.recursive, within)?;
             if self.ctes[outer..].iter().any(|earlier| earlier.name == cte.name) {
                 return Err(error!(
@@ -103,9 +108,14 @@ impl Binder<'_> {
 
     /// `INTERSECT` and `EXCEPT` group the union of both sides, and count each side's copies of a row.
     fn set_operation(&mut self, op: SetOperator, all: bool, mut sides: Vec<Relation>) -> Result<Relation> {
+        if sides.iter().all(|side| side.outputs.is_empty()) {
+            // Grouping by nothing would make a row out of none.
+            sides.iter_mut().for_each(|side| side.outputs.push((String::new(), expr::int(0))));
+            return Ok(Relation { outputs: Vec::new(), ..self.set_operation(op, all, sides)? });
+        }
         if op == SetOperator::Union {
             let (headings, Rooted { plan, columns }) = self.union(sides, "UNION")?;
-            let plan = if all { plan } else { distinct(plan, &columns) };
+            let plan = if all { plan } else { distinct(plan, &columns)? };
             return Ok(Relation::new(headings, Rooted { plan, columns }));
         }
         for (side, relation) in sides.iter_mut().enumerate() {
@@ -120,7 +130,7 @@ impl Binder<'_> {
         };
         let counts: Vec<_> = marks.iter().map(count).collect();
         let [left, right] = [0, 1].map(|side| counts[side].0.expr());
-        let plan = plan.aggregate(identity(&columns), counts);
+        let plan = plan.aggregate(identity(&columns)?, counts);
         let copies = match op {
             SetOperator::Intersect => {
                 let fewer = expr::compare(Comparison::Lt, left.clone(), right.clone());
@@ -154,7 +164,7 @@ impl Binder<'_> {
             count: number(&query.limit, expr::null(Type::Int8))?,
             offset: number(&query.offset, expr::int(0))?,
         };
-        refuse([(!self.level().subqueries.is_empty(), "a subquery in LIMIT or OFFSET")])?;
+        refuse([(!self.level().steps.is_empty(), "a subquery in LIMIT or OFFSET")])?;
         Ok(Some(limit))
     }
 
@@ -166,6 +176,12 @@ impl Binder<'_> {
             self.settled_query(&cte.query)?
         };
         rename(&mut headings, &cte.alias)?;
+        refuse([(
+            rooted.plan.any_expr(Expr::is_volatile)
+                && !rooted.plan.stands_alone()
+                && mentions(within, &name) > 1,
+            "naming twice a volatile WITH query that reads an outer query's columns",
+        )])?;
         let differs = rooted.plan.any_expr(expr::is_volatile)
             || self.leases(&rooted.plan)
             || mentions(within, &name) > 1 && depends_on_order(&rooted.plan);
@@ -179,6 +195,7 @@ impl Binder<'_> {
 
     fn recursive(&mut self, name: &str, cte: &ast::NamedQuery) -> Result<(Vec<String>, Rooted)> {
         let query = &cte.query;
+        recursion::check_references(query, name)?;
         let Body::SetOperation { operator: SetOperator::Union, all, left, right } = &query.body else {
             return Err(error!(
                 INVALID_RECURSION,
@@ -215,6 +232,7 @@ impl Binder<'_> {
         let columns: Vec<_> =
             headings.iter().zip(types).map(|(name, ty)| self.names.column(name, ty)).collect();
         let distinct = !all;
+        columns.iter().filter(|_| distinct).try_for_each(|column| check_equality(&column.ty))?;
         let recursive =
             Recursive { table, columns: columns.clone(), sources, step: Box::new(step.plan), distinct };
         Ok((headings, Rooted { plan: first.plan.then(Op::Recursive(recursive)), columns }))
@@ -244,13 +262,13 @@ impl Binder<'_> {
 }
 
 /// Group keys that keep their columns' numbers.
-fn identity(columns: &[Column]) -> Vec<(Column, Expr)> {
+fn identity(columns: &[Column]) -> Result<Vec<(Column, Expr)>> {
     let firsts = columns.iter().enumerate().filter(|(index, column)| !columns[..*index].contains(column));
-    firsts.map(|(_, column)| (column.clone(), column.expr())).collect()
+    firsts.map(|(_, column)| check_equality(&column.ty).map(|()| (column.clone(), column.expr()))).collect()
 }
 
-pub fn distinct(plan: Plan, columns: &[Column]) -> Plan {
-    plan.aggregate(identity(columns), Vec::new())
+pub fn distinct(plan: Plan, columns: &[Column]) -> Result<Plan> {
+    Ok(plan.aggregate(identity(columns)?, Vec::new()))
 }
 
 /// Applies the column list of `AS t(a, b)`.
@@ -266,20 +284,6 @@ pub fn rename(headings: &mut [String], alias: &ast::Alias) -> Result<()> {
     }
     headings.iter_mut().zip(&alias.columns).for_each(|(heading, column)| heading.clone_from(column));
     Ok(())
-}
-
-fn mentions(query: &dyn Walk, name: &str) -> usize {
-    struct Mentions<'a>(&'a str, usize);
-    impl ast::Visitor for Mentions<'_> {
-        fn item(&mut self, item: &ast::FromItem) {
-            self.1 += usize::from(
-                matches!(&item.source, ast::Source::Relation(name) if name.bare() == Some(self.0)),
-            );
-        }
-    }
-    let mut mentions = Mentions(name, 0);
-    query.walk(&mut mentions);
-    mentions.1
 }
 
 /// Two runs on one snapshot may differ, because rows reach an operator in no fixed order.

@@ -5,10 +5,10 @@
 
 use lg_syntax::ast;
 use lg_types::{Result, error};
-use lg_value::{Comparison, Expr, Type};
+use lg_value::{Comparison, Expr, Kind, Type};
 
-use super::{Binder, Clause, Field, Reach, Relation, query, refuse};
-use crate::plan::{Column, Op, Plan, Rooted, SortKey, Window, WindowCall, WindowFunction, expr};
+use super::{Binder, Clause, Field, Reach, Relation, query, refuse, steps};
+use crate::plan::{Column, Ids, Op, Plan, Rooted, SortKey, Window, WindowCall, WindowFunction, expr};
 
 /// PostgreSQL's limit.
 const MAX_OUTPUTS: usize = 1664;
@@ -19,15 +19,18 @@ pub struct Output<'q> {
     pub source: Source<'q>,
 }
 
+#[derive(Clone, PartialEq)]
 pub enum Source<'q> {
     Written(&'q ast::Expr),
     Field(Expr),
 }
 
 /// The select list, then whatever else the rows are sorted by.
-struct Targets {
+struct Targets<'q> {
     all: Vec<(String, Expr)>,
     shown: usize,
+    /// How each was written, if it was.
+    written: Vec<Option<&'q ast::Expr>>,
 }
 
 impl Binder<'_> {
@@ -38,20 +41,30 @@ impl Binder<'_> {
             plan = self.attach_subqueries(plan).filter(conditions);
         }
         self.name_windows(&select.windows)?;
-        let outputs = self.outputs(&select.outputs)?;
-        let sets = self.group_by(&select.group_by, &outputs)?;
+        if select.from.is_empty()
+            && select.outputs.iter().any(|item| matches!(item, ast::Output::Star { table: None, .. }))
+        {
+            return Err(error!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid"));
+        }
+        let mut outputs = self.outputs(&select.outputs)?;
+        let sets = self.group_by(&select.group_by, &mut outputs)?;
         plan = self.attach_subqueries(plan);
-        let mut having =
-            select.having.as_ref().map(|having| self.conditions(having, Clause::Having)).transpose()?;
-        let having_subqueries = self.level().subqueries.len();
+        // It stays in one piece, as all of it may be a key.
+        let bind_having = |written| {
+            let bound = self.in_clause(Clause::Having, |binder| lg_bind::bind(binder, written))?;
+            self.typer.condition(bound, "HAVING")
+        };
+        let mut having = select.having.as_ref().map(bind_having).transpose()?;
+        let having_steps = self.level().steps.len();
 
-        let mut targets = Targets { all: Vec::new(), shown: outputs.len() };
+        let mut targets = Targets { all: Vec::new(), shown: outputs.len(), written: Vec::new() };
         for Output { name, source } in outputs {
-            let expr = match source {
-                Source::Written(written) => lg_bind::bind(self, written)?,
-                Source::Field(expr) => expr,
+            let (written, expr) = match source {
+                Source::Written(written) => (Some(written), lg_bind::bind(self, written)?),
+                Source::Field(expr) => (None, expr),
             };
             targets.all.push((name, expr));
+            targets.written.push(written);
         }
         let sorted = order
             .iter()
@@ -61,15 +74,13 @@ impl Binder<'_> {
             .map(|item| self.target(item, "DISTINCT ON", &mut targets))
             .collect::<Result<Vec<_>>>()?;
 
-        if sets.is_some() || having.is_some() || !self.level().aggregates.is_empty() {
-            let later = targets.all.iter_mut().map(|(_, expr)| expr).chain(having.iter_mut().flatten());
+        let level = self.level();
+        if sets.is_some() || having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty() {
+            let later = targets.all.iter_mut().map(|(_, expr)| expr).chain(&mut having);
             plan = self.group(plan, sets.unwrap_or_else(|| vec![Vec::new()]), later.collect())?;
         }
-        let rest = self.level().subqueries.split_off(having_subqueries);
-        plan = self.attach_subqueries(plan).filter(having.unwrap_or_default());
-        self.level().subqueries = rest;
-        plan = self.attach_subqueries(plan);
-        plan = self.level().stages.drain(..).fold(plan, Plan::then);
+        plan = self.level().steps.drain(..having_steps).fold(plan, Plan::then).filter(Vec::from_iter(having));
+        plan = self.attach_windows(plan);
 
         let distinct = select.distinct.is_some() && distinct_on.is_empty();
         if distinct && targets.all.len() > targets.shown {
@@ -79,50 +90,77 @@ impl Binder<'_> {
             ));
         }
         let compared = |index| distinct || sorted.contains(&index) || distinct_on.contains(&index);
-        let (mut plan, columns) = self.project(plan, &mut targets, compared)?;
-        let column =
-            |index: &usize| columns[*index].as_ref().map_or_else(|| expr::null(Type::Text), Column::expr);
+        let items = self.set_columns(&targets)?;
+        // Sets that do not decide the order are expanded after it, so that their items keep their own.
+        let sorts_items =
+            |(index, (_, expr)): (usize, &(String, Expr))| compared(index) && expr::reads(expr, &items);
+        let expand_last =
+            !items.is_empty() && !order.is_empty() && !targets.all.iter().enumerate().any(sorts_items);
+        plan = self.level().expand.take_if(|_| !expand_last).into_iter().fold(plan, Plan::then);
+        for (_, (_, expr)) in targets.all.iter_mut().enumerate().filter(|(index, _)| compared(*index)) {
+            *expr = self.typer.settle(expr.clone())?;
+        }
+        plan = self.project(plan, &mut targets, |index| !expand_last || compared(index));
+        let column = |index: &usize| targets.all[*index].1.clone();
         let keys = sorted
             .iter()
             .zip(order)
             .map(|(index, item)| sort_key(column(index), item))
             .collect::<Result<Vec<_>>>()?;
         if distinct {
-            plan = query::distinct(plan, &columns.iter().flatten().cloned().collect::<Vec<_>>());
+            let column =
+                |(_, expr): &(String, Expr)| Some(Column { id: expr::as_column(expr)?, ty: expr.ty.clone() });
+            plan = query::distinct(plan, &Vec::from_iter(targets.all.iter().filter_map(column)))?;
         } else if !distinct_on.is_empty() {
             plan = self.first_of_each(plan, distinct_on.iter().map(column).collect(), &keys)?;
         }
+        plan = sort(plan, keys);
         targets.all.truncate(targets.shown);
-        Ok(Relation { plan: sort(plan, keys), outputs: targets.all })
+        if let Some(expand) = self.level().expand.take() {
+            plan = self.project(plan.then(expand), &mut targets, |_| true);
+        }
+        Ok(Relation { plan, outputs: targets.all })
     }
 
-    /// Computes the targets and points them at their columns. Those that are untyped, and not
-    /// `compared`, get no column: a `UNION` or an `INSERT` may still give them a type.
-    fn project(
-        &mut self,
-        plan: Plan,
-        targets: &mut Targets,
-        compared: impl Fn(usize) -> bool,
-    ) -> Result<(Plan, Vec<Option<Column>>)> {
-        for (_, (_, expr)) in targets.all.iter_mut().enumerate().filter(|(index, _)| compared(*index)) {
-            *expr = self.typer.settle(expr.clone())?;
-        }
-        let typed = targets.all.iter().filter(|(_, expr)| expr.ty != Type::Unknown);
-        let Rooted { plan, columns } =
-            self.materialize(plan, typed.map(|(name, expr)| (name.as_str(), expr.clone())));
-        let mut columns = columns.into_iter();
-        let point = |(_, expr): &mut (String, Expr)| {
-            (expr.ty != Type::Unknown)
-                .then(|| columns.next())
-                .flatten()
-                .inspect(|column| *expr = column.expr())
+    /// The windows, after the steps that they may read and before those that read them.
+    fn attach_windows(&mut self, plan: Plan) -> Plan {
+        let level = self.level();
+        let late = steps::take_dependent(&mut level.steps, steps::adds(&level.windows));
+        level.steps.drain(..).chain(level.windows.drain(..)).chain(late).fold(plan, Plan::then)
+    }
+
+    /// The columns that set-returning functions fill. They do so for every row, so no branch may hide one.
+    fn set_columns(&mut self, targets: &Targets) -> Result<Ids> {
+        let items = steps::adds(self.level().expand.as_slice());
+        let mut hides = |part: &Expr| {
+            matches!(part.kind, Kind::Case | Kind::Switch | Kind::Coalesce) && expr::reads(part, &items)
         };
-        Ok((plan, targets.all.iter_mut().map(point).collect()))
+        let hidden = !items.is_empty() && targets.all.iter().any(|(_, target)| target.any(&mut hides));
+        refuse([(hidden, "a set-returning function in CASE or COALESCE")]).map(|()| items)
+    }
+
+    /// Computes the `wanted` targets and points them at their columns. Those that are untyped get no column:
+    /// a `UNION` or an `INSERT` may still give them a type.
+    fn project(&mut self, plan: Plan, targets: &mut Targets, wanted: impl Fn(usize) -> bool) -> Plan {
+        let chosen = targets
+            .all
+            .iter_mut()
+            .enumerate()
+            .filter(|(index, (_, expr))| wanted(*index) && expr.ty != Type::Unknown);
+        let chosen: Vec<_> = chosen.map(|(_, target)| target).collect();
+        let Rooted { plan, columns } =
+            self.materialize(plan, chosen.iter().map(|(name, expr)| (name.as_str(), expr.clone())));
+        chosen.into_iter().zip(columns).for_each(|((_, expr), column)| *expr = column.expr());
+        plan
     }
 
     /// `DISTINCT ON`.
     fn first_of_each(&mut self, plan: Plan, partition: Vec<Expr>, order: &[SortKey]) -> Result<Plan> {
-        if order.iter().take(partition.len()).any(|key| !partition.contains(&key.expr)) {
+        partition.iter().try_for_each(|key| check_equality(&key.ty))?;
+        let leading = order.iter().take_while(|key| partition.contains(&key.expr)).count();
+        if leading < order.len()
+            && !partition.iter().all(|key| order[..leading].iter().any(|own| own.expr == *key))
+        {
             return Err(error!(
                 INVALID_COLUMN_REFERENCE,
                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
@@ -153,9 +191,6 @@ impl Binder<'_> {
                     let name = alias.clone().unwrap_or_else(|| lg_bind::column_name(expr));
                     outputs.push(Output { name, source: Source::Written(expr) })
                 }
-                ast::Output::Star { table: None, .. } if self.level().fields.is_empty() => {
-                    return Err(error!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid"));
-                }
                 ast::Output::Star { table, span } => {
                     let fields: Vec<_> = match table {
                         None => self
@@ -182,7 +217,7 @@ impl Binder<'_> {
     }
 
     /// The target that an item of `ORDER BY` or `DISTINCT ON` stands for. It adds one if need be.
-    fn target(&mut self, item: &ast::Expr, clause: &str, targets: &mut Targets) -> Result<usize> {
+    fn target<'q>(&mut self, item: &'q ast::Expr, clause: &str, targets: &mut Targets<'q>) -> Result<usize> {
         if let Some(index) = ordinal(item, clause, targets.shown)? {
             return Ok(index);
         }
@@ -191,15 +226,22 @@ impl Binder<'_> {
         {
             let mut named = (0..targets.shown).filter(|&index| targets.all[index].0 == name);
             if let Some(first) = named.next() {
-                if named.any(|other| targets.all[other].1 != targets.all[first].1) {
+                let written_alike = |other: usize| {
+                    targets.written[first].is_some() && targets.written[other] == targets.written[first]
+                };
+                if named.any(|other| targets.all[other].1 != targets.all[first].1 && !written_alike(other)) {
                     return Err(error!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous"));
                 }
                 return Ok(first);
             }
         }
+        if let Some(index) = targets.written.iter().position(|written| *written == Some(item)) {
+            return self.note_repeated(item).map(|()| index);
+        }
         let bound = self.typed(item)?;
         Ok(targets.all.iter().position(|(_, target)| *target == bound).unwrap_or_else(|| {
             targets.all.push((lg_bind::column_name(item), bound));
+            targets.written.push(Some(item));
             targets.all.len() - 1
         }))
     }
@@ -216,7 +258,8 @@ impl Binder<'_> {
         };
         self.level().fields = outputs.iter().map(field).collect();
         self.level().clause = Clause::Scalar("ORDER BY");
-        let mut targets = Targets { all: outputs.clone(), shown: outputs.len() };
+        let mut targets =
+            Targets { all: outputs.clone(), shown: outputs.len(), written: vec![None; outputs.len()] };
         let mut keys = Vec::new();
         for item in order {
             let index = self.target(&item.expr, "ORDER BY", &mut targets)?;
@@ -235,11 +278,26 @@ fn sort(plan: Plan, keys: Vec<SortKey>) -> Plan {
     if keys.is_empty() { plan } else { plan.then(Op::Sort { keys, keep: None }) }
 }
 
-fn sort_key(expr: Expr, item: &ast::SortBy) -> Result<SortKey> {
-    refuse([(expr.ty == Type::Jsonb, "sorting jsonb")])?;
-    if expr.ty == Type::Json {
-        return Err(error!(UNDEFINED_FUNCTION, "could not identify an ordering operator for type json"));
+fn holds(ty: &Type, inner: &Type) -> bool {
+    match ty {
+        Type::Record(fields) => fields.iter().any(|field| holds(field, inner)),
+        _ => ty.element().unwrap_or(ty) == inner,
     }
+}
+
+/// Rows can be grouped by values of this type.
+pub fn check_equality(ty: &Type) -> Result<()> {
+    match [Type::Json, Type::Void].iter().find(|lacking| holds(ty, lacking)) {
+        Some(lacking) => {
+            Err(error!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {lacking}"))
+        }
+        None => Ok(()),
+    }
+}
+
+fn sort_key(expr: Expr, item: &ast::SortBy) -> Result<SortKey> {
+    refuse([(holds(&expr.ty, &Type::Jsonb), "sorting jsonb")])?;
+    check_equality(&expr.ty)?;
     let descending = item.descending;
     Ok(SortKey { expr, descending, nulls_first: item.nulls_first.unwrap_or(descending) })
 }

@@ -1,7 +1,7 @@
 //! Set-returning functions. Each is a series, or the items of an array.
 
 use lg_bind::Argument;
-use lg_types::{Result, error};
+use lg_types::Result;
 use lg_value::{Coercion, Expr, Type};
 
 use super::{Binder, Clause, refuse};
@@ -26,12 +26,12 @@ impl Binder<'_> {
             (args.iter().any(|arg| arg.name.is_some()), "a named argument of a set-returning function"),
         ])?;
         let args: Vec<Expr> = args.iter().map(|arg| arg.value.clone()).collect();
-        let read = expr::ids(&args);
+        let (read, varies) = (expr::ids(&args), args.iter().any(|arg| self.varies(arg)));
         let one = Expr::constant(1, Type::Int4);
         let call = match (name, &args[..], array_form) {
             (_, _, Some(array_form)) => SetCall::Unnest(self.typer.call(array_form, args)?),
             ("unnest", [array], _) if array.ty.element().is_some() => SetCall::Unnest(array.clone()),
-            ("generate_subscripts", [array, _], _) => {
+            ("generate_subscripts", [array, _], _) if !varies => {
                 // The catalog's vectors count from 0.
                 let first = Expr::constant(i32::from(array.ty != Type::Vector), Type::Int4);
                 let shift = self.typer.call("-", vec![first.clone(), one.clone()])?;
@@ -42,19 +42,16 @@ impl Binder<'_> {
             ("generate_series", [start, stop, step], _) => {
                 self.series([start, stop, step].map(Expr::clone))?
             }
-            _ => {
-                return Err(error!(UNDEFINED_FUNCTION, "function {name} does not exist for these arguments"));
-            }
+            _ => return Err(super::aggregate::no_function(name, &args)),
         };
         let ty = match &call {
             SetCall::Series([start, ..]) => start.ty.clone(),
             SetCall::Unnest(array) => array.ty.element().cloned().unwrap_or(Type::Text),
         };
         let column = self.names.column(name, ty);
-        let stages = &mut self.level().stages;
-        match stages.last_mut() {
+        match &mut self.level().expand {
             Some(Op::Expand { calls, .. }) => {
-                if let Some((known, _)) = calls.iter().find(|(_, known)| *known == call) {
+                if let Some((known, _)) = calls.iter().find(|(_, known)| *known == call && !varies) {
                     return Ok(Some(known.expr()));
                 }
                 refuse([(
@@ -63,7 +60,7 @@ impl Binder<'_> {
                 )])?;
                 calls.push((column.clone(), call));
             }
-            _ => stages.push(Op::Expand { calls: vec![(column.clone(), call)], ordinal: None }),
+            none => *none = Some(Op::Expand { calls: vec![(column.clone(), call)], ordinal: None }),
         }
         Ok(Some(column.expr()))
     }

@@ -6,14 +6,9 @@ use lg_types::{Error, Result, error};
 use lg_value::{Comparison, Expr, Kind, Type, Value};
 
 use super::{Binder, Clause, Yields};
-use crate::plan::{Call, Column, JoinKind, Plan, Reduce, Rooted, expr};
+use crate::plan::{Call, Column, JoinKind, Op, Plan, Reduce, Rooted, expr};
 
 impl Binder<'_> {
-    /// Joins `plan` to the subqueries that have been bound since the last call.
-    pub(super) fn attach_subqueries(&mut self, plan: Plan) -> Plan {
-        self.level().subqueries.drain(..).fold(plan, |plan, (kind, inner)| plan.apply(kind, inner))
-    }
-
     /// The conjuncts of a clause that passes a row only if it is true.
     pub(super) fn conditions(&mut self, written: &ast::Expr, clause: Clause) -> Result<Vec<Expr>> {
         let (mut waiting, mut conditions) = (vec![written], Vec::new());
@@ -43,11 +38,27 @@ impl Binder<'_> {
         Ok(Some(match written {
             ast::Expr::Subquery(Yield::Value, query) => self.scalar(query)?,
             ast::Expr::Subquery(Yield::Exists, query) => {
-                let plan = self.query(query)?.plan;
-                self.first_exists(&plan).unwrap_or_else(|| self.exists(plan))
+                let mut plan = self.query(query)?.plan;
+                if let Some(found) = self.first_exists(&plan) {
+                    return Ok(Some(found));
+                } else if plan.any_expr(Expr::is_volatile) {
+                    plan = self
+                        .run_once(plan.then(Op::Limit { offset: expr::int(0), count: expr::int(1) }), &[]);
+                }
+                self.exists(plan)
             }
             ast::Expr::Quantified { left, symbol, all, right: Candidates::Query(query) } => {
                 self.any(left, comparison(symbol, *all)?, query)?.negated_if(*all)
+            }
+            ast::Expr::Operator { left: Some(left), right, .. }
+                if matches!(
+                    (&**left, &**right),
+                    (ast::Expr::Row(_), ast::Expr::Subquery(Yield::Value, _))
+                ) =>
+            {
+                return Err(Error::unsupported(
+                    "comparing a row with a subquery, other than by IN, ANY or ALL,",
+                ));
             }
             ast::Expr::Subquery(Yield::Array, query) => {
                 let (plan, item) = self.one_column(query)?;
@@ -68,9 +79,7 @@ impl Binder<'_> {
     }
 
     fn ask(&mut self, kind: JoinKind, plan: Plan) {
-        let level = self.level();
-        let early = level.clause == Clause::AggregateArgument;
-        (if early { &mut level.early_subqueries } else { &mut level.subqueries }).push((kind, plan));
+        self.steps().push(Op::Apply { kind, inner: Box::new(plan) });
     }
 
     fn exists(&mut self, plan: Plan) -> Expr {
@@ -79,10 +88,15 @@ impl Binder<'_> {
         mark.expr()
     }
 
+    fn join_row(&mut self, plan: Plan, columns: &[Column]) {
+        let plan = self.run_once(plan, columns);
+        self.ask(JoinKind::Inner, plan);
+    }
+
     /// Aggregates over all of `plan`'s rows.
     fn summarize<const N: usize>(&mut self, plan: Plan, calls: [(Call, Type); N]) -> [Expr; N] {
         let calls = calls.map(|(call, ty)| (self.names.column("subquery", ty), call));
-        self.ask(JoinKind::Inner, plan.aggregate(Vec::new(), calls.to_vec()));
+        self.join_row(plan.aggregate(Vec::new(), calls.to_vec()), &calls.clone().map(|(column, _)| column));
         calls.map(|(column, _)| column.expr())
     }
 
@@ -98,7 +112,7 @@ impl Binder<'_> {
         if let Some(value) = self.first(&plan, &column, Yields::Value) {
             return Ok(value);
         } else if plan.has_one_row() {
-            self.ask(JoinKind::Inner, plan);
+            self.join_row(plan, std::slice::from_ref(&column));
             return Ok(column.expr());
         }
         let value = Call::new(Reduce::Any, vec![column.expr()]);
@@ -117,8 +131,16 @@ impl Binder<'_> {
         query: &ast::Query,
     ) -> Result<(Rooted, Vec<Expr>, Expr)> {
         let written = if let ast::Expr::Row(items) = left { items } else { std::slice::from_ref(left) };
-        let values = written.iter().map(|item| lg_bind::bind(self, item)).collect::<Result<Vec<_>>>()?;
-        let (_, rows) = self.settled_query(query)?;
+        let bind = |item| {
+            lg_bind::bind(self, item).map(|value| if value.is_volatile() { self.once(value) } else { value })
+        };
+        let values = written.iter().map(bind).collect::<Result<Vec<_>>>()?;
+        let items = super::steps::adds(self.level().expand.as_slice());
+        if values.iter().any(|value| expr::reads(value, &items)) {
+            return Err(error!(DATATYPE_MISMATCH, "row comparison operator must not return a set"));
+        }
+        let (_, mut rows) = self.settled_query(query)?;
+        rows.plan = self.run_once(rows.plan, &rows.columns);
         if values.len() != rows.columns.len() {
             let amount = if values.len() < rows.columns.len() { "many" } else { "few" };
             return Err(error!(SYNTAX_ERROR, "subquery has too {amount} columns"));
@@ -142,6 +164,14 @@ impl Binder<'_> {
             return Ok(found);
         }
         let Rooted { plan, columns } = rows;
+        if plan.any_expr(Expr::is_volatile) {
+            // The copies below would not see the same rows.
+            let count =
+                |filter| (Call { filter: Some(filter), ..Call::new(Reduce::Count, Vec::new()) }, Type::Int8);
+            let counts = self.summarize(plan, [count(test.clone()), count(expr::is_null(test))]);
+            let [found, unknown] = counts.map(|count| expr::compare(Comparison::Gt, count, expr::int(0)));
+            return Ok(three_valued(found, unknown));
+        }
         self.count_relation(plan.ops().len() / 4)?;
         let found = self.exists(plan.clone().filter(vec![test.clone()]));
         let unknown = if let ([value], [column]) = (&values[..], &columns[..]) {
@@ -154,8 +184,12 @@ impl Binder<'_> {
         } else {
             self.exists(plan.filter(vec![expr::is_null(test)]))
         };
-        Ok(expr::any(vec![found, expr::all(vec![unknown, expr::null(Type::Bool)])]))
+        Ok(three_valued(found, unknown))
     }
+}
+
+fn three_valued(found: Expr, unknown: Expr) -> Expr {
+    expr::any(vec![found, expr::all(vec![unknown, expr::null(Type::Bool)])])
 }
 
 /// The comparison that `symbol` spells, or its opposite.

@@ -1,14 +1,23 @@
 //! `OVER`, and the functions that exist only over a window.
 
 use lg_syntax::ast::{self, FrameBound, FrameUnits};
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 use lg_value::{Coercion, Expr, Type};
 
-use super::Binder;
-use crate::plan::{Edge, Op, SortKey, Window, WindowCall, WindowFunction, expr};
+use super::aggregate::no_function;
+use super::select::check_equality;
+use super::{Binder, Clause, refuse};
+use crate::plan::{Edge, Offset, Op, SortKey, Window, WindowCall, WindowFunction, expr};
 
 pub const WHOLE: [Edge; 2] = [Edge::Unbounded, Edge::Unbounded];
 
+#[rustfmt::skip]
+pub const FUNCTIONS: [&str; 11] = [
+    "cume_dist", "dense_rank", "first_value", "lag", "last_value", "lead", "nth_value", "ntile", "percent_rank", "rank",
+    "row_number",
+];
+
+#[derive(Clone)]
 pub struct Over {
     partition: Vec<Expr>,
     order: Vec<SortKey>,
@@ -24,6 +33,9 @@ impl Over {
 impl Binder<'_> {
     pub(super) fn name_windows(&mut self, definitions: &[(String, ast::Window)]) -> Result<()> {
         for (name, window) in definitions {
+            if self.named_window(name).is_ok() {
+                return Err(error!(WINDOWING_ERROR, "window \"{name}\" is already defined"));
+            }
             let spec = self.inherit(window)?;
             self.level().named_windows.push((name.clone(), spec));
         }
@@ -45,7 +57,7 @@ impl Binder<'_> {
             || base.frame.is_some()
             || !(base.order.is_empty() || spec.order.is_empty())
         {
-            return Err(error!(WINDOWING_ERROR, "cannot override a clause of window \"{}\"", name));
+            return Err(error!(WINDOWING_ERROR, "cannot override a clause of window \"{name}\""));
         }
         base.order.extend(spec.order.iter().cloned());
         base.frame.clone_from(&spec.frame);
@@ -57,20 +69,16 @@ impl Binder<'_> {
             ast::Over::Named(name) => self.named_window(name)?,
             ast::Over::Window(spec) => self.inherit(spec)?,
         };
-        let partition = spec.partition.iter().map(|item| self.typed(item)).collect::<Result<_>>()?;
+        let partition = spec.partition.iter().map(|item| self.typed(item)).collect::<Result<Vec<_>>>()?;
+        partition.iter().try_for_each(|key| check_equality(&key.ty))?;
         let order = self.sort_keys(&spec.order)?;
         let ast::Frame { units, start, end } = spec.frame.unwrap_or(ast::Frame {
             units: FrameUnits::Range,
             start: FrameBound::Preceding(None),
             end: FrameBound::CurrentRow,
         });
-        let rank = |bound: &FrameBound| match bound {
-            FrameBound::Preceding(offset) => u8::from(offset.is_some()),
-            FrameBound::CurrentRow => 2,
-            FrameBound::Following(offset) => 3 + u8::from(offset.is_none()),
-        };
-        if rank(&start) > rank(&end).min(3) || rank(&end) == 0 {
-            return Err(error!(WINDOWING_ERROR, "a frame cannot end before it starts"));
+        if units == FrameUnits::Groups && order.is_empty() {
+            return Err(error!(WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause"));
         }
         let frame = [self.edge(units, &start, &order)?, self.edge(units, &end, &order)?];
         Ok(Over { partition, order, frame })
@@ -79,23 +87,29 @@ impl Binder<'_> {
     fn edge(&mut self, units: FrameUnits, bound: &FrameBound, order: &[SortKey]) -> Result<Edge> {
         let counted = if units == FrameUnits::Rows { Edge::Rows } else { Edge::Groups };
         let (offset, behind) = match bound {
-            FrameBound::CurrentRow => return Ok(counted(expr::int(0))),
+            FrameBound::CurrentRow => return Ok(counted(Offset { amount: expr::int(0), behind: false })),
             FrameBound::Preceding(None) | FrameBound::Following(None) => {
                 return Ok(Edge::Unbounded);
             }
             FrameBound::Preceding(Some(offset)) => (offset, true),
             FrameBound::Following(Some(offset)) => (offset, false),
         };
-        if matches!(offset, ast::Expr::Literal(ast::Literal::Number(digits), _) if digits.starts_with('-')) {
-            return Err(error!(INVALID_FRAME_SIZE, "a frame's offset must not be negative"));
-        }
-        let offset = lg_bind::bind(self, offset)?;
-        if !offset.is_stable() {
+        let is_subquery = |part: &ast::Expr| {
+            matches!(
+                part,
+                ast::Expr::Subquery(..) | ast::Expr::Quantified { right: ast::Candidates::Query(_), .. }
+            )
+        };
+        refuse([(ast::any_expr(offset, is_subquery), "a subquery in a frame's offset")])?;
+        let amount =
+            self.in_clause(Clause::Scalar("a frame's offset"), |binder| lg_bind::bind(binder, offset))?;
+        refuse([(self.varies(&amount), "a volatile offset of a frame")])?;
+        if expr::reads(&amount, &expr::ids(self.level().fields.iter().map(|field| &field.expr))) {
             return Err(error!(INVALID_COLUMN_REFERENCE, "a frame's offset must not contain variables"));
         }
         if units != FrameUnits::Range {
-            let count = self.typer.coerce(offset, &Type::Int8, Coercion::Assignment)?;
-            return Ok(counted(if behind { self.typer.call("-", vec![count])? } else { count }));
+            let amount = self.typer.coerce(amount, &Type::Int8, Coercion::Assignment)?;
+            return Ok(counted(Offset { amount, behind }));
         }
         let [key] = order else {
             return Err(error!(
@@ -103,17 +117,28 @@ impl Binder<'_> {
                 "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"
             ));
         };
-        let offset = if key.expr.ty.is_number() {
-            offset
-        } else {
-            self.typer.coerce(offset, &Type::Interval, Coercion::Implicit)?
+        // The types in which the key and the amount are added. A time of day must not wrap around.
+        let (sum, step) = match key.expr.ty.base() {
+            Type::Int2 | Type::Int4 | Type::Int8 => (Type::Int8, Type::Int8),
+            Type::Float4 | Type::Float8 => (Type::Float8, Type::Float8),
+            exact @ Type::Numeric(_) => (exact.clone(), exact),
+            Type::Date | Type::Timestamp => (Type::Timestamp, Type::Interval),
+            Type::TimestampTz => (Type::TimestampTz, Type::Interval),
+            Type::Time | Type::Interval => (Type::Interval, Type::Interval),
+            other => return Err(Error::unsupported(format_args!("RANGE with an offset over type {other}"))),
         };
-        let from = if key.expr.ty.is_integer() {
-            expr::cast(key.expr.clone(), &Type::Int8)
-        } else {
-            key.expr.clone()
-        };
-        self.typer.call(if behind == key.descending { "+" } else { "-" }, vec![from, offset]).map(Edge::Range)
+        if !Coercion::Implicit.allows(&amount.ty, &step) {
+            let (key, amount) = (key.expr.ty.base(), amount.ty.base());
+            return Err(Error::unsupported(format_args!(
+                "RANGE over type {key} with an offset of type {amount}"
+            )));
+        }
+        let offset = Offset { amount: self.typer.coerce(amount, &step, Coercion::Implicit)?, behind };
+        let operands = vec![Expr::column(0, sum), Expr::column(1, step)];
+        Ok(Edge::Range {
+            offset,
+            shift: self.typer.call(if behind == key.descending { "+" } else { "-" }, operands)?,
+        })
     }
 
     pub(super) fn window_function(&mut self, name: &str, args: Vec<Expr>, over: &Over) -> Result<Expr> {
@@ -131,7 +156,7 @@ impl Binder<'_> {
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let mut ahead = count(self, rest.first().unwrap_or(&one))?;
                 if name == "lag" {
-                    ahead = self.typer.call("-", vec![ahead])?;
+                    ahead = self.typer.call("-", vec![expr::cast(ahead, &Type::Int8)])?;
                 }
                 let default = rest.get(1).cloned().unwrap_or(expr::null(value.ty.clone()));
                 let (mut args, ty) = self.typer.unify(vec![value.clone(), default], name)?;
@@ -143,13 +168,13 @@ impl Binder<'_> {
                 let function = if name == "last_value" { Last } else { Nth };
                 (function, vec![value.clone(), count(self, args.get(1).unwrap_or(&one))?], value.ty)
             }
-            _ => {
+            _ if !FUNCTIONS.contains(&name) && self.typer.call(name, args.clone()).is_ok() => {
                 return Err(error!(
-                    UNDEFINED_FUNCTION,
-                    "window function {name} with {} arguments does not exist",
-                    args.len()
+                    WRONG_OBJECT_TYPE,
+                    "OVER specified, but {name} is not a window function nor an aggregate function"
                 ));
             }
+            _ => return Err(no_function(name, &args)),
         };
         Ok(self.window_column(name, over, over.call(function, args, None), ty))
     }
@@ -157,12 +182,13 @@ impl Binder<'_> {
     /// The column that holds one call. Calls over the same rows in the same order share an operator.
     pub(super) fn window_column(&mut self, name: &str, over: &Over, call: WindowCall, ty: Type) -> Expr {
         let column = self.names.column(name, ty);
-        let stages = &mut self.level().stages;
+        let varies = call.args.iter().any(|arg| self.varies(arg));
+        let stages = &mut self.level().windows;
         for stage in stages.iter_mut() {
             if let Op::Window(window) = stage
                 && (&window.partition, &window.order) == (&over.partition, &over.order)
             {
-                if let Some((known, _)) = window.calls.iter().find(|(_, known)| *known == call) {
+                if let Some((known, _)) = window.calls.iter().find(|(_, known)| *known == call && !varies) {
                     return known.expr();
                 }
                 window.calls.push((column.clone(), call));

@@ -9,7 +9,7 @@ use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type, Value};
 
-use super::{Worker, at, flatten};
+use super::{Worker, at, flatten, fold};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::Evaluator;
 use crate::plan::{Column, Op, Plan, SetCall};
@@ -103,11 +103,7 @@ impl Set {
             Set::Series(args, add) => (args.map(|position| &row[position]), add),
         };
         let [start, stop, step] = args;
-        let direction = step.compare(&match step {
-            Value::Numeric(_) => lg_value::BigDecimal::default().into(),
-            Value::Interval(_) => lg_value::Interval::default().into(),
-            _ => Value::Int(0),
-        });
+        let direction = fold::sign(step);
         let first = Some(start.clone()).filter(|_| !args.iter().any(|arg| arg.is_null()));
         if first.is_some() && direction.is_eq() {
             return Err(error!(INVALID_PARAMETER_VALUE, "step size cannot equal zero"));

@@ -90,3 +90,13 @@ pub fn compare(key: &SortKey, a: &Value, b: &Value) -> Ordering {
     let reversed = if a.is_null() || b.is_null() { key.nulls_first } else { key.descending };
     if reversed { b.compare(a) } else { a.compare(b) }
 }
+
+/// How a number or an interval compares with zero.
+pub fn sign(value: &Value) -> Ordering {
+    value.compare(&match value {
+        Value::Numeric(_) => lg_value::BigDecimal::default().into(),
+        Value::Interval(_) => lg_value::Interval::default().into(),
+        Value::Float(_) => Value::Float(0.0),
+        _ => Value::Int(0),
+    })
+}

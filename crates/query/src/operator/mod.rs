@@ -4,6 +4,7 @@ mod accumulator;
 mod aggregate;
 mod expand;
 mod fold;
+mod frame;
 pub mod join;
 mod nested;
 mod repeats;

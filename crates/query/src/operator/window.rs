@@ -1,21 +1,27 @@
 //! Window functions. Rows are sorted by partition and order, and each partition is held in memory.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use lg_types::{Result, error};
-use lg_value::{Coercion, Type, Value};
+use lg_types::Result;
+use lg_value::{Type, Value};
 
-use super::fold::{self, Fold};
+use super::fold::Fold;
+use super::frame::{self, Partition};
 use super::{Turn, Worker, at, flatten, map, sort};
 use crate::batch::{self, Batch, Batches};
-use crate::eval::Evaluator;
 use crate::memory;
-use crate::plan::{Edge, Op, Plan, SortKey, Window, WindowCall, WindowFunction};
+use crate::plan::{Op, Plan, SortKey, Window, WindowCall, WindowFunction};
 
 pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
+    if let Op::Window(window) = &plan.op {
+        window
+            .calls
+            .iter()
+            .flat_map(|(_, call)| &call.frame)
+            .try_for_each(|edge| frame::check(edge, &worker.site.eval))?;
+    }
     let (Op::Window(window), exprs) = flatten(plan, 0)? else { unreachable!("the caller saw a window") };
     let types: Vec<Type> = exprs.iter().map(|expr| expr.ty.clone()).collect();
     let (site, eval) = (worker.site.clone(), worker.site.eval.clone());
@@ -36,7 +42,7 @@ pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
             for row in rows.into_iter().map(Some).chain(ended.then_some(None)) {
                 let continues = |row: &Vec<Value>| window.partition.iter().all(|key| row[at(key)].compare(&partition[0][at(key)]).is_eq());
                 if !partition.is_empty() && !row.as_ref().is_some_and(continues) {
-                    results.extend(Partition::new(&window, &partition, &site.eval).compute(&mut turn).await?);
+                    results.extend(Partition::new(&window.order, &partition, &site.eval).compute(&window, &mut turn).await?);
                     partition.clear();
                 }
                 partition.extend(row);
@@ -57,31 +63,11 @@ pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
     }))
 }
 
-struct Partition<'a> {
-    window: &'a Window,
-    rows: &'a [Vec<Value>],
-    eval: &'a Evaluator,
-    /// Each row's group of peers, and where each group starts. The end counts as a last start.
-    groups: Vec<usize>,
-    starts: Vec<usize>,
-}
-
-impl<'a> Partition<'a> {
-    fn new(window: &'a Window, rows: &'a [Vec<Value>], eval: &'a Evaluator) -> Partition<'a> {
-        let (mut groups, mut starts) = (Vec::new(), vec![0]);
-        for peers in rows.chunk_by(|a, b| {
-            window.order.iter().all(|key| a[at(&key.expr)].compare(&b[at(&key.expr)]).is_eq())
-        }) {
-            groups.resize(groups.len() + peers.len(), starts.len() - 1);
-            starts.push(groups.len());
-        }
-        Partition { window, rows, eval, groups, starts }
-    }
-
+impl Partition<'_> {
     /// For each row, the result of each call.
-    async fn compute(&self, turn: &mut Turn) -> Result<Vec<Vec<Value>>> {
-        let mut results = vec![Vec::with_capacity(self.window.calls.len()); self.rows.len()];
-        for (column, call) in &self.window.calls {
+    async fn compute(&self, window: &Window, turn: &mut Turn) -> Result<Vec<Vec<Value>>> {
+        let mut results = vec![Vec::with_capacity(window.calls.len()); self.rows.len()];
+        for (column, call) in &window.calls {
             let fold = match call.function {
                 WindowFunction::Reduce(reduce) => Some(Fold::new(reduce, &call.args, &column.ty, self.eval)?),
                 _ => None,
@@ -93,7 +79,7 @@ impl<'a> Partition<'a> {
                     result.push(self.position_function(call, row)?);
                     continue;
                 };
-                let frame = self.frame(call, row)?;
+                let frame = self.frame(&call.frame, row)?;
                 if frame.start != folded.start || frame.end < folded.end {
                     (state, folded) = (Value::Null, frame.start..frame.start);
                 }
@@ -142,46 +128,14 @@ impl<'a> Partition<'a> {
                 let other = row.checked_add_signed(ahead as isize).filter(|&other| other < count);
                 other.map_or(arg(row, 2), |other| arg(other, 0)).clone()
             }),
-            WindowFunction::Last => value_at(self.frame(call, row)?.next_back()),
+            WindowFunction::Last => value_at(self.frame(&call.frame, row)?.next_back()),
             WindowFunction::Nth | WindowFunction::Reduce(_) => {
-                let (mut frame, place) =
-                    (self.frame(call, row)?, positive(arg(row, 1), lg_types::SqlState::INVALID_NTH_VALUE)?);
+                let (mut frame, place) = (
+                    self.frame(&call.frame, row)?,
+                    positive(arg(row, 1), lg_types::SqlState::INVALID_NTH_VALUE)?,
+                );
                 value_at(place.and_then(|place| frame.nth(place - 1)))
             }
         })
-    }
-
-    fn frame(&self, call: &WindowCall, row: usize) -> Result<Range<usize>> {
-        let (start, end) = (self.edge(&call.frame[0], row, false)?, self.edge(&call.frame[1], row, true)?);
-        Ok(start..end.max(start))
-    }
-
-    /// The first row that an edge names, or with `past`, the row after the last.
-    fn edge(&self, edge: &Edge, row: usize, past: bool) -> Result<usize> {
-        let moved = |from: usize, by: &Value, limit: usize| {
-            let by =
-                by.as_int().ok_or_else(|| error!(NULL_NOT_ALLOWED, "a frame's offset must not be null"))?;
-            Ok((from + usize::from(past)).saturating_add_signed(by as isize).min(limit))
-        };
-        match edge {
-            Edge::Unbounded => Ok(if past { self.rows.len() } else { 0 }),
-            Edge::Rows(by) => moved(row, &self.rows[row][at(by)], self.rows.len()),
-            Edge::Groups(by) => moved(self.groups[row], &self.rows[row][at(by)], self.starts.len() - 1)
-                .map(|group| self.starts[group]),
-            Edge::Range(target) => {
-                let key = &self.window.order[0];
-                let is_before = |other: &Vec<Value>| {
-                    let own = other[at(&key.expr)].clone().cast(
-                        &key.expr.ty,
-                        &target.ty.base(),
-                        Coercion::Explicit,
-                        &self.eval.context,
-                    );
-                    let order = fold::compare(key, &own.unwrap_or_default(), &self.rows[row][at(target)]);
-                    order.is_lt() || past && order.is_eq()
-                };
-                Ok(self.rows.partition_point(is_before))
-            }
-        }
     }
 }

@@ -3,9 +3,9 @@
 //! A subquery that reads the outer row only in its conditions becomes a join on those conditions. Below
 //! an aggregate they must be equalities, and become group keys. Anything else stays an `Apply`.
 
-use lg_value::{Comparison, Expr, Kind, Type};
+use lg_value::{Comparison, Expr};
 
-use crate::plan::{Aggregate, Ids, JoinKind, Names, Op, Plan, Reduce, expr};
+use crate::plan::{Aggregate, Ids, JoinKind, Names, Op, Plan, expr, zero_counts};
 
 pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
     let mut plan = plan.map_inputs(|input| decorrelate(input, names));
@@ -108,12 +108,9 @@ fn group_by_correlation(mut plan: Plan, outer: &Ids, names: &mut Names) -> Optio
 
 /// An aggregate without keys has a row even for no input, in which counts are 0 and all else is NULL.
 fn join_totals(left: Plan, mut grouped: Plan, on: Vec<Expr>, names: &mut Names) -> Plan {
-    let mut counts = Vec::new();
-    if let Op::Aggregate(aggregate) = &mut grouped.op {
-        for (column, _) in aggregate.calls.iter_mut().filter(|(_, call)| call.reduce == Reduce::Count) {
-            let wanted = std::mem::replace(column, names.column("count", Type::Int8));
-            counts.push((wanted, Expr::new(Kind::Coalesce, Type::Int8, vec![column.expr(), expr::int(0)])));
-        }
-    }
+    let counts = match &mut grouped.op {
+        Op::Aggregate(aggregate) => zero_counts(&mut aggregate.calls, names),
+        _ => Vec::new(),
+    };
     left.join(JoinKind::Left, grouped, on).compute(counts)
 }

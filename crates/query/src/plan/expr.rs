@@ -96,7 +96,7 @@ pub fn needs_gateway(expr: &Expr) -> bool {
 
 /// Computing it twice may give two answers, or have two effects.
 pub fn is_volatile(expr: &Expr) -> bool {
-    needs_gateway(expr) || expr.any(&mut |expr| matches!(expr.kind, Kind::Call(call) if call.is_volatile()))
+    needs_gateway(expr) || expr.is_volatile()
 }
 
 /// Replaces the columns for which `replacement` has an expression.

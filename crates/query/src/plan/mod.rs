@@ -254,6 +254,16 @@ impl Plan {
     }
 }
 
+/// For an aggregate under an outer join. Renumbers its counts, and defines the old columns as 0 where there is no group.
+pub fn zero_counts(calls: &mut [(Column, Call)], names: &mut Names) -> Vec<(Column, Expr)> {
+    let counts = calls.iter_mut().filter(|(_, call)| matches!(call.reduce, Reduce::Count | Reduce::Total));
+    let define = |(column, _): &mut (Column, Call)| {
+        let wanted = std::mem::replace(column, names.column("count", Type::Int8));
+        (wanted, Expr::new(Kind::Coalesce, Type::Int8, vec![column.expr(), expr::int(0)]))
+    };
+    counts.map(define).collect()
+}
+
 impl Rooted {
     /// Moves it out, and leaves its columns behind.
     pub fn take(&mut self) -> Rooted {

@@ -277,12 +277,21 @@ pub enum WindowFunction {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Edge {
     Unbounded,
-    /// This many rows ahead, or behind if negative.
-    Rows(Expr),
-    /// As `Rows`, in groups of peers.
-    Groups(Expr),
-    /// The rows whose sort key is this.
-    Range(Expr),
+    Rows(Offset),
+    /// In groups of peers.
+    Groups(Offset),
+    /// The rows whose sort key is `shift`. That reads the row's key as column 0, and the amount as 1.
+    Range {
+        offset: Offset,
+        shift: Expr,
+    },
+}
+
+/// A distance from the current row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offset {
+    pub amount: Expr,
+    pub behind: bool,
 }
 
 /// `WITH RECURSIVE`. Its input is the first round, and `step` makes each round from the last.
@@ -352,7 +361,9 @@ macro_rules! parts {
                             all.extend(args.$iter().chain(filter));
                             all.extend(frame.$iter().filter_map(|edge| match edge {
                                 Edge::Unbounded => None,
-                                Edge::Rows(expr) | Edge::Groups(expr) | Edge::Range(expr) => Some(expr),
+                                Edge::Rows(offset) | Edge::Groups(offset) | Edge::Range { offset, .. } => {
+                                    Some(&$($mut)? offset.amount)
+                                }
                             }));
                         }
                     }

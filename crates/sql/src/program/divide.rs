@@ -4,7 +4,7 @@
 //! at a limit. So a *chain* of those operators is the session's from its top down to the last that needs it. A chain
 //! beneath any other operator is cut off as a stage, and the engine reads its rows.
 
-use lg_query::plan::{Column, Held, Ids, Names, Op, Plan, Rooted, Source, expr};
+use lg_query::plan::{Column, Held, Ids, Op, Plan, Rooted, Source, expr};
 use lg_query::{Bound, Effect, Yields, misplaced_call, push_conditions};
 use lg_types::{Error, Result};
 use lg_value::{Expr, Kind};
@@ -47,7 +47,6 @@ pub(super) fn divide(
     shared: &mut Vec<Rooted>,
     firsts: &[(usize, Yields)],
     own_params: usize,
-    names: &mut Names,
 ) -> Result<Vec<(usize, StageResult)>> {
     let reads: Vec<_> = shared.iter().chain([&*root]).flat_map(|rooted| rooted.plan.shared_reads()).collect();
     let written = shared.len();
@@ -65,10 +64,9 @@ pub(super) fn divide(
     for index in 0..=written {
         let mut rooted = shared[index].take();
         if needs_session(&rooted.plan) {
-            rooted.plan.each_node(&mut |node| compute_arguments(node, names));
             let mut read = expr::ids(rooted.plan.ops().into_iter().flat_map(Op::exprs));
             read.extend(rooted.columns.iter().map(|column| column.id));
-            Cutter { shared, read, acted: Ids::default() }.follow(&mut rooted.plan)?;
+            Cutter { shared, read }.follow(&mut rooted.plan)?;
         }
         shared[index] = rooted;
     }
@@ -102,25 +100,10 @@ fn continue_chain(plan: &mut Plan, shared: &mut [Rooted], reads: &[usize]) {
     }
 }
 
-/// Turns `count(call)` into the count of a column that is computed beneath it.
-fn compute_arguments(plan: &mut Plan, names: &mut Names) {
-    let Op::Aggregate(aggregate) = &mut plan.op else { return };
-    let unfiltered = aggregate.calls.iter_mut().filter(|(_, call)| call.filter.is_none());
-    let compute = |arg: &mut Expr| {
-        let column = names.column("call", arg.ty.clone());
-        (column.clone(), std::mem::replace(arg, column.expr()))
-    };
-    let columns =
-        unfiltered.flat_map(|(_, call)| &mut call.args).filter(|arg| acts(arg)).map(compute).collect();
-    plan.inputs[0] = plan.take_input(0).compute(columns);
-}
-
 struct Cutter<'a> {
     shared: &'a mut Vec<Rooted>,
     /// The columns that anything reads.
     read: Ids,
-    /// The columns whose calls have a place already.
-    acted: Ids,
 }
 
 impl Cutter<'_> {
@@ -130,10 +113,6 @@ impl Cutter<'_> {
             return self.cut_within(plan, false);
         }
         let in_place = match &plan.op {
-            // Grouping sets copy their input.
-            Op::Compute(columns) => {
-                columns.iter().all(|(column, own)| !acts(own) || self.acted.insert(column.id))
-            }
             op @ (Op::Filter(_) | Op::Limit { .. }) => !op.exprs().into_iter().any(acts),
             _ => true,
         };

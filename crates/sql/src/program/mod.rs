@@ -167,8 +167,8 @@ pub struct Modify {
 impl Program {
     /// It reads through none of `unreadable_indexes`.
     pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
-        let Bound { mut root, columns, params, mut shared, firsts, tables, mut names, .. } = bound;
-        let staged = divide::divide(&mut root, &mut shared, &firsts, params.len(), &mut names)?;
+        let Bound { mut root, columns, params, mut shared, firsts, tables, names, .. } = bound;
+        let staged = divide::divide(&mut root, &mut shared, &firsts, params.len())?;
         // The engine needs to know only the columns of what the session gives it.
         let take = |(index, result): (usize, _)| (shared[index].take(), result);
         let staged: Vec<_> = staged.into_iter().map(take).collect();

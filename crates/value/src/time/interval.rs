@@ -52,11 +52,6 @@ pub fn infinite() -> Error {
 }
 
 impl Interval {
-    /// A number without a unit counts `bare_unit`s, which are seconds unless SQL names another.
-    pub fn parse(text: &str, bare_unit: &str) -> Result<Interval> {
-        Interval::qualified(text, bare_unit, None)
-    }
-
     /// Refuses the two extremes, which PostgreSQL takes for the infinities.
     pub(crate) fn finite(self) -> Result<Interval> {
         match (self.months, self.days, self.micros) {

@@ -1,0 +1,74 @@
+//! What an expression needs done to its rows beforehand: a subquery joined, or a volatile part computed.
+//!
+//! Formulas and rewrites copy expressions and plans freely. So whatever may give another answer each time
+//! is first computed once, and only its columns are copied.
+
+use lg_value::Expr;
+
+use super::{Binder, Clause};
+use crate::Effect;
+use crate::plan::{Column, Ids, Op, Plan, Rooted, Source, expr};
+
+impl Binder<'_> {
+    /// The steps that the current clause adds to.
+    pub(super) fn steps(&mut self) -> &mut Vec<Op> {
+        let level = self.level();
+        if level.clause == Clause::AggregateArgument { &mut level.early_steps } else { &mut level.steps }
+    }
+
+    /// Puts on `plan` the steps that have been asked for since the last call.
+    pub(super) fn attach_subqueries(&mut self, plan: Plan) -> Plan {
+        self.level().steps.drain(..).fold(plan, Plan::then)
+    }
+
+    /// Computing it again for the same row may give another answer, or have another effect.
+    pub(super) fn varies(&self, expr: &Expr) -> bool {
+        expr.is_volatile() || self.system.effect_of(expr) != Effect::None
+    }
+
+    pub(super) fn computed(&mut self, name: &str, expr: Expr) -> Expr {
+        let column = self.names.column(name, expr.ty.clone());
+        self.steps().push(Op::Compute(vec![(column.clone(), expr)]));
+        column.expr()
+    }
+
+    /// An expression that has one value for each row, however often it is read.
+    pub(super) fn once(&mut self, expr: Expr) -> Expr {
+        if self.varies(&expr) { self.computed("volatile", expr) } else { expr }
+    }
+
+    /// A subquery that reads nothing from around it runs once, however many rows ask for its `columns`.
+    pub(super) fn run_once(&mut self, plan: Plan, columns: &[Column]) -> Plan {
+        if !plan.any_expr(Expr::is_volatile) || !plan.stands_alone() {
+            return plan;
+        }
+        let source = Source::Shared(self.share(Rooted { plan, columns: columns.to_vec() }));
+        Plan::held(source, columns)
+    }
+}
+
+/// The columns that these steps need from the rows beneath them.
+pub fn reads(steps: &[Op]) -> Ids {
+    let mut read = expr::ids(steps.iter().flat_map(Op::exprs));
+    read.extend(steps.iter().filter_map(Op::nested).flat_map(Plan::outer_ids));
+    &read - &adds(steps)
+}
+
+pub fn adds(steps: &[Op]) -> Ids {
+    let mut added: Ids = steps.iter().flat_map(Op::defined).map(|column| column.id).collect();
+    added.extend(steps.iter().filter_map(Op::nested).flat_map(Plan::ids));
+    added
+}
+
+/// Takes out the steps that need the columns `later`, or need a step that does.
+pub fn take_dependent(steps: &mut Vec<Op>, mut later: Ids) -> Vec<Op> {
+    let depends = |step: &mut Op| {
+        let step = std::slice::from_ref(step);
+        let depends = !later.is_empty() && !reads(step).is_disjoint(&later);
+        if depends {
+            later.extend(adds(step));
+        }
+        depends
+    };
+    steps.extract_if(.., depends).collect()
+}
