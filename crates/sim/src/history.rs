@@ -34,6 +34,8 @@ pub enum Kind {
     Release,
     Revoke,
     DropTable,
+    /// Writes a key that its client had leased in storage that has since been replaced.
+    StaleWrite,
     /// Asks whether a write took effect, by the receipt that it would have left.
     Status {
         write: OpId,

@@ -1,8 +1,12 @@
 //! Each key's tokens strictly increase, and no stale holder's write is ever saved.
 
 use super::{Record, Verdict, ensure};
+use crate::history::Kind;
 
 pub(super) fn check(record: &Record) -> Verdict {
+    for op in record.ops.iter().filter(|op| op.kind == Kind::StaleWrite) {
+        ensure!(op.succeeded().is_none(), "write {} was saved, though its lease's storage was gone", op.id);
+    }
     for (low, high, register) in record.lease_pairs() {
         let (earlier, later) = (low.acquire.id, high.acquire.id);
         ensure!(low.token < high.token, "acquires {earlier} and {later} got the same token");

@@ -3,6 +3,7 @@
 mod leases;
 mod reads;
 mod receipts;
+mod second_tries;
 mod writes;
 
 use std::sync::Arc;
@@ -113,7 +114,7 @@ impl Client {
 
     async fn do_something(&mut self) {
         let (one, fixed) = (self.register(), self.fixed_register());
-        match self.rng.u8(..21) {
+        match self.rng.u8(..23) {
             0..=5 => {
                 let several = self.with_others(one);
                 self.transfer(&several, None, None).await;
@@ -123,6 +124,7 @@ impl Client {
             12..=15 => self.lease().await,
             16..=17 => self.borrow().await,
             18..=19 => self.ask_status().await,
+            20..=21 => self.carry_on().await,
             _ if self.rng.u8(..4) == 0 => self.revoke(fixed).await,
             _ => self.replace_receipts().await,
         }

@@ -41,15 +41,15 @@ impl Client {
                 let reading = Reading { reverse: self.rng.bool(), ..Reading::default() };
                 self.fetch(table::everything(), reading).await
             }
-            1 => self.read_in_steps().await,
+            1 => self.read_in_steps(Isolation::RepeatableRead).await,
             _ => self.query().await,
         };
         let result = rows.map(|rows| self.workload.history.saw(op, &rows));
         self.finish(op, result).await.then_some(op)
     }
 
-    async fn read_in_steps(&mut self) -> Result<Vec<Register>> {
-        self.session.set_isolation(Isolation::RepeatableRead);
+    pub(super) async fn read_in_steps(&mut self, isolation: Isolation) -> Result<Vec<Register>> {
+        self.session.set_isolation(isolation);
         let end = self.workload.shape.registers;
         let (cut, mut rows) = (self.rng.i64(1..end), Vec::new());
         for span in [table::range(0, cut), table::range(cut, end), table::range(end, i64::MAX)] {

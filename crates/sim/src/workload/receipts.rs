@@ -23,9 +23,12 @@ pub async fn create_table(services: &Services, rows: Vec<Register>) -> Result<Ta
 
 impl Client {
     pub(super) async fn replace_receipts(&mut self) {
-        if self.workload.shared.lock().receipts.is_some() && self.rng.u8(..8) > 0 {
-            return;
+        if self.workload.shared.lock().receipts.is_none() || self.rng.u8(..8) == 0 {
+            self.replace_receipts_now().await;
         }
+    }
+
+    pub(super) async fn replace_receipts_now(&mut self) {
         let Ok(new) = create_table(&self.services, Vec::new()).await else { return };
         let old = self.workload.shared.lock().receipts.replace(new);
         if let Some(old) = old {
