@@ -94,6 +94,11 @@ impl Activity {
             (statement, Some(micros_since_1970()), true);
     }
 
+    /// Tells its role from an earlier or later one of the same name.
+    pub fn identity(&self) -> String {
+        format!("{}\0{}", self.role, self.role_oid)
+    }
+
     pub fn interrupt(&self, terminate: bool) {
         if terminate { &self.terminated } else { &self.cancelled }.store(true, SeqCst);
         self.waker.wake();

@@ -210,7 +210,9 @@ impl Tablet {
         self.parked.wake_on_change();
         self.load.tick(now);
         for ((gateway, role), count) in std::mem::take(&mut self.expired) {
-            let whose = role.map_or("transactions".into(), |role| format!("leases of role {role:?}"));
+            let whose = role.map_or("transactions".into(), |role| {
+                format!("leases of role {:?}", crate::protocol::role_name(&role))
+            });
             tracing::info!("{count} {whose} from node {gateway} were not renewed in time");
         }
         self.ledger.forget_silent_gateways(self.uptime.now());

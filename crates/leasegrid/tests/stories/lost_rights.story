@@ -33,6 +33,10 @@ a> ALTER ROLE kim NOSUPERUSER; GRANT SELECT, UPDATE ON wages TO kim
 c is kim
 c> SELECT role FROM leasegrid.leases WHERE token = {token}
 kim
+c> SELECT lease_renew('wages', 7, {token})
+ERROR 42501
+c> SELECT lease_acquire('wages', 7, wait => '0s', request_id => 'shift')
+ERROR 55P03
 c> SELECT usename, query FROM pg_stat_activity WHERE pid = {pid}
 kim|NULL
 c> SELECT pg_terminate_backend({pid})

@@ -82,7 +82,7 @@ pub fn lost_a_lease(error: &Error, level: Isolation) -> bool {
 impl Session {
     pub fn new(node: Arc<Node>, venue: Venue, activity: Arc<Activity>, settings: Settings) -> Session {
         let (role, settings) = (activity.role.clone(), Arc::new(settings));
-        let mut txn = node.gateway.session(&role);
+        let mut txn = node.gateway.session(&activity.identity());
         txn.number = activity.pid;
         Session {
             txn,

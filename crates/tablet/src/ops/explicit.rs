@@ -10,11 +10,18 @@ use super::{Want, check_count, lost_lease, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::ledger::{Lease, Outcome};
 use crate::protocol::{
-    Acquire, FindLeases, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke, Use, Used, Wait,
+    Acquire, FindLeases, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke, Use, Used, Wait, role_name,
 };
 use crate::record::Entry;
 use crate::saving::Effect;
 use crate::tablet::Tablet;
+
+impl Lease {
+    /// One that was stored with a bare name belongs to any role of that name.
+    fn belongs_to(&self, role: &str) -> bool {
+        *self.role == *role || *self.role == *role_name(role)
+    }
+}
 
 impl Tablet {
     /// Those of `leases` that are live, with their spans. All must be `role`'s.
@@ -22,7 +29,7 @@ impl Tablet {
         let mut live = Vec::with_capacity(leases.len());
         for LeaseRef { key, token } in leases {
             match self.live_lease(*token).filter(|lease| lease.span.contains(key)) {
-                Some(lease) if *lease.role == *role => live.push((*token, lease.span.clone())),
+                Some(lease) if lease.belongs_to(role) => live.push((*token, lease.span.clone())),
                 Some(_) => {
                     return Err(
                         error!(INSUFFICIENT_PRIVILEGE, "lease {token} belongs to another role").into()
@@ -59,8 +66,8 @@ impl Acquire {
         let name = self.name.as_deref()?;
         tablet.leases_in(span).into_iter().find(|token| {
             let lease = &tablet.ledger.leases[token];
-            let terms = (&lease.span, lease.mode, &*lease.role, lease.name.as_deref());
-            terms == (span, self.mode, &self.role, Some(name))
+            (&lease.span, lease.mode, lease.name.as_deref()) == (span, self.mode, Some(name))
+                && lease.belongs_to(&self.role)
         })
     }
 
