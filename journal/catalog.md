@@ -14,6 +14,7 @@ they differ in what can go wrong.
 Tablets cannot vouch for what has no tablet: views, roles and `pg_catalog`. Statements that read those check the catalog's version first,
 which is small beside their planning. Privileges are checked when planning, so a commit also tells every node, and a node with clients
 checks each second. Raising the table's version for a `GRANT` would have been exact, but must wait for every lease on the table.
+That left a node that missed the news serving by old rights; [rights.md](rights.md) closes the gap.
 
 Two holes were found by reading the code rather than by a test. A node that had never had a client would answer `\dt` from its empty copy.
 And a REPEATABLE READ transaction could plan with an index newer than its snapshot, and find it empty; it now keeps the catalog from before

@@ -1,0 +1,42 @@
+# Rights that expire
+
+## The problem
+
+Privileges are checked when a statement is planned, from the node's copy of the catalog. A commit told every live node, and a node in use
+checked each second. A node that was paused during a `REVOKE`, and then had no client, served the next statement by the old rights 20 s
+later. A login that could not read the catalog fell back on the old password. [catalog.md](catalog.md) had turned down a lease on the
+catalog, because a change must then wait for any node that is down. That is true, but only changes that take rights away need to.
+
+## Options
+
+These were argued, not measured.
+
+| Option | For each cached statement | Why not |
+|---|---|---|
+| Read the catalog's version | One round trip | One tablet on every path |
+| Raise the table's version, so that tablets refuse the plan | Nothing | A `REVOKE` would wait for every lease on every table that the role can reach, and passwords have no tablet |
+| Send the catalog's version with each request, for owners to compare | 8 bytes | The owner may be the node that missed it. Telling every tablet first is a commit across the whole cluster |
+| Check first if the last check is old, and let the commit return at once | A clock reading | Fixes the reproduction, and leaves a window as long as that age |
+| The same, and the commit waits until every node has answered or the age has passed | A clock reading | Chosen |
+
+A node trusts its copy for 3 s from when a check began. One in use checks each second, so its statements never wait, and it rides out a
+takeover of the catalog's tablet, which takes under a second. The commit waits 3.4 s only if a node fails to answer.
+
+## What it costs
+
+- If the catalog's tablet is away for more than 2 to 3 s, roles other than `leasegrid` wait, and fail after 10 s. The alternative is to serve
+  by rights that may be gone. Statements that read no table are exempt, so that renewals go on.
+- The first statement on a node that has been idle pays one round trip.
+- It assumes that a node's monotonic clock counts a pause, and is not an eighth slower than the committer's.
+
+## A role is not its name
+
+Grants name roles, and `DROP ROLE` refuses while any does, so the catalog is safe from namesakes. Sessions and leases were not. A session
+now keeps its role's oid, and fails with `42501` once the name means anything else. PostgreSQL leaves such a session the rights of
+`PUBLIC`; that would have meant passing oids to every check, for a session that should be gone.
+
+A lease stores its role as text. The oid now follows the name after a NUL, which no name contains, so no stored type changed. A lease from
+before has a bare name, and matches by that.
+
+Reading the code found one more: a REPEATABLE READ transaction keeps its catalog, and so kept its rights for as long as it liked. It now
+keeps only the tables and views, and takes roles, privileges and sequences from the latest.
