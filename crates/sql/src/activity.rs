@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
-use lg_catalog::{Oid, Role};
+use lg_catalog::Role;
 use lg_mux::{Call, Lane};
 use lg_types::{Error, NodeId, Result, SqlState, error};
 use parking_lot::Mutex;
@@ -35,7 +35,8 @@ pub struct Activity {
     pub pid: u32,
     pub secret: u32,
     pub role: Arc<str>,
-    pub role_oid: Oid,
+    /// Tells its role from an earlier or later one of the same name.
+    pub identity: Arc<str>,
     pub address: SocketAddr,
     pub connected: i64,
     doing: Mutex<Doing>,
@@ -59,6 +60,11 @@ impl Doing {
     pub fn is_busy(&self) -> bool {
         self.active || self.transaction_started.is_some()
     }
+}
+
+/// [`lg_tablet::protocol::role_name`] reads the name back.
+pub fn identity(role: &Role) -> String {
+    format!("{}\0{}", role.name, role.oid)
 }
 
 pub fn shortened(text: &str) -> &str {
@@ -92,11 +98,6 @@ impl Activity {
         let mut doing = self.doing();
         (doing.statement, doing.statement_started, doing.active) =
             (statement, Some(micros_since_1970()), true);
-    }
-
-    /// Tells its role from an earlier or later one of the same name.
-    pub fn identity(&self) -> String {
-        format!("{}\0{}", self.role, self.role_oid)
     }
 
     pub fn interrupt(&self, terminate: bool) {
@@ -153,7 +154,7 @@ impl Sessions {
             pid,
             secret,
             role: role.name.as_str().into(),
-            role_oid: role.oid,
+            identity: identity(role).into(),
             address,
             connected,
             doing,
@@ -182,7 +183,7 @@ impl Sessions {
         let Some(target) = self.0.lock().0.get(&signal.pid).cloned() else { return Ok(false) };
         match &signal.from {
             Sender::Client { secret } if *secret == target.secret => {}
-            Sender::Role { oid, superuser } if *superuser || *oid == target.role_oid => {}
+            Sender::Role { identity, superuser } if *superuser || *identity == target.identity => {}
             _ => {
                 return Err(error!(
                     INSUFFICIENT_PRIVILEGE,
@@ -205,7 +206,7 @@ pub struct Signal {
 #[derive(Serialize, Deserialize)]
 pub enum Sender {
     Client { secret: u32 },
-    Role { oid: Oid, superuser: bool },
+    Role { identity: Arc<str>, superuser: bool },
 }
 
 impl Call for Signal {
@@ -229,8 +230,10 @@ impl Signal {
 impl Session {
     pub async fn signal_backend(&mut self, pid: i64, terminate: bool) -> Result<bool> {
         let Ok(pid) = u32::try_from(pid) else { return Ok(false) };
-        let from =
-            Sender::Role { oid: self.activity.role_oid, superuser: self.catalog().is_superuser(&self.role) };
+        let from = Sender::Role {
+            identity: self.activity.identity.clone(),
+            superuser: self.catalog().is_superuser(&self.role),
+        };
         Signal { pid, terminate, from }.send(&self.node).await
     }
 }

@@ -375,7 +375,7 @@ impl Session {
             _ => None,
         };
         let planning = Planning {
-            program: Program::new(bound, &[])?,
+            program: Program::new(bound, self.unreadable_indexes())?,
             purpose,
             catalog: catalog.clone(),
             columns: own.unwrap_or_default(),

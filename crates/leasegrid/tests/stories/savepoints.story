@@ -27,7 +27,20 @@ a> ROLLBACK TO s; INSERT INTO purses VALUES (4, 40, 'w'); COMMIT; SELECT id, coi
 3|30
 4|40
 
-# Nor does one bring back an explicit lease.
+# An index that the transaction builds has the latest rows, and its lookups still see the snapshot.
+a> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM purses
+3
+b> UPDATE purses SET coins = 31 WHERE id = 3
+a> CREATE INDEX by_coins ON purses (coins); ALTER TABLE purses ADD UNIQUE (coins, tag)
+a> SELECT id FROM purses WHERE coins = 30; SELECT id FROM purses WHERE coins = 31 AND tag = 'z'
+3
+a> CREATE TABLE found AS SELECT id FROM purses WHERE coins = 30; SELECT * FROM found
+3
+a> UPDATE purses SET coins = 41 WHERE coins = 40; COMMIT; SELECT id FROM purses WHERE coins IN (31, 41) ORDER BY coins
+3
+4
+
+# A savepoint does not bring back an explicit lease.
 a> SELECT lease_acquire('purses', 1, ttl => '1 min') > 0; BEGIN; SAVEPOINT s; UPDATE purses SET coins = 0 WHERE id = 1
 t
 b> SELECT lease_revoke('purses', 1)
@@ -47,6 +60,6 @@ d> SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'
 2
 a> COMMIT
 b resumes
-82
+84
 b> COMMIT
 c resumes

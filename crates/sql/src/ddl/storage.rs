@@ -41,6 +41,12 @@ impl Session {
         self.transaction.isolation() != lg_txn::Isolation::RepeatableRead
     }
 
+    /// It built these from rows newer than its snapshot. It keeps them up, but cannot read through them.
+    pub fn unreadable_indexes(&self) -> &[TableId] {
+        let has_snapshot = self.transaction.isolation() == lg_txn::Isolation::RepeatableRead;
+        self.transaction.draft.as_ref().filter(|_| has_snapshot).map_or(&[], |draft| &draft.created)
+    }
+
     async fn is_empty(&mut self, table: &Table) -> Result<bool> {
         let first = Reading { limit: Some(1), ..Reading::default() };
         Ok(self.txn.scan(lg_txn::Table::system(table.id), everything(), first).await?.all().await?.is_empty())

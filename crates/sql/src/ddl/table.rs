@@ -60,7 +60,7 @@ impl Editor<'_> {
                 .iter()
                 .flatten()
                 .try_for_each(|(name, ty)| plain_column(&mut table, name.clone(), ty.clone()))?;
-            source = Some(Program::new(bound, &[])?);
+            source = Some(Program::new(bound, self.session.unreadable_indexes())?);
         }
         let (keys, others): (Vec<_>, Vec<_>) =
             create.constraints.iter().map(Declared::of).partition(Declared::is_primary_key);

@@ -77,7 +77,7 @@ impl Session {
             system: Arc::new(self.system()),
             workers: self.settings.workers,
             text: self.activity.statement(),
-            role: self.role.to_string(),
+            role: self.activity.identity.to_string(),
         };
         self.node.engine.plan(part, request).await
     }

@@ -82,7 +82,7 @@ pub fn lost_a_lease(error: &Error, level: Isolation) -> bool {
 impl Session {
     pub fn new(node: Arc<Node>, venue: Venue, activity: Arc<Activity>, settings: Settings) -> Session {
         let (role, settings) = (activity.role.clone(), Arc::new(settings));
-        let mut txn = node.gateway.session(&activity.identity());
+        let mut txn = node.gateway.session(&activity.identity);
         txn.number = activity.pid;
         Session {
             txn,
@@ -131,7 +131,7 @@ impl Session {
         Facts {
             pid: self.activity.pid,
             role: self.role.clone(),
-            role_oid: self.activity.role_oid,
+            identity: self.activity.identity.clone(),
             superuser,
             settings: self.settings.clone(),
             isolation,

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::Session;
 use crate::ADMIN;
+use crate::activity::identity;
 use crate::server::Node;
 use crate::store::TRUST;
 
@@ -149,7 +150,7 @@ impl Session {
     /// Privileges are granted to names, so a session may use its name only while that means its own role.
     pub(super) fn check_role(&self, catalog: &Catalog) -> Result<()> {
         match catalog.roles.get(&*self.role) {
-            Some(role) if role.oid == self.activity.role_oid => Ok(()),
+            Some(role) if identity(role) == *self.activity.identity => Ok(()),
             _ => {
                 Err(error!(INSUFFICIENT_PRIVILEGE, "this session's role \"{}\" has been dropped", self.role))
             }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lg_catalog::Oid;
 use lg_mux::{Call, Lane};
+use lg_tablet::protocol::role_name;
 use lg_types::Result;
 use lg_value::Value;
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,7 @@ pub enum Topic {
 struct Gather {
     topic: Topic,
     /// Sees only its own statements and addresses. `None` sees all.
-    role: Option<(String, Oid)>,
+    identity: Option<Arc<str>>,
 }
 
 impl Call for Gather {
@@ -58,9 +58,8 @@ pub fn serve(node: &Arc<Node>) {
 
 impl Viewer {
     pub(super) async fn gather(&self, topic: Topic) -> Result<Vec<Values>> {
-        let own = || (self.facts.role.to_string(), self.facts.role_oid);
-        let (request, map) =
-            (Gather { topic, role: (!self.facts.superuser).then(own) }, self.node.control.map());
+        let identity = (!self.facts.superuser).then(|| self.facts.identity.clone());
+        let (request, map) = (Gather { topic, identity }, self.node.control.map());
         let live = map.nodes.values().filter(|node| node.state.is_live());
         let answers = join_all(
             live.map(|node| timeout(PEER_TIMEOUT, self.node.net.call(node.id, Lane::Commit, &request))),
@@ -71,8 +70,8 @@ impl Viewer {
 }
 
 impl Gather {
-    fn private(&self, is_own: impl Fn(&(String, Oid)) -> bool, value: Value) -> Value {
-        if self.role.as_ref().is_none_or(is_own) { value } else { Value::Null }
+    fn private(&self, identity: &str, value: Value) -> Value {
+        if self.identity.as_deref().is_none_or(|own| own == identity) { value } else { Value::Null }
     }
 
     async fn own_rows(&self, node: &Node) -> Vec<Values> {
@@ -82,7 +81,7 @@ impl Gather {
         match self.topic {
             Topic::Activity => Vec::from_iter(node.sessions.all().into_iter().map(|session| {
                 let doing = session.doing().clone();
-                let private = |value| self.private(|(_, oid)| *oid == session.role_oid, value);
+                let private = |value| self.private(&session.identity, value);
                 let state = match doing.transaction_started {
                     _ if doing.active => "active",
                     _ if doing.failed => "idle in transaction (aborted)",
@@ -109,12 +108,12 @@ impl Gather {
             Topic::Queries => Vec::from_iter(node.engine.running().into_iter().map(|query| {
                 let (state, statement) = (
                     text(if query.queued { "queued" } else { "running" }),
-                    self.private(|(name, _)| *name == query.role, text(&query.text)),
+                    self.private(&query.role, text(&query.text)),
                 );
                 vec![
                     id.clone(),
                     int(query.id),
-                    text(&query.role),
+                    text(role_name(&query.role)),
                     state,
                     millis(query.elapsed),
                     int(query.workers),
