@@ -104,6 +104,7 @@ class Statements:
                 f"SELECT public.{left}.{own}, count(*) FROM {left} GROUP BY {self.column(left)}",
                 f"SELECT {own} FROM {left} UNION SELECT {other} FROM {right}",
                 f"WITH {self.pick(RELATIONS)} AS (SELECT 7 AS {own}) SELECT {own} FROM {left}",
+                f"WITH {left} AS (SELECT 7 AS {own}) SELECT {own} FROM public.{left}",
                 f"SELECT {time} > {when} AS late, count(*) FROM {left} GROUP BY {time} > {when}",
                 f"SELECT {time} FROM {left} UNION ALL SELECT {when}",
                 f"SELECT {when} AS written, timestamptz {when} AS at, {when}::date AS day",

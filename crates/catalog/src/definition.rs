@@ -14,7 +14,7 @@ use crate::{Catalog, Oid, ROW_ID, SCHEMA, Table};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Definition {
     pub parts: Vec<Part>,
-    /// The names that a query spells or joins on. A table or column that takes one later must not capture it.
+    /// The names of columns and `WITH` queries that a query relies on. Nothing may come to capture one.
     pub words: BTreeSet<String>,
     /// The query counts on how many columns its relations have, as with a `*` that cannot be spelt out.
     pub sealed: bool,
@@ -84,7 +84,7 @@ impl Definition {
     /// Aliases make the relation look as it did. `newcomers` are the names given to columns added since.
     fn read_sql(&self, read: &Read, catalog: &Catalog, newcomers: &mut BTreeSet<String>) -> String {
         let name = read.object.name_in(catalog);
-        let (relation, alias) = (relation_sql(name, name != read.object.name), quoted(&read.alias));
+        let (relation, alias) = (relation_sql(name, self.words.contains(name)), quoted(&read.alias));
         let today = catalog.columns(name);
         if self.sealed && !today.iter().map(|own| own.0).eq(read.columns.iter().map(|own| own.0)) {
             let column = |(position, called): &(usize, String)| {
@@ -154,9 +154,9 @@ impl Object {
     }
 }
 
-/// With its schema if a system table could have the name, or a `WITH` query now that it is `renamed`.
-fn relation_sql(name: &str, renamed: bool) -> String {
-    if renamed || name.starts_with("pg_") { format!("{SCHEMA}.{}", quoted(name)) } else { quoted(name) }
+/// With its schema if a system table could have the name, or if the query uses it for something else.
+fn relation_sql(name: &str, is_taken: bool) -> String {
+    if is_taken || name.starts_with("pg_") { format!("{SCHEMA}.{}", quoted(name)) } else { quoted(name) }
 }
 
 /// `a, "B"`.

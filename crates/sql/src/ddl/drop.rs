@@ -8,23 +8,28 @@ use lg_types::{Error, Result, SqlState, error};
 
 use super::Editor;
 use super::dependents::still_needed;
-use crate::syntax::relation_name;
 
 impl Editor<'_> {
     pub(super) async fn drop_all(
         &mut self,
         kind: RelationKind,
-        names: &[ast::Name],
+        written: &[ast::Name],
         if_exists: bool,
         cascade: bool,
     ) -> Result<&'static str> {
-        let names = names.iter().map(relation_name).collect::<Result<BTreeSet<_>>>()?;
         let (tag, noun) = match kind {
             RelationKind::Table => ("DROP TABLE", "table"),
             RelationKind::View => ("DROP VIEW", "view"),
             RelationKind::Sequence => ("DROP SEQUENCE", "sequence"),
             RelationKind::Index => ("DROP INDEX", "index"),
         };
+        let state =
+            if kind == RelationKind::Index { SqlState::UNDEFINED_OBJECT } else { SqlState::UNDEFINED_TABLE };
+        let absent = |name: &str| Error::new(state, format!("{noun} \"{name}\" does not exist"));
+        let mut names = BTreeSet::new();
+        for name in written {
+            names.extend(self.existing(name, if_exists, absent)?);
+        }
         for name in &names {
             match kind {
                 RelationKind::Table if self.catalog.tables.contains_key(name) => {
@@ -41,17 +46,7 @@ impl Editor<'_> {
                 RelationKind::Index if let Some(table) = self.catalog.table_with_index(name) => {
                     self.drop_named_index(table.name.clone(), name).await?
                 }
-                _ if self.catalog.has_relation(name) => {
-                    return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a {noun}"));
-                }
-                _ => {
-                    let state = if kind == RelationKind::Index {
-                        SqlState::UNDEFINED_OBJECT
-                    } else {
-                        SqlState::UNDEFINED_TABLE
-                    };
-                    self.missing(Error::new(state, format!("{noun} \"{name}\" does not exist")), if_exists)?;
-                }
+                _ => return Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a {noun}")),
             }
         }
         let what = format!("{noun} {}", Vec::from_iter(names).join(", "));

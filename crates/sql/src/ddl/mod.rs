@@ -28,7 +28,7 @@ use crate::run::Output;
 use crate::server::Node;
 use crate::session::Session;
 use crate::store;
-use crate::syntax::{Admin, relation_name};
+use crate::syntax::{Admin, refuse, relation_name};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -178,25 +178,26 @@ impl Editor<'_> {
                 "CREATE SEQUENCE"
             }
             Define::AlterTable { name, if_exists, changes } => {
-                if let Some(name) = self.existing(name, *if_exists)? {
+                if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
                     self.alter_table(&name, changes).await?;
                 }
                 "ALTER TABLE"
             }
             Define::AlterSequence { name, if_exists, options } => {
-                if let Some(name) = self.existing(name, *if_exists)? {
+                if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
                     self.alter_sequence(&name, options)?;
                 }
                 "ALTER SEQUENCE"
             }
             Define::RenameIndex { name, if_exists, to } => {
-                if let Some(name) = self.existing(name, *if_exists)? {
+                if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
+                    refuse([(self.catalog.access(&name).is_some(), "ALTER INDEX on anything but an index")])?;
                     self.rename_index(&name, to).await?;
                 }
                 "ALTER INDEX"
             }
             Define::SetOwner { kind, name, if_exists, owner } => {
-                if let Some(name) = self.existing(name, *if_exists)? {
+                if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
                     self.set_owner(&name, &self.role_or_own(owner))?;
                 }
                 if *kind == RelationKind::View { "ALTER VIEW" } else { "ALTER SEQUENCE" }
@@ -212,12 +213,25 @@ impl Editor<'_> {
     }
 
     /// The relation's name, or `None` if it is missing and that is no error.
-    fn existing(&mut self, name: &ast::Name, if_exists: bool) -> Result<Option<String>> {
-        let name = relation_name(name)?;
-        if self.catalog.has_relation(&name) {
-            return Ok(Some(name));
-        }
-        self.missing(no_such_relation(&name), if_exists).map(|()| None)
+    fn existing(
+        &mut self,
+        name: &ast::Name,
+        if_exists: bool,
+        absent: impl Fn(&str) -> Error,
+    ) -> Result<Option<String>> {
+        let missing = match relation_name(name) {
+            Ok(name) if self.catalog.has_relation(&name) => return Ok(Some(name)),
+            Ok(own) if name.qualifier.is_empty() && lg_reflect::table(None, &own).is_some() => {
+                return Err(error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "permission denied: \"{own}\" is a system catalog"
+                ));
+            }
+            Ok(name) => absent(&name),
+            Err(error) if error.state == SqlState::INVALID_SCHEMA_NAME => error,
+            Err(error) => return Err(error),
+        };
+        self.missing(missing, if_exists).map(|()| None)
     }
 
     fn resolver(&mut self) -> Result<Resolver<'_>> {

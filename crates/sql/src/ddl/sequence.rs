@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Sequence, Table, no_such_relation};
+use lg_catalog::{Column, Sequence, Table, no_such_relation};
 use lg_syntax::ast::SequenceOption;
 use lg_types::{Result, error};
 use lg_value::Type;
@@ -57,8 +57,14 @@ impl Editor<'_> {
 
     fn put_sequence(&mut self, mut sequence: Sequence, options: &[SequenceOption], new: bool) -> Result<()> {
         let (was_ascending, (old_least, old_most)) = (sequence.increment > 0, range_of(&sequence.ty)?);
-        let mut min = Some(sequence.min).filter(|&min| !new && min != old_least);
-        let mut max = Some(sequence.max).filter(|&max| !new && max != old_most);
+        let (mut min, mut max) = ((!new).then_some(sequence.min), (!new).then_some(sequence.max));
+        let is_identity = |table: &Arc<Table>| {
+            table.columns.iter().filter_map(Column::identity_sequence).any(|own| own.oid == sequence.oid)
+        };
+        let moves = options.iter().any(|option| matches!(option, SequenceOption::OwnedBy(_)));
+        let moves_identity =
+            moves && (new && sequence.owned_by.is_some() || self.catalog.tables.values().any(is_identity));
+        refuse([(moves_identity, "OWNED BY for an identity column's sequence")])?;
         let (mut start, mut restart) = ((!new).then_some(sequence.start), new.then_some(None));
         for option in options {
             match option {
@@ -85,6 +91,13 @@ impl Editor<'_> {
         }
         let (ascending, (least, most)) = (sequence.increment > 0, range_of(&sequence.ty)?);
         refuse([(ascending != was_ascending && restart.is_none(), "reversing a sequence without RESTART")])?;
+        // A limit that was the old type's follows the type, unless it is given.
+        if !options.iter().any(|option| matches!(option, SequenceOption::Min(_))) && min == Some(old_least) {
+            min = Some(least);
+        }
+        if !options.iter().any(|option| matches!(option, SequenceOption::Max(_))) && max == Some(old_most) {
+            max = Some(most);
+        }
         (sequence.min, sequence.max) = (
             min.unwrap_or(if ascending { 1 } else { least }),
             max.unwrap_or(if ascending { most } else { -1 }),

@@ -62,6 +62,8 @@ impl Resolver<'_> {
     ) -> Result<(Definition, Vec<usize>)> {
         let (tree, mut typer) = (lg_syntax::expression(written)?, Typer::noting_literals());
         refuse_parameters(&tree)?;
+        let names_a_column = ast::any_expr(&tree, |part| matches!(part, ast::Expr::Column(_)));
+        refuse([(table.is_none() && names_a_column, "a column in DEFAULT")])?;
         let clause = if table.is_some() { "check constraints" } else { "DEFAULT expressions" };
         let bound = Vocabulary::beside(self.catalog).scalar(&mut typer, table, &tree, clause)?;
         finish(&mut typer, bound)?;

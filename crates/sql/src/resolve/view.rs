@@ -24,17 +24,11 @@ impl Resolver<'_> {
         let tree = lg_syntax::query(written)?;
         refuse_parameters(&tree)?;
         let (headings, notes) = lg_query::take_notes(&tree, self.catalog, &Vocabulary)?;
-        let mut holes =
-            Holes { resolver: self, written, notes: &notes, edits: Edits::default(), sealed: false };
+        let definition = Definition { words: notes.names.clone(), ..Definition::default() };
+        let mut holes = Holes { resolver: self, written, notes: &notes, edits: Edits::default(), definition };
         self.fix_constants(&tree, &notes.literals, false, &mut holes.edits)?;
         ast::Walk::walk(&tree, &mut holes);
-
-        let mut definition = Definition {
-            parts: holes.edits.apply(written),
-            words: notes.names.clone(),
-            sealed: holes.sealed,
-        };
-        definition.words.extend(lg_syntax::words(written));
+        let mut definition = Definition { parts: holes.edits.apply(written), ..holes.definition };
         // A sealed relation may come to be read through a subquery, which has neither.
         let needs_table = |read: &Read| {
             read.key.is_some() || read.used.iter().any(|&used| read.columns.iter().all(|own| own.0 != used))
@@ -88,7 +82,8 @@ struct Holes<'a> {
     written: &'a str,
     notes: &'a Notes,
     edits: Edits,
-    sealed: bool,
+    /// All but its parts.
+    definition: Definition,
 }
 
 impl Holes<'_> {
@@ -120,7 +115,7 @@ impl Holes<'_> {
                     [text(if is_table_command { format!("SELECT {list} FROM") } else { list })],
                 );
             }
-            Some(None) => self.sealed = true,
+            Some(None) => self.definition.sealed = true,
             None => {}
         }
     }
@@ -133,9 +128,9 @@ fn column_sql(name: &ast::Name) -> String {
 
 impl ast::Visitor for Holes<'_> {
     fn expr(&mut self, expr: &ast::Expr) {
-        if let ast::Expr::Column(name) = expr
-            && name.qualifier.len() > 1
-        {
+        let ast::Expr::Column(name) = expr else { return };
+        self.definition.words.insert(name.name.clone());
+        if name.qualifier.len() > 1 {
             self.edits.replace(name.span, [text(column_sql(name))]);
         }
     }
@@ -153,14 +148,19 @@ impl ast::Visitor for Holes<'_> {
                     None => {}
                 }
             }
-            ast::Source::Join(_) => {
-                self.sealed |= item.alias.as_ref().is_some_and(|alias| !alias.columns.is_empty())
+            ast::Source::Join(join) => {
+                self.definition.sealed |= item.alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
+                if let ast::JoinCondition::Using(names) = &join.condition {
+                    self.definition.words.extend(names.iter().cloned());
+                }
             }
             _ => {}
         }
     }
 
     fn query(&mut self, query: &ast::Query) {
+        let named = query.with.iter().flat_map(|with| &with.queries);
+        self.definition.words.extend(named.map(|own| own.alias.name.clone()));
         let ast::Body::Select(select) = &query.body else { return };
         for output in &select.outputs {
             if let ast::Output::Star { span, .. } = output {

@@ -69,6 +69,7 @@ impl Name {
                 INSUFFICIENT_PRIVILEGE,
                 "permission denied: schema \"{schema}\" can only be queried"
             )),
+            "pg_temp" => Err(lg_types::Error::unsupported("a temporary relation")),
             schema => Err(error!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist")),
         }
     }
