@@ -86,7 +86,7 @@ class Statements:
     def query(self):
         left, right = (self.relation("TABLE", "TABLE", "VIEW") for _ in range(2))
         own, other, time = self.column(left), self.column(right), self.column(left, "time")
-        name, when = self.pick(COLUMNS), self.pick(TIMES)
+        name, when, inner = self.pick(COLUMNS), self.pick(TIMES), f"(SELECT max({other}) FROM {right} r)"
         return self.pick(
             [
                 f"SELECT DISTINCT * FROM {left}",
@@ -99,6 +99,9 @@ class Statements:
                 f"SELECT j.{own} FROM ({left} l CROSS JOIN {right} r) j",
                 f"SELECT p3 FROM ({left} l CROSS JOIN {right} r) j(p1, p2, p3)",
                 f"SELECT count(*) FROM (SELECT DISTINCT * FROM (SELECT {own}, {own} FROM {left}) k, {right}) k",
+                f"SELECT count(*) FROM ({left} CROSS JOIN (SELECT) k) j NATURAL JOIN {left}",
+                f"SELECT {inner} AS most FROM {left} GROUP BY {inner}",
+                f"SELECT {when} BETWEEN {time}::date AND {time} AS within FROM {left}",
                 f"SELECT p2, p1 FROM {left} l(p1, p2)",
                 f"SELECT {own} % 2 AS {name}, count(*) FROM {left} GROUP BY {name}",
                 f"SELECT public.{left}.{own}, count(*) FROM {left} GROUP BY {self.column(left)}",
@@ -284,3 +287,38 @@ def test_odd_schemas_are_restored(clusters, tmp_path):
     assert contents(copy) == contents(ours)
     assert copy.db.execute(script).fetchall() == ours.db.execute(script).fetchall()
     assert copy.db.execute("INSERT INTO a DEFAULT VALUES RETURNING *").fetchall() == [(2, True)]
+
+
+# Each runs in turn on both servers, and must succeed or fail alike.
+CORNERS = """
+CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY, n int CONSTRAINT positive UNIQUE, s text DEFAULT '5')
+CREATE TABLE own (id int CONSTRAINT own PRIMARY KEY)
+CREATE TABLE other (id int NULL GENERATED ALWAYS AS IDENTITY)
+CREATE TABLE other (id int, copy int DEFAULT id)
+CREATE TABLE other (id int DEFAULT nextval('nowhere'))
+ALTER TABLE t ADD CONSTRAINT positive CHECK (n > 0)
+ALTER TABLE t ALTER id ADD GENERATED ALWAYS AS IDENTITY
+ALTER TABLE t ALTER id TYPE text
+ALTER TABLE t ALTER s TYPE int USING s::int
+ALTER TABLE t ADD CHECK (late > 0), ADD COLUMN late int
+ALTER TABLE t ADD COLUMN brief int, DROP COLUMN brief
+ALTER TABLE pg_class ADD COLUMN n int
+ALTER SEQUENCE t_id_seq OWNED BY NONE
+DROP SEQUENCE t_id_seq CASCADE
+CREATE SEQUENCE down AS smallint INCREMENT -1 MAXVALUE 32767
+ALTER SEQUENCE down AS int
+CREATE VIEW v AS SELECT n * 1.5 AS price FROM t
+CREATE OR REPLACE VIEW v AS SELECT n * 1.25 AS price FROM t
+CREATE OR REPLACE VIEW t AS SELECT 1
+DROP TABLE IF EXISTS nowhere.t
+DROP TABLE nowhere.t
+"""
+
+
+def test_corners_of_ddl_agree(clusters, postgres):
+    def state(server, sql):
+        return server.db.pgconn.exec_(sql.encode()).error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+
+    ours = empty(clusters[0])
+    for sql in CORNERS.strip().splitlines():
+        assert state(ours, sql) == state(postgres, sql), sql

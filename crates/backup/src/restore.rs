@@ -42,6 +42,10 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     }
     let new_roles = script.roles.iter().filter(|(name, _)| present.roles.iter().all(|own| own.0 != *name));
     transaction(&mut client, new_roles.map(|(_, create)| create).chain(&script.before_rows)).await?;
+    let made = definitions(&mut client).await?.before_rows;
+    for statement in made.iter().filter(|statement| statement.contains("leasegrid_unusable(")) {
+        eprintln!("This definition could not be read, and fails until you replace it: {statement}");
+    }
 
     let Err(cause) = fill(&mut client, url, dir, &manifest).await else { return Ok(manifest.summary()) };
     let drop =

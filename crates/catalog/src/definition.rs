@@ -4,7 +4,7 @@
 //! [`Definition::sql`] fills the holes with today's names. Statements, `pg_get_viewdef` and backups all use
 //! that one text, so they cannot disagree. journal/definitions.md has the alternatives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lg_value::{Type, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
@@ -71,7 +71,7 @@ impl Definition {
     }
 
     pub(crate) fn sql_in(&self, catalog: &Catalog, table: Option<&Table>) -> String {
-        let mut newcomers = BTreeSet::new();
+        let mut newcomers = Newcomers::default();
         let spell = |part: &Part| match part {
             Part::Text(text) => text.clone(),
             Part::Column(position) => quoted(&table.expect("a check has a table").columns[*position].name),
@@ -81,8 +81,8 @@ impl Definition {
         self.parts.iter().map(spell).collect()
     }
 
-    /// Aliases make the relation look as it did. `newcomers` are the names given to columns added since.
-    fn read_sql(&self, read: &Read, catalog: &Catalog, newcomers: &mut BTreeSet<String>) -> String {
+    /// Aliases make the relation look as it did.
+    fn read_sql(&self, read: &Read, catalog: &Catalog, newcomers: &mut Newcomers) -> String {
         let name = read.object.name_in(catalog);
         let (relation, alias) = (relation_sql(name, self.words.contains(name)), quoted(&read.alias));
         let today = catalog.columns(name);
@@ -98,7 +98,7 @@ impl Definition {
         for &(position, own) in &today {
             called.push(match read.columns.binary_search_by_key(&position, |known| known.0) {
                 Ok(known) => read.columns[known].1.clone(),
-                Err(_) => self.unused_name(own, newcomers),
+                Err(_) => newcomers.name(read, position, own, &self.words),
             });
         }
         match called.iter().zip(&today).rposition(|(called, own)| called != own.1) {
@@ -106,13 +106,6 @@ impl Definition {
             None if read.alias == name => relation,
             None => format!("{relation} {alias}"),
         }
-    }
-
-    /// `wanted`, or else a name that nothing in the query can match.
-    fn unused_name(&self, wanted: &str, given: &mut BTreeSet<String>) -> String {
-        let numbered = (given.len()..).map(|number| format!("unused_{number}"));
-        let mut names = [wanted.to_owned()].into_iter().chain(numbered);
-        names.find(|name| !self.words.contains(name) && given.insert(name.clone())).unwrap_or_default()
     }
 
     pub fn reads(&self) -> impl Iterator<Item = &Read> {
@@ -137,6 +130,26 @@ impl Definition {
             })
         };
         self.objects().all(|object| object.find(catalog).is_some()) && self.reads().all(has_parts)
+    }
+}
+
+/// The names that one query gives to the columns that were added since it was made.
+#[derive(Default)]
+struct Newcomers {
+    /// By relation, alias and position, since a subquery in `GROUP BY` must read like its copy elsewhere.
+    names: BTreeMap<(Oid, String, usize), String>,
+    given: BTreeSet<String>,
+}
+
+impl Newcomers {
+    /// The column's `own` name, unless that is among the query's `words` or could match another in a `NATURAL` join.
+    fn name(&mut self, read: &Read, position: usize, own: &str, words: &BTreeSet<String>) -> String {
+        let numbered = (self.given.len()..).map(|number| format!("unused_{number}"));
+        let mut names = [own.to_owned()].into_iter().chain(numbered);
+        let free = || {
+            names.find(|name| !words.contains(name) && self.given.insert(name.clone())).unwrap_or_default()
+        };
+        self.names.entry((read.object.oid, read.alias.clone(), position)).or_insert_with(free).clone()
     }
 }
 

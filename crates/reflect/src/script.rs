@@ -37,7 +37,12 @@ impl Script {
     pub(crate) fn of(catalog: &Catalog) -> Script {
         let mut script = Script::default();
         catalog.roles.values().for_each(|role| script.role(role));
-        catalog.sequences.values().for_each(|sequence| script.sequence(catalog, sequence));
+        let columns = catalog.tables.values().flat_map(|table| &table.columns);
+        let identities: BTreeSet<_> =
+            columns.filter_map(Column::identity_sequence).map(|own| own.oid).collect();
+        for sequence in catalog.sequences.values() {
+            script.sequence(catalog, sequence, identities.contains(&sequence.oid));
+        }
         catalog.tables.values().for_each(|table| script.table(catalog, table));
         let plain = indexes(catalog).filter(|index| index.kind != lg_catalog::IndexKind::Constraint);
         script.before_rows.extend(plain.map(|index| index.definition()));
@@ -81,7 +86,7 @@ impl Script {
         }
     }
 
-    fn sequence(&mut self, catalog: &Catalog, sequence: &Sequence) {
+    fn sequence(&mut self, catalog: &Catalog, sequence: &Sequence, is_identity: bool) {
         let owner = sequence.owned_by.and_then(|(oid, position)| {
             catalog
                 .tables
@@ -91,8 +96,7 @@ impl Script {
         });
         let name = quoted(&sequence.name);
         self.sequences.push((name.clone(), quote_literal(&name)));
-        let numbers = |column: &Column| column.identity_sequence().is_some_and(|own| own.oid == sequence.oid);
-        if owner.as_ref().is_some_and(|(_, column)| numbers(column)) {
+        if is_identity {
             // Its table creates it.
             self.relations.push(("SEQUENCE".into(), sequence.name.clone()));
             return self.access("SEQUENCE", &name, &sequence.access);

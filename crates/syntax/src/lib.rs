@@ -48,13 +48,3 @@ pub fn type_name(text: &str) -> Result<TypeName> {
 pub fn qualified_name(text: &str) -> Result<Name> {
     Parser::read(text, |parser| parser.dotted(Parser::label))
 }
-
-/// Every keyword and name in `text`, as the catalog would hold it.
-pub fn words(text: &str) -> Vec<String> {
-    let words = lexer::tokens(text).filter_map(|token| match token.kind {
-        lexer::Kind::Word => Some(text[token.start..token.end].to_ascii_lowercase()),
-        lexer::Kind::QuotedName => literal::text(&text[token.start..token.end], '\\').ok(),
-        _ => None,
-    });
-    words.collect()
-}

@@ -146,6 +146,15 @@ impl Editor<'_> {
             ColumnChange::SetType { ty, using } => {
                 self.change_type(table, position, ty, using.as_ref()).await?
             }
+            ColumnChange::AddIdentity(identity) if column.not_null && column.default.is_none() => {
+                self.make_identity(table, position, identity)?
+            }
+            ColumnChange::AddIdentity(_) => {
+                return Err(error!(
+                    NOT_IN_PREREQUISITE_STATE,
+                    "a column that becomes an identity must be NOT NULL, and have no default or identity"
+                ));
+            }
             _ if column.identity.is_some() => {
                 return Err(error!(SYNTAX_ERROR, "column \"{}\" is an identity column", column.name));
             }
@@ -158,15 +167,6 @@ impl Editor<'_> {
             ColumnChange::DropNotNull => column.not_null = false,
             ColumnChange::DropDefault => column.default = None,
             ColumnChange::SetDefault(value) => self.set_default(table, position, value)?,
-            ColumnChange::AddIdentity(identity) if column.not_null && column.default.is_none() => {
-                self.make_identity(table, position, identity)?
-            }
-            ColumnChange::AddIdentity(_) => {
-                return Err(error!(
-                    NOT_IN_PREREQUISITE_STATE,
-                    "an identity column must be NOT NULL, and have no default"
-                ));
-            }
         }
         Ok(())
     }

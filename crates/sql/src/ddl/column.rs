@@ -76,14 +76,17 @@ impl Editor<'_> {
         if serial.is_some() {
             self.number_from_sequence(table, position, &[])?;
         }
-        column.options.iter().try_for_each(|option| self.column_option(table, position, option))
+        column.options.iter().try_for_each(|option| self.column_option(table, position, option))?;
+        if table.columns[position].not_null && column.options.contains(&ColumnOption::Null) {
+            return Err(error!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations"));
+        }
+        Ok(())
     }
 
     fn column_option(&mut self, table: &mut Table, position: usize, option: &ColumnOption) -> Result<()> {
         let column = &mut table.columns[position];
         match option {
-            ColumnOption::Null if !column.not_null => {}
-            ColumnOption::Null => return Err(error!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations")),
+            ColumnOption::Null => {}
             ColumnOption::NotNull => column.not_null = true,
             ColumnOption::Default(_) | ColumnOption::Identity(_) if column.default.is_some() => {
                 return Err(error!(

@@ -41,6 +41,8 @@ impl Declared {
         let positions = self.columns.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()?;
         for (place, column) in positions.iter().map(|&position| &table.columns[position]).enumerate() {
             if positions[..place].contains(&positions[place]) {
+                let is_index = matches!(self.rule, Rule::Index(IndexKind::Plain | IndexKind::Unique));
+                refuse([(is_index, "an index that lists a column twice")])?;
                 return Err(error!(DUPLICATE_COLUMN, "column \"{}\" appears twice in a key", column.name));
             } else if !column.ty.is_ordered() {
                 return Err(Error::unsupported(format_args!("a key or index on the type {}", column.ty)));
@@ -119,9 +121,15 @@ impl Editor<'_> {
         let only = (columns.len() == 1).then(|| table.columns[columns[0]].name.as_str());
         let parts: Vec<_> = [table.name.as_str()].into_iter().chain(only).collect();
         let name = name.unwrap_or_else(|| {
-            free_name(&parts, "check", |name| check_constraint_name(table, name).is_err())
+            free_name(&parts, "check", |name| {
+                check_constraint_name(table, name).is_err() || has_key_named(table, name)
+            })
         });
         check_constraint_name(table, &name)?;
+        // Version 0.1.0 allowed this.
+        if has_key_named(table, &name) && !self.session.is_restoring()? {
+            return Err(duplicate_constraint(table, &name));
+        }
         Ok(Check { oid: self.new_oid(), name, condition, columns })
     }
 
@@ -174,6 +182,8 @@ impl Editor<'_> {
         check_constraint_name(table, &new)?;
         if !table.checks.iter().any(|check| check.name == old) {
             self.name_is_free(&new, false)?;
+        } else if has_key_named(table, &new) {
+            return Err(duplicate_constraint(table, &new));
         }
         let missing = table.no_such_constraint(old);
         let keys = table
@@ -201,10 +211,16 @@ impl Editor<'_> {
 
 fn check_constraint_name(table: &Table, name: &str) -> Result<()> {
     if table.checks.iter().any(|check| check.name == name) {
-        return Err(error!(
-            DUPLICATE_OBJECT,
-            "constraint \"{name}\" for relation \"{}\" already exists", table.name
-        ));
+        return Err(duplicate_constraint(table, name));
     }
     check_name(name)
+}
+
+fn duplicate_constraint(table: &Table, name: &str) -> Error {
+    error!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{}\" already exists", table.name)
+}
+
+fn has_key_named(table: &Table, name: &str) -> bool {
+    table.primary_key.as_ref().is_some_and(|key| key.name == name)
+        || table.indexes.iter().any(|own| own.name == name && own.kind == IndexKind::Constraint)
 }

@@ -2,7 +2,7 @@
 
 use lg_catalog::{Privilege, Table};
 use lg_syntax::ast;
-use lg_types::{Result, TableId, error};
+use lg_types::{Error, Result, TableId, error};
 
 use super::Editor;
 use super::column::{plain_column, row_id_column};
@@ -12,6 +12,17 @@ use crate::run::{Arguments, Count, Output};
 use crate::settings::boolean;
 use crate::syntax::{refuse, relation_name};
 
+/// PostgreSQL has these too.
+const OTHER_OPTIONS: [&str; 7] = [
+    "log_autovacuum_min_duration",
+    "oids",
+    "parallel_workers",
+    "toast_tuple_target",
+    "user_catalog_table",
+    "vacuum_index_cleanup",
+    "vacuum_truncate",
+];
+
 /// Applies `WITH (..)`, `SET (..)` or `RESET (..)`.
 pub(super) fn set_options(table: &mut Table, options: &[ast::StorageOption]) -> Result<()> {
     for (name, value) in options {
@@ -20,6 +31,9 @@ pub(super) fn set_options(table: &mut Table, options: &[ast::StorageOption]) -> 
                 table.require_lease = value.as_ref().map_or(Ok(false), |value| boolean(name, value))?
             }
             hint if hint == "fillfactor" || hint.starts_with("autovacuum_") => {}
+            known if known.starts_with("toast.") || OTHER_OPTIONS.contains(&known) => {
+                return Err(Error::unsupported(format_args!("the table option {known}")));
+            }
             _ => return Err(error!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"")),
         }
     }

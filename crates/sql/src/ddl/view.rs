@@ -32,7 +32,11 @@ impl Editor<'_> {
         let bound = self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?).await?;
         refuse([(changes_anything(&bound), "a view that locks rows or calls a function that acts")])?;
         let (oid, access) = match old {
-            Some(old) if columns.starts_with(&old.columns) => (old.oid, old.access.clone()),
+            Some(old)
+                if columns.len() >= old.columns.len() && columns.iter().zip(&old.columns).all(is_kept) =>
+            {
+                (old.oid, old.access.clone())
+            }
             Some(_) => {
                 return Err(error!(
                     INVALID_TABLE_DEFINITION,
@@ -67,4 +71,9 @@ impl Editor<'_> {
             false => Err(error!(STATEMENT_TOO_COMPLEX, "views are nested more than {MAX_DEPTH} deep")),
         }
     }
+}
+
+/// A computed `numeric` has a precision here and none in PostgreSQL, so that may change.
+fn is_kept((new, old): (&(String, Type), &(String, Type))) -> bool {
+    new == old || new.0 == old.0 && matches!((&new.1, &old.1), (Type::Numeric(_), Type::Numeric(_)))
 }

@@ -88,16 +88,20 @@ impl Resolver<'_> {
                     }
                 },
                 [_] if add_casts => literal.text.clone(),
-                several if several.iter().any(is_dated) => {
-                    let message = format!("a definition that reads '{}' as two types", literal.text);
-                    return Err(Error::unsupported(message).with_detail("Cast it to one."));
-                }
+                several if several.iter().any(is_dated) => match self.shared_value(&literal.text, several) {
+                    Some(value) => value,
+                    None if self.is_stored() => continue,
+                    None => {
+                        let feature = format!("a definition that reads '{}' as two types", literal.text);
+                        return Err(Error::unsupported(feature).with_detail("Cast it to one."));
+                    }
+                },
                 _ => continue,
             };
-            let cast = match (&literal.place, &types[0]) {
-                (Place::Cast(_), _) | (_, Type::Reference) => String::new(),
+            let cast = match (&literal.place, &types[..]) {
+                (Place::Cast(_), _) | (_, [Type::Reference]) => String::new(),
                 (Place::Argument(function), _) if function == "extract" => continue,
-                (_, ty) if add_casts => format!("::{}", type_sql(ty)),
+                (_, [ty]) if add_casts => format!("::{}", type_sql(ty)),
                 _ => String::new(),
             };
             edits.replace(literal.span, [text(quote_literal(&value) + &cast)]);
@@ -122,14 +126,23 @@ impl Resolver<'_> {
         Ok(Some(value.to_text(ty, &plain)))
     }
 
+    /// One text that every session reads, as each of these types, as this one reads `written`.
+    fn shared_value(self, written: &str, types: &[Type]) -> Option<String> {
+        let Origin::Statement(context) = self.origin else { return None };
+        let full =
+            Value::parse(written, &Type::TimestampTz, &context).ok()?.to_text(&Type::TimestampTz, &context);
+        let agrees = |ty| {
+            Value::parse(written, ty, &context).ok() == Value::parse(&full, ty, &Context::default()).ok()
+        };
+        types.iter().all(agrees).then_some(full)
+    }
+
     /// Whether the literal names a relation of the user's, which it will then follow.
     fn fix_reference(self, literal: &Quoted, edits: &mut Edits) -> Result<bool> {
         let cast = match &literal.place {
             Place::Cast(ty) if ty.name.builtin() == Some("regclass") && !ty.array => "",
             Place::Argument(function) if TAKE_A_RELATION.contains(&function.as_str()) => "::regclass",
-            Place::Cast(ty)
-                if ty.name.builtin() == Some("regrole") && !matches!(self.origin, Origin::Stored) =>
-            {
+            Place::Cast(ty) if ty.name.builtin() == Some("regrole") && !self.is_stored() => {
                 return Err(Error::unsupported("a constant of type regrole in a definition"));
             }
             _ => return Ok(false),
@@ -140,9 +153,7 @@ impl Resolver<'_> {
         };
         match name.and_then(|name| Some(Object { oid: self.catalog.oid(&name)?, name: name.into() })) {
             Some(object) => edits.replace(literal.span, [Part::Name(object), text(cast)]),
-            None if matches!(self.origin, Origin::Stored)
-                || lg_reflect::is_system_relation(&literal.text) =>
-            {
+            None if self.is_stored() || lg_reflect::is_system_relation(&literal.text) => {
                 return Ok(false);
             }
             None => return Err(no_such_relation(&literal.text)),

@@ -81,9 +81,13 @@ impl Resolver<'_> {
         Ok((Definition { parts: edits.apply(written), ..Definition::default() }, columns))
     }
 
+    fn is_stored(self) -> bool {
+        matches!(self.origin, Origin::Stored)
+    }
+
     /// A condition that raises an error with `cause` and the text, or `cause` itself if there is a client to tell.
     fn failure(self, written: &str, cause: lg_types::Error) -> Result<String> {
-        if let Origin::Statement(_) = self.origin {
+        if !self.is_stored() {
             return Err(cause);
         }
         tracing::warn!(definition = written, %cause, "a stored definition cannot be used until it is replaced");

@@ -6,7 +6,7 @@ use lg_syntax::ast::{self, Span};
 use lg_types::{Result, error};
 use lg_value::quote_identifier as quoted;
 
-use super::{Edits, Origin, Resolver, refuse_parameters, text};
+use super::{Edits, Resolver, refuse_parameters, text};
 use crate::program::Columns;
 use crate::syntax::refuse;
 use crate::system::Vocabulary;
@@ -33,10 +33,12 @@ impl Resolver<'_> {
         let needs_table = |read: &Read| {
             read.key.is_some() || read.used.iter().any(|&used| read.columns.iter().all(|own| own.0 != used))
         };
-        refuse([(
-            definition.sealed && definition.reads().any(needs_table),
-            "a view that relies on a table's key, and also renames a join's columns or has * over namesakes,",
-        )])?;
+        if definition.sealed && definition.reads().any(needs_table) {
+            let feature =
+                "a view that relies on a table's key, and also has a join's alias or * over namesakes,";
+            refuse([(!self.is_stored(), feature)])?;
+            definition.sealed = false;
+        }
         let columns = self.columns(&headings, named)?;
         if columns != headings {
             rename_outputs(&mut definition, &columns, headings.len());
@@ -50,7 +52,7 @@ impl Resolver<'_> {
         }
         let mut columns = headings.clone();
         // In format 1 a `*` grew with its table, and the view showed only the columns that it had named.
-        if let Origin::Stored = self.origin {
+        if self.is_stored() {
             columns.truncate(named.len());
         }
         columns.iter_mut().zip(named).for_each(|(column, given)| column.0.clone_from(&given.0));
@@ -121,6 +123,12 @@ impl Holes<'_> {
     }
 }
 
+/// Whether it contains a join that has an alias.
+fn hides_aliases(join: &ast::Join) -> bool {
+    let hides = |side: &ast::FromItem| matches!(&side.source, ast::Source::Join(inner) if side.alias.is_some() || hides_aliases(inner));
+    hides(&join.left) || hides(&join.right)
+}
+
 /// Without the schema, which cannot be named once the table needs an alias.
 fn column_sql(name: &ast::Name) -> String {
     name.qualifier.last().map_or(String::new(), |table| quoted(table) + ".") + &quoted(&name.name)
@@ -150,8 +158,11 @@ impl ast::Visitor for Holes<'_> {
             }
             ast::Source::Join(join) => {
                 self.definition.sealed |= item.alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
-                if let ast::JoinCondition::Using(names) = &join.condition {
-                    self.definition.words.extend(names.iter().cloned());
+                match &join.condition {
+                    ast::JoinCondition::Using(names) => self.definition.words.extend(names.iter().cloned()),
+                    // Both sides could then have a table under one alias, whose new columns would match.
+                    ast::JoinCondition::Natural(_) => self.definition.sealed |= hides_aliases(join),
+                    _ => {}
                 }
             }
             _ => {}
