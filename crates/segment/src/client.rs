@@ -58,7 +58,7 @@ impl Segments {
         control: Arc<dyn Control>,
         config: Config,
     ) -> Result<Arc<Segments>> {
-        let (store, notices) = Store::start(host.clone(), &net, disk, &config).await?;
+        let (store, notices) = Store::start(host.clone(), &net, disk, control.clone(), &config).await?;
         let damage_reports = Arc::new(AtomicU64::new(0));
         let reports = damage_reports.clone();
         net.serve(move |_, Damaged, _| _ = reports.fetch_add(1, Relaxed));

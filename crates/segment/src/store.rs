@@ -14,6 +14,7 @@ use imbl::OrdMap;
 use lg_mux::{Net, Receiver};
 use lg_shard::Disk;
 use lg_shard::coding::DATA;
+use lg_types::cluster::Control;
 use lg_types::{Error, Host, KeyRange, Result, TableId, error};
 use tokio::sync::mpsc;
 
@@ -33,6 +34,7 @@ const MAX_NOTICES: usize = 4096;
 pub(crate) struct Store {
     pub host: Arc<Host>,
     pub disk: Arc<dyn Disk>,
+    control: Arc<dyn Control>,
     /// Without a lock, which a scan's low-priority thread could be holding.
     pub files: ArcSwap<OrdMap<ShardRef, Arc<Stored>>>,
     /// Indexes for lookups, of this store's files and of those that this node rebuilds.
@@ -60,12 +62,13 @@ impl Store {
         host: Arc<Host>,
         net: &Net,
         disk: Arc<dyn Disk>,
+        control: Arc<dyn Control>,
         config: &Config,
     ) -> Result<(Arc<Store>, Notices)> {
         let (suspects, suspects_queue) = mpsc::channel(MAX_NOTICES);
         let (released, released_queue) = mpsc::channel(MAX_NOTICES);
         let indexes = crate::cache(config.index_cache_bytes, 4);
-        let store = Arc::new(Store { host, disk, files: ArcSwap::default(), indexes, suspects });
+        let store = Arc::new(Store { host, disk, control, files: ArcSwap::default(), indexes, suspects });
         for file in store.disk.list(DIR).await.map_err(disk_error)? {
             let name = format!("{DIR}/{}", file.name);
             if name.ends_with(".new") {
@@ -116,6 +119,10 @@ impl Store {
     }
 
     async fn put(&self, Put { table, shard }: Put, chunks: Receiver) -> Result<()> {
+        // Until then the disk may be another cluster's, and a shard of this one would make it look like ours.
+        if self.control.map().version == 0 {
+            return Err(error!(CANNOT_CONNECT_NOW, "it has not joined"));
+        }
         if self.disk.is_nearly_full().await.map_err(disk_error)? {
             return Err(error!(DISK_FULL, "its disk is nearly full"));
         }

@@ -11,9 +11,9 @@ use lg_types::cluster::{Command, Control, TabletInfo, Wish};
 use lg_types::{Host, KeyRange, NodeId, YEAR};
 
 use crate::clocks::{DateError, Expected, any_time};
-use crate::table;
 use crate::trace::NOW;
 use crate::world::{Link, World};
+use crate::{membership, table};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -43,7 +43,12 @@ pub enum Fault {
     Wipe,
     /// The power fails everywhere, and both victims come back empty.
     Catastrophe,
+    /// Of any node, unless the seed also damages disks.
     Remove,
+    LongOutage,
+    ForeignDisk,
+    /// A cold start on disks from before clusters had ids.
+    ForgetIds,
     Drain,
     /// Control takes a tablet from an owner that is doing well.
     FalseAlarm,
@@ -65,14 +70,14 @@ pub enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const ALL: [Fault; 30] = [
+const ALL: [Fault; 33] = [
     Kill, CutPower, CutAllPower, Stop, Restart, Isolate, Partition, BlockLinks, Mute, Defect,
     ResetConnections, SlowNetwork, StallDisk, FillDisk, FailSync, Corrupt, RollBack, Wipe, Catastrophe,
     Remove, Drain, FalseAlarm, Merge, Cut, WrongDate, LiftTime, JumpMonotonicClock,
-    RaceMonotonicClock, LeapMonotonicClock, RotJournals,
+    RaceMonotonicClock, LeapMonotonicClock, RotJournals, LongOutage, ForeignDisk, ForgetIds,
 ];
 
-type Repair = Box<dyn FnOnce(&mut World)>;
+pub type Repair = Box<dyn FnOnce(&mut World)>;
 
 pub struct Faults {
     pub enabled: Vec<Fault>,
@@ -86,6 +91,7 @@ pub struct Faults {
     repairs: Vec<(Duration, Repair)>,
     /// Each victim's disk, as it was at some earlier time.
     images: [Image; 2],
+    earlier_disks: Vec<Image>,
     delay: Duration,
 }
 
@@ -108,6 +114,8 @@ impl Faults {
         };
         let error = DateError::draw(&mut world.rng);
         wrong_dates.iter().for_each(|&node| world.set_date(node, error));
+        let earlier_disks =
+            if enabled.contains(&ForeignDisk) { membership::earlier_disks(world) } else { Vec::new() };
         let (victims, (removed, struck, next_at, repairs, images)) =
             ([victims[0], victims[1]], Default::default());
         Faults {
@@ -121,6 +129,7 @@ impl Faults {
             map_version: 0,
             repairs,
             images,
+            earlier_disks,
             delay,
         }
     }
@@ -170,13 +179,14 @@ impl Faults {
         let any = nodes[rng.usize(..nodes.len())];
         let node = tablet.filter(|_| rng.bool()).map_or(any, |tablet| tablet.owner.node);
         let (which, lasts) = (rng.usize(..2), Duration::from_millis(8000).mul_f64(rng.f64().powi(4)));
-        let node = if [Corrupt, RotJournals, RaceMonotonicClock, LeapMonotonicClock, RollBack, Wipe, Remove]
+        // To be declared lost, or to show another cluster's disk, counts as a loss when others have old ones.
+        let has_losses = [Corrupt, RotJournals, RollBack, Wipe, Catastrophe]
+            .iter()
+            .any(|loss| self.enabled.contains(loss));
+        let is_for_victims = [Corrupt, RotJournals, RaceMonotonicClock, LeapMonotonicClock, RollBack, Wipe]
             .contains(&fault)
-        {
-            self.victims[which]
-        } else {
-            node
-        };
+            || has_losses && [Remove, ForeignDisk].contains(&fault);
+        let node = if is_for_victims { self.victims[which] } else { node };
         let others: Vec<NodeId> = nodes.iter().copied().filter(|&other| other != node).collect();
         tracing::info!("{fault:?}, at node {node}, for {lasts:.3?}");
         self.struck.push(fault);
@@ -255,6 +265,11 @@ impl Faults {
                 return (0..world.rng.u8(1..200)).for_each(|_| drop(disk.corrupt(journal)));
             }
             Remove => return self.remove(node, world),
+            LongOutage => return self.repairs.extend(membership::long_outage(world, node)),
+            ForeignDisk => membership::swap_disk(world, node, &self.earlier_disks),
+            // Damage may then have left a disk nothing to show its cluster by.
+            ForgetIds if has_losses => return,
+            ForgetIds => membership::forget_ids(world),
             Drain => {
                 let drain = move |world: &mut World, drain| {
                     world.spawn(any, async move |services| services.plane.drain(node, drain).await);

@@ -5,7 +5,7 @@
 //!
 //! - `world` gives each `node` a runtime of its own, and steps them together.
 //! - `workload` runs clients against a `table` of registers, and records their `history`.
-//! - `faults` breaks things; `run` then heals them and demands progress.
+//! - `faults` and `membership` break things; `run` then heals them and demands progress.
 //! - `check` judges the history, one promise to a file, and `clocks` the cluster's time.
 
 mod campaign;
@@ -14,6 +14,7 @@ mod clocks;
 mod entropy;
 mod faults;
 mod history;
+mod membership;
 mod node;
 mod run;
 mod table;

@@ -19,6 +19,7 @@ pub type Services = Arc<Node>;
 pub struct Sizes {
     pub nodes: u16,
     pub shape: Shape,
+    remove_after: Duration,
     tablet: lg_tablet::Config,
     rows: lg_rows::Config,
 }
@@ -34,7 +35,9 @@ impl Sizes {
             split_rate: rng.choice([10.0, 40.0, 1e9]).unwrap_or_default(),
         };
         let rows = lg_rows::Config { row_cache_bytes: 1000 << rng.u8(..8), ..lg_rows::Config::tiny() };
-        Sizes { nodes: rng.choice([6, 7, 8, 8, 8, 8, 8, 10]).unwrap_or_default(), shape, tablet, rows }
+        let nodes = rng.choice([6, 7, 8, 8, 8, 8, 10, 10, 12]).unwrap_or_default();
+        let remove_after = Duration::from_millis(rng.choice([100, 2000, 3_600_000]).unwrap_or_default());
+        Sizes { nodes, shape, remove_after, tablet, rows }
     }
 }
 
@@ -52,8 +55,7 @@ pub async fn run(
         sql_addr: String::new(),
         http_addr: String::new(),
         seeds: (1..=sizes.nodes).map(|id| (NodeId(id), format!("node-{id}"))).collect(),
-        // Removal is a loss, and only the fault schedule knows how many the cluster can still bear.
-        remove_after: Duration::from_secs(3600),
+        remove_after: sizes.remove_after,
     };
     let store = lg_shard::Config { file_bytes: 64 << 10, ..Default::default() };
     let config = Config { control, store, rows: sizes.rows, tablet: sizes.tablet };

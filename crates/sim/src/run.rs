@@ -23,6 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(40);
 /// Tablets merge only once a split is some seconds past, and while no transaction is at work in them.
 /// So seeds that merge go on for this long, with slower clients.
 const SLACK: Duration = Duration::from_secs(8);
+/// Seeds with long outages go on for this long, so that shards are rebuilt and nodes removed meanwhile.
+const OUTAGE: Duration = Duration::from_secs(8);
 const RETRY: Duration = Duration::from_millis(200);
 
 pub struct Report {
@@ -95,6 +97,8 @@ impl Run {
                 self.world.rng.choice([1500, 2500, 2500, 4000, 9000]).unwrap_or_default(),
             );
         let slack = if self.faults.enabled.contains(&Fault::Merge) { SLACK } else { Duration::ZERO };
+        let end =
+            end + if self.faults.enabled.contains(&Fault::LongOutage) { OUTAGE } else { Duration::ZERO };
         while NOW.get() < end + slack && ALARMS.with_borrow(Vec::is_empty) {
             workload.set_slack(NOW.get() > end);
             self.faults.step(&mut self.world);
@@ -103,18 +107,11 @@ impl Run {
         }
         workload.end();
         self.faults.heal(&mut self.world);
+        self.insist("ending drains", async |services| end_drains(&services).await)?;
         // These would otherwise be waited for, or spoil the verdict on health.
         for node in self.faults.removed.clone() {
-            self.insist("removing a node", |services| async move {
-                services.plane.remove(node).await.map_err(|error| format!("{error:?}"))
-            })?;
+            self.insist("removing a node", |services| finish_removal(services, node))?;
         }
-        self.insist("ending drains", async |services| {
-            for node in services.plane.map().nodes.values().filter(|node| node.plan == NodePlan::Drain) {
-                services.plane.drain(node.id, false).await.map_err(|error| format!("{error:?}"))?;
-            }
-            Ok(())
-        })?;
         let deadline = NOW.get() + PATIENCE;
         while self.clients.iter().any(|client| !client.is_finished()) {
             self.step_until(deadline).map_err(|why| format!("a client still waits {why}"))?;
@@ -179,11 +176,13 @@ impl Run {
     }
 
     fn members(&self) -> Vec<NodeId> {
-        self.world
-            .nodes()
-            .into_iter()
-            .filter(|node| !self.faults.removed.contains(node) && !self.dead.contains(node))
-            .collect()
+        let map = self.world.map();
+        let stays = |node: &NodeId| {
+            map.nodes
+                .get(node)
+                .is_none_or(|node| node.state != NodeState::Removed && node.plan != NodePlan::Leave)
+        };
+        self.world.nodes().into_iter().filter(|node| stays(node) && !self.dead.contains(node)).collect()
     }
 
     /// Tries `work` on one node after another until it succeeds.
@@ -237,6 +236,7 @@ impl Run {
             ("faults", self.faults.struck.len()),
             ("splits", map.tablets().count().saturating_sub(map.tables.len())),
             ("merges", self.world.merges),
+            ("removals", self.world.removals),
             ("epochs", map.tablets().map(|tablet| tablet.epoch.0 as usize).max().unwrap_or(0)),
             ("succeeded", count(&|op| op.succeeded().is_some())),
             ("refused", count(&Op::was_refused)),
@@ -248,6 +248,28 @@ impl Run {
         ];
         counts.into_iter().map(|(name, count)| (name.to_owned(), count)).collect()
     }
+}
+
+async fn end_drains(services: &Services) -> Result<(), String> {
+    let map = services.plane.map();
+    for node in
+        map.nodes.values().filter(|node| node.plan == NodePlan::Drain && node.state != NodeState::Removed)
+    {
+        services.plane.drain(node.id, false).await.map_err(|error| format!("{error:?}"))?;
+    }
+    Ok(())
+}
+
+/// Succeeds once the node is removed, or if the timer has meanwhile left too few nodes for that.
+async fn finish_removal(services: Services, node: NodeId) -> Result<(), String> {
+    // One that was asked of a node that was cut off may have arrived since, and taken the room.
+    end_drains(&services).await?;
+    let (asked, map) = (services.plane.remove(node).await, services.plane.map());
+    let staying =
+        map.nodes.values().filter(|node| node.state != NodeState::Removed && node.plan != NodePlan::Leave);
+    let is_needed = staying.count() <= lg_control::MIN_NODES && map.nodes[&node].plan != NodePlan::Leave;
+    let is_done = map.state(node) == NodeState::Removed || is_needed;
+    if is_done { Ok(()) } else { Err(format!("node {node} is {:?}: {asked:?}", map.state(node))) }
 }
 
 /// One line for each checker that failed, and a last line of counts, which a campaign adds up.

@@ -33,7 +33,7 @@ pub fn install(log: Option<Targets>) {
     }));
 }
 
-fn alarm(checker: &'static str, what: String) {
+pub fn alarm(checker: &'static str, what: String) {
     ALARMS.with_borrow_mut(|alarms| alarms.push(Violation { checker, what }));
 }
 

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use crate::clocks::DateError;
+use crate::membership;
 use crate::node::{self, Services, Sizes};
 use crate::trace::{NODE, NOW};
 
@@ -34,6 +35,7 @@ pub struct World {
     pub handovers: Vec<Duration>,
     /// How often tablets became one.
     pub merges: usize,
+    pub removals: usize,
     last_map: Arc<ClusterMap>,
 }
 
@@ -42,6 +44,8 @@ pub struct Machine {
     date_error: DateError,
     /// Of its monotonic clock, where 1 is right.
     pub speed: u32,
+    /// Takes the place of its own for a while.
+    pub foreign_disk: Option<Arc<MemoryDisk>>,
     pub process: Option<Process>,
 }
 
@@ -59,18 +63,23 @@ pub struct Process {
 impl World {
     pub fn new(seed: u64) -> World {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let (network, sizes) = (MemoryNetwork::with_clock(rng.u64(..), || NOW.get()), Sizes::draw(&mut rng));
-        let machines = (0..sizes.nodes)
-            .map(|_| Machine {
-                disk: MemoryDisk::new(rng.u64(..)),
-                date_error: DateError::default(),
-                speed: 1,
-                process: None,
-            })
-            .collect();
+        let sizes = Sizes::draw(&mut rng);
+        World::of(rng, sizes)
+    }
+
+    pub fn of(mut rng: fastrand::Rng, sizes: Sizes) -> World {
+        let network = MemoryNetwork::with_clock(rng.u64(..), || NOW.get());
+        let machine = |_| Machine {
+            disk: MemoryDisk::new(rng.u64(..)),
+            date_error: DateError::default(),
+            speed: 1,
+            foreign_disk: None,
+            process: None,
+        };
+        let machines = (0..sizes.nodes).map(machine).collect();
         let tick = Duration::from_millis(rng.u64(1..=3));
-        let (cut, handovers, merges, last_map) = Default::default();
-        World { rng, network, sizes, machines, cut, tick, handovers, merges, last_map }
+        let (cut, handovers, merges, removals, last_map) = Default::default();
+        World { rng, network, sizes, machines, cut, tick, handovers, merges, removals, last_map }
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -110,7 +119,9 @@ impl World {
         let wall_time = self.machine(node).date_error.date();
         let (host, net) = (Host::simulated(node, wall_time, self.rng.u64(..)), self.network.start(node));
         let (sender, services) = watch::channel(None);
-        let life = node::run(host.clone(), net, self.machine(node).disk.clone(), self.sizes.clone(), sender);
+        let Machine { disk, foreign_disk, .. } = self.machine(node);
+        let disk = foreign_disk.as_ref().unwrap_or(disk).clone();
+        let life = node::run(host.clone(), net, disk, self.sizes.clone(), sender);
         let main = runtime.spawn(async {
             let reason = life.await.unwrap_or_else(|error| error.to_string());
             tracing::warn!("exits: {reason}");
@@ -194,6 +205,7 @@ impl World {
             let is_merged =
                 |new: &&Arc<TabletInfo>| before.tablets_in(new.table, &new.range).nth(1).is_some();
             self.merges += map.tablets().filter(is_merged).count();
+            membership::discard_removed(self, &before, &map);
         }
     }
 }

@@ -13,9 +13,14 @@ fn simulate(arguments: &[&str]) -> String {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let totals = simulate(&["run", "--count", "200"]);
-    for (name, least) in
-        [("faults=", 1000), ("splits=", 200), ("merges=", 8), ("succeeded=", 40_000), ("unknown=", 1000)]
-    {
+    for (name, least) in [
+        ("faults=", 1000),
+        ("splits=", 200),
+        ("merges=", 8),
+        ("removals=", 10),
+        ("succeeded=", 40_000),
+        ("unknown=", 1000),
+    ] {
         let count: u64 = totals.split(' ').find_map(|word| word.strip_prefix(name)).unwrap().parse().unwrap();
         assert!(count >= least, "the seeds reached too little to mean much: {totals}");
     }

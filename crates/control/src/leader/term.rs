@@ -217,10 +217,8 @@ impl Term {
     fn remove(&mut self, node: &Arc<NodeInfo>) {
         let (id, map) = (node.id, self.planner.map());
         let is_unchanged = map.nodes[&id] == *node && Arc::ptr_eq(&self.leader.feed.map().nodes[&id], node);
-        if is_unchanged
-            && !voters_of(&self.leader.raft).contains(&id)
-            && !map.tablets().any(|tablet| tablet.names(id))
-        {
+        let votes = map.voters.contains(&id) || voters_of(&self.leader.raft).contains(&id);
+        if is_unchanged && !votes && !map.tablets().any(|tablet| tablet.names(id)) {
             tracing::warn!("node {id} is removed; nothing depends on it");
             self.planner.set_state(id, NodeState::Removed);
         }

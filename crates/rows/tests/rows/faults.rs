@@ -1,6 +1,7 @@
 //! Stores that die, stall, fill up, lose their disks or leave.
 
 use lg_rows::{Config, Read, Rows};
+use lg_shard::Disk;
 use lg_shard::disk::Image;
 use lg_types::cluster::NodeState;
 use lg_types::{Key, KeyRange, NodeId, SqlState};
@@ -191,4 +192,60 @@ async fn absent_keys_soon_need_no_fetch() {
         matches!(cluster.with(&key(id), |rows| rows.get(&key(id), None, None)), Ok(Read::Cold(_)))
     };
     assert!((3..1200).step_by(4).filter(is_cold).count() < 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn giving_up_a_segment_brings_no_older_version_back_and_keeps_newer_ones() {
+    let config = Config { segment_bytes: 1 << 20, ..Config::tiny() };
+    let (mut cluster, mut table) = (Cluster::start(4, config).await, Table::new());
+    let files = async |cluster: &Cluster| {
+        let mut all = Vec::new();
+        for (node, disk) in &cluster.disks {
+            all.extend(disk.list("segments").await.unwrap().into_iter().map(|file| (*node, file.name)));
+        }
+        all
+    };
+    cluster.load(0..1000, &mut table).await;
+    let oldest = files(&cluster).await;
+    cluster.load(400..500, &mut table).await;
+    let mut middle = files(&cluster).await;
+    middle.retain(|file| !oldest.contains(file));
+    middle.sort_by_key(|(_, name)| name.clone());
+    cluster.load(401..403, &mut table).await;
+    let written = cluster.now();
+    // The first data shard of the middle run, and both of its parity shards.
+    for (node, name) in [&middle[0], &middle[4], &middle[5]] {
+        cluster.disks[node].remove(&format!("segments/{name}")).await.unwrap();
+        cluster.kill(*node);
+        cluster.boot(*node).await;
+    }
+    // The tablets' own node may be one of those, and restarts its clock.
+    cluster.nodes[&NodeId(1)].0.clock.observe(written);
+    reopen(&cluster);
+    let (start, map) = (Key::default(), cluster.control.map());
+    let audit = cluster.with(&start, |rows| rows.maintain(&map)).unwrap();
+    cluster.finish(&start, audit).await.unwrap();
+
+    let loss = cluster.with(&start, |rows| rows.loss(Default::default(), &map)).unwrap();
+    let [lost] = &loss.ranges[..] else { panic!("{loss:?}") };
+    assert!(lost.start == key(400) && lost.contains(&key(403)) && !lost.contains(&key(500)), "{lost:?}");
+    cluster.finish(&start, cluster.with(&start, |rows| rows.forfeit(&map)).unwrap()).await.unwrap();
+    reopen(&cluster);
+    table.retain(|at, _| !lost.contains(at) || [key(401), key(402)].contains(at));
+    cluster.check(&table).await.unwrap();
+    cluster.settle(3).await;
+    assert_eq!(cluster.trouble(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_stores_of_a_flush_are_known_until_a_manifest_names_them() {
+    let cluster = Cluster::start(5, Config::tiny()).await;
+    let storage = cluster.nodes[&NodeId(1)].1.clone();
+    cluster.put(1, cluster.now(), Some(&[lg_value::Value::Int(1)]));
+    let job = cluster.with(&key(1), Rows::flush).unwrap();
+    let edit = job.run(cluster.disks.keys().copied().collect()).await.unwrap();
+    let written = Vec::from_iter(storage.writing_to());
+    assert_eq!((written.len(), cluster.with(&key(1), |rows| rows.stores())), (6, Vec::new()));
+    cluster.with(&key(1), |rows| rows.install(edit));
+    assert_eq!((storage.writing_to().len(), cluster.with(&key(1), |rows| rows.stores())), (0, written));
 }

@@ -4,6 +4,7 @@ mod cluster;
 mod detours;
 mod full_disks;
 mod leases;
+mod losses;
 mod nonsense;
 mod prepares;
 mod spreading;

@@ -1,0 +1,51 @@
+//! Logs that more than two nodes have lost.
+
+use lg_txn::Table;
+use lg_types::cluster::{Loss, LossKind, NodeState, Wish};
+use lg_types::{KeyRange, NodeId, SqlState};
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_log_is_given_up_only_as_agreed_and_tokens_still_rise() {
+    let c = Cluster::start().await;
+    let hold = c.acquire(1).await.unwrap();
+    c.write_under(&hold, 1, 10).await.unwrap();
+    // The five fastest clocks go, so the successor's own is minutes behind the token.
+    let gone: Vec<_> = (1..=5).map(NodeId).collect();
+    gone.iter().for_each(|node| c.kill(*node));
+    let wish = async |loss: &Loss| {
+        c.control.wish(c.owner(), Wish::Forfeit(loss.clone(), c.now()));
+        sleep(3 * SECOND).await;
+        c.tablet(TABLE, 1).is_open()
+    };
+    let loss = async || {
+        sleep(3 * SECOND).await;
+        c.control.reports()[&c.tablet(TABLE, 1).id].loss.clone().unwrap()
+    };
+    for &node in &gone[..4] {
+        c.disks[&node].restore(Default::default());
+        c.boot(node).await;
+    }
+    let awaiting = loss().await;
+    assert_eq!(awaiting.awaited(&c.control.map()), [NodeId(5)]);
+    assert!(!wish(&awaiting).await, "a node that is only away may have the log");
+
+    c.control.set_state(NodeId(5), NodeState::Removed);
+    let lost = loss().await;
+    assert_eq!(
+        (lost.kind, &lost.ranges[..], lost.nodes.len()),
+        (LossKind::Log, &[KeyRange::default()][..], 5)
+    );
+    assert!(!wish(&Loss { ranges: Vec::new(), ..lost.clone() }).await, "the operator saw something else");
+    assert!(wish(&lost).await);
+
+    assert_eq!(loss().await.kind, LossKind::Forfeited);
+    let planned = Table { id: TABLE, version: Some(1) };
+    assert_eq!(state(c.gateway.session("test").get(planned, key(1)).await), SqlState::SYSTEM_ERROR);
+    c.define(TABLE, layout(1)).await;
+    assert_eq!(c.gateway.session("test").get(planned, key(1)).await.unwrap(), None);
+    assert!(c.write_under(&hold, 1, 11).await.is_err());
+    assert!(c.acquire(1).await.unwrap().token > hold.token);
+}
