@@ -1,0 +1,53 @@
+# Removing a node only when nothing depends on it
+
+Release 0.1.0 removed a node whenever it was told to, or after an hour, and then refused it for ever. With 64 nodes and three
+holders of one segment switched off for longer than the timer, a table became unreadable with every disk intact. Three `remove`
+commands on ten healthy nodes did the same in seconds. A third case: four of twelve were down for long, which rightly counted as
+an outage, and as they came back a second apart, the last two were removed the moment that only two were missing.
+
+The root is that "removed" meant two things: *stop waiting for it*, which an operator may say at any time, and *its disk is of no
+more use*, which only the cluster can know.
+
+## Options
+
+Only the last was built; the others were argued.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse a removal that would leave a segment with fewer than four shards | A check at one moment. Two commands, a flush or a failure just after it get past. It also lets two removals spend all the redundancy of data whose disks were fine |
+| Remove at once as before, and let a removed node back in | Right only if nobody acts on the word "removed". Operators wipe such disks |
+| Ask the leaving node whether its store is empty | The simplest proof, as sweeps already know about running jobs. But a dead node cannot answer, and that is the case that matters |
+| Have owners refuse a manifest that adds a shard on a leaving node | Sound, but it throws away finished compactions, and fails a `COPY` whenever someone removes a node |
+| **An intent, and a proof by the leader** | The map records only the wish. `Lost` takes over "stop waiting", and `Removed` comes when nothing names the node |
+
+We kept the second option as well, narrowly: a removed node that starts again is let in if some tablet names it. That rescues
+clusters that 0.1.0 has already harmed, and makes the first step of `accept-loss` reversible. Letting every removed node in for a
+second would have been less code, but a supervisor's restarts would then show it flickering in `status`.
+
+## What the proof had to cover
+
+- **Shards that no manifest names yet.** A compaction writes for minutes before its owner reports anything, and a bulk load is
+  written by a gateway that owns nothing. Each job now lists the stores that it has sent to. Our first idea was to compare the map
+  at the job's start with the present one, which misses a node that came up and went down again in between.
+- **Order.** A load can move from the gateway's list to the owner's manifest between two answers of one census, and be in neither.
+  So writers are cleared in one census and tablets in a later one, from reports made after they were asked for.
+- **Owners that cannot say.** A tablet that was opening reported an empty list of stores, and a silent owner counted as naming
+  nobody. So 0.1.0 could also call a node "drained" too early. The list is now optional, and `drain` uses the same proof.
+- **Churn.** A large cluster always has some tablet splitting, so no one census hears from all. Answers add up by key range.
+- **Logs** need none of this. The map says where they are, so the delta that removes the node checks them.
+
+A gateway that was itself taken for dead is excused from the first step, or one paused process would block every removal. Owners
+therefore refuse a load that names a removed store.
+
+The price is that `remove` takes as long as the rebuild, and that one tablet which cannot open blocks every removal, since nobody
+knows its manifest.
+
+## Why the simulator missed it
+
+It removed only its two "victims", counted a removal as one of the two losses that the promises allow, and had the timer set to an
+hour, with a comment explaining why. So it had the product's mistake built into its model. No fault lasted longer than 8 s.
+
+It now removes any node, by command and by a timer of 0.1 or 2 s, keeps up to five nodes away for up to 20 s, and wipes a disk in the
+turn in which the map says `removed`. Waiting for three such losses to meet in one segment would be slow, so a checker also
+demands that nothing names a removed node. Its first 1,000 seeds found that the map's list of voters, which follows Raft's by up to a
+quarter of a second, could still have the node.
