@@ -22,6 +22,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(200);
 /// Long enough for takeovers to end or to find that they cannot.
 const SETTLE_WITHIN: Duration = Duration::from_secs(20);
+/// More than the clock of a node that is gone can have been ahead of all others.
+const CLOCK_SLACK: Duration = Duration::from_secs(10);
 
 #[derive(Debug, PartialEq)]
 pub enum AdminError {
@@ -143,7 +145,7 @@ impl Plane {
     /// Asks the owners to give up these, each only if it still has exactly that loss and awaits no node.
     pub async fn forfeit(&self, losses: &[Loss]) -> Result<(), AdminError> {
         // A lost log takes its ceiling with it. Whoever was handed one of its tokens has a clock above that token.
-        let above = self.survey().await?.latest.ok_or(AdminError::Unavailable)?;
+        let above = self.survey().await?.latest.ok_or(AdminError::Unavailable)?.plus(CLOCK_SLACK);
         for tablet in self.map().tablets() {
             if let Some(loss) = losses.iter().find(|loss| loss.tablet == tablet.id) {
                 self.wish(tablet.owner.node, Wish::Forfeit(loss.clone(), above));

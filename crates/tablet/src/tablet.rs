@@ -31,7 +31,7 @@ const STEP_COST: usize = 8;
 
 /// How far ahead of the clock a ceiling is saved. A takeover makes the clock leap by up to this much, and a
 /// tablet left idle for longer pays one more fsync on its next grant.
-pub const CEILING_LEAD: Duration = Duration::from_secs(1);
+const CEILING_LEAD: Duration = Duration::from_secs(1);
 
 /// Leases younger than this need no exception from a floor, and most never get older.
 const FLOOR_LAG: Duration = Duration::from_secs(1);

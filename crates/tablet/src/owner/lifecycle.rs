@@ -19,7 +19,7 @@ use super::upkeep::{self, Change};
 use super::{Node, forfeit, resolve};
 use crate::record::{Replayed, replay};
 use crate::snapshots::Snapshots;
-use crate::tablet::{CEILING_LEAD, Inheritance, SLICE, Tablet};
+use crate::tablet::{Inheritance, SLICE, Tablet};
 
 /// A log that ends at once, for want of stores, must not make epochs as fast as control can count them.
 const REOPEN_DELAY: Duration = Duration::from_millis(50);
@@ -137,7 +137,7 @@ async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
         recovered = node.logs.recover(info, delayed) => recovered,
         Some(above) = given_up.recv() => {
             tracing::warn!("tablet {} gives up its lost log, and starts empty", info.id);
-            return (forfeit::nothing(above.plus(CEILING_LEAD)), 0);
+            return (forfeit::nothing(above), 0);
         }
     };
     let Ok(recovered) = recovered else {
