@@ -69,6 +69,7 @@ pub fn tokens(text: &str) -> Tokens<'_> {
 impl Iterator for Tokens<'_> {
     type Item = Token;
 
+    #[inline]
     fn next(&mut self) -> Option<Token> {
         loop {
             let (start, rest) = (self.at, &self.bytes[self.at..]);
@@ -89,6 +90,7 @@ impl Iterator for Tokens<'_> {
 }
 
 impl Tokens<'_> {
+    #[inline]
     fn token(&mut self, rest: &[u8]) -> (Kind, usize) {
         match *rest {
             [b'\'', ..] => string(rest, 0, false, Kind::PlainString),
@@ -134,12 +136,21 @@ pub fn is_space(byte: u8) -> bool {
     matches!(byte, b' ' | b'\t'..=b'\r')
 }
 
-fn starts_name(byte: u8) -> bool {
+const fn starts_name(byte: u8) -> bool {
     byte.is_ascii_alphabetic() || byte == b'_' || !byte.is_ascii()
 }
 
+/// Most bytes of a statement pass through here, three times for each run of a cached plan.
 fn continues_name(byte: u8) -> bool {
-    starts_name(byte) || byte.is_ascii_digit() || byte == b'$'
+    const CONTINUES: [bool; 256] = {
+        let (mut table, mut byte) = ([true; 256], 0);
+        while byte < 128 {
+            table[byte as usize] = starts_name(byte) || byte.is_ascii_digit() || byte == b'$';
+            byte += 1;
+        }
+        table
+    };
+    CONTINUES[usize::from(byte)]
 }
 
 fn is_operator(byte: u8) -> bool {
