@@ -92,8 +92,14 @@ impl Manifest {
             "backup format version {} is unknown; this program reads {VERSION}",
             json["version"]
         );
-        let manifest: Manifest =
+        let mut manifest: Manifest =
             serde_json::from_value(json).context("the backup's manifest is malformed")?;
+        // Only 0.1.0 left this out, and it spelled definitions more loosely.
+        if manifest.taken == 0 {
+            for statement in &mut manifest.script.before_rows {
+                *statement = lg_syntax::modernized(statement, lg_syntax::parse);
+            }
+        }
         let bar = progress_bar("Checking", manifest.summary().bytes);
         for file in &manifest.files {
             check(&file.path)?;

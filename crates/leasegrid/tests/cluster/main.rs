@@ -25,4 +25,5 @@ mod sockets;
 mod sql_files;
 mod storage;
 mod stories;
+mod syntax;
 mod tpch;

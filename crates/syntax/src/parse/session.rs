@@ -1,9 +1,17 @@
 //! Statements that steer a session: transactions, settings, prepared statements and cursors.
 
-use lg_types::{Mode, Result};
+use lg_types::{Mode, Result, error};
 
 use super::{Parser, unsupported};
 use crate::ast::{Command, Data, Isolation, Modes, TransactionControl};
+
+/// `ANALYZE` takes the first three.
+#[rustfmt::skip]
+const VACUUM_OPTIONS: &[&str] = &[
+    "verbose", "skip_locked", "buffer_usage_limit", "analyze", "disable_page_skipping", "freeze", "full",
+    "index_cleanup", "only_database_stats", "parallel", "process_main", "process_toast", "skip_database_stats",
+    "truncate",
+];
 
 impl Parser<'_> {
     /// Takes one of `words`, unless it is the statement's last, and so the name of something.
@@ -166,7 +174,11 @@ impl Parser<'_> {
 
     pub(super) fn maintenance(&mut self) -> Result<Command> {
         let vacuum = self.expect_any(&["vacuum", "analyze", "analyse"])? == "vacuum";
-        if self.optional_list(Self::option)?.is_empty() {
+        let (first, options) = (self.at, self.optional_list(Self::option)?);
+        let known = if vacuum { VACUUM_OPTIONS } else { &VACUUM_OPTIONS[..3] };
+        if let Some((name, _)) = options.iter().find(|(name, _)| !known.contains(&name.as_str())) {
+            return Err(self.locate(error!(SYNTAX_ERROR, "unrecognized option \"{name}\""), first));
+        } else if options.is_empty() {
             let flags: &[&[_]] = if vacuum {
                 &[&["full"], &["freeze"], &["verbose"], &["analyze", "analyse"]]
             } else {

@@ -30,13 +30,15 @@ impl Parser<'_> {
                 constraints.push(Constraint { name, rule });
                 continue;
             }
+            let collated =
+                self.sees("collate") && options.iter().any(|own| matches!(own, ColumnOption::Collate(_)));
             options.push(match self.eat_any(&["not null", "null", "default", "generated"]) {
                 Some("not null") => self.refuse_any("", &["no inherit"]).map(|()| ColumnOption::NotNull)?,
                 Some("null") => ColumnOption::Null,
                 Some("default") => ColumnOption::Default(self.written(Self::restricted_expr)?),
                 Some(_) => ColumnOption::Identity(self.identity()?),
                 None if name.is_some() => return Err(self.unexpected()),
-                None if self.eat("collate") => ColumnOption::Collate(self.dotted(Self::name)?),
+                None if !collated && self.eat("collate") => ColumnOption::Collate(self.dotted(Self::name)?),
                 None if let Some(word) = self.eat_any(ATTRIBUTES) => {
                     return Err(self.mistake(format_args!("misplaced {} clause", word.to_uppercase())));
                 }

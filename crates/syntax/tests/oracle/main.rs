@@ -43,6 +43,7 @@ const LATER_MISTAKES: &[&str] = &[
     "too many dotted names",
     "must specify unqualified relation names",
     "misplaced",
+    "unrecognized option",
     "RESET must not include values",
 ];
 
