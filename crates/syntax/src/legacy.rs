@@ -12,8 +12,8 @@ use crate::lexer::{Kind, Token, tokens};
 type Edit = (Range<usize>, String);
 
 /// Spells a query, an expression or a statement of version 1 as PostgreSQL would. Text that it cannot mend
-/// keeps its mistake, and fails where it is used.
-pub fn modernized<T>(text: &str, parse: fn(&str) -> Result<T>) -> String {
+/// stays as it is, and fails where it is used.
+pub fn modernized<T>(old: &str, parse: fn(&str) -> Result<T>) -> String {
     // The byte at which it stops making sense, counted from the end, which edits before it do not move.
     let unread = |text: &str| match parse(text) {
         Err(error) if error.state == SqlState::SYNTAX_ERROR => error
@@ -22,13 +22,13 @@ pub fn modernized<T>(text: &str, parse: fn(&str) -> Result<T>) -> String {
         _ => None::<usize>,
     };
     let edited = |text: &str, (range, new): &Edit| [&text[..range.start], new, &text[range.end..]].concat();
-    let mut text = interval_units(text).iter().rev().fold(text.to_owned(), |text, edit| edited(&text, edit));
+    let mut text = interval_units(old).iter().rev().fold(old.to_owned(), |text, edit| edited(&text, edit));
     while let Some(rest) = unread(&text) {
         let attempts = remedies(&text, text.len() - rest).into_iter().map(|edit| edited(&text, &edit));
         let best = attempts.map(|attempt| (unread(&attempt), attempt)).min_by_key(|(left, _)| *left);
         match best {
             Some((left, better)) if left < Some(rest) => text = better,
-            _ => break,
+            _ => return old.into(),
         }
     }
     text

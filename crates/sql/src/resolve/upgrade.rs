@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lg_catalog::{Access, Catalog, Definition, Identity, Index, Oid, PrimaryKey};
+use lg_syntax::{expression, modernized, query};
 use lg_types::{Result, TableId};
 use lg_value::{Type, Value};
 use serde::Deserialize;
@@ -73,17 +74,23 @@ impl Format1 {
         let resolver = Resolver { catalog: &outlines, origin: Origin::Stored };
         for (old, table) in self.tables.values().zip(catalog.tables.values_mut().map(Arc::make_mut)) {
             for (old, column) in old.columns.iter().zip(&mut table.columns) {
-                column.default =
-                    old.default.as_ref().map(|text| resolver.default(text, column)).transpose()?;
+                column.default = old
+                    .default
+                    .as_ref()
+                    .map(|text| resolver.default(&modernized(text, expression), column))
+                    .transpose()?;
             }
             for Check { oid, name, condition, columns } in &old.checks {
-                let (name, columns, condition) =
-                    (name.clone(), columns.clone(), resolver.check(condition, table)?.0);
+                let (name, columns, condition) = (
+                    name.clone(),
+                    columns.clone(),
+                    resolver.check(&modernized(condition, expression), table)?.0,
+                );
                 table.checks.push(lg_catalog::Check { oid: *oid, name, condition, columns });
             }
         }
         for (old, view) in self.views.values().zip(catalog.views.values_mut().map(Arc::make_mut)) {
-            (view.query, view.columns) = resolver.view(&old.query, &old.columns)?;
+            (view.query, view.columns) = resolver.view(&modernized(&old.query, query), &old.columns)?;
         }
         Ok(())
     }
@@ -193,6 +200,15 @@ mod tests {
         let catalog = upgraded(&columns, "at > '01/02/2027'", &[]);
         assert_eq!(defaults(&catalog), ["'now'::text::timestamp with time zone", "'today'::text::date + 1"]);
         assert_eq!(check(&catalog), "at > '2027-01-02 00:00:00+00'::timestamp with time zone");
+    }
+
+    #[test]
+    fn reserved_words_that_were_names_gain_quotes() {
+        let columns = [("order", Type::Int4, None), ("due", Type::Interval, Some("INTERVAL '2' DAYS"))];
+        let catalog = upgraded(&columns, "order > 0", &[("SELECT order FROM t", &["order"])]);
+        assert_eq!(check(&catalog), r#""order" > 0"#);
+        assert_eq!(defaults(&catalog), ["INTERVAL '2' DAY"]);
+        assert_eq!(catalog.views["v3"].query.sql(&catalog), r#"SELECT "order" FROM t"#);
     }
 
     #[test]
