@@ -78,9 +78,13 @@ fn expressions_that_would_exhaust_a_node_are_refused() {
         "repeat('abc', 100000000)",
         "repeat('a', 9000000) LIKE '%' || repeat('a', 1000000) || 'b'",
         "translate(repeat('a', 9000000), repeat('b', 1000000), '')",
+        "regexp_replace(repeat('a', 100000), 'a|a.*b', '', 'g')",
     ] {
         assert_eq!(answer(sql).unwrap_err().state, SqlState::LIMIT_EXCEEDED);
         assert!(bind(sql).unwrap().0.may_be_slow());
+    }
+    for pattern in ["repeat('(', 300) || repeat(')', 300)", "repeat('(a)', 300)", "repeat('a', 300000)"] {
+        assert_eq!(answer(&format!("'a' ~ ({pattern})")).unwrap_err().state, SqlState::STATEMENT_TOO_COMPLEX);
     }
     assert!(!bind("~int8 + 1 > length(substring(text, 2))").unwrap().0.may_be_slow());
     assert_eq!(answer(&vec!["1 = 2"; 2000].join(" OR ")).unwrap(), "boolean: f");

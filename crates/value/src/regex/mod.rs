@@ -32,6 +32,7 @@ fn too_complex() -> Error {
 }
 
 pub struct Regex {
+    flags: Flags,
     finder: meta::Regex,
     root: Node,
     groups: usize,
@@ -43,10 +44,12 @@ impl Regex {
     pub fn cached(pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
         const KEPT: usize = 32;
         thread_local! {
-            static COMPILED: RefCell<HashMap<String, (Flags, Rc<Regex>)>> = RefCell::default();
+            static COMPILED: RefCell<HashMap<String, Vec<Rc<Regex>>>> = RefCell::default();
         }
         COMPILED.with_borrow_mut(|compiled| {
-            if let Some((_, regex)) = compiled.get(pattern).filter(|(own, _)| *own == flags) {
+            if let Some(regex) =
+                compiled.get(pattern).into_iter().flatten().find(|regex| regex.flags == flags)
+            {
                 return Ok(regex.clone());
             }
             let (root, groups) = parse::parse(pattern, flags)?;
@@ -55,11 +58,11 @@ impl Regex {
                 .configure(config)
                 .build_from_hir(&root.hir)
                 .map_err(|_| too_complex())?;
-            let regex = Rc::new(Regex { finder, root, groups, compiled_bytes: Cell::new(0) });
+            let regex = Rc::new(Regex { flags, finder, root, groups, compiled_bytes: Cell::new(0) });
             if compiled.len() == KEPT {
                 compiled.clear();
             }
-            compiled.insert(pattern.into(), (flags, regex.clone()));
+            compiled.entry(pattern.into()).or_default().push(regex.clone());
             Ok(regex)
         })
     }

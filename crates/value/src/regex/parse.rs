@@ -9,7 +9,7 @@ use super::{invalid, too_complex};
 
 /// Each group and each lazy quantifier deepens the tree, and holds a copy of what lies below it.
 const MAX_LEVELS: usize = 200;
-const MAX_COPIED_BYTES: usize = 1 << 20;
+const MAX_COPIED_BYTES: usize = 256 << 10;
 const MAX_COUNT: u32 = 255;
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -53,6 +53,7 @@ impl Flags {
 /// Returns the tree, and how many groups it has.
 pub fn parse(pattern: &str, flags: Flags) -> Result<(Node, usize)> {
     let mut parser = Parser { rest: pattern, flags, groups: 0, depth: 0, levels: 0, length: pattern.len() };
+    parser.affords(1)?;
     parser.options()?;
     if parser.flags.literal {
         return Ok((
@@ -129,7 +130,7 @@ impl Parser<'_> {
         if levels > MAX_LEVELS || levels * self.length > MAX_COPIED_BYTES {
             return Err(error!(
                 STATEMENT_TOO_COMPLEX,
-                "a regular expression has too many groups for its length"
+                "a regular expression is too long, or has too many groups"
             ));
         }
         Ok(())
