@@ -112,58 +112,53 @@ impl<'a> Search<'a> {
                 self.divide(inner, span, groups)
             }
             Shape::Sequence(parts) => {
-                let ([first, rest], mut starts) = (&**parts, vec![false; span.len() + 1]);
-                self.scan(rest, true, span.clone(), |start| {
-                    starts[start - span.start] = true;
-                    ControlFlow::Continue(())
-                })?;
-                let middle = self.best_end(first, span.clone(), |end| starts[end - span.start])?;
-                self.divide(first, span.start..middle, groups)?;
-                self.divide(rest, middle..span.end, groups)
+                let ([first, rest], Range { start, end }) = (&**parts, span.clone());
+                let may_follow = self.starts(rest, span.clone())?;
+                let middle = self.best_end(first, span, may_follow)?;
+                self.divide(first, start..middle, groups)?;
+                self.divide(rest, middle..end, groups)
             }
             Shape::Choice(branches) => {
                 for branch in branches {
-                    if self.ends(branch, span.clone())?.last() == Some(&span.end) {
+                    if self.covers(branch, span.clone())? {
                         return self.divide(branch, span, groups);
                     }
                 }
                 Err(Error::internal("no branch of a pattern has its match"))
             }
-            Shape::Repeat(inner, most) => match self.last_round(inner, *most, span)? {
-                Some(last) => self.divide(inner, last, groups),
-                None => Ok(()),
-            },
+            Shape::Star(inner) | Shape::UpTo(inner, _) if span.is_empty() => {
+                let once = inner.prefer != Some(Prefer::Shorter) && self.covers(inner, span.clone())?;
+                if once { self.divide(inner, span, groups) } else { Ok(()) }
+            }
+            Shape::Star(inner) => {
+                let (may_follow, mut round) = (self.starts(node, span.clone())?, span.start..span.start);
+                while round.end < span.end {
+                    round = self.round(inner, round.end..span.end, &may_follow)?;
+                }
+                self.divide(inner, round, groups)
+            }
+            Shape::UpTo(inner, fewer) => {
+                let mut round = span.start..span.start;
+                for (left, rest) in fewer.iter().enumerate().rev() {
+                    if round.end < span.end {
+                        let rest = rest.get_or_init(|| Node::plain(inner.times(0, Some(left as u32))));
+                        let may_follow = self.starts(rest, round.end..span.end)?;
+                        round = self.round(inner, round.end..span.end, may_follow)?;
+                    }
+                }
+                self.divide(inner, round, groups)
+            }
         }
     }
 
-    /// Cuts `span` into at most `most` matches of `inner`, each as it prefers while the rest can still be cut.
-    fn last_round(&mut self, inner: &Node, most: u32, span: Range<usize>) -> Result<Option<Range<usize>>> {
-        let shorter = inner.prefer == Some(Prefer::Shorter);
-        if span.is_empty() {
-            return Ok((!shorter && !self.ends(inner, span.clone())?.is_empty()).then_some(span));
-        }
-        // For each place, the fewest rounds with which it was reached. Coming back with no fewer cannot help.
-        let (mut tried, mut open) = (HashMap::default(), vec![(span.start..span.start, 0)]);
-        while let Some((round, count)) = open.pop() {
-            if round.end == span.end {
-                return Ok(Some(round));
-            }
-            if count == most
-                || tried.get(&round.end).is_some_and(|&fewest| most == u32::MAX || fewest <= count)
-            {
-                continue;
-            }
-            tried.insert(round.end, count);
-            let mut ends = self.ends(inner, round.end..span.end)?;
-            if shorter {
-                ends.reverse();
-            }
-            self.steps += 16 * ends.len();
-            open.extend(
-                ends.into_iter().filter(|&end| end > round.end).map(|end| (round.end..end, count + 1)),
-            );
-        }
-        Err(Error::internal("a repeated pattern does not have its match"))
+    /// The next round of a repetition, which is not empty.
+    fn round(
+        &mut self,
+        inner: &Node,
+        span: Range<usize>,
+        may_follow: impl Fn(usize) -> bool,
+    ) -> Result<Range<usize>> {
+        Ok(span.start..self.best_end(inner, span.clone(), |end| end > span.start && may_follow(end))?)
     }
 
     /// The end that `node` prefers, among those that are `possible`. There must be one.
@@ -182,13 +177,18 @@ impl<'a> Search<'a> {
         best.ok_or_else(|| Error::internal("a pattern does not have its match"))
     }
 
-    fn ends(&mut self, node: &Node, span: Range<usize>) -> Result<Vec<usize>> {
-        let mut ends = Vec::new();
-        self.scan(node, false, span, |end| {
-            ends.push(end);
+    /// Tells from which places `node` matches the rest of `span`.
+    fn starts(&mut self, node: &Node, span: Range<usize>) -> Result<impl Fn(usize) -> bool + use<>> {
+        let mut starts = vec![false; span.len() + 1];
+        self.scan(node, true, span.clone(), |start| {
+            starts[start - span.start] = true;
             ControlFlow::Continue(())
         })?;
-        Ok(ends)
+        Ok(move |place: usize| starts[place - span.start])
+    }
+
+    fn covers(&mut self, node: &Node, span: Range<usize>) -> Result<bool> {
+        Ok(self.starts(node, span.clone())?(span.start))
     }
 
     fn scan(

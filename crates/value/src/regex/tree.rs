@@ -32,8 +32,10 @@ pub enum Shape {
     Group(usize, Box<Node>),
     Sequence(Box<[Node; 2]>),
     Choice(Vec<Node>),
-    /// From none up to so many times.
-    Repeat(Box<Node>, u32),
+    /// Any number of rounds.
+    Star(Box<Node>),
+    /// At most as many rounds as the list is long. Item `n` is made when needed, and matches up to `n` rounds.
+    UpTo(Box<Node>, Vec<OnceCell<Node>>),
 }
 
 /// `*`, `+?`, `{2,5}`. A fixed count has no preference of its own.
@@ -118,20 +120,26 @@ impl Node {
         Node { prefer, ..Node::plain(hir) }
     }
 
+    pub fn times(&self, min: u32, max: Option<u32>) -> Hir {
+        Hir::repetition(Repetition { min, max, greedy: true, sub: self.hir.clone().into() })
+    }
+
     pub fn repeated(self, Quantifier { min, max, prefer }: Quantifier) -> Node {
-        let times =
-            |min, max| Hir::repetition(Repetition { min, max, greedy: true, sub: self.hir.clone().into() });
         if max == Some(0) {
             return Node::plain(Hir::empty());
         }
-        let all = Node::of(times(min, max), &[&Node::preferring(prefer, Hir::empty()), &self]);
+        let all = Node::of(self.times(min, max), &[&Node::preferring(prefer, Hir::empty()), &self]);
         // Groups keep their last match, so the rounds before a last one that is certain need not be divided.
-        match min.checked_sub(1) {
-            Some(fewer) => {
-                let before = Node::preferring(all.prefer, times(fewer, max.map(|max| max - 1)));
+        match (min.checked_sub(1), max) {
+            (Some(fewer), _) => {
+                let before = Node::preferring(all.prefer, self.times(fewer, max.map(|max| max - 1)));
                 all.shaped(Shape::Sequence([before, self].into()))
             }
-            None => all.shaped(Shape::Repeat(self.into(), max.unwrap_or(u32::MAX))),
+            (None, None) => all.shaped(Shape::Star(self.into())),
+            (None, Some(max)) if all.captures => {
+                all.shaped(Shape::UpTo(self.into(), (0..max).map(|_| OnceCell::new()).collect()))
+            }
+            (None, Some(_)) => all,
         }
     }
 }
