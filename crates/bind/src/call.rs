@@ -2,7 +2,7 @@
 
 use lg_syntax::ast;
 use lg_types::{Result, error};
-use lg_value::{Coercion, Expr, Kind, Type};
+use lg_value::{Coercion, Expr, Kind, Type, missing};
 
 use crate::Argument;
 use crate::expr::Binder;
@@ -69,9 +69,7 @@ fn positional(function: &str, args: Vec<Argument>) -> Result<Vec<Expr>> {
     let mut values = vec![Expr::constant(0, Type::Int4); names.len().max(args.len())];
     for (index, Argument { name, value }) in args.into_iter().enumerate() {
         let place = name.map_or(Ok(index), |name| {
-            let place = names.iter().position(|known| *known == name);
-            place
-                .ok_or_else(|| error!(UNDEFINED_FUNCTION, "function {function} has no argument named {name}"))
+            names.iter().position(|known| *known == name).ok_or_else(|| missing::argument(function, &name))
         });
         values[place?] = value;
     }

@@ -44,7 +44,7 @@ fn answer(sql: &str) -> Result<String> {
 fn answers_are_postgresqls() {
     let wrong: Vec<String> = include_str!("answers.txt")
         .lines()
-        .filter_map(|line| line.split_once(" => "))
+        .filter_map(|line| line.rsplit_once(" => "))
         .filter_map(|(sql, expected)| {
             let found = answer(sql).unwrap_or_else(|error| format!("{:?}", error.state));
             (found != expected).then(|| format!("{sql}\n  is {found}\n not {expected}"))

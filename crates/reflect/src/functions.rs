@@ -111,7 +111,7 @@ pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Resu
     let types: Vec<Type> = takes.split(' ').filter_map(Type::from_name).collect();
     let required = takes.split(' ').take_while(|word| !matches!(*word, "|" | "")).count();
     if !(required..=types.len()).contains(&args.len()) || args.iter().any(|arg| arg.name.is_some()) {
-        return Err(error!(UNDEFINED_FUNCTION, "function {name} does not take these arguments"));
+        return Err(lg_value::missing::function(name, &Vec::from_iter(args.iter().map(|arg| &arg.value.ty))));
     }
     let args = args.drain(..).zip(&types).map(|(arg, ty)| typer.coerce(arg.value, ty, Coercion::Assignment));
     let ty = if name == "current_schemas" { Type::Name.array() } else { returns.clone() };

@@ -119,10 +119,10 @@ impl Value {
                 json.trim_numbers();
                 json.into()
             }
-            (Value::Array(items), Type::Array(element)) if element.holds_jsonb() => {
+            (Value::Array(items), Type::Array(element)) if element.holds(&Type::Jsonb) => {
                 Value::Array(items.iter().map(|item| item.comparable(element).into_owned()).collect())
             }
-            (Value::Array(fields), Type::Record(types)) if ty.holds_jsonb() => Value::Array(
+            (Value::Array(fields), Type::Record(types)) if ty.holds(&Type::Jsonb) => Value::Array(
                 fields.iter().zip(types).map(|(field, ty)| field.comparable(ty).into_owned()).collect(),
             ),
             _ => return Cow::Borrowed(self),

@@ -187,12 +187,12 @@ impl Type {
         matches!(self, Type::Float8 | Type::Text | Type::TimestampTz | Type::Bool)
     }
 
-    /// It is or contains `jsonb`, whose equal values may have different text. See [`Value::comparable`](crate::Value).
-    pub fn holds_jsonb(&self) -> bool {
+    /// It is `inner`, or has that among its elements or fields.
+    pub fn holds(&self, inner: &Type) -> bool {
         match self {
-            Type::Array(element) => element.holds_jsonb(),
-            Type::Record(fields) => fields.iter().any(Type::holds_jsonb),
-            _ => *self == Type::Jsonb,
+            Type::Array(element) => element.holds(inner),
+            Type::Record(fields) => fields.iter().any(|field| field.holds(inner)),
+            _ => self == inner,
         }
     }
 

@@ -266,7 +266,7 @@ impl Typer {
     /// `jsonb` is held as text, which has not its order, and has its equality only in one spelling.
     fn compared(&mut self, op: Comparison, operands: [Expr; 2]) -> Result<Vec<Expr>> {
         match op {
-            _ if !operands[0].ty.holds_jsonb() => Ok(operands.into()),
+            _ if !operands[0].ty.holds(&Type::Jsonb) => Ok(operands.into()),
             Comparison::Eq | Comparison::Ne => {
                 operands.into_iter().map(|operand| self.resolved("comparable", vec![operand])).collect()
             }
@@ -383,8 +383,8 @@ impl Typer {
 }
 
 /// The error for sorting by a type that has no order here.
-pub fn unordered(ty: &Type) -> Error {
-    match ty.holds_jsonb() {
+fn unordered(ty: &Type) -> Error {
+    match ty.holds(&Type::Jsonb) {
         true => Error::unsupported("ordering jsonb values"),
         false => error!(UNDEFINED_FUNCTION, "could not identify an ordering operator for type {ty}"),
     }

@@ -5,7 +5,7 @@
 
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
-use lg_value::{Coercion, Comparison, Expr, Kind, Type};
+use lg_value::{Coercion, Expr, Kind, Type};
 
 use super::select::check_equality;
 use super::window::{self, Over};
@@ -251,34 +251,23 @@ impl Binder<'_> {
         self.typer.call("/", vec![sum, count])
     }
 
-    /// The variance is (n Σx² - (Σx)²) / (n (n - 1)), or over n² for a population. Floats are summed
-    /// as numerics too, since the subtraction would cancel their digits.
     fn spread(&mut self, call: &Use, arg: &Expr) -> Result<Expr> {
-        refuse([(call.template.distinct, "DISTINCT in a variance or standard deviation")])?;
-        let numeric = Type::Numeric(None);
-        let x =
-            if matches!(arg.ty, Type::Numeric(_)) { arg.clone() } else { expr::cast(arg.clone(), &numeric) };
-        let n = expr::cast(self.reduce(call, Reduce::Count, vec![arg.clone()], Type::Int8), &numeric);
-        let square = self.typer.call("*", vec![x.clone(), x.clone()])?;
-        let (sum, squares) = (self.sum(call, x), self.sum(call, square));
-        let mut op = |op, a: &Expr, b: &Expr| self.typer.call(op, vec![a.clone(), b.clone()]);
-        let freedom = op("-", &n, &expr::int(i64::from(!call.name.ends_with("_pop"))))?;
-        let (scaled, squared, pairs) = (op("*", &n, &squares)?, op("*", &sum, &sum)?, op("*", &n, &freedom)?);
-        let excess = op("-", &scaled, &squared)?;
-        let mut result = op("/", &excess, &pairs)?;
-        if call.name.starts_with("stddev") {
-            result = self.typer.call("sqrt", vec![result])?;
-        }
-        let zero = expr::cast(expr::int(0), &numeric);
-        let too_few = expr::compare(Comparison::Le, freedom, zero.clone());
-        let constant = expr::compare(Comparison::Eq, excess, zero.clone());
-        let arms = vec![too_few, expr::null(numeric.clone()), constant, zero, expr::cast(result, &numeric)];
-        let exact = Expr::new(Kind::Case, numeric, arms);
-        Ok(if matches!(arg.ty, Type::Float4 | Type::Float8) {
-            expr::cast(exact, &Type::Float8)
+        let ty =
+            if matches!(arg.ty, Type::Float4 | Type::Float8) { Type::Float8 } else { Type::Numeric(None) };
+        let (x, list) = (expr::cast(arg.clone(), &ty), ty.clone().array());
+        let moments = if (arg.ty.is_integer() || matches!(arg.ty, Type::Numeric(Some(_))))
+            && !call.template.distinct
+        {
+            // Numbers of one scale have faster sums.
+            let count = self.reduce(call, Reduce::Count, vec![arg.clone()], Type::Int8);
+            let square =
+                self.typer.call("*", vec![if arg.ty.is_integer() { x } else { arg.clone() }, arg.clone()])?;
+            let sums = [count, self.sum(call, arg.clone()), self.sum(call, square)];
+            Expr::new(Kind::List, list, sums.map(|sum| expr::cast(sum, &ty)).into())
         } else {
-            exact
-        })
+            self.reduce(call, Reduce::Moments, vec![x], list)
+        };
+        self.typer.call("spread", vec![Expr::constant(call.name.as_str(), Type::Text), moments])
     }
 
     /// Joins JSON items as text, between brackets.

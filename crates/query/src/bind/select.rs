@@ -278,16 +278,9 @@ fn sort(plan: Plan, keys: Vec<SortKey>) -> Plan {
     if keys.is_empty() { plan } else { plan.then(Op::Sort { keys, keep: None }) }
 }
 
-fn holds(ty: &Type, inner: &Type) -> bool {
-    match ty {
-        Type::Record(fields) => fields.iter().any(|field| holds(field, inner)),
-        _ => ty.element().unwrap_or(ty) == inner,
-    }
-}
-
 /// Rows can be grouped by values of this type.
 pub fn check_equality(ty: &Type) -> Result<()> {
-    match [Type::Json, Type::Void].iter().find(|lacking| holds(ty, lacking)) {
+    match [Type::Json, Type::Void].iter().find(|lacking| ty.holds(lacking)) {
         Some(lacking) => {
             Err(error!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {lacking}"))
         }
@@ -296,7 +289,7 @@ pub fn check_equality(ty: &Type) -> Result<()> {
 }
 
 fn sort_key(expr: Expr, item: &ast::SortBy) -> Result<SortKey> {
-    refuse([(holds(&expr.ty, &Type::Jsonb), "sorting jsonb")])?;
+    refuse([(expr.ty.holds(&Type::Jsonb), "sorting jsonb")])?;
     check_equality(&expr.ty)?;
     let descending = item.descending;
     Ok(SortKey { expr, descending, nulls_first: item.nulls_first.unwrap_or(descending) })

@@ -43,6 +43,7 @@ impl Fold {
                     self.eval.value(add, &[std::mem::take(state), term])?
                 };
             }
+            (Reduce::Moments, _) => lg_value::moments::add(state, value)?,
             // The fraction comes first, then the values.
             (Reduce::Percentile { .. }, Value::Array(items)) => items.push(value.clone()),
             (Reduce::Percentile { .. }, _) => *state = vec![args[1].clone(), value.clone()].into(),

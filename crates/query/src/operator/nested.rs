@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::UInt32Array;
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use lg_types::{HashSet, Result};
+use lg_types::{HashSet, Key, Result};
 use lg_value::{Expr, Value, key};
 
 use super::{Worker, positions};
@@ -68,7 +68,7 @@ pub fn recursive(worker: &Worker, recursive: &Recursive, plan: &Plan) -> Result<
             while let Some(mut batch) = round.try_next().await? {
                 if distinct {
                     let rows = batch.to_rows(batch::types(&columns))?;
-                    batch = batch.filter(&rows.iter().map(|row| seen.insert(key::encode(row))).collect::<Vec<_>>().into())?;
+                    batch = batch.filter(&rows.iter().map(|row| seen.insert(identity(row, &columns))).collect::<Vec<_>>().into())?;
                 }
                 memory.try_grow(2 * batch.bytes() + 48 * batch.rows).map_err(|_| memory::exhausted("a recursive query"))?;
                 if batch.rows > 0 {
@@ -90,4 +90,11 @@ pub fn recursive(worker: &Worker, recursive: &Recursive, plan: &Plan) -> Result<
             round = statement.nested(query);
         }
     }))
+}
+
+/// Equal for rows that are not distinct.
+fn identity(row: &[Value], columns: &[Column]) -> Key {
+    let values: Vec<_> =
+        row.iter().zip(columns).map(|(value, column)| value.comparable(&column.ty)).collect();
+    key::encode(values.iter().map(|value| &**value))
 }

@@ -40,7 +40,7 @@ pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
             ended = batch.is_none();
             let rows = batch.as_ref().map(|batch| batch.to_rows(&types)).transpose()?.unwrap_or_default();
             for row in rows.into_iter().map(Some).chain(ended.then_some(None)) {
-                let continues = |row: &Vec<Value>| window.partition.iter().all(|key| row[at(key)].compare(&partition[0][at(key)]).is_eq());
+                let continues = |row: &Vec<Value>| window.partition.iter().all(|key| row[at(key)].is_same(&partition[0][at(key)], &key.ty));
                 if !partition.is_empty() && !row.as_ref().is_some_and(continues) {
                     results.extend(Partition::new(&window.order, &partition, &site.eval).compute(&window, &mut turn).await?);
                     partition.clear();

@@ -212,6 +212,8 @@ pub enum Reduce {
     Percentile {
         interpolate: bool,
     },
+    /// What a variance needs: see [`lg_value::moments`].
+    Moments,
 }
 
 impl Call {

@@ -168,7 +168,8 @@ pub fn bind(
     }
     let fits =
         |(_, function): &(_, &Signature)| (function.required..=function.takes.len()).contains(&args.len());
-    let wrong_count = || error!(UNDEFINED_FUNCTION, "function {name} does not take {} arguments", args.len());
+    let wrong_count =
+        || lg_value::missing::function(name, &Vec::from_iter(args.iter().map(|arg| &arg.value.ty)));
     let (id, function) = overloads.find(fits).ok_or_else(wrong_count)?;
     let mut given: Vec<Option<Expr>> = vec![None; function.takes.len()];
     for (position, argument) in args.drain(..).enumerate() {

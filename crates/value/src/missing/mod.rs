@@ -1,6 +1,6 @@
 //! The error for a name that we lack: `0A000` if PostgreSQL has it, and else the code of a mistake.
 //!
-//! Each line of `postgresql.txt` is a kind, a name, and for some kinds a list: overloads, or a cast's targets.
+//! Each line of `postgresql.txt` is a kind, a name, and for some kinds a list: overloads, names of arguments, or a cast's targets.
 
 use std::sync::LazyLock;
 
@@ -33,6 +33,13 @@ pub fn function(name: &str, args: &[&Type]) -> Error {
     match is_callable(name, args) || args.len() == 1 && has("type", name) && is_castable(args[0], name) {
         true => Error::unsupported(format_args!("the function {call}")),
         false => error!(UNDEFINED_FUNCTION, "function {call} does not exist"),
+    }
+}
+
+pub fn argument(function: &str, name: &str) -> Error {
+    match listed("arguments", function).any(|known| known == name) {
+        true => Error::unsupported(format_args!("naming the argument {name} of {function}")),
+        false => error!(UNDEFINED_FUNCTION, "function {function} has no argument named {name}"),
     }
 }
 

@@ -18,6 +18,11 @@ pub fn is_relative(text: &str) -> bool {
 
 /// `ty` is a date, a time or either timestamp.
 pub fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
+    if *ty == Type::Date
+        && let Some(date) = plain_date(text.as_bytes())
+    {
+        return Ok(Value::Date(date.days() as i32));
+    }
     convert(text, ty, context).map_err(|flaw| {
         let error = flaw.error(ty, text);
         let fits = |order: &DateOrder| convert(text, ty, &Context { order: *order, ..*context }).is_ok();
@@ -30,6 +35,16 @@ pub fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
             None => error,
         }
     })
+}
+
+/// `2027-01-05`, which bulk loads are full of, without the cost of tokens.
+fn plain_date(text: &[u8]) -> Option<Civil> {
+    let [year @ .., b'-', m1, m2, b'-', d1, d2] = text.as_array::<10>()? else { return None };
+    let number = |digits: &[u8]| {
+        digits.iter().try_fold(0, |n, &digit| Some(n * 10 + i64::from(char::from(digit).to_digit(10)?)))
+    };
+    let date = Civil { year: number(year)?, month: number(&[*m1, *m2])?, day: number(&[*d1, *d2])? };
+    (date.year > 0 && date.is_valid()).then_some(date)
 }
 
 fn convert(text: &str, ty: &Type, context: &Context) -> Result<Value, Flaw> {
