@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const LEASH: Duration = ROUND.saturating_add(PATIENCE);
 /// A new run starts this far ahead, past the identities that the last can have drawn.
 const RESTART_LEAP: Duration = LEASH.saturating_add(PATIENCE);
+/// After another leap, clocks only count their readings until the pace arrives. This passes the last run's count.
+const LEAST_LEAP: Duration = Duration::from_millis(100);
 /// The pace catches up with readings that are further ahead than this. The leaps of restarts and takeovers are
 /// shorter, and would otherwise add up.
 const SLACK: Duration = RESTART_LEAP.saturating_add(Duration::from_secs(1));
@@ -118,7 +120,8 @@ impl Timekeeper {
 
     fn adopt(&self, samples: &[Sample]) {
         if let Some(pace) = samples.iter().filter_map(|sample| sample.reading.pace).max() {
-            self.host.clock.observe(pace.plus(RESTART_LEAP));
+            let clock = &self.host.clock;
+            clock.observe(pace.plus(RESTART_LEAP).max(clock.now().plus(LEAST_LEAP)));
             self.set_pace(pace);
         }
     }

@@ -242,7 +242,8 @@ impl Shared {
             }
             sleep(rest).await;
             let started = Instant::now();
-            is_damaged = !scrubber.is_whole(needed).await;
+            // A pass can miss a file that is being released just then.
+            is_damaged = !(scrubber.is_whole(needed).await || scrubber.is_whole(needed).await);
             rest = SCRUB_REST.max(5 * started.elapsed());
         }
     }
