@@ -262,7 +262,7 @@ impl Faults {
             Corrupt => return (0..world.rng.u8(1..20)).for_each(|_| drop(disk.corrupt(""))),
             RotJournals => {
                 let journal = if world.rng.u8(..4) == 0 { "control/journal" } else { "journal/" };
-                return (0..world.rng.u8(1..200)).for_each(|_| drop(disk.corrupt(journal)));
+                return disk.rot(journal, world.rng.f64());
             }
             Remove => return self.remove(node, world),
             LongOutage => return self.repairs.extend(membership::long_outage(world, node)),

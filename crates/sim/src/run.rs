@@ -25,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(40);
 const SLACK: Duration = Duration::from_secs(8);
 /// Seeds with long outages go on for this long, so that shards are rebuilt and nodes removed meanwhile.
 const OUTAGE: Duration = Duration::from_secs(8);
+/// A tablet flushes after ten quiet seconds.
+const LAST_FLUSH: Duration = Duration::from_secs(13);
 const RETRY: Duration = Duration::from_millis(200);
 
 pub struct Report {
@@ -140,8 +142,9 @@ impl Run {
         // A flipped bit is a loss until a scrub has found it, and a segment's scrub is too long to wait for.
         let tests_redundancy = self.world.rng.u8(..3) == 0 && !self.faults.struck.contains(&Fault::Corrupt);
         let awaits_scrub = tests_redundancy && self.faults.struck.contains(&Fault::RotJournals);
-        let scrubbed_at = NOW.get() + lg_shard::SCRUB_REST + Duration::from_secs(3);
-        while awaits_scrub && self.step_until(scrubbed_at).is_ok() {}
+        if awaits_scrub {
+            self.rot_at_rest();
+        }
         self.insist("returning to health", async |services| {
             let problems = services.plane.health().await.map_err(|_| services.plane.obstacle())?.problems;
             if problems.is_empty() { Ok(()) } else { Err(problems.join("; ")) }
@@ -165,6 +168,22 @@ impl Run {
         }
         *last_read = Some(self.write_and_read(workload)?);
         Ok(())
+    }
+
+    /// Busy logs soon move on from any damage, so this waits for the last flush before it strikes.
+    fn rot_at_rest(&mut self) {
+        self.idle(LAST_FLUSH);
+        for node in self.faults.victims {
+            ["journal/", "control/journal"]
+                .iter()
+                .for_each(|journal| self.world.machine(node).disk.rot(journal, 1.0));
+        }
+        self.idle(lg_shard::SCRUB_REST + Duration::from_secs(3));
+    }
+
+    fn idle(&mut self, time: Duration) {
+        let end = NOW.get() + time;
+        while self.step_until(end).is_ok() {}
     }
 
     fn write_and_read(&mut self, workload: &Workload) -> Result<OpId, String> {

@@ -28,7 +28,11 @@ pub fn install(log: Option<Targets>) {
     tracing_subscriber::registry().with(refused).with(print).init();
     let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match NODE.get() {
-        Some(_) => alarm("panic", format!("{} {panic}", place()).replace('\n', " ")),
+        // A real node would abort. One that went on half dead could spin, and hide the cause.
+        Some(_) => {
+            println!("panic: {}", format!("{} {panic}", place()).replace('\n', " "));
+            std::process::exit(1)
+        }
         None => default_hook(panic),
     }));
 }

@@ -98,6 +98,20 @@ impl MemoryDisk {
         Some(name.clone())
     }
 
+    /// Flips a bit near the start of about this share of the blocks, in the files whose names start with `prefix`.
+    /// Most of a journal's block is padding, where a flip does no harm.
+    pub fn rot(&self, prefix: &str, share: f64) {
+        let State { files, rng, .. } = &mut *self.state.lock();
+        let chosen = files.iter_mut().filter(|(name, _)| name.starts_with(prefix));
+        for contents in chosen.filter_map(|(_, file)| file.durable.as_mut()) {
+            for block in Arc::make_mut(contents).chunks_mut(BLOCK) {
+                if rng.f64() < share {
+                    block[rng.usize(..block.len().min(32))] ^= 1 << rng.u8(..8);
+                }
+            }
+        }
+    }
+
     /// While stalled, no sync returns.
     pub fn set_stalled(&self, stalled: bool) {
         self.stalled.send_replace(stalled);
