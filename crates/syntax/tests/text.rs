@@ -82,6 +82,7 @@ fn what_we_lack_is_refused_by_name() {
         ("SELECT kg BETWEEN SYMMETRIC 2 AND 1", "BETWEEN SYMMETRIC"),
         ("SELECT sum(kg) OVER (ROWS 1 PRECEDING EXCLUDE TIES)", "a frame with EXCLUDE TIES"),
         ("SELECT * FROM t TABLESAMPLE system (1)", "TABLESAMPLE"),
+        ("SELECT * FROM f() AS r (a int)", "a column definition list"),
         ("SELECT count(t.*) FROM t", "a reference to a whole row"),
         ("WITH gone AS (DELETE FROM t) SELECT", "a write inside WITH"),
         ("UPDATE t SET stops[2] = 'c'", "assigning to an item of an array or of jsonb"),

@@ -4,6 +4,7 @@ use lg_types::Result;
 
 use super::{LINK_HEIGHT, Parser, unsupported};
 use crate::ast::{Alias, Expr, FromItem, Join, JoinCondition, JoinKind, Source};
+use crate::keyword::Class;
 
 impl Parser<'_> {
     pub(super) fn table_reference(&mut self) -> Result<FromItem> {
@@ -54,13 +55,8 @@ impl Parser<'_> {
 
     fn joined_item(&mut self) -> Result<FromItem> {
         let (first, source) = (self.at, self.source()?);
-        if matches!(source, Source::Function { .. }) {
-            let list = usize::from(self.sees("as"));
-            let list = list + usize::from(self.ahead(list).text != "(");
-            let named = list > 0 && (self.sees("as") || self.sees_name());
-            if named && self.ahead(list).text == "(" && !matches!(self.ahead(list + 2).text, "," | ")") {
-                return unsupported("a column definition list");
-            }
+        if matches!(source, Source::Function { .. }) && self.sees_column_definitions() {
+            return unsupported("a column definition list");
         }
         let alias = match self.eat("as") || self.sees_name() {
             true => Some(Alias { name: self.name()?, columns: self.optional_list(Self::name)? }),
@@ -68,6 +64,16 @@ impl Parser<'_> {
         };
         self.refuse_any("", &["tablesample"])?;
         Ok(FromItem { source, alias, span: self.span(first) })
+    }
+
+    /// `AS (a int)`, `AS name (a int)` or `name (a int)`.
+    fn sees_column_definitions(&self) -> bool {
+        let keyword = usize::from(self.sees("as"));
+        let list = keyword + usize::from(self.is_name(keyword, &[Class::Column]));
+        list > 0
+            && self.ahead(list).text == "("
+            && self.is_name(list + 1, &[Class::Column])
+            && !matches!(self.ahead(list + 2).text, "," | ")")
     }
 
     fn source(&mut self) -> Result<Source> {

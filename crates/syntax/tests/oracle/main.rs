@@ -68,8 +68,9 @@ fn with_trees_for_text(mut command: Command) -> Command {
 }
 
 fn follows_time_word(text: &str, position: u32) -> bool {
-    let before = lg_syntax::words(&String::from_iter(text.chars().take(position as usize - 1))).join(" ");
-    before.ends_with("extract") || before.starts_with("set") && before.ends_with("time zone")
+    static BEFORE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?is)(extract|^set\b.*time[\Wé]+zone)[\Wé]*$").unwrap());
+    BEFORE.is_match(&String::from_iter(text.chars().take(position as usize - 1)))
 }
 
 fn compare(text: &str) -> Result<Agreement, String> {
@@ -160,9 +161,15 @@ fn what_we_run_has_the_same_tree() {
 }
 
 #[test]
+fn what_we_lack_is_refused() {
+    let share = seeded(|generator, rng| spell(&generator.draw("lacking", rng), false, rng));
+    assert!(share(Agreement::Refused) > 0.9 && share(Agreement::SameTree) == 0.0);
+}
+
+#[test]
 fn damaged_statements_fail_or_have_the_same_tree() {
     let share = seeded(|generator, rng| {
-        let mut tokens = generator.draw("statement", rng);
+        let mut tokens = generator.draw(if rng.u8(..10) == 0 { "lacking" } else { "statement" }, rng);
         (0..rng.u8(1..3)).for_each(|_| generator.damage(&mut tokens, rng));
         spell(&tokens, false, rng)
     });
