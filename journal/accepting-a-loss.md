@@ -49,5 +49,10 @@ The first draft took a list of nodes and a `--yes`. But what is lost changes whe
 three silent stores may prove readable on the other five, and then show a broken segment. So the confirmation is a hash of the list
 that was shown, each owner acts only on exactly the loss that it reported, and the command stops to show a changed list.
 
+Trials on eight real nodes found what the tests had not. The command rebuilt a table's options from `pg_class.reloptions`, which is always
+empty, and so switched `require_lease` off. It listed too little while wiped nodes had restarted and not yet joined, since owners still
+vouched for them. And a one-second sleep had hidden reports that were older than the map. A test that deleted a small segment's first three shards
+then lost no row: its other data shards are empty, and count as known. Repair now uses that too. The catalog was lost in two of five trials.
+
 An owner that outlives three of its stores has the whole tablet in memory, and still gives up its epoch and reads the log. Reopening from
 memory would save those tablets. We have not built it.

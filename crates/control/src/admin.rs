@@ -10,11 +10,13 @@ use std::time::Duration;
 use lg_mux::Lane;
 use lg_shard::coding::PARITY;
 use lg_types::NodeId;
-use lg_types::cluster::{Control, ControlUnavailable, Loss, LossKind, NodePlan, NodeState, Wish};
+use lg_types::cluster::{
+    Control, ControlUnavailable, Loss, LossKind, NodePlan, NodeState, TabletInfo, TabletReport, Wish,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::plane::ASK_TIMEOUT;
-use crate::protocol::{Answer, Ping, Request, Survey};
+use crate::protocol::{Answer, Ping, Recency, Request, Survey};
 use crate::unsettled::Unsettled;
 use crate::{MIN_NODES, Plane};
 
@@ -37,6 +39,11 @@ impl From<ControlUnavailable> for AdminError {
     fn from(_: ControlUnavailable) -> AdminError {
         AdminError::Unavailable
     }
+}
+
+fn knows_its_loss(tablet: &TabletInfo, report: &TabletReport) -> bool {
+    let has_lost_log = report.loss.as_ref().is_some_and(|loss| loss.kind == LossKind::Log);
+    has_lost_log || tablet.is_open() && report.stores.is_some() && !report.stalled
 }
 
 impl Plane {
@@ -78,7 +85,7 @@ impl Plane {
 
     /// Fails if a removal could not end before other nodes return.
     pub async fn check_removal(&self, node: NodeId) -> Result<(), AdminError> {
-        let (Survey { reports, .. }, map) = (self.survey().await?, self.map());
+        let (Survey { reports, .. }, map) = (self.survey(Recency::SinceAsked).await?, self.map());
         if map.state(node) == NodeState::Removed {
             return Ok(());
         }
@@ -105,24 +112,18 @@ impl Plane {
 
     /// Everything that cannot be read, by table and key.
     pub async fn losses(&self) -> Result<Vec<Loss>, AdminError> {
-        let mut survey = self.survey().await?;
+        self.refresh().await?;
         let (deadline, mut unsettled) = (Instant::now() + SETTLE_WITHIN, Unsettled::everything(&self.map()));
         let mut losses = BTreeMap::new();
         loop {
+            let Survey { reports, latest } = self.survey(Recency::SinceAsked).await?;
+            // Owners still count on a node that is silent, until the map says what has become of it.
+            let reports = if latest.is_some() { reports } else { BTreeMap::new() };
             unsettled.narrow(&self.map(), |tablet| {
-                let Some(report) = survey.reports.remove(&tablet.id) else { return false };
-                let is_final = |loss: &Loss| loss.kind == LossKind::Log || report.stores.is_some();
-                let is_settled = report
-                    .loss
-                    .as_ref()
-                    .map_or(tablet.is_open() && report.stores.is_some() && !report.stalled, is_final);
-                losses.extend(
-                    report
-                        .loss
-                        .filter(|_| is_settled)
-                        .map(|loss| ((loss.table, tablet.range.start.clone()), loss)),
-                );
-                is_settled
+                let report = reports.get(&tablet.id).filter(|report| knows_its_loss(tablet, report));
+                let loss = report.and_then(|report| report.loss.clone());
+                losses.extend(loss.map(|loss| ((loss.table, tablet.range.start.clone()), loss)));
+                report.is_some()
             });
             match unsettled.count() {
                 0 => return Ok(losses.into_values().collect()),
@@ -133,7 +134,6 @@ impl Plane {
                 }
                 _ => sleep(LOOK_AGAIN).await,
             }
-            survey = self.survey().await?;
         }
     }
 
@@ -145,7 +145,8 @@ impl Plane {
     /// Asks the owners to give up these, each only if it still has exactly that loss and awaits no node.
     pub async fn forfeit(&self, losses: &[Loss]) -> Result<(), AdminError> {
         // A lost log takes its ceiling with it. Whoever was handed one of its tokens has a clock above that token.
-        let above = self.survey().await?.latest.ok_or(AdminError::Unavailable)?.plus(CLOCK_SLACK);
+        let above =
+            self.survey(Recency::SinceAsked).await?.latest.ok_or(AdminError::Unavailable)?.plus(CLOCK_SLACK);
         for tablet in self.map().tablets() {
             if let Some(loss) = losses.iter().find(|loss| loss.tablet == tablet.id) {
                 self.wish(tablet.owner.node, Wish::Forfeit(loss.clone(), above));

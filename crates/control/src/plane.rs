@@ -18,7 +18,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::feed::Feed;
 use crate::identity::Identity;
-use crate::protocol::{Answer, Ask, Condition, Reign, Reports, Request, Survey, WhichCluster, Wished};
+use crate::protocol::{
+    Answer, Ask, Condition, Recency, Reign, Reports, Request, Survey, WhichCluster, Wished,
+};
 use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::Reporter;
 use crate::time::Timekeeper;
@@ -208,8 +210,8 @@ impl Plane {
         }
     }
 
-    pub(crate) async fn survey(&self) -> Result<Survey, ControlUnavailable> {
-        match self.ask(Request::Survey).await? {
+    pub(crate) async fn survey(&self, recency: Recency) -> Result<Survey, ControlUnavailable> {
+        match self.ask(Request::Survey(recency)).await? {
             Answer::Survey(survey) => Ok(survey),
             _ => Err(ControlUnavailable),
         }
@@ -314,7 +316,7 @@ impl Control for Plane {
     }
 
     async fn reports(&self) -> Result<Reports, ControlUnavailable> {
-        Ok(self.survey().await?.reports)
+        Ok(self.survey(Recency::SinceVersion).await?.reports)
     }
 
     async fn health(&self) -> Result<Health, ControlUnavailable> {

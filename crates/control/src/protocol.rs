@@ -75,7 +75,7 @@ pub enum Request {
     WriteOff(Vec<NodeId>),
     Stop(BootId),
     Report(Arc<Reports>),
-    Survey,
+    Survey(Recency),
     Health,
 }
 
@@ -167,6 +167,7 @@ pub enum Recency {
 
 #[derive(Serialize, Deserialize)]
 pub struct Inspected {
+    pub boot: BootId,
     pub tablets: Arc<Reports>,
     pub clock: Timestamp,
     pub condition: Condition,

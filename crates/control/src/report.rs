@@ -49,6 +49,7 @@ impl Reporter {
                 let is_recent = |(seen, _): &(u64, _)| tablets == Recency::Any || *seen >= version;
                 let tablets = latest.wait_for(is_recent).await.ok()?.1.clone();
                 responder.reply(&Inspected {
+                    boot: host.boot,
                     tablets,
                     clock: host.clock.now(),
                     condition: condition(),

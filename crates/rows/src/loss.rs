@@ -21,7 +21,7 @@ impl Rows {
     fn broken(&self, map: &ClusterMap) -> impl Iterator<Item = (&Arc<Segment>, Vec<usize>)> {
         let segments = self.current().manifest.segments();
         let missing = segments.map(|segment| (segment, self.redundancy.missing(segment, map)));
-        missing.filter(|(_, missing)| missing.len() > PARITY)
+        missing.filter(|(segment, missing)| segment.count_needed(missing) > PARITY)
     }
 
     pub fn loss(&self, tablet: TabletId, map: &ClusterMap) -> Option<Loss> {

@@ -191,14 +191,14 @@ impl Redundancy {
             let in_place =
                 |position: &&usize| state(segment.stores[**position]).is_live() && !moving.contains(position);
             let positions: Vec<usize> = missing.iter().filter(in_place).chain(&moving).copied().collect();
-            if !positions.is_empty() && missing.len() <= PARITY {
+            if !positions.is_empty() && segment.count_needed(&missing) <= PARITY {
                 needy.push((missing.len(), segment, positions));
             }
         }
         let worst = needy.iter().map(|(missing, ..)| *missing).max()?;
         let first = needy.into_iter().filter(|(missing, ..)| *missing == worst).take(SEGMENTS_PER_REPAIR);
         let segments = first.map(|(_, segment, positions)| (segment.clone(), positions)).collect();
-        Some(Repair { segments, is_urgent: worst == PARITY })
+        Some(Repair { segments, is_urgent: worst >= PARITY })
     }
 }
 
@@ -264,7 +264,8 @@ impl Rows {
         let (mut short, mut worst, mut stores) = (0, 0, BTreeSet::new());
         for segment in manifest.segments() {
             let missing = self.redundancy.missing(segment, map);
-            (short, worst) = (short + usize::from(!missing.is_empty()), worst.max(missing.len()));
+            let lacks = missing.len().min(segment.count_needed(&missing).max(PARITY));
+            (short, worst) = (short + usize::from(lacks > 0), worst.max(lacks));
             stores.extend(missing.into_iter().map(|position| segment.stores[position]));
         }
         let doubtful = self.redundancy.doubtful(&self.storage, manifest, map);

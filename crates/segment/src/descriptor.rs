@@ -74,6 +74,11 @@ impl Segment {
         KeyRange { start: self.first().clone(), end: Some(self.last().next()) }
     }
 
+    /// How many of these positions must be rebuilt from others. A small segment's last data shards are empty.
+    pub fn count_needed(&self, positions: &[usize]) -> usize {
+        positions.iter().filter(|&&position| self.bodies[position].len > 0).count()
+    }
+
     /// What its six shards take on disk.
     pub fn stored_bytes(&self) -> u64 {
         self.bodies.iter().map(|body| body.range().end).sum()

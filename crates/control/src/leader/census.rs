@@ -42,11 +42,11 @@ impl Leader {
             });
             asking.push(timeout(INSPECT_TIMEOUT, answer).map(move |answer| (node, answer)));
         }
-        let answers = join_all(asking).await.into_iter();
-        Census {
-            map,
-            answers: answers.filter_map(|(node, answer)| Some((node, answer.ok()?.ok()?))).collect(),
-        }
+        let answers =
+            join_all(asking).await.into_iter().filter_map(|(node, answer)| Some((node, answer.ok()?.ok()?)));
+        // A later run may have an empty disk, and no owner doubts it until it has joined.
+        let answers = answers.filter(|(node, answer)| map.nodes[node].boot == answer.boot).collect();
+        Census { map, answers }
     }
 }
 

@@ -21,14 +21,15 @@ const MAX_PROBLEMS: usize = 20;
 
 impl Leader {
     pub(super) async fn inspect(self: Arc<Self>, request: Request, responder: Responder<Outcome>) {
-        let census = self.take_census(Recency::SinceVersion).await;
+        let recency = if let Request::Survey(recency) = request { recency } else { Recency::SinceVersion };
+        let census = self.take_census(recency).await;
         // A leader that has lost its majority must not report an old map as healthy.
         if timeout(INSPECT_TIMEOUT, self.confirm()).await.is_err() {
             return;
         }
         let (this, version) = (self.clone(), census.map.version);
         let summarize = move || match request {
-            Request::Survey => Answer::Survey(census.survey()),
+            Request::Survey(_) => Answer::Survey(census.survey()),
             _ => {
                 let mut health = assess(this.host.node, &census);
                 let vitals = census.answers.iter().map(|(node, answer)| (*node, answer.vitals)).collect();

@@ -143,7 +143,7 @@ impl Term {
                 return responder.reply(&Outcome { reign: self.leader.reign(), version: 0, answer });
             }
             Request::Join(node) => return self.join(node, responder),
-            Request::Health | Request::Survey => {
+            Request::Health | Request::Survey(_) => {
                 let leader = self.leader.clone();
                 return drop(tokio::spawn(async move { leader.inspect(request, responder).await }));
             }

@@ -46,7 +46,6 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
             false => format!("Nodes {} are removed.", list(&found.awaited)),
         })?;
         // Logs that open now may show more, or less. The operator has agreed to neither.
-        std::thread::sleep(Duration::from_secs(1));
         let now = assess()?;
         if now.lines != found.lines || !now.awaited.is_empty() || now.is_empty() {
             return now.show();
@@ -57,16 +56,17 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
     say(format!("Given up:\n  - {}", found.lines.join("\n  - ")))?;
     crate::block_on(async {
         let mut client = lg_client::Client::connect(&contact.sql_url()?).await?;
-        for table in reindex::tables_of(&mut client, &found.relations).await? {
-            say(format!(
-                "Reopening {}, which waits for the leases on it, and rebuilds its indexes.",
-                table.escape_debug()
-            ))?;
-            let rebuilt = reindex::reindex(&mut client, &table).await;
+        for (name, quoted) in reindex::tables_of(&mut client, &found.relations).await? {
+            say(format!("Reopening table {name:?}, which waits for its leases and rebuilds its indexes."))?;
+            let rebuilt = reindex::reindex(&mut client, &quoted).await;
             rebuilt.context("the table is not in use yet; run `accept-loss` again")?;
         }
         Ok(())
     })?;
+    let left = assess()?;
+    if !left.is_empty() {
+        return left.show();
+    }
     say("Everything else is in use again.")?;
     Ok(ExitCode::SUCCESS)
 }

@@ -77,6 +77,7 @@ fn keys(range: &KeyRange) -> String {
         None => format!("below {}", show(end)),
     };
     match (range.start.is_empty(), range.end.as_ref().map(end)) {
+        _ if range.end == Some(range.start.next()) => format!("key {}", show(&range.start)),
         (true, None) => "all keys".into(),
         (true, Some(end)) => format!("keys {end}"),
         (false, None) => format!("keys from {} on", show(&range.start)),

@@ -307,3 +307,41 @@ async fn so_are_those_from_before_clusters_had_ids() {
     )
     .await;
 }
+
+/// Deletes the first data shard and both parity shards of every segment of the catalog, or of every other.
+fn lose_shards(cluster: &Cluster, of_catalog: bool) {
+    cluster.kill_all();
+    for node in members(cluster) {
+        let is_lost = |name: &String| {
+            name.starts_with("0000000000000001-") == of_catalog && "045".contains(&name[34..35])
+        };
+        for name in shards(cluster, node).into_keys().filter(is_lost) {
+            std::fs::remove_file(cluster.node_dir(node).join("segments").join(name)).unwrap();
+        }
+    }
+    cluster.up();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reopened_table_keeps_its_definition_and_a_lost_catalog_is_never_given_up() {
+    let cluster = Cluster::start();
+    let script = r#"CREATE TABLE "Gate ""A""" (id int PRIMARY KEY); INSERT INTO "Gate ""A""" VALUES (7);
+        ALTER TABLE "Gate ""A""" SET (require_lease = true)"#;
+    cluster.connect(1).await.batch_execute(script).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(13)).await;
+
+    lose_shards(&cluster, false);
+    assert!(accept_loss(&cluster).contains(r#"table "Gate \"A\"": key 7"#));
+    let client = cluster.connect(1).await;
+    assert_eq!(count(&client, r#"SELECT count(*) FROM "Gate ""A""""#).await, 0);
+    let unleased = client.batch_execute(r#"INSERT INTO "Gate ""A""" VALUES (7)"#).await.unwrap_err();
+    assert!(unleased.as_db_error().unwrap().message().contains("lease"), "{unleased:?}");
+
+    lose_shards(&cluster, true);
+    let refusal = cluster.run("accept-loss", &[]);
+    let shown = said(&refusal);
+    assert!(
+        !refusal.status.success() && shown.contains("- the catalog: ") && !shown.contains("--confirm"),
+        "{shown}"
+    );
+}

@@ -249,3 +249,21 @@ async fn the_stores_of_a_flush_are_known_until_a_manifest_names_them() {
     cluster.with(&key(1), |rows| rows.install(edit));
     assert_eq!((storage.writing_to().len(), cluster.with(&key(1), |rows| rows.stores())), (0, written));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_segment_survives_three_losses_if_one_of_them_held_no_rows() {
+    let (mut cluster, mut table) = (Cluster::start(6, Config::tiny()).await, Table::new());
+    cluster.load(0..1, &mut table).await;
+    let written = cluster.now();
+    for node in (1..=8).map(NodeId) {
+        let files = cluster.disks[&node].list("segments").await.unwrap();
+        if files.iter().any(|file| "034".contains(&file.name[34..35])) {
+            wipe(&mut cluster, node).await;
+        }
+    }
+    cluster.nodes[&NodeId(1)].0.clock.observe(written);
+    reopen(&cluster);
+    cluster.settle(4).await;
+    assert_eq!(cluster.trouble(), None);
+    cluster.check(&table).await.unwrap();
+}

@@ -130,7 +130,7 @@ async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
         }
         slot.set_trouble(delay.to_string());
         // A node that is up, and only slow to answer, is no loss.
-        slot.set_lost_log((is_lost || loss.awaited(&map) == *nodes).then_some(loss));
+        slot.set_lost_log((is_lost || loss.awaited(&map) == *nodes).then_some(loss), map);
     };
     let recovered = tokio::select! {
         biased;

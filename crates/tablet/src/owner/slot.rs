@@ -43,8 +43,8 @@ struct State {
     timer: Option<Instant>,
     /// Why it cannot open or save, and since when.
     trouble: Option<(String, Instant)>,
-    /// Why it cannot open, if that is for want of shards.
-    lost_log: Option<Loss>,
+    /// Why it cannot open, if that is for want of shards, and the map by which that was judged.
+    lost_log: Option<(Loss, Arc<ClusterMap>)>,
     /// What control last asked of it, and when.
     wish: Option<(Wish, Instant)>,
 }
@@ -152,8 +152,8 @@ impl Slot {
         self.state.lock().set_trouble(Some(&why));
     }
 
-    pub fn set_lost_log(&self, loss: Option<Loss>) {
-        self.state.lock().lost_log = loss;
+    pub fn set_lost_log(&self, loss: Option<Loss>, map: Arc<ClusterMap>) {
+        self.state.lock().lost_log = loss.map(|loss| (loss, map));
     }
 
     pub(super) fn report(&self, node: &Node, map: &ClusterMap) -> TabletReport {
@@ -162,10 +162,11 @@ impl Slot {
         let trouble = state.trouble.as_ref().map(|(why, _)| why.clone());
         let Some(tablet) = &state.tablet else {
             let trouble = trouble.or_else(|| Some("it is changing owner".into()));
+            let current = state.lost_log.as_ref().filter(|(_, then)| then.nodes == map.nodes);
             return TabletReport {
                 trouble,
                 stalled,
-                loss: state.lost_log.clone(),
+                loss: current.map(|(loss, _)| loss.clone()),
                 ..TabletReport::default()
             };
         };
