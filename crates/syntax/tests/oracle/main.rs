@@ -180,6 +180,44 @@ fn damaged_statements_fail_or_have_the_same_tree() {
 }
 
 #[test]
+fn each_keyword_is_a_name_in_the_same_places() {
+    let places = [
+        "SELECT _",
+        "SELECT _ (1)",
+        "SELECT _ 'a'",
+        "SELECT 1 _",
+        "SELECT 1 AS _",
+        "SELECT a._",
+        "SELECT _.a",
+        "SELECT 1::_",
+        "SELECT f(_ => 1)",
+        "SELECT FROM _",
+        "SELECT FROM a _",
+        "SELECT FROM _ ()",
+        "UPDATE a _ SET b = 1",
+        "CREATE TABLE _ (_ int)",
+        "ALTER TABLE a ADD _ int",
+        "ALTER TABLE a DROP _",
+        "CREATE INDEX ON a (_)",
+        "CREATE _ a",
+        "DROP _ a",
+        "_ a",
+        "SET _ = 1",
+        "SET a = _",
+        "SHOW _",
+        "FETCH _",
+        "DROP ROLE _",
+        "GRANT _ TO a",
+        "GRANT SELECT ON _ TO a",
+    ];
+    let mut tally = Tally::default();
+    for keyword in postgres::keywords() {
+        places.iter().for_each(|place| tally.add(&place.replace('_', &keyword)));
+    }
+    assert!(tally.shares()(Agreement::SameTree) > 0.5);
+}
+
+#[test]
 fn tokens_that_touch_are_cut_alike() {
     let share = seeded(|generator, rng| spell(&generator.draw("statement", rng), true, rng));
     assert!(share(Agreement::SameTree) > 0.1);
