@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.1.0 parsed with sqlparser, which reads many dialects, and patched its tokens in seven places. It took some text for
+Release 0.1.0 parsed with sqlparser, which reads many dialects, and patched its tokens in several places. It took some text for
 something else, and said nothing:
 
 | Text | Was read as |
@@ -32,7 +32,7 @@ rejects. The machine was a 32-core AMD EPYC with a load average near 45, so trus
 | Valid, but called a mistake | 3,486 | 27 | | See below |
 | Invalid, but accepted | 1,668 | 299 | | See below |
 
-The times of squawk and pg_query leave out turning their trees into ours.
+The times of squawk and pg_query leave out turning their trees into ours. The last two rows used sqlparser 0.64, and the rest 0.63.
 
 **squawk-syntax** was our first guess: pure Rust, well kept, and it knows nearly all statements. It is made for a linter, which
 does not need to know what an expression means.
@@ -56,13 +56,13 @@ of patches and utility statements.
 ## What made it small
 
 - **No backtracking.** The one hard case is a bracket: `((SELECT 1) + 1)` against `((SELECT 1) UNION SELECT 2)`. One pass from the
-  right marks each bracket that opens a query, by the token after the inner bracket. Thirteen kinds of repetition, from signs to
-  string pieces, took about 8 times as long at 8 times the length; the worst took 24 times, in one run on the loaded machine.
+  right marks each bracket that opens a query, by the token after the inner bracket. Ten kinds of repetition, from signs to
+  string pieces, took 6 to 24 times as long at 8 times the length, in one run on the loaded machine.
   PostgreSQL's rule that an operator sheds its last signs rescans `+-+-+-…` for each sign, so the lexer remembers where the run ends.
 - **Tokens are slices of a lower-case copy of the text.** A keyword is then a string comparison, `eat("not null")`, and there is no enum of
   500 keywords. A quoted name keeps its quotes, so it never matches.
 - **The position of a mistake** is the token after the longest start of any phrase that was tried. It is PostgreSQL's position for
-  96% of the damaged statements that both reject. Most others are refused earlier, with `0A000`.
+  96% of the damaged statements that both reject.
 - **Depth** was guessed from tokens before. The parser now counts the height of the tree that it builds. We first let it descend 2,500
   levels, which overflowed a test's 4 MiB stack; it now descends 1,000, and loops add the rest.
 - **One lexer** also splits scripts and lifts literals, on the path of every cached statement. It knows more rules than the old one, and
@@ -94,7 +94,7 @@ now tried in 27 places, which catches that too. The fuzzer ran 3.8 million input
 ## Text that 0.1.0 stored
 
 Views, checks and defaults were stored as sqlparser printed them. We printed some 50,000 valid queries that way and parsed them again.
-Those that came back different were sqlparser's own misreadings, or things that 0.1.0 could not run. But trying the released program showed
+In a sample of those that came back different, all were sqlparser's own misreadings, or things that 0.1.0 could not run. But trying the released program showed
 that it also stored text that PostgreSQL rejects: `CHECK (order > 0)`, `a > 0 = true`, `AS 'x'`, and `INTERVAL '1' DAYS`, which in a select
 list is valid and means one second. And its backups put `DEFAULT now() AT TIME ZONE 'utc'` into `CREATE TABLE`, where that needs brackets.
 
