@@ -9,6 +9,12 @@ PostgreSQL sends the rows first. Doing so here would hold the leases for as long
 longer be retried. So the order stays, and a statement that has committed can no longer be cancelled. If its session must end anyway, it gets
 `40003`. Both were only argued.
 
+## An acquire that was granted after all
+
+A timeout can strike while an owner saves a grant. The client then heard `57014`, and a lease that nobody knew of stood for its whole term,
+which may be a day. Waiting for the answer, as a one-row write does, would have meant passing the cancel through every expression. Instead
+the dropped request is sent again from the background, as a conversion that can only find, and what it finds is released.
+
 ## A retry from another start
 
 A commit that fails ends the transaction, which undoes `SET LOCAL`. The retry then ran with the session's earlier settings, and wrote

@@ -52,7 +52,8 @@ impl Session {
         let _place = self.admit(table, &sorted).await?;
         let table = self.as_saved(table)?;
         let own = self.refuse_own_leases(table.id, &sorted).await;
-        let mut request = Acquiring { session: self, table, terms, identity: Identity::new(&self.gateway) };
+        let identity = Identity::new(&self.gateway);
+        let mut request = Acquiring { session: self, table, terms, identity, unanswered: None };
         let tokens = match (own, &sorted[..]) {
             (Err(refusal), _) => Box::pin(request.find_named(&sorted)).await?.ok_or(refusal)?,
             (Ok(()), [Span::Key(_)]) => request.one_key(&sorted).await?,
@@ -66,6 +67,7 @@ impl Session {
             },
         };
         let (mode, user) = (terms.mode, request.identity.once.id);
+        drop(request);
         let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
         let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
         for (span, token) in sorted.iter().cloned().zip(tokens) {
@@ -120,14 +122,48 @@ struct Acquiring<'a> {
     table: Table,
     terms: &'a Terms,
     identity: Identity,
+    unanswered: Option<Unanswered<'a>>,
 }
 
-impl Acquiring<'_> {
+/// What an owner may have granted, though the caller has not heard.
+enum Unanswered<'a> {
+    Key(TxnId, &'a Span),
+    Leases(Vec<(Span, Token)>),
+}
+
+/// A caller that was interrupted believes that it holds nothing, so what it was granted is given back. Leases
+/// with a name stay, for its next try to find.
+impl Drop for Acquiring<'_> {
+    fn drop(&mut self) {
+        let Some(unanswered) = self.unanswered.take().filter(|_| self.terms.name.is_none()) else { return };
+        let session = self.session.gateway.session(&self.session.role);
+        let (table, terms) = (Table::system(self.table.id), self.terms.clone());
+        let identity = std::mem::replace(&mut self.identity, Identity::new(&session.gateway));
+        let (txn, mut leases) = match unanswered {
+            Unanswered::Key(txn, key) => (Some(txn), self.with_new_tokens(std::slice::from_ref(key))),
+            Unanswered::Leases(leases) => (None, leases),
+        };
+        self.session.gateway.runtime.spawn(async move {
+            let request = Acquiring { session: &session, table, terms: &terms, identity, unanswered: None };
+            // The same request again gets the same answer. As a conversion, it takes nothing anew.
+            if let Some(txn) = txn {
+                let again = |_: &Leg<_>| {
+                    request.request(txn, vec![(leases[0].0.clone(), Some(leases[0].1))], Duration::ZERO)
+                };
+                let tokens = session.gateway.each(Route::saving(table), &leases, again).await?.remove(0).1;
+                leases[0].1 = tokens[0];
+            }
+            session.release_in(table.id, &leases, &Identity::new(&session.gateway)).await
+        });
+    }
+}
+
+impl<'a> Acquiring<'a> {
     fn holder(&self) -> Holder {
         Holder::new(&self.session.gateway, TxnId(self.session.gateway.host.clock.now()))
     }
 
-    /// Nothing depends on an acquire whose answer was lost: its lease expires.
+    /// Nothing depends on an acquire whose answer was lost: at worst its lease expires.
     fn route(&self) -> Route {
         Route { saves: false, ..Route::saving(self.table) }
     }
@@ -138,22 +174,26 @@ impl Acquiring<'_> {
         Acquire { once, txn, spans, mode, ttl, wait: Wait::For(wait), role, name }
     }
 
-    async fn one_key(&self, spans: &[Span]) -> Result<Vec<Token>> {
+    async fn one_key(&mut self, spans: &'a [Span]) -> Result<Vec<Token>> {
         let (holder, all, deadline) = (self.holder(), KeyRange::default(), Instant::now() + self.terms.wait);
+        self.unanswered = Some(Unanswered::Key(holder.id, &spans[0]));
         let acquire = |leg: &Leg<Span>| {
             holder.visit(&leg.tablet);
             self.request(holder.id, vec![(spans[0].clone(), None)], deadline - Instant::now())
         };
-        let step = pin!(self.session.gateway.step(self.route(), spans, &all, acquire));
-        let (leg, tokens) =
-            holder.wait(self.session.number, false, step).await?.expect("one key takes one step");
+        let (gateway, number) = (&self.session.gateway, self.session.number);
+        let answer = holder.wait(number, false, pin!(gateway.step(self.route(), spans, &all, acquire))).await;
+        // This error alone says that no owner answered.
+        self.unanswered
+            .take_if(|_| !answer.as_ref().is_err_and(|error| error.state == SqlState::SYSTEM_ERROR));
+        let (leg, tokens) = answer?.expect("one key takes one step");
         holder.leave(&leg.tablet);
         Ok(tokens)
     }
 
     /// Holds everything under transaction leases first. Only then is a token sure to be above all earlier
     /// ones in each tablet, and only then does any term begin.
-    async fn hold_then_convert(&self, spans: &[Span]) -> Result<Vec<Token>> {
+    async fn hold_then_convert(&mut self, spans: &[Span]) -> Result<Vec<Token>> {
         let (gateway, holder, deadline) =
             (&self.session.gateway, self.holder(), Instant::now() + self.terms.wait);
         let lock = |leg: &Leg<Span>| {
@@ -161,10 +201,13 @@ impl Acquiring<'_> {
             let (mode, wait) = (self.terms.mode, Wait::For(deadline - Instant::now()));
             Lock { txn: holder.id, spans: leg.spans(), mode, wait, max_spans: u32::MAX, window: NO_ROWS }
         };
-        let locks = pin!(gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock));
-        holder.wait(self.session.number, true, locks).await?;
+        let (route, number) = (Route::reading(self.table), self.session.number);
+        holder.wait(number, true, pin!(gateway.in_order(route, spans, KeyRange::default(), &lock))).await?;
         let leases = self.with_new_tokens(spans);
-        match self.convert(holder.id, &leases).await {
+        self.unanswered = Some(Unanswered::Leases(leases.clone()));
+        let converted = self.convert(holder.id, &leases).await;
+        self.unanswered = None;
+        match converted {
             // A span keeps its token if an earlier try's lease on it is still live.
             Ok(tokens) => Ok(spans.iter().map(|span| tokens[span.start()]).collect()),
             Err(error) => {

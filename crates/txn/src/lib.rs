@@ -5,7 +5,7 @@
 //! it commits. Nothing here is trusted for safety: the owners check every claim.
 //!
 //! Futures may be dropped to cancel a statement, except those that save: [`Session::commit`] and
-//! [`Session::apply`] then leave the outcome unknown, and [`Session::acquire`] a lease to expire.
+//! [`Session::apply`] then leave the outcome unknown.
 
 mod acquire;
 mod admission;

@@ -1,4 +1,4 @@
-//! A write whose client gave up on it, and which is still on its way.
+//! A request whose client gave up on it, and which is still on its way.
 
 use std::future::pending;
 
@@ -34,4 +34,17 @@ async fn an_abandoned_write_cannot_land_after_its_own_connection_has_read_again(
     assert_eq!(c.get(TABLE, 1).await, Some(read));
     session.write(TABLE, key(1), Some(row(1, read + 10))).unwrap();
     session.commit().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acquire_that_is_abandoned_while_it_is_saved_is_given_back() {
+    let (c, table) = (Cluster::start().await, Table::new(TABLE, 1));
+    let terms = Terms { mode: Mode::Exclusive, ttl: 3600 * SECOND, wait: SECOND, attach: true, name: None };
+    for spans in [vec![at(1)], vec![at(2), between(5, 9)]] {
+        c.load(0..1, 0).await;
+        c.stall_disks(true);
+        assert!(waits(SECOND / 10, c.gateway.session("test").acquire(table, spans.clone(), &terms)).await);
+        c.stall_disks(false);
+        c.gateway.session("test").acquire(table, spans, &terms).await.unwrap();
+    }
 }
