@@ -20,7 +20,8 @@ These were argued, not measured.
 | The same, and the commit waits until every node has answered or the age has passed | A clock reading | Chosen |
 
 A node trusts its copy for 3 s from when a check began. One in use checks each second, so its statements never wait, and it rides out a
-takeover of the catalog's tablet, which takes under a second. The commit waits 3.4 s only if a node fails to answer.
+takeover of the catalog's tablet, which takes under a second. The commit waits only if a node fails to answer: on eight local nodes, on a busy machine,
+a `REVOKE` took 46 ms with all up, and 3.41 s with one killed.
 
 ## What it costs
 
