@@ -28,6 +28,10 @@ Our first new fault was no better. With a store that never scrubs planted, 1,400
 flush after them moved every log past the damage. The fault now aims at frames' headers, and strikes again once the cluster is at rest. Then 5 of
 100 seeds fail.
 
+The new faults then found a bug in the scrub itself, in one seed of 4,000. It rested five times as long as it had worked, by the clock. A monotonic clock that leapt during
+a scrub put the next one off for years, and a long pause would have done the like. The rest now follows from the number of files. The segments' scrub and sweep had the same
+flaw, and now count no step as over a minute.
+
 ## Directories
 
 The store synced the parent of each directory that it made, but the node's own directory had been made earlier, by other code that did not. A power cut

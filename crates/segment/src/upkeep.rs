@@ -24,6 +24,8 @@ use crate::{Config, ShardRef};
 /// A scrub reads one chunk each pause: 20 MiB a second at most.
 const SCRUB_CHUNK_BYTES: usize = 512 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_millis(25);
+/// What seems to take longer has met a pause or a leap of the clock, which must not put the next pass off for years.
+const LONGEST_STEP: Duration = Duration::from_secs(60);
 
 /// Gathers released files into one question, and spaces out retries.
 const SWEEP_PAUSE: Duration = Duration::from_secs(1);
@@ -45,11 +47,13 @@ impl Upkeep {
         let mut rest = self.config.scrub_rest / 6;
         loop {
             sleep(rest).await;
-            let started = Instant::now();
+            let mut worked = Duration::ZERO;
             for shard in self.store.files.load_full().keys() {
+                let started = Instant::now();
                 self.scrub(*shard, SCRUB_PAUSE).await;
+                worked += started.elapsed().min(LONGEST_STEP);
             }
-            rest = self.config.scrub_rest.max(20 * started.elapsed());
+            rest = self.config.scrub_rest.max(20 * worked);
         }
     }
 
@@ -127,7 +131,7 @@ impl Upkeep {
                     + self
                         .config
                         .sweep_every
-                        .max(5 * started.elapsed())
+                        .max(5 * started.elapsed().min(LONGEST_STEP))
                         .max(REST_A_FILE * files.len() as u32);
             } else {
                 doubtful =

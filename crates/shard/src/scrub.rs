@@ -26,6 +26,13 @@ pub(crate) struct Scrubber {
 }
 
 impl Scrubber {
+    /// Five times as long as a scrub takes. It is not timed, since one pause or leap of the clock during a scrub
+    /// would then put the next one off for years.
+    pub async fn rest(&self) {
+        let files = self.disk.list(DIR).await.unwrap_or_default().len() as u32;
+        sleep(SCRUB_REST.max(5 * PAUSE * files)).await;
+    }
+
     /// Whether the disk has every frame that is needed. `needed` gives the durable ones, whose ends only rise.
     pub async fn is_whole(&self, needed: impl Fn() -> RangeInclusive<u64>) -> bool {
         let (last, mut found) = (*needed().end(), BTreeSet::new());

@@ -230,21 +230,21 @@ impl Shared {
     }
 
     /// A gap that was found at the start is closed too, or the next run would also count as lost.
-    async fn scrub(self: Arc<Self>, scrubber: Scrubber, mut is_damaged: bool) {
+    async fn scrub(self: Arc<Self>, scrubber: Scrubber, is_damaged: bool) {
         let needed = || {
             let state = self.state.lock();
             state.oldest_frame..=state.durable_frame
         };
-        let mut rest = SCRUB_REST / 3;
+        if is_damaged {
+            self.repair(&scrubber.host).await;
+        }
+        sleep(SCRUB_REST / 3).await;
         loop {
-            if is_damaged {
+            // A pass can miss a file that is being released just then.
+            if !scrubber.is_whole(needed).await && !scrubber.is_whole(needed).await {
                 self.repair(&scrubber.host).await;
             }
-            sleep(rest).await;
-            let started = Instant::now();
-            // A pass can miss a file that is being released just then.
-            is_damaged = !(scrubber.is_whole(needed).await || scrubber.is_whole(needed).await);
-            rest = SCRUB_REST.max(5 * started.elapsed());
+            scrubber.rest().await;
         }
     }
 
