@@ -132,8 +132,6 @@ impl Binder<'_> {
                 SYNTAX_ERROR,
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"
             ));
-        } else if alias == "excluded" {
-            return Err(error!(DUPLICATE_ALIAS, "table name \"excluded\" specified more than once"));
         }
         self.privileges.extend([Privilege::Update, Privilege::Select].map(|own| (table.name.clone(), own)));
         let mut update = self.over_rows(table, &[alias, "excluded"], "ON CONFLICT DO UPDATE", |binder| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lg_catalog::{Identity, Privilege, Table};
 use lg_syntax::ast;
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result, SqlState, error};
 use lg_value::Expr;
 
 use super::select::{Output, Source};
@@ -26,6 +26,15 @@ impl<'a> Namespace<'a> {
             }
             found => found,
         }
+    }
+}
+
+/// From version 18, PostgreSQL's `RETURNING` knows the rows `old` and `new`.
+fn name_old_and_new(cause: Error) -> Error {
+    let is_missing = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN].contains(&cause.state);
+    match ["\"old\"", "\"new\""].iter().find(|name| is_missing && cause.message.contains(*name)) {
+        Some(name) => Error::unsupported(format_args!("the row {name} in RETURNING")),
+        None => cause,
     }
 }
 
@@ -101,12 +110,16 @@ impl Binder<'_> {
         own: &Ids,
     ) -> Result<Relation> {
         self.level().clause = Clause::Scalar("RETURNING");
-        let mut outputs = Vec::new();
-        for Output { name, source } in self.outputs(list)? {
-            outputs.push(match source {
-                Source::Written(written) => (name, self.typed(written)?),
-                Source::Field(expr) => (name, expr),
+        let mut bind = || {
+            let bound = self.outputs(list)?.into_iter().map(|Output { name, source }| match source {
+                Source::Written(written) => Ok((name, self.typed(written)?)),
+                Source::Field(expr) => Ok((name, expr)),
             });
+            bound.collect::<Result<Vec<_>>>()
+        };
+        let outputs = bind().map_err(name_old_and_new)?;
+        if outputs.is_empty() && !list.is_empty() {
+            return Err(error!(SYNTAX_ERROR, "RETURNING must have at least one column"));
         }
         let plan = self.attach_subqueries(write);
         let written = plan.ops().into_iter().filter(|op| !matches!(op, Op::Lock(_))).flat_map(Op::exprs);

@@ -3,7 +3,7 @@
 use lg_query::plan::OnConflict;
 use lg_txn::Locking;
 use lg_types::{HashSet, Key, Mode, Result, error};
-use lg_value::{Row, Value};
+use lg_value::{Env, Expr, Inputs, Kind, Row, Value};
 
 use super::eval::is_whole_row;
 use super::modify::Written;
@@ -19,6 +19,15 @@ fn claim(stored: &Stored, arbiter: Option<usize>, row: &[Value]) -> Option<(lg_t
     }
 }
 
+/// A row's constants and parameters. They come first, so that a bad one uses up no value of a sequence.
+pub(super) fn stable_values(template: &[Expr], arguments: &Arguments) -> Result<Values> {
+    let mut row = Vec::with_capacity(template.len());
+    for expr in template {
+        row.push(if expr.is_stable() { expr.eval(&arguments.over(&[]))? } else { Value::Null });
+    }
+    Ok(row)
+}
+
 impl Session {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
         let (mut source, arguments) =
@@ -26,7 +35,7 @@ impl Session {
         if let (Some(stream), Source::Lookup(lookup)) = (&mut source.more, &insert.source.source)
             && lookup.stored.table.id == insert.writing.stored.table.id
         {
-            self.read_ahead(stream).await?;
+            self.hide_later_writes(stream).await?;
         }
         let (mut written, mut touched, mut pending) =
             (Written::default(), HashSet::default(), Vec::from(source.rows));
@@ -69,11 +78,32 @@ impl Session {
         self.venue.heavy_if_rows(count).await;
         let mut rows = Vec::with_capacity(count);
         for given in given {
+            let first = rows.len();
             for template in &insert.rows {
-                rows.push(self.evaluate_all(template, arguments.over(given), count - rows.len()).await?);
+                rows.push(stable_values(template, arguments)?);
+            }
+            for (number, template) in (first..).zip(&insert.rows) {
+                self.complete(&mut rows[number], template, arguments.over(given), count - number).await?;
             }
         }
         Ok(rows)
+    }
+
+    /// Computes what [`stable_values`] left out.
+    pub(super) async fn complete(
+        &mut self,
+        row: &mut [Value],
+        template: &[Expr],
+        inputs: Inputs<'_>,
+        rows_left: usize,
+    ) -> Result<()> {
+        for (value, expr) in row.iter_mut().zip(template).filter(|(_, expr)| !expr.is_stable()) {
+            *value = match expr.kind {
+                Kind::Column(position) => inputs.column(position)?,
+                _ => self.evaluate(expr, inputs, rows_left).await?,
+            };
+        }
+        Ok(())
     }
 
     /// Inserts rows that came from the client instead of the insert's source.

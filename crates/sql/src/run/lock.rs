@@ -13,7 +13,7 @@ use lg_types::{Error, Key, Result, Span, error};
 use lg_value::{Row, Value};
 
 use super::lookup::find;
-use super::query::Seen;
+use super::query::{Seen, Writes};
 use super::{ALL, Execution, Values};
 use crate::program::{Ask, Lock, Lookup, Recheck, Target};
 use crate::session::Session;
@@ -75,6 +75,14 @@ impl Session {
             }
         }
         Ok(kept)
+    }
+
+    /// Whether this transaction has changed the target's part of `row` since its writes were `earlier`. A cursor
+    /// passes over such a row, as in PostgreSQL.
+    pub(super) fn has_written_since(&self, target: &Target, row: &[Value], earlier: &Writes) -> bool {
+        let key = target.stored.layout.key_of(&row[target.start..]);
+        let before = earlier.binary_search_by(|(own, _)| own.cmp(&key)).ok().map(|at| &earlier[at]);
+        self.txn.unsaved_writes(target.stored.table.id, &Span::Key(key).to_range()).first() != before
     }
 
     /// Each row comes with whether a watched column of it has changed.

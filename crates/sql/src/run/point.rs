@@ -4,6 +4,7 @@ use lg_query::plan::RowLock;
 use lg_types::{Error, Key, Result, Span};
 use lg_value::{Change, Encoded, Outcome, Row, Write};
 
+use super::insert::stable_values;
 use super::{Arguments, Count, Output, Values, write};
 use crate::heavy::LIGHT_BYTES;
 use crate::program::{Body, Point, Program, Stored};
@@ -87,9 +88,10 @@ impl Session {
                 (&lookup.stored, plan, command, returns, key, None)
             }
             (_, Body::Insert(insert)) if let Some(plan) = &insert.writing.at_owner => {
-                let values = tokio::select! {
+                let mut values = stable_values(&insert.rows[0], arguments)?;
+                tokio::select! {
                     biased;
-                    values = self.evaluate_all(&insert.rows[0], arguments.over(&[]), 1) => values?,
+                    done = self.complete(&mut values, &insert.rows[0], arguments.over(&[]), 1) => done?,
                     cause = &mut interrupt => return Err(cause),
                 };
                 let (key, row) = (insert.writing.stored.layout.key_of(&values), Row::encode(&values));

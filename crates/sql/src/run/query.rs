@@ -21,7 +21,7 @@ pub(super) struct Seen {
     tables: HashMap<TableId, (lg_txn::Table, Writes)>,
 }
 
-type Writes = Vec<(Key, Option<Row>)>;
+pub(super) type Writes = Vec<(Key, Option<Row>)>;
 
 type Reads = Vec<(lg_txn::Table, KeyRange)>;
 

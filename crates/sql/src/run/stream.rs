@@ -6,15 +6,15 @@
 use std::sync::Arc;
 use std::vec;
 
-use lg_types::{Error, Result, error};
+use lg_types::{Error, KeyRange, Result, error};
 use lg_value::{Expr, Value};
 
 use super::eval::acquires_together;
 use super::lookup::Cursor;
-use super::query::Seen;
+use super::query::{Seen, Writes};
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
 use crate::heavy::LIGHT_ROWS;
-use crate::program::{Pipeline, Source, Step};
+use crate::program::{Pipeline, Source, Step, Target};
 use crate::session::Session;
 
 /// A demand for every row.
@@ -38,6 +38,8 @@ pub(super) struct Progress {
     leased: bool,
     /// What the source's query sees.
     seen: Option<Arc<Seen>>,
+    /// For each locked table, the transaction's writes from before the pipeline began. Noted before the next write.
+    earlier_writes: Option<Vec<Writes>>,
 }
 
 enum Origin {
@@ -45,6 +47,7 @@ enum Origin {
     Values(usize),
     Lookup(Cursor),
     Query(lg_query::Rows),
+    Failed(Error),
     Finished,
 }
 
@@ -87,6 +90,7 @@ impl Stream {
     /// Whether its later rows would show what this transaction writes meanwhile.
     pub fn sees_later_writes(&self) -> bool {
         matches!(&self.progress.origin, Origin::Lookup(cursor) if cursor.sees_later_writes())
+            || self.pipeline.lock().is_some() && self.progress.earlier_writes.is_none()
     }
 }
 
@@ -98,13 +102,21 @@ impl Session {
         execution: &Execution,
         wanted: Option<usize>,
     ) -> Result<Output> {
-        let wanted = wanted.filter(|_| pipeline.has_effects()).unwrap_or(ALL);
+        let (is_cursor, wanted) =
+            (wanted == Some(0), wanted.filter(|_| pipeline.has_effects()).unwrap_or(ALL));
         let mut progress = self.start(pipeline, execution, wanted).await?;
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
         let (locks, is_query) = (pipeline.lock().is_some(), matches!(pipeline.source, Source::Query(_)));
         // A short result is complete here, and so needs no stream. A query's first rows do not wait for more.
         let suffices = |rows: usize| !locks && (rows > LIGHT_ROWS || rows > 0 && is_query);
-        let rows = self.collect(pipeline, execution, &mut progress, wanted, suffices).await?;
+        let rows = match self.collect(pipeline, execution, &mut progress, wanted, suffices).await {
+            // A value that cannot be computed is for `FETCH` to report.
+            Err(error) if is_cursor && error.state.as_str().starts_with("22") => {
+                (progress.origin, progress.ready) = (Origin::Failed(error), Vec::new().into_iter());
+                Vec::new()
+            }
+            rows => rows?,
+        };
         let more = (!progress.is_finished())
             .then(|| Box::new(Stream { pipeline: pipeline.clone(), execution: execution.clone(), progress }));
         Ok(Output { more, ..Output::rows("SELECT", Count::Returned, rows) })
@@ -126,8 +138,13 @@ impl Session {
         self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await
     }
 
-    /// Reads the rest of the stream's source now, so that it sees no later write. Its steps still wait.
-    pub async fn read_ahead(&mut self, stream: &mut Stream) -> Result<()> {
+    /// Makes sure that it sees no later write, if need be by reading the rest of its source. Its steps still wait.
+    pub async fn hide_later_writes(&mut self, stream: &mut Stream) -> Result<()> {
+        if let (Some(lock), earlier @ None) = (stream.pipeline.lock(), &mut stream.progress.earlier_writes) {
+            let writes =
+                |target: &Target| self.txn.unsaved_writes(target.stored.table.id, &KeyRange::default());
+            *earlier = Some(lock.targets.iter().map(writes).collect());
+        }
         match &mut stream.progress.origin {
             Origin::Lookup(cursor) if cursor.sees_later_writes() => self.read_to_end(cursor).await,
             _ => Ok(()),
@@ -147,6 +164,7 @@ impl Session {
             windows: Vec::new(),
             leased: false,
             seen: None,
+            earlier_writes: None,
         };
         for (place, step) in pipeline.steps.iter().enumerate() {
             if let Step::Limit { offset, count } = step {
@@ -249,6 +267,7 @@ impl Session {
         let (arguments, most) = (&execution.arguments, demand.min(BATCH_ROWS));
         if progress.ready.len() == 0 || demand == 0 {
             let batch = match (&mut progress.origin, &pipeline.source) {
+                (Origin::Failed(error), _) => return Err(error.clone()),
                 _ if demand == 0 => None,
                 (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
                     let mut batch = Vec::new();
@@ -296,6 +315,10 @@ impl Session {
                     .for_each(|(_, window)| window.cut(&mut rows)),
                 Step::Lock(_) if progress.leased => {}
                 Step::Lock(lock) => {
+                    for (target, earlier) in lock.targets.iter().zip(progress.earlier_writes.iter().flatten())
+                    {
+                        rows.retain(|row| !self.has_written_since(target, row, earlier));
+                    }
                     rows = Box::pin(self.lock(lock, rows, execution, progress.seen.as_ref())).await?
                 }
             }

@@ -120,7 +120,7 @@ impl Session {
         {
             match &mut portal.state {
                 State::Running(output) if committing => self.drain(output).await?,
-                State::Running(Output { more: Some(stream), .. }) => self.read_ahead(stream).await?,
+                State::Running(Output { more: Some(stream), .. }) => self.hide_later_writes(stream).await?,
                 _ => {}
             }
             self.portals.put_back(&name, portal);

@@ -225,6 +225,7 @@ impl Session {
             }
             TransactionControl::Release(name) => {
                 let position = self.find_savepoint(name, "RELEASE SAVEPOINT")?;
+                self.transaction.read_only = self.transaction.savepoints[position].read_only;
                 self.transaction.savepoints.truncate(position);
                 return Ok(Output::done("RELEASE"));
             }

@@ -165,6 +165,13 @@ impl Session {
         let mut arguments = none.clone();
         for (expr, ty) in given.iter().zip(&statement.params) {
             let bound = self.system().namespace().scalar(&mut typer, None, expr, "EXECUTE parameters")?;
+            if !Coercion::Assignment.allows(&bound.ty, ty) {
+                let (number, given) = (arguments.params.len() + 1, bound.ty);
+                return Err(error!(
+                    DATATYPE_MISMATCH,
+                    "parameter ${number} of type {given} cannot be coerced to the expected type {ty}"
+                ));
+            }
             let converted = typer.coerce(bound, ty, Coercion::Assignment)?;
             arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
         }
