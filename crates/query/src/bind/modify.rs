@@ -46,6 +46,12 @@ impl Binder<'_> {
             let alias = modify.table.alias.as_ref().unwrap_or(&table.name);
             let (mut plan, columns) = binder.joined_to_target(&table, alias, &modify.from)?;
             let (own, scan) = (columns.iter().map(|column| column.id).collect(), columns[0].expr());
+            if plan.any_expr(|expr| expr::reads(expr, &own)) {
+                return Err(error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "invalid reference to FROM-clause entry for table \"{alias}\""
+                ));
+            }
             if let Some(filter) = &modify.filter {
                 let conditions = binder.conditions(filter, Clause::Scalar("WHERE"))?;
                 plan = binder.attach_subqueries(plan).filter(conditions);

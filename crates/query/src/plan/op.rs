@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lg_types::KeyRange;
-use lg_value::Expr;
+use lg_value::{Expr, Kind, Value};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Action, Column, Locked, Plan, Write};
@@ -63,6 +63,13 @@ pub enum Op {
     Lock(Vec<Locked>),
     #[serde(skip)]
     Write(Box<Write>),
+}
+
+impl Op {
+    /// It is a limit, and not a mere offset.
+    pub fn stops_early(&self) -> bool {
+        matches!(self, Op::Limit { count, .. } if count.kind != Kind::Const(Value::Null))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

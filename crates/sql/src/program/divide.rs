@@ -6,6 +6,7 @@
 
 use lg_query::plan::{Column, Held, Ids, Op, Plan, Rooted, Source, expr};
 use lg_query::{Bound, Effect, Yields, misplaced_call, push_conditions};
+use lg_syntax::ast::IfTaken;
 use lg_types::{Error, Result};
 use lg_value::{Expr, Kind};
 
@@ -70,6 +71,7 @@ pub(super) fn divide(
         }
         shared[index] = rooted;
     }
+    shared.iter().try_for_each(|rooted| check_skipping(&rooted.plan, shared, false))?;
     *root = shared[written].take();
     let mut order = Order { shared, firsts, own_params, seen: Vec::new(), stages: Vec::new() };
     order.add_needs_of(&root.plan);
@@ -98,6 +100,30 @@ fn continue_chain(plan: &mut Plan, shared: &mut [Rooted], reads: &[usize]) {
         op if is_link(op) => continue_chain(&mut plan.inputs[0], shared, reads),
         _ => {}
     }
+}
+
+/// A stage runs to its end. So with `SKIP LOCKED` and no limit of its own it would claim every free row, and leave
+/// none to other workers, where a limit above it was meant to stop it.
+fn check_skipping(plan: &Plan, shared: &[Rooted], limited: bool) -> Result<()> {
+    fn skips_to_the_end(plan: &Plan) -> bool {
+        match &plan.op {
+            Op::Lock(locked) => locked.iter().any(|own| own.lock.if_taken == IfTaken::Skip),
+            op => is_link(op) && !op.stops_early() && skips_to_the_end(&plan.inputs[0]),
+        }
+    }
+    let limited = match &plan.op {
+        Op::Held(Held { source: Source::Shared(index), .. })
+            if limited && skips_to_the_end(&shared[*index].plan) =>
+        {
+            return Err(Error::unsupported(
+                "a LIMIT outside a join or subquery over rows locked with SKIP LOCKED",
+            )
+            .with_detail("Put the LIMIT in the query that has SKIP LOCKED."));
+        }
+        Op::Sort { .. } | Op::Aggregate(_) | Op::Window(_) => false,
+        op => limited || op.stops_early(),
+    };
+    plan.inputs.iter().try_for_each(|input| check_skipping(input, shared, limited))
 }
 
 struct Cutter<'a> {

@@ -47,9 +47,8 @@ impl Layer<'_> {
             (Op::Lock(_), [input]) => self.look_up(input, Asked { leased: true, ..asked }),
             _ if !asked.order.is_empty() => false,
             (Op::Sort { keys, .. }, [input]) => self.look_up(input, Asked { order: keys, ..asked }),
-            (Op::Limit { count, .. }, [input]) => {
-                let is_all = expr::as_constant(count).is_some_and(lg_value::Value::is_null);
-                self.look_up(input, Asked { limited: asked.limited || !is_all, ..asked })
+            (limit @ Op::Limit { .. }, [input]) => {
+                self.look_up(input, Asked { limited: asked.limited || limit.stops_early(), ..asked })
             }
             _ => false,
         };

@@ -126,12 +126,10 @@ pub enum Recheck {
     Ask(Ask),
 }
 
-/// A subquery that reads a locked row.
+/// A subquery that reads a locked row. Only its first row counts.
 pub struct Ask {
     pub kind: JoinKind,
     pub query: Arc<Part>,
-    /// It always gives exactly one row.
-    pub has_one_row: bool,
     /// The positions whose values it takes as further parameters.
     pub inputs: Vec<usize>,
     /// Where its columns go, or its mark.

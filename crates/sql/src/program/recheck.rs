@@ -3,9 +3,12 @@
 //! As in PostgreSQL, the row keeps the partners that it was joined to, and subqueries keep their snapshot. So the
 //! recheck is those conditions, values and subqueries between the locked scans and the lock that can now differ.
 
+use std::sync::Arc;
+
+use lg_catalog::Table;
 use lg_query::plan::{Column, Ids, JoinKind, Locked, Op, Plan, Scan, expr};
 use lg_types::{Error, Result};
-use lg_value::{Expr, Kind};
+use lg_value::{Comparison, Expr, Kind};
 
 use super::lay::{Laid, Layer, whole_row, with_read};
 use super::{Ask, Lock, Recheck, Source, Step, Stored, Target};
@@ -14,11 +17,18 @@ use super::{Ask, Lock, Recheck, Source, Step, Stored, Target};
 enum Again {
     Test(Expr),
     Set(Vec<(Column, Expr)>),
-    Ask { kind: JoinKind, inner: Box<Plan>, outputs: Vec<Column> },
+    /// Of its rows, only the one with the same `keys` as before counts.
+    Ask {
+        kind: JoinKind,
+        inner: Box<Plan>,
+        keys: Vec<Column>,
+        outputs: Vec<Column>,
+    },
 }
 
 struct Finder<'a> {
     locked: &'a [Locked],
+    tables: &'a [Arc<Table>],
     /// The columns whose values may differ the second time.
     changing: Ids,
     found: Vec<Again>,
@@ -42,6 +52,46 @@ impl Finder<'_> {
     fn set(&mut self, columns: Vec<(Column, Expr)>) {
         self.changing.extend(columns.iter().map(|(column, _)| column.id));
         self.found.push(Again::Set(columns));
+    }
+
+    /// An outer join's row loses its partner from `padded` if their conditions no longer hold.
+    fn pad_unless(&mut self, conditions: &[Expr], padded: &Plan) {
+        let unless_parted = |column: Column| {
+            let args = vec![expr::all(conditions.to_vec()), column.expr(), expr::null(column.ty.clone())];
+            (column.clone(), Expr::new(Kind::Case, column.ty, args))
+        };
+        self.set(padded.columns().into_iter().map(unless_parted).collect());
+    }
+
+    fn subquery(&mut self, kind: &JoinKind, inner: &Plan) {
+        let (keys, outputs) = match kind {
+            JoinKind::Mark(mark) => (Vec::new(), vec![mark.clone()]),
+            _ if inner.has_one_row() => (Vec::new(), inner.columns()),
+            _ if let Some(keys) = self.row_keys(inner) => (keys, inner.columns()),
+            // A lateral row that stands for no stored rows cannot be found again, so it stays as it is.
+            JoinKind::Left if let Op::Filter(on) = &inner.op => return self.pad_unless(on, inner),
+            _ => return,
+        };
+        self.changing.extend(outputs.iter().map(|column| column.id));
+        self.found.push(Again::Ask { kind: kind.clone(), inner: Box::new(inner.clone()), keys, outputs });
+    }
+
+    /// The keys of the tables that `plan` joins, if each of its rows stands for one row of each.
+    fn row_keys(&self, plan: &Plan) -> Option<Vec<Column>> {
+        let mut keys = Vec::new();
+        for node in plan.nodes() {
+            match &node.op {
+                Op::Scan(scan) => {
+                    let own = scan.columns.iter().filter(|(_, at)| self.tables[scan.table].key.contains(at));
+                    keys.extend(own.map(|(column, _)| column.clone()));
+                }
+                Op::Filter(_) | Op::Compute(_) => {}
+                Op::Join(join) if join.kind == JoinKind::Inner => {}
+                _ if node.is_unit() => {}
+                _ => return None,
+            }
+        }
+        Some(keys)
     }
 
     fn visit(&mut self, plan: &Plan) -> Result<()> {
@@ -68,21 +118,11 @@ impl Finder<'_> {
                             "FOR UPDATE or FOR SHARE of the nullable side of an outer join",
                         ));
                     }
-                    let unless_parted = |column: Column| {
-                        let args =
-                            vec![expr::all(join.on.clone()), column.expr(), expr::null(column.ty.clone())];
-                        (column.clone(), Expr::new(Kind::Case, column.ty, args))
-                    };
-                    self.set(padded.columns().into_iter().map(unless_parted).collect());
+                    self.pad_unless(&join.on, padded);
                 }
             }
             Op::Apply { inner, .. } if inner.outer_ids().is_disjoint(&self.changing) => {}
-            Op::Apply { kind, inner } => {
-                let outputs =
-                    if let JoinKind::Mark(mark) = kind { vec![mark.clone()] } else { inner.columns() };
-                self.changing.extend(outputs.iter().map(|column| column.id));
-                self.found.push(Again::Ask { kind: kind.clone(), inner: inner.clone(), outputs });
-            }
+            Op::Apply { kind, inner } => self.subquery(kind, inner),
             _ => {
                 return Err(Error::unsupported(
                     "FOR UPDATE or FOR SHARE with grouping, aggregates, window functions or set-returning functions",
@@ -112,12 +152,12 @@ fn trim(steps: &mut Vec<Again>, wanted: &[Column]) -> Vec<Column> {
                 columns.retain(|(column, _)| is_needed(column));
                 with_read(&read, columns.iter().map(|(_, expr)| expr))
             }
-            Again::Ask { kind, inner, outputs } => {
+            Again::Ask { kind, inner, keys, outputs } => {
                 outputs.retain(is_needed);
                 if outputs.is_empty() && (*kind != JoinKind::Inner || inner.has_one_row()) {
                     continue;
                 }
-                with_read(&[read, outer_columns(inner)].concat(), [])
+                with_read(&[read, outer_columns(inner), keys.clone()].concat(), [])
             }
         };
         steps.push(step);
@@ -129,7 +169,8 @@ fn trim(steps: &mut Vec<Again>, wanted: &[Column]) -> Vec<Column> {
 impl Layer<'_> {
     /// Its rows start with the whole row of each locked table.
     pub(super) fn lock(&self, locked: &[Locked], input: Plan, wanted: &[Column]) -> Result<Laid> {
-        let mut finder = Finder { locked, changing: Ids::default(), found: Vec::new() };
+        let mut finder =
+            Finder { locked, tables: &self.common.tables, changing: Ids::default(), found: Vec::new() };
         finder.visit(&input)?;
         let read = trim(&mut finder.found, wanted);
         let (mut row, mut needed, mut targets) = (Vec::new(), Vec::new(), Vec::new());
@@ -176,23 +217,20 @@ impl Layer<'_> {
                 };
                 Recheck::Set(columns.iter().map(place).collect::<Result<_>>()?)
             }
-            Again::Ask { kind, mut inner, outputs } => {
-                let inputs = outer_columns(&inner);
-                let param = |id| {
-                    let at = expr::position(id, &inputs).ok()?;
-                    Some(Expr::new(Kind::Param(self.params + at), inputs[at].ty.clone(), Vec::new()))
+            Again::Ask { kind, mut inner, keys, outputs } => {
+                let outer = outer_columns(&inner);
+                let param =
+                    |number, column: &Column| Expr::new(Kind::Param(number), column.ty.clone(), Vec::new());
+                let given =
+                    |id| expr::position(id, &outer).ok().map(|at| param(self.params + at, &outer[at]));
+                inner.each_expr(&mut |expr| expr::substitute(expr, given));
+                let same = |(key, number): (&Column, _)| {
+                    expr::compare(Comparison::Eq, key.expr(), param(number, key))
                 };
-                inner.each_expr(&mut |expr| expr::substitute(expr, param));
-                let (has_one_row, shown) =
-                    (inner.has_one_row(), if kind.shows()[1] { &outputs[..] } else { &[] });
-                let query = self.part(*inner, shown);
-                Recheck::Ask(Ask {
-                    kind,
-                    query,
-                    has_one_row,
-                    inputs: positions(&inputs)?,
-                    outputs: positions(&outputs)?,
-                })
+                let inner = inner.filter(keys.iter().zip(self.params + outer.len()..).map(same).collect());
+                let query = self.part(inner, if kind.shows()[1] { &outputs } else { &[] });
+                let (inputs, outputs) = (positions(&[outer, keys].concat())?, positions(&outputs)?);
+                Recheck::Ask(Ask { kind, query, inputs, outputs })
             }
         })
     }

@@ -23,10 +23,6 @@ pub(super) fn row_may_have_moved() -> Error {
     error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent change of a row's key")
 }
 
-fn differ(old: &Value, new: &Value) -> bool {
-    old.compare(new).is_ne()
-}
-
 impl Session {
     /// How long a lease may be waited for.
     pub fn patience(&self) -> Wait {
@@ -102,7 +98,7 @@ impl Session {
             let latest = find(&leased, &key).map(|row| stored.layout.decode(row)).transpose()?;
             let changed = latest
                 .as_ref()
-                .is_none_or(|new| watched.iter().any(|&at| differ(&row[start + at], &new[at])));
+                .is_none_or(|new| watched.iter().any(|&at| row[start + at].compare(&new[at]).is_ne()));
             if changed && keys_moved {
                 return Err(row_may_have_moved());
             } else if let Some(mut latest) = latest {
@@ -143,17 +139,13 @@ impl Session {
         Ok(true)
     }
 
-    /// Of a lateral subquery's many rows, only the one that `row` was joined to counts.
     async fn ask(&mut self, ask: &Ask, row: &mut Values, mut execution: Execution) -> Result<bool> {
         execution.arguments.params.extend(ask.inputs.iter().map(|&position| row[position].clone()));
         let ((mut rows, _), mut answer) = (self.start_query(&ask.query, &execution).await?, None);
-        let counts = |new: &Values| {
-            ask.has_one_row || !new.iter().zip(&ask.outputs).any(|(new, &at)| differ(&row[at], new))
-        };
         while answer.is_none()
             && let Some(batch) = rows.next().await?
         {
-            answer = batch.into_iter().find(counts);
+            answer = batch.into_iter().next();
         }
         let values = match (&ask.kind, answer) {
             (JoinKind::Mark(_), answer) => vec![answer.is_some().into()],

@@ -88,10 +88,12 @@ impl Session {
         bodies: &[&Body],
         execution: &Execution,
     ) -> Result<Option<Arc<Seen>>> {
-        let readers = bodies.iter().filter(|body| body.source().needs_snapshot()).count();
-        let reads_after_write =
-            readers > 0 && bodies.iter().rev().skip(1).any(|body| body.writing().is_some());
-        if readers < 2 && !reads_after_write {
+        // What a later body reads must not depend on what an earlier one read, wrote or waited for.
+        let leaves_a_trace = |body: &&Body| {
+            body.source().needs_snapshot() || body.source().lock().is_some() || body.writing().is_some()
+        };
+        let mut later = bodies.iter().skip_while(|body| !leaves_a_trace(body)).skip(1);
+        if !later.any(|body| body.source().needs_snapshot()) {
             return Ok(None);
         }
         let (mut reads, mut scanned) = (Reads::new(), &[][..]);

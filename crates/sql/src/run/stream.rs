@@ -102,11 +102,12 @@ impl Session {
         execution: &Execution,
         wanted: Option<usize>,
     ) -> Result<Output> {
-        let (is_cursor, wanted) =
-            (wanted == Some(0), wanted.filter(|_| pipeline.has_effects()).unwrap_or(ALL));
+        let (is_cursor, is_query) = (wanted == Some(0), matches!(pipeline.source, Source::Query(_)));
+        // A query's cursor reads ahead, since until its first row a query can be tried again.
+        let wanted = wanted.filter(|_| is_cursor && !is_query || pipeline.has_effects()).unwrap_or(ALL);
         let mut progress = self.start(pipeline, execution, wanted).await?;
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
-        let (locks, is_query) = (pipeline.lock().is_some(), matches!(pipeline.source, Source::Query(_)));
+        let locks = pipeline.lock().is_some();
         // A short result is complete here, and so needs no stream. A query's first rows do not wait for more.
         let suffices = |rows: usize| !locks && (rows > LIGHT_ROWS || rows > 0 && is_query);
         let rows = match self.collect(pipeline, execution, &mut progress, wanted, suffices).await {
