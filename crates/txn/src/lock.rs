@@ -19,13 +19,15 @@ pub struct Locking {
     pub max_spans: usize,
     /// Return the rows. Under REPEATABLE READ, also fail if one changed since the snapshot.
     pub fetch: bool,
+    /// The caller only asks whether the keys are free, so a change since the snapshot is no conflict.
+    pub to_fill: bool,
     /// Ask all tablets at once instead of in key order: faster, but it can deadlock. For inserts.
     pub any_order: bool,
 }
 
 impl Locking {
     pub fn new(mode: Mode, wait: Wait) -> Locking {
-        Locking { mode, wait, max_spans: usize::MAX, fetch: true, any_order: false }
+        Locking { mode, wait, max_spans: usize::MAX, fetch: true, to_fill: false, any_order: false }
     }
 
     pub fn without_rows(mode: Mode) -> Locking {
@@ -85,7 +87,7 @@ impl Session {
             self.txn.leased_requests += 1;
             self.acted_under(table, &scan);
         }
-        if progress.met_conflict() {
+        if progress.met_conflict() && !locking.to_fill {
             return Err(concurrent_update());
         } else if isolation == Isolation::Serializable {
             Box::pin(self.vouch_for(progress.newest)).await?;

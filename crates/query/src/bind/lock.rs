@@ -5,7 +5,7 @@ use lg_types::{Error, Mode, Result, error};
 use lg_value::Expr;
 
 use super::{Binder, Relation, refuse};
-use crate::plan::{Column, Locked, Op, Plan, RowLock, Source, expr};
+use crate::plan::{Column, Locked, Op, Plan, RowLock, expr};
 use crate::{Effect, misplaced_call};
 
 /// Columns that are computed only for the rows that a query returns.
@@ -17,10 +17,6 @@ fn leaves(item: &ast::FromItem) -> Vec<&ast::FromItem> {
         (ast::Source::Join(join), None) => [leaves(&join.left), leaves(&join.right)].concat(),
         _ => vec![item],
     }
-}
-
-fn is_last_round(plan: &&Plan) -> bool {
-    matches!(&plan.op, Op::Held(held) if matches!(held.source, Source::Working(_)))
 }
 
 fn name_of(item: &ast::FromItem) -> Option<&str> {
@@ -95,7 +91,6 @@ impl Binder<'_> {
         refuse([
             (self.in_view, "FOR UPDATE or FOR SHARE in a view"),
             (select.distinct.is_some(), "FOR UPDATE or FOR SHARE with DISTINCT"),
-            (plan.nodes().iter().any(is_last_round), "FOR UPDATE or FOR SHARE in a recursive query"),
         ])?;
         let items: Vec<_> = select.from.iter().flat_map(leaves).collect();
         let is_unknown = |name: &&String| items.iter().all(|item| name_of(item) != Some(name));

@@ -203,7 +203,10 @@ impl Binder<'_> {
             ));
         };
         let trimmed = !query.order.is_empty() || query.limit.is_some() || query.offset.is_some();
-        refuse([(trimmed || query.with.is_some(), "WITH, ORDER BY or LIMIT around a recursive query")])?;
+        refuse([
+            (trimmed || query.with.is_some(), "WITH, ORDER BY or LIMIT around a recursive query"),
+            (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE in a recursive query"),
+        ])?;
         let first = self.query(left)?;
         let (mut headings, first) = self.settle(first)?;
         rename(&mut headings, &cte.alias)?;

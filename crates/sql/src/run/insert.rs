@@ -1,8 +1,8 @@
 //! Runs `INSERT`, with or without `ON CONFLICT`.
 
-use lg_query::plan::OnConflict;
+use lg_query::plan::{OnConflict, RowLock};
 use lg_txn::Locking;
-use lg_types::{HashSet, Key, Mode, Result, error};
+use lg_types::{HashSet, Key, Result, error};
 use lg_value::{Env, Expr, Inputs, Kind, Row, Value};
 
 use super::eval::is_whole_row;
@@ -144,7 +144,8 @@ impl Session {
         written: &mut Written,
         touched: &mut HashSet<Key>,
     ) -> Result<()> {
-        let (stored, locking) = (&writing.stored, Locking::new(Mode::Exclusive, self.patience()));
+        let (stored, locking) =
+            (&writing.stored, Locking { to_fill: true, ..self.locking(RowLock::TO_WRITE) });
         rows.iter().try_for_each(|row| self.check(writing, row, arguments))?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
@@ -167,9 +168,9 @@ impl Session {
                             ));
                         }
                         let missing = || lg_types::Error::internal("an index entry has no row");
-                        let old = stored
-                            .layout
-                            .decode(&self.lease_key(stored.storage(), &key).await?.ok_or_else(missing)?)?;
+                        let old = stored.layout.decode(
+                            &self.lease_key(stored.storage(), &key, false).await?.ok_or_else(missing)?,
+                        )?;
                         let both = [&old[..], &proposed].concat();
                         if !self.passes(update.filter.as_ref(), &both, arguments)? {
                             continue;
@@ -195,7 +196,9 @@ impl Session {
     ) -> Result<Option<Key>> {
         for &arbiter in arbiters {
             if let Some((storage, key)) = claim(stored, arbiter, proposed)
-                && let Some(found) = self.lease_key(storage, &key).await?
+                && self.lease_key(storage, &key, true).await?.is_some()
+                // At REPEATABLE READ, a clash with a row that is newer than the snapshot is a conflict.
+                && let Some(found) = self.lease_key(storage, &key, false).await?
             {
                 return Ok(Some(if arbiter.is_some() { index::row_key(&found)? } else { key }));
             }
@@ -203,8 +206,8 @@ impl Session {
         Ok(None)
     }
 
-    async fn lease_key(&mut self, storage: lg_txn::Table, key: &Key) -> Result<Option<Row>> {
-        let locking = Locking::new(Mode::Exclusive, self.patience());
+    async fn lease_key(&mut self, storage: lg_txn::Table, key: &Key, to_fill: bool) -> Result<Option<Row>> {
+        let locking = Locking { to_fill, ..self.locking(RowLock::TO_WRITE) };
         Ok(self.lease_keys(storage, [key].into_iter(), locking).await?.pop().map(|(_, row)| row))
     }
 }

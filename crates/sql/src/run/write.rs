@@ -148,8 +148,12 @@ impl Session {
             self.progress.failed_row = fill.failed_row;
             return added;
         }
-        let locking =
-            Locking { fetch: may_clash, any_order: true, ..Locking::new(Mode::Exclusive, self.patience()) };
+        let locking = Locking {
+            fetch: may_clash,
+            to_fill: true,
+            any_order: true,
+            ..Locking::new(Mode::Exclusive, self.patience())
+        };
         let keys: Vec<_> = freed.iter().chain(filled.iter().map(|(key, ..)| key)).collect();
         let existing = self.lease_keys(storage, keys.into_iter(), locking).await?;
         let (vacated, mut taken): (HashSet<_>, _) = (freed.iter().collect(), HashSet::default());
