@@ -10,7 +10,7 @@ use lg_types::{Error, Key, KeyRange, Result, Span, Timestamp};
 use lg_value::{Layout, Row, Type, Value, key};
 
 use super::BATCH_ROWS;
-use super::lookup::{Cursor, find};
+use super::lookup::{Cursor, Pages, find};
 use crate::program::Stored;
 use crate::session::Session;
 
@@ -83,7 +83,8 @@ impl Session {
             let are_ranges = spans.iter().all(|span| matches!(span, Span::Range(_)));
             let still_since = (is_whole && are_ranges && look.newest <= began).then_some(began);
             if let Some(rows) = self.without_snapshot(stored, index, &spans, &first, still_since).await? {
-                return Ok(Cursor::Read(rows.into_iter()));
+                self.venue.heavy_if_page(&rows).await;
+                return Ok(Cursor::of_rows(rows));
             }
             let table = stored.storage();
             let mut ranges: Vec<_> = spans.iter().map(|span| (storage(index), span.to_range())).collect();
@@ -100,7 +101,7 @@ impl Session {
         }
         let snapshot = reading.snapshot.clone();
         let entries = self.txn.scan(storage(index), spans, reading).await?;
-        Ok(Cursor::Index(Box::new(IndexScan { entries, table: stored.storage(), snapshot })))
+        Ok(Cursor::of_pages(Pages::Index(Box::new(IndexScan { entries, table: stored.storage(), snapshot }))))
     }
 
     /// No entries are an answer in themselves. So is one row that still has the unique values asked for.

@@ -8,22 +8,35 @@ use lg_types::{Key, Result};
 use lg_value::Row;
 
 use super::index::IndexScan;
-use super::{ALL, Arguments, BATCH_ROWS, Execution, Held, Values};
+use super::{ALL, Arguments, Execution, Held, Values};
 use crate::program::Lookup;
 use crate::session::Session;
 
 /// The stored rows that a lookup reaches, before its filter.
+pub(super) struct Cursor {
+    /// These have been read, and come next.
+    read: vec::IntoIter<(Key, Row)>,
+    rest: Option<Pages>,
+}
+
 #[expect(clippy::large_enum_variant, reason = "a box would cost every lookup an allocation")]
-pub(super) enum Cursor {
-    Scan(Scan),
+pub(super) enum Pages {
+    Table(Scan),
     Index(Box<IndexScan>),
-    Read(vec::IntoIter<(Key, Row)>),
 }
 
 impl Cursor {
+    pub fn of_rows(rows: Vec<(Key, Row)>) -> Cursor {
+        Cursor { read: rows.into_iter(), rest: None }
+    }
+
+    pub fn of_pages(pages: Pages) -> Cursor {
+        Cursor { read: Default::default(), rest: Some(pages) }
+    }
+
     /// An index's entries are fixed when the scan starts, but each page of rows is a new read.
     pub fn sees_later_writes(&self) -> bool {
-        matches!(self, Cursor::Index(_))
+        matches!(self.rest, Some(Pages::Index(_)))
     }
 }
 
@@ -49,7 +62,9 @@ impl Session {
             snapshot: execution.seen.as_ref().map(|seen| seen.snapshot.clone()),
         };
         match access.index {
-            None => self.txn.scan(stored.storage(), spans, reading).await.map(Cursor::Scan),
+            None => {
+                self.txn.scan(stored.storage(), spans, reading).await.map(Pages::Table).map(Cursor::of_pages)
+            }
             Some(index) => {
                 Box::pin(self.open_index(stored, &stored.table.indexes[index], spans, reading)).await
             }
@@ -69,19 +84,26 @@ impl Session {
         if lookup.access.reverse {
             rows.reverse();
         }
-        Ok(Cursor::Read(rows.into_iter()))
+        self.venue.heavy_if_page(&rows).await;
+        Ok(Cursor::of_rows(rows))
     }
 
-    /// Those of the next page that pass the filter.
+    /// The next rows that pass the filter: `most` at most, and perhaps none.
     pub(super) async fn next_looked_up(
         &mut self,
         lookup: &Lookup,
         cursor: &mut Cursor,
+        most: usize,
         arguments: &Arguments,
     ) -> Result<Option<Vec<Values>>> {
-        let Some(page) = self.next_stored(cursor).await? else { return Ok(None) };
-        let mut rows = Vec::with_capacity(page.len());
-        for (_, row) in page {
+        if cursor.read.len() == 0 {
+            let Some(page) = self.next_page(cursor).await? else { return Ok(None) };
+            cursor.read = page.into_iter();
+        }
+        let mut rows = Vec::with_capacity(most.min(cursor.read.len()));
+        while rows.len() < most
+            && let Some((_, row)) = cursor.read.next()
+        {
             let row = lookup.stored.layout.decode(&row)?;
             rows.extend(self.passes(lookup.filter.as_ref(), &row, arguments)?.then_some(row));
         }
@@ -89,20 +111,20 @@ impl Session {
     }
 
     pub(super) async fn read_to_end(&mut self, cursor: &mut Cursor) -> Result<()> {
-        let (mut rows, mut held) = (Vec::new(), Held::default());
-        while let Some(page) = self.next_stored(cursor).await? {
+        let (mut rows, mut held) = (Vec::from_iter(&mut cursor.read), Held::default());
+        while let Some(page) = self.next_page(cursor).await? {
             page.iter().try_for_each(|(_, row)| held.add(size_of::<(Key, Row)>() + row.0.len()))?;
             rows.extend(page);
         }
-        *cursor = Cursor::Read(rows.into_iter());
+        *cursor = Cursor::of_rows(rows);
         Ok(())
     }
 
-    async fn next_stored(&mut self, cursor: &mut Cursor) -> Result<Option<Vec<(Key, Row)>>> {
-        let rows = match cursor {
-            Cursor::Scan(scan) => scan.next(usize::MAX).await?,
-            Cursor::Index(scan) => Box::pin(self.next_indexed(scan)).await?,
-            Cursor::Read(rows) => (rows.len() > 0).then(|| rows.take(BATCH_ROWS).collect()),
+    async fn next_page(&mut self, cursor: &mut Cursor) -> Result<Option<Vec<(Key, Row)>>> {
+        let rows = match &mut cursor.rest {
+            Some(Pages::Table(scan)) => scan.next(usize::MAX).await?,
+            Some(Pages::Index(scan)) => Box::pin(self.next_indexed(scan)).await?,
+            None => None,
         };
         self.venue.heavy_if_page(rows.as_deref().unwrap_or_default()).await;
         Ok(rows)

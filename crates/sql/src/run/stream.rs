@@ -30,8 +30,6 @@ pub struct Stream {
 /// How far a pipeline has come.
 pub(super) struct Progress {
     origin: Origin,
-    /// Rows of the source that no step has seen yet.
-    ready: vec::IntoIter<Values>,
     /// What is left of each limit, by the place of its step.
     windows: Vec<(usize, Window)>,
     /// The lookup leased its rows as it read them, which leaves nothing for the lock to do.
@@ -46,7 +44,8 @@ enum Origin {
     /// How many rows it has given.
     Values(usize),
     Lookup(Cursor),
-    Query(lg_query::Rows),
+    /// With the rows that have arrived, and that no step has seen yet.
+    Query(lg_query::Rows, vec::IntoIter<Values>),
     Failed(Error),
     Finished,
 }
@@ -80,10 +79,6 @@ impl Progress {
         let limits = self.windows.iter().rev().filter(|(place, _)| steps.contains(place));
         limits.fold(wanted, |wanted, (_, window)| window.demand(wanted))
     }
-
-    fn is_finished(&self) -> bool {
-        matches!(self.origin, Origin::Finished) && self.ready.len() == 0
-    }
 }
 
 impl Stream {
@@ -113,12 +108,12 @@ impl Session {
         let rows = match self.collect(pipeline, execution, &mut progress, wanted, suffices).await {
             // A value that cannot be computed is for `FETCH` to report.
             Err(error) if is_cursor && error.state.as_str().starts_with("22") => {
-                (progress.origin, progress.ready) = (Origin::Failed(error), Vec::new().into_iter());
+                progress.origin = Origin::Failed(error);
                 Vec::new()
             }
             rows => rows?,
         };
-        let more = (!progress.is_finished())
+        let more = (!matches!(progress.origin, Origin::Finished))
             .then(|| Box::new(Stream { pipeline: pipeline.clone(), execution: execution.clone(), progress }));
         Ok(Output { more, ..Output::rows("SELECT", Count::Returned, rows) })
     }
@@ -161,7 +156,6 @@ impl Session {
     ) -> Result<Progress> {
         let mut progress = Progress {
             origin: Origin::Values(0),
-            ready: Vec::new().into_iter(),
             windows: Vec::new(),
             leased: false,
             seen: None,
@@ -189,7 +183,7 @@ impl Session {
             }
             Source::Query(part) => {
                 let (rows, seen) = Box::pin(self.start_query(part, execution)).await?;
-                (progress.origin, progress.seen) = (Origin::Query(rows), Some(seen));
+                (progress.origin, progress.seen) = (Origin::Query(rows, Default::default()), Some(seen));
             }
         }
         Ok(progress)
@@ -266,35 +260,32 @@ impl Session {
     ) -> Result<Option<Vec<Values>>> {
         self.venue.pause().await;
         let (arguments, most) = (&execution.arguments, demand.min(BATCH_ROWS));
-        if progress.ready.len() == 0 || demand == 0 {
-            let batch = match (&mut progress.origin, &pipeline.source) {
-                (Origin::Failed(error), _) => return Err(error.clone()),
-                _ if demand == 0 => None,
-                (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
-                    let mut batch = Vec::new();
-                    for row in rows[*given..].iter().take(most) {
-                        batch.push(self.evaluate_all(row, arguments.over(&[]), 1).await?);
-                    }
-                    *given += batch.len();
-                    Some(batch)
+        let batch = match (&mut progress.origin, &pipeline.source) {
+            (Origin::Failed(error), _) => return Err(error.clone()),
+            _ if demand == 0 => None,
+            (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
+                let mut batch = Vec::new();
+                for row in rows[*given..].iter().take(most) {
+                    batch.push(self.evaluate_all(row, arguments.over(&[]), 1).await?);
                 }
-                (Origin::Lookup(cursor), Source::Lookup(lookup)) => {
-                    self.next_looked_up(lookup, cursor, arguments).await?
-                }
-                (Origin::Query(rows), _) => rows.next().await?,
-                _ => None,
-            };
-            let Some(batch) = batch else {
-                (progress.origin, progress.ready) = (Origin::Finished, Vec::new().into_iter());
-                return Ok(None);
-            };
-            self.venue.heavy_if_rows(batch.len()).await;
-            if batch.len() <= most {
-                return Ok(Some(batch));
+                *given += batch.len();
+                Some(batch)
             }
-            progress.ready = batch.into_iter();
+            (Origin::Lookup(cursor), Source::Lookup(lookup)) => {
+                self.next_looked_up(lookup, cursor, most, arguments).await?
+            }
+            (Origin::Query(_, arrived), _) if arrived.len() > 0 => Some(arrived.take(most).collect()),
+            (Origin::Query(rows, arrived), _) => rows.next().await?.map(|batch| {
+                *arrived = batch.into_iter();
+                arrived.take(most).collect()
+            }),
+            _ => None,
+        };
+        match &batch {
+            Some(rows) => self.venue.heavy_if_rows(rows.len()).await,
+            None => progress.origin = Origin::Finished,
         }
-        Ok(Some(progress.ready.by_ref().take(most).collect()))
+        Ok(batch)
     }
 
     async fn pass(
