@@ -119,10 +119,18 @@ class Generator:
 
     def window(self, scope: Columns, kind: str) -> str:
         key, item = self.column(scope, "int"), self.column(scope, kind)
-        frame = self.pick("", "RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING", "GROUPS 1 PRECEDING")
+        edges = ["UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"]
+        first, last = sorted(self.random.sample(range(len(edges)), 2))
+        frame = f"{self.pick('RANGE', 'GROUPS')} BETWEEN {edges[first]} AND {edges[last]}" * self.chance(0.7)
         calls = [f"max({item})"] + ["rank()", "dense_rank()", f"sum({item})", "count(*)"] * (kind == "int")
         order = f"{key} {self.pick('', 'DESC', 'NULLS FIRST')}"
         return f"{self.pick(*calls)} OVER (PARTITION BY {self.column(scope, 'text')} ORDER BY {order} {frame})"
+
+    def grouping(self, keys: list[str]) -> str:
+        listed = ", ".join(keys)
+        some = ", ".join(key for key in keys if self.chance(0.5))
+        sets = [f"ROLLUP ({listed})", f"CUBE ({listed})", f"GROUPING SETS ({listed}, ({some}))"]
+        return self.pick(listed, listed, listed, *sets)
 
     def query(self, kinds: list[str], depth: int) -> str:
         if depth > 0 and self.chance(0.1):
@@ -133,7 +141,7 @@ class Generator:
         if self.chance(0.35):
             keys = [self.column(scope, kind) if self.chance(0.4) else "" for kind in kinds]
             items = [key or self.aggregate(scope, kind) for key, kind in zip(keys, kinds, strict=True)]
-            rest += f" GROUP BY {self.pick('', '', 'ROLLUP')}({', '.join(filter(None, keys))})" * any(keys)
+            rest += f" GROUP BY {self.grouping(list(filter(None, keys)))}" if any(keys) else ""
             rest += " HAVING count(*) > 1" * self.chance(0.2)
         else:
             items = [

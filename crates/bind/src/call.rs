@@ -1,7 +1,7 @@
 //! Function calls.
 
 use lg_syntax::ast;
-use lg_types::{Result, error};
+use lg_types::{HashSet, Result, error};
 use lg_value::{Coercion, Expr, Kind, Type, missing};
 
 use crate::Argument;
@@ -24,6 +24,7 @@ impl Binder<'_> {
         if AGGREGATES.contains(&name.as_str()) {
             return Err(error!(GROUPING_ERROR, "aggregate functions are not allowed here"));
         }
+        check_names(&call.args)?;
         let bind =
             |arg: &ast::Argument| Ok(Argument { name: arg.name.clone(), value: self.bind(&arg.value)? });
         let args = call.args.iter().map(bind).collect::<Result<_>>()?;
@@ -47,8 +48,14 @@ impl Binder<'_> {
         if let Some(own) = self.scope.function(name, &mut args)? {
             return Ok(own);
         }
-        let mut args = positional(name, args)?;
         let typer = self.scope.typer();
+        if name == "make_interval" {
+            return typer.call(name, interval_fields(args)?);
+        }
+        if let Some(argument) = args.iter().find_map(|arg| arg.name.as_ref()) {
+            return Err(missing::argument(name, argument));
+        }
+        let mut args: Vec<_> = args.into_iter().map(|arg| arg.value).collect();
         match (name, args.len()) {
             ("row", _) => Ok(Expr::row(args)),
             ("coalesce", 1..) => {
@@ -62,16 +69,32 @@ impl Binder<'_> {
     }
 }
 
-/// Of the built-in functions, only `make_interval` names its arguments. They default to zero.
-fn positional(function: &str, args: Vec<Argument>) -> Result<Vec<Expr>> {
+/// The arguments of `make_interval`, in order. They default to zero.
+fn interval_fields(args: Vec<Argument>) -> Result<Vec<Expr>> {
     const FIELDS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
-    let names = if function == "make_interval" { &FIELDS[..] } else { &[] };
-    let mut values = vec![Expr::constant(0, Type::Int4); names.len().max(args.len())];
+    let mut values = vec![None; FIELDS.len().max(args.len())];
     for (index, Argument { name, value }) in args.into_iter().enumerate() {
-        let place = name.map_or(Ok(index), |name| {
-            names.iter().position(|known| *known == name).ok_or_else(|| missing::argument(function, &name))
-        });
-        values[place?] = value;
+        let place = name.as_ref().map_or(Some(index), |name| FIELDS.iter().position(|known| known == name));
+        if place.is_none_or(|place| values[place].replace(value).is_some()) {
+            let name = name.unwrap_or_default();
+            return Err(error!(
+                UNDEFINED_FUNCTION,
+                "function make_interval has no free place for argument \"{name}\""
+            ));
+        }
     }
-    Ok(values)
+    Ok(values.into_iter().map(|value| value.unwrap_or(Expr::constant(0, Type::Int4))).collect())
+}
+
+fn check_names(args: &[ast::Argument]) -> Result<()> {
+    let mut names = HashSet::default();
+    args.iter().try_for_each(|arg| match &arg.name {
+        Some(name) if !names.insert(name) => {
+            Err(error!(SYNTAX_ERROR, "argument name \"{name}\" used more than once"))
+        }
+        None if !names.is_empty() => {
+            Err(error!(SYNTAX_ERROR, "positional argument cannot follow named argument"))
+        }
+        _ => Ok(()),
+    })
 }

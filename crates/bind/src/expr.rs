@@ -126,9 +126,17 @@ impl Binder<'_> {
                 Err(Error::unsupported(format_args!("selecting the field \"{field}\" of a row")))
             }
             E::Collate(operand, collation) => match collation.builtin() {
-                Some("default" | "C" | "POSIX" | "ucs_basic") => self.bind(operand),
+                Some("default" | "C" | "POSIX" | "ucs_basic") => self.collated(operand),
                 _ => Err(Error::unsupported(format_args!("the collation \"{collation}\""))),
             },
+        }
+    }
+
+    fn collated(&mut self, operand: &ast::Expr) -> Result<Expr> {
+        let value = self.bind(operand)?;
+        match value.ty.element().unwrap_or(&value.ty) {
+            ty if ty.is_string() || *ty == Type::Unknown => Ok(value),
+            ty => Err(error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}")),
         }
     }
 
@@ -157,6 +165,9 @@ impl Binder<'_> {
                 Subscript::Index(index) => vec![self.bind(index)?],
             };
             for arg in args.iter_mut().filter(|arg| arg.ty.is_number()) {
+                if value.ty == Type::Jsonb && !arg.ty.is_integer() {
+                    return Err(error!(DATATYPE_MISMATCH, "a jsonb subscript must be an integer or text"));
+                }
                 *arg = self.typer().coerce(arg.clone(), &Type::Int4, Coercion::Assignment)?;
             }
             args.insert(0, value);
@@ -191,6 +202,12 @@ impl Binder<'_> {
     /// A row is NULL if all its fields are, and not NULL if none is.
     fn is_null(&mut self, expr: &ast::Expr, negated: bool) -> Result<Expr> {
         let value = self.bind(expr)?;
+        if let (Type::Record(fields), false) = (&value.ty, value.is_row()) {
+            let wanted = Expr::constant(if negated { 0 } else { fields.len() as i64 }, Type::Int4);
+            let nulls = self.typer().call("null_fields", vec![value])?;
+            let answer = self.typer().compare(Comparison::Eq, nulls, wanted)?;
+            return Ok(test(Kind::Coalesce, vec![answer, Expr::constant(!negated, Type::Bool)]));
+        }
         let fields = if value.is_row() { value.args } else { vec![value] };
         let tests = fields
             .into_iter()

@@ -53,7 +53,8 @@ pub fn data_type(written: &ast::TypeName) -> Result<Type> {
     }
     let name = &written.name;
     let ty = match (named_type(name)?, &written.modifiers[..]) {
-        (ty, []) | (ty @ (Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval), [6]) => ty,
+        (ty, [])
+        | (ty @ (Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval), [6..=i32::MAX]) => ty,
         (Type::Numeric(_), &[precision]) => numeric(precision, 0)?,
         (Type::Numeric(_), &[precision, scale]) => numeric(precision, scale)?,
         (ty @ (Type::Char(_) | Type::Varchar(_)), &[length @ 1..=10_485_760]) => ty.with_modifier(length + 4),

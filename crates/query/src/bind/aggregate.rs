@@ -70,10 +70,15 @@ impl Binder<'_> {
         if function.args.is_empty() && !function.star && name == "count" {
             return Err(error!(WRONG_OBJECT_TYPE, "count(*) must be used to count rows"));
         }
-        let earlier_steps = self.steps().len();
+        let (earlier_steps, mut template) = (self.steps().len(), Call::new(Reduce::Count, Vec::new()));
+        if let Some(filter) = &function.filter {
+            let clause = self.level().clause;
+            let filter = expr::all(self.conditions(filter, clause)?);
+            template.filter = Some(self.once(filter));
+        }
+        let filter_steps = self.steps().len();
         let mut args: Vec<_> =
             function.args.iter().map(|arg| lg_bind::bind(self, plain(arg)?)).collect::<Result<_>>()?;
-        let mut template = Call::new(Reduce::Count, Vec::new());
         template.distinct = function.distinct;
         if function.within_group != name.starts_with("percentile") {
             return Err(error!(
@@ -82,10 +87,8 @@ impl Binder<'_> {
             ));
         }
         template.order = self.sort_keys(&function.order)?;
-        if let Some(filter) = &function.filter {
-            let clause = self.level().clause;
-            let filter = expr::all(self.conditions(filter, clause)?);
-            template.filter = Some(self.once(filter));
+        if let Some(filter) = &template.filter {
+            self.guard_steps(filter_steps, filter);
         }
         let over = function.over.as_ref().map(|over| self.over(over)).transpose()?;
         let arranged = template.distinct || !template.order.is_empty();
@@ -295,8 +298,7 @@ impl Binder<'_> {
 fn guarded(expr: Expr, filter: &Option<Expr>) -> Expr {
     match filter {
         Some(filter) if !matches!(expr.kind, Kind::Const(_) | Kind::Param(_) | Kind::Column(_)) => {
-            let (ty, null) = (expr.ty.clone(), expr::null(expr.ty.clone()));
-            Expr::new(Kind::Case, ty, vec![filter.clone(), expr, null])
+            expr::only_if(filter.clone(), expr)
         }
         _ => expr,
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use lg_bind::{Argument, Scope};
 use lg_catalog::{SCHEMA, Table, View};
 use lg_syntax::ast::{self, JoinCondition};
 use lg_types::{Error, KeyRange, Result, error};
@@ -295,29 +294,26 @@ impl Binder<'_> {
         alias: &Option<ast::Alias>,
     ) -> Result<Item> {
         let name = call.name.name.as_str();
-        let args: Vec<_> = call.args.iter().collect();
-        let calls = if name == "unnest" && args.len() > 1 {
-            args.into_iter().map(|arg| vec![arg]).collect()
-        } else {
-            vec![args]
+        let calls = match call.name.builtin() {
+            Some("unnest") if call.args.len() > 1 => {
+                call.args.iter().map(|arg| ast::Call { args: vec![arg.clone()], ..call.clone() }).collect()
+            }
+            _ => vec![call.clone()],
         };
         let heading =
             alias.as_ref().filter(|_| calls.len() == 1).map_or(name.into(), |alias| alias.name.clone());
-        let call = |binder: &mut Self, args: Vec<&ast::Argument>| {
-            let bind = |arg: &ast::Argument| {
-                Ok(Argument { name: arg.name.clone(), value: lg_bind::bind(binder, &arg.value)? })
-            };
-            let mut args = args.into_iter().map(bind).collect::<Result<Vec<_>>>()?;
-            match binder.function(name, &mut args)? {
-                Some(bound) => Ok(bound),
-                None if args.iter().any(|arg| arg.name.is_some()) => {
-                    Err(Error::unsupported("a named argument of this function in FROM"))
-                }
-                None => binder.typer.call(name, args.into_iter().map(|arg| arg.value).collect()),
-            }
-        };
+        let bind = |binder: &mut Self, call| binder.typed(&ast::Expr::Call(Box::new(call)));
         let mut exprs: Vec<Expr> = self
-            .in_clause(Clause::From, |binder| calls.into_iter().map(|args| call(binder, args)).collect())?;
+            .in_clause(Clause::From, |binder| calls.into_iter().map(|call| bind(binder, call)).collect())?;
+        let is_nested =
+            self.level().expand.is_some() && exprs.iter().any(|expr| expr::as_column(expr).is_none());
+        refuse([
+            (is_nested, "a set-returning function inside another function in FROM"),
+            (
+                exprs.iter().any(|expr| matches!(expr.ty, Type::Record(_))),
+                "a function in FROM that returns records",
+            ),
+        ])?;
         let mut headings = vec![heading; exprs.len()];
         let ordinal = ordinality.then(|| self.names.column("ordinality", Type::Int8));
         exprs.extend(ordinal.as_ref().map(Column::expr));

@@ -2,7 +2,7 @@
 
 use lg_syntax::ast;
 use lg_types::{Result, error};
-use lg_value::{Comparison, Expr, Kind, Type};
+use lg_value::{Comparison, Expr, Type};
 
 use super::select::{Output, Source, check_equality, ordinal};
 use super::{Binder, Clause, Level, Notes, find_unqualified, steps};
@@ -19,8 +19,8 @@ struct Keys<'o, 'q> {
     outputs: &'o mut [Output<'q>],
     /// Some set may lack a key, which is then NULL.
     has_sets: bool,
-    /// The keys so far that are outputs, with their places.
-    shown: Vec<(usize, Expr)>,
+    /// The keys so far that are outputs, each with its place, and whether a name or number chose it.
+    shown: Vec<((usize, bool), Expr)>,
 }
 
 impl Binder<'_> {
@@ -70,7 +70,12 @@ impl Binder<'_> {
     }
 
     fn group_key(&mut self, item: &ast::Expr, keys: &mut Keys) -> Result<Expr> {
-        let place = self.grouped_output(item, keys.outputs)?;
+        let named = self.named_output(item, keys.outputs)?;
+        let place =
+            named.or_else(|| keys.outputs.iter().position(|output| output.source == Source::Written(item)));
+        if named != place {
+            self.note_repeated(item)?;
+        }
         let (written, mut key) =
             match place.map_or(Source::Written(item), |place| keys.outputs[place].source.clone()) {
                 Source::Written(written) => (Some(written), self.typed(written)?),
@@ -79,14 +84,17 @@ impl Binder<'_> {
         check_equality(&key.ty)?;
         // Later expressions find a key by being equal to it. That fails for a constant, which also stands for
         // itself, and for two outputs of one value, either of which a set may lack.
-        let is_twin =
-            |(other, known): &(usize, Expr)| *known == key && place.is_some_and(|own| own != *other);
+        // An expression stands for the first of them, so the later one is apart only if it is named.
+        let own = place.map(|place| (place, named.is_some()));
+        let is_twin = |(other, known): &((usize, bool), Expr)| {
+            *known == key && own.is_some_and(|own| own.0 != other.0 && own.max(*other).1)
+        };
         let twin = keys.shown.iter().any(is_twin);
         if keys.has_sets && (twin || key.is_stable() || key.is_volatile()) {
             key = self.computed("key", key);
             place.inspect(|&place| keys.outputs[place].source = Source::Field(key.clone()));
         }
-        keys.shown.extend(place.map(|place| (place, key.clone())));
+        keys.shown.extend(own.map(|own| (own, key.clone())));
         if let Some(written) = written.filter(|written| !matches!(written, ast::Expr::Literal(..)))
             && !key.is_stable()
         {
@@ -95,8 +103,8 @@ impl Binder<'_> {
         Ok(key)
     }
 
-    /// The output that an item stands for. A bare name is a column of `FROM` if there is one.
-    fn grouped_output(&mut self, item: &ast::Expr, outputs: &[Output]) -> Result<Option<usize>> {
+    /// The output that an item names or numbers. A bare name is a column of `FROM` if there is one.
+    fn named_output(&mut self, item: &ast::Expr, outputs: &[Output]) -> Result<Option<usize>> {
         if let ast::Expr::Column(name) = item
             && let Some(name) = name.bare()
             && find_unqualified(&self.level().fields, name)?.is_none()
@@ -107,11 +115,7 @@ impl Binder<'_> {
             }
             return Ok(Some(first));
         }
-        if let Some(place) = ordinal(item, "GROUP BY", outputs.len())? {
-            return Ok(Some(place));
-        }
-        let same = outputs.iter().position(|output| output.source == Source::Written(item));
-        same.map(|place| self.note_repeated(item).map(|()| place)).transpose()
+        ordinal(item, "GROUP BY", outputs.len())
     }
 
     /// Groups `input`, and rewrites all that comes `later` to read the keys.
@@ -134,11 +138,9 @@ impl Binder<'_> {
         let mut rewrite =
             |expr: &mut Expr| outcome = outcome.clone().and(regroup(expr, &keys, &ungrouped, &self.names));
         later.into_iter().chain(&mut level.fractions).for_each(&mut rewrite);
-        for op in level.steps.iter_mut().chain(&mut level.windows) {
-            op.exprs_mut().into_iter().for_each(&mut rewrite);
-            op.nested_mut().into_iter().for_each(|plan| plan.each_expr(&mut rewrite));
+        for ops in [&mut level.steps[..], &mut level.windows, level.expand.as_mut_slice()] {
+            steps::each_expr(ops, &mut rewrite);
         }
-        level.expand.iter_mut().flat_map(Op::exprs_mut).for_each(&mut rewrite);
         outcome?;
 
         let (calls, groupings) =
@@ -181,11 +183,7 @@ impl Binder<'_> {
             keys.iter_mut().zip(members).filter(|(_, members)| members.contains(&flag(false)))
         {
             let kept = self.names.column("in_set", Type::Bool);
-            *key = Expr::new(
-                Kind::Case,
-                key.ty.clone(),
-                vec![kept.expr(), key.clone(), expr::null(key.ty.clone())],
-            );
+            *key = expr::only_if(kept.expr(), key.clone());
             before.push((kept, members));
         }
         keys.push((copy.clone(), copy.expr()));

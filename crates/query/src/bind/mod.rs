@@ -293,6 +293,12 @@ impl Scope for Binder<'_> {
             false if qualifier.is_empty() => error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
             false => error!(UNDEFINED_COLUMN, "column {written} does not exist"),
         };
+        if let [.., schema, table] = &qualifier[..]
+            && schema != lg_catalog::SCHEMA
+            && self.system.table(Some(schema), table).is_none()
+        {
+            return Err(error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{schema}.{table}\""));
+        }
         if let Some(table) = qualifier.last() {
             let field = find_field(self.table_fields(table)?, name)?;
             return field.map(|field| field.expr.clone()).ok_or_else(missing);

@@ -189,6 +189,9 @@ impl Binder<'_> {
             let types = Vec::from_iter(rooted.columns.iter().map(|column| column.ty.clone()));
             let source = Source::Shared(self.share(rooted));
             rooted = self.held(source, &headings, types.into_iter());
+        } else if cte.materialized == Some(true) {
+            // No condition moves beneath a limit, so none sees a row that this query rejects.
+            rooted.plan = rooted.plan.then(Op::Limit { offset: expr::int(0), count: expr::null(Type::Int8) });
         }
         Ok(Cte { name, headings, rooted })
     }

@@ -4,6 +4,7 @@ use lg_bind::Argument;
 use lg_types::Result;
 use lg_value::{Coercion, Expr, Type};
 
+use super::aggregate::no_function;
 use super::{Binder, Clause, refuse};
 use crate::plan::{Op, SetCall, expr};
 
@@ -42,7 +43,7 @@ impl Binder<'_> {
             ("generate_series", [start, stop, step], _) => {
                 self.series([start, stop, step].map(Expr::clone))?
             }
-            _ => return Err(super::aggregate::no_function(name, &args)),
+            _ => return Err(no_function(name, &args)),
         };
         let ty = match &call {
             SetCall::Series([start, ..]) => start.ty.clone(),
@@ -51,7 +52,9 @@ impl Binder<'_> {
         let column = self.names.column(name, ty);
         match &mut self.level().expand {
             Some(Op::Expand { calls, .. }) => {
-                if let Some((known, _)) = calls.iter().find(|(_, known)| *known == call && !varies) {
+                if let Some((known, _)) =
+                    calls.iter().find(|(_, known)| *known == call && !varies && clause == Clause::Select)
+                {
                     return Ok(Some(known.expr()));
                 }
                 refuse([(
@@ -76,6 +79,9 @@ impl Binder<'_> {
             _ if has(Type::Int8) => (Type::Int8, Type::Int8),
             _ => (Type::Int4, Type::Int4),
         };
+        if !args.iter().zip([&ty, &ty, &step]).all(|(arg, ty)| Coercion::Implicit.allows(&arg.ty, ty)) {
+            return Err(no_function("generate_series", &args));
+        }
         let [from, to, by] = args;
         let mut coerce =
             |arg, ty| self.typer.coerce(arg, ty, Coercion::Implicit).map(|arg| expr::cast(arg, ty));

@@ -3,6 +3,7 @@
 //! Formulas and rewrites copy expressions and plans freely. So whatever may give another answer each time
 //! is first computed once, and only its columns are copied.
 
+use lg_types::HashMap;
 use lg_value::Expr;
 
 use super::{Binder, Clause};
@@ -37,6 +38,21 @@ impl Binder<'_> {
         if self.varies(&expr) { self.computed("volatile", expr) } else { expr }
     }
 
+    /// Has the steps from `first` on read NULL in place of every column of a row that `filter` rejects, so that
+    /// its values cause no error there.
+    pub(super) fn guard_steps(&mut self, first: usize, filter: &Expr) {
+        let mut guarded = self.steps().split_off(first);
+        let (read, mut masks) = (reads(&guarded), HashMap::default());
+        let mut mask = |part: &mut Expr| {
+            if let Some(id) = expr::as_column(part).filter(|id| read.contains(id)) {
+                let masked = || self.computed("filtered", expr::only_if(filter.clone(), part.clone()));
+                *part = masks.entry(id).or_insert_with(masked).clone();
+            }
+        };
+        each_expr(&mut guarded, &mut |expr| expr.rewrite(&mut mask));
+        self.steps().append(&mut guarded);
+    }
+
     /// A subquery that reads nothing from around it runs once, however many rows ask for its `columns`.
     pub(super) fn run_once(&mut self, plan: Plan, columns: &[Column]) -> Plan {
         if !plan.any_expr(Expr::is_volatile) || !plan.stands_alone() {
@@ -52,6 +68,13 @@ pub fn reads(steps: &[Op]) -> Ids {
     let mut read = expr::ids(steps.iter().flat_map(Op::exprs));
     read.extend(steps.iter().filter_map(Op::nested).flat_map(Plan::outer_ids));
     &read - &adds(steps)
+}
+
+pub fn each_expr(steps: &mut [Op], visit: &mut dyn FnMut(&mut Expr)) {
+    for step in steps {
+        step.exprs_mut().into_iter().for_each(&mut *visit);
+        step.nested_mut().into_iter().for_each(|plan| plan.each_expr(visit));
+    }
 }
 
 pub fn adds(steps: &[Op]) -> Ids {

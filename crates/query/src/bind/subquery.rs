@@ -41,7 +41,8 @@ impl Binder<'_> {
                 let mut plan = self.query(query)?.plan;
                 if let Some(found) = self.first_exists(&plan) {
                     return Ok(Some(found));
-                } else if plan.any_expr(Expr::is_volatile) {
+                } else if plan.outer_ids().is_empty() {
+                    // A join would read all of its rows, and a recursion may have no last one.
                     plan = self
                         .run_once(plan.then(Op::Limit { offset: expr::int(0), count: expr::int(1) }), &[]);
                 }

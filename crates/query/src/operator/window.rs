@@ -72,11 +72,20 @@ impl Partition<'_> {
                 WindowFunction::Reduce(reduce) => Some(Fold::new(reduce, &call.args, &column.ty, self.eval)?),
                 _ => None,
             };
+            // `ntile` starts at the first row that says how many tiles there are.
+            let is_blank = |row: &&Vec<Value>| {
+                call.function == WindowFunction::Ntile && row[at(&call.args[0])].is_null()
+            };
+            let blank = self.rows.iter().take_while(is_blank).count();
             // While a frame only grows at its end, the last row's state carries on.
             let (mut state, mut folded) = (Value::Null, 0..0);
             for (row, result) in results.iter_mut().enumerate() {
                 let Some(fold) = &fold else {
-                    result.push(self.position_function(call, row)?);
+                    result.push(if row < blank {
+                        Value::Null
+                    } else {
+                        self.position_function(call, row, blank)?
+                    });
                     continue;
                 };
                 let frame = self.frame(&call.frame, row)?;
@@ -99,7 +108,7 @@ impl Partition<'_> {
         Ok(results)
     }
 
-    fn position_function(&self, call: &WindowCall, row: usize) -> Result<Value> {
+    fn position_function(&self, call: &WindowCall, row: usize, blank: usize) -> Result<Value> {
         let (count, group) = (self.rows.len(), self.groups[row]);
         let arg = |row: usize, index: usize| &self.rows[row][at(&call.args[index])];
         let value_at = |row: Option<usize>| row.map_or(Value::Null, |row| arg(row, 0).clone());
@@ -118,9 +127,9 @@ impl Partition<'_> {
             WindowFunction::PercentRank => (self.starts[group] as f64 / (count - 1).max(1) as f64).into(),
             WindowFunction::CumeDist => (self.starts[group + 1] as f64 / count as f64).into(),
             WindowFunction::Ntile => {
-                positive(arg(0, 0), lg_types::SqlState::INVALID_NTILE)?.map_or(Value::Null, |tiles| {
+                positive(arg(blank, 0), lg_types::SqlState::INVALID_NTILE)?.map_or(Value::Null, |tiles| {
                     // The first tiles take one of the rows that are left over.
-                    let (size, larger) = (count / tiles, count % tiles);
+                    let (size, larger, row) = (count / tiles, count % tiles, row - blank);
                     counted(if row < larger * (size + 1) { row / (size + 1) } else { (row - larger) / size })
                 })
             }

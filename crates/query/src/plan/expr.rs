@@ -61,6 +61,12 @@ fn connect(kind: Kind, mut conditions: Vec<Expr>) -> Expr {
     }
 }
 
+/// `value` where `condition` is true, and otherwise NULL.
+pub fn only_if(condition: Expr, value: Expr) -> Expr {
+    let ty = value.ty.clone();
+    Expr::new(Kind::Case, ty.clone(), vec![condition, value, null(ty)])
+}
+
 pub fn cast(expr: Expr, to: &Type) -> Expr {
     if expr.ty == *to { expr } else { Expr::new(Kind::Cast(Coercion::Explicit), to.clone(), vec![expr]) }
 }
