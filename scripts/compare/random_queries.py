@@ -107,11 +107,20 @@ class Generator:
         columns = [(f"{alias}.c{index}", kind) for index, kind in enumerate(kinds)]
         return f"({self.query(kinds, depth - 1)}) {alias}(c0, c1, c2, c3)", columns
 
+    def lateral(self, outer: Columns) -> tuple[str, Columns]:
+        rest, own = self.subquery(outer, 0) if self.chance(0.7) else ("", [])
+        kinds = ["int", "num", "text"]
+        first, second = (", ".join(self.value(outer + own, kind, 1) for kind in kinds) for _ in range(2))
+        query = f"SELECT {first} {rest}" if rest else f"VALUES ({first}), ({second})"
+        self.aliases += 1
+        columns = [(f"t{self.aliases}.c{index}", kind) for index, kind in enumerate(kinds)]
+        return f"LATERAL ({query}) t{self.aliases}(c0, c1, c2)", columns
+
     def source(self, depth: int, joins: int) -> tuple[str, Columns]:
         text, scope = self.table(depth)
         for _ in range(joins):
-            right, own = self.table(depth)
             kind = self.pick("", "", "LEFT", "LEFT", "RIGHT", "FULL")
+            right, own = self.lateral(scope) if kind in ("", "LEFT") and self.chance(0.15) else self.table(depth)
             tests = [self.equality(scope, own)] * (kind == "FULL" or self.chance(0.9))
             tests += [self.condition(scope + own, 0)] * (not tests or self.chance(0.4))
             text, scope = f"{text} {kind} JOIN {right} ON {' AND '.join(tests)}", scope + own

@@ -3,9 +3,9 @@
 //! A subquery that reads the outer row only in its conditions becomes a join on those conditions. Below
 //! an aggregate they must be equalities, and become group keys. Anything else stays an `Apply`.
 
-use lg_value::{Comparison, Expr};
+use lg_value::{Comparison, Expr, Kind, Type};
 
-use crate::plan::{Aggregate, Ids, JoinKind, Names, Op, Plan, expr, zero_counts};
+use crate::plan::{Aggregate, Column, Ids, JoinKind, Names, Op, Plan, SetCall, expr, zero_counts};
 
 pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
     let mut plan = plan.map_inputs(|input| decorrelate(input, names));
@@ -33,6 +33,21 @@ fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan 
             let joined = if below.is_unit() { left } else { join(left, kind, below, names) };
             return joined.then(inner.op);
         }
+        (JoinKind::Inner, Op::Values { columns, rows })
+            if columns.iter().all(|column| column.ty.element().is_none()) =>
+        {
+            let items = |(index, column): (usize, &Column)| {
+                let items = rows.iter().map(|row| row[index].clone()).collect();
+                (column.clone(), SetCall::Unnest(Expr::new(Kind::List, column.ty.clone().array(), items)))
+            };
+            return left
+                .then(Op::Expand { calls: columns.iter().enumerate().map(items).collect(), ordinal: None });
+        }
+        (JoinKind::Left, Op::Filter(_) | Op::Compute(_)) if !volatile => {
+            if let Some(computed) = defer_columns(&mut inner, &outer, names) {
+                return join(left, kind, inner, names).compute(computed);
+            }
+        }
         (JoinKind::Mark(_), Op::Compute(_) | Op::Sort { .. }) => {
             return join(left, kind, inner.take_input(0), names);
         }
@@ -53,8 +68,38 @@ fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan 
     }
     match pull_up(inner.clone(), &outer, names).filter(|_| !volatile) {
         Some((right, on)) => left.join(kind, right, on),
-        None => left.apply(kind, inner),
+        None => match &inner.op {
+            // Each side may become a join on its own.
+            Op::Join(own) if kind == JoinKind::Inner && own.kind == kind && !volatile => {
+                let on = own.on.clone();
+                inner
+                    .inputs
+                    .into_iter()
+                    .fold(left, |left, side| join(left, JoinKind::Inner, side, names))
+                    .filter(on)
+            }
+            _ => left.apply(kind, inner),
+        },
     }
+}
+
+/// Takes from the top of a left join's subquery the columns that it computes from `outer`, and defines them for
+/// after the join, where they are NULL for a row that found no partner.
+fn defer_columns(inner: &mut Plan, outer: &Ids, names: &mut Names) -> Option<Vec<(Column, Expr)>> {
+    let (conditions, below) = match &mut inner.op {
+        Op::Filter(conditions) => (&mut conditions[..], &mut inner.inputs[0].op),
+        op => (&mut [][..], op),
+    };
+    let Op::Compute(columns) = below else { return None };
+    let mut deferred: Vec<_> = columns.extract_if(.., |(_, value)| expr::reads(value, outer)).collect();
+    if deferred.is_empty() {
+        return None;
+    }
+    let found = names.column("found", Type::Bool);
+    columns.push((found.clone(), Expr::constant(true, Type::Bool)));
+    conditions.iter_mut().for_each(|condition| expr::inline(condition, &deferred));
+    deferred.iter_mut().for_each(|(_, value)| *value = expr::only_if(found.expr(), value.clone()));
+    Some(deferred)
 }
 
 /// Whether to run the top operator after the join. A filter on a table does better as the join's condition.
