@@ -279,6 +279,9 @@ def test_odd_schemas_are_restored(clusters, tmp_path):
         CREATE SEQUENCE y_id_seq;
         CREATE TABLE nothing ();
         CREATE VIEW blank AS SELECT FROM y;
+        CREATE VIEW first AS SELECT '' AS name;
+        CREATE VIEW second AS TABLE first;
+        CREATE OR REPLACE VIEW first AS SELECT 'second'::regclass::text AS name;
         INSERT INTO nothing DEFAULT VALUES;
         INSERT INTO y (codes) VALUES ('{long, longer}')"""
     )

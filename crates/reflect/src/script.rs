@@ -48,6 +48,7 @@ impl Script {
         script.before_rows.extend(plain.map(|index| index.definition()));
         let mut done = BTreeSet::new();
         catalog.views.values().for_each(|view| script.view(catalog, view, &mut done));
+        script.before_rows.extend(catalog.views.values().filter_map(|view| view_again(catalog, view)));
         script.before_rows.extend(catalog.tables.values().filter_map(|table| expressions(catalog, table)));
         script
     }
@@ -137,16 +138,27 @@ impl Script {
         self.tables.push(TableColumns { name: table.name.clone(), columns });
     }
 
-    /// Once, and after the views that it names.
+    /// Once, and after the views that it reads.
     fn view(&mut self, catalog: &Catalog, view: &View, done: &mut BTreeSet<lg_catalog::Oid>) {
         if done.insert(view.oid) {
-            let inner = view.query.objects().filter_map(|object| catalog.views.get(object.name_in(catalog)));
+            let inner = view.reads(catalog).into_iter().filter_map(|name| catalog.views.get(name));
             inner.for_each(|inner| self.view(catalog, inner, done));
-            let names = name_list(view.columns.iter().map(|(name, _)| name));
-            let list = if names.is_empty() { names } else { format!("({names}) ") };
-            self.relation("VIEW", &view.name, format!("{list}AS {}", view.query.sql(catalog)), &view.access);
+            self.relation("VIEW", &view.name, view_body(catalog, view), &view.access);
         }
     }
+}
+
+fn view_body(catalog: &Catalog, view: &View) -> String {
+    let names = name_list(view.columns.iter().map(|(name, _)| name));
+    let list = if names.is_empty() { names } else { format!("({names}) ") };
+    format!("{list}AS {}", view.query.sql(catalog))
+}
+
+/// A `regclass` constant may name a view that comes later, so its view is made again once all exist.
+fn view_again(catalog: &Catalog, view: &View) -> Option<String> {
+    let has_constant = view.query.parts.iter().any(|part| matches!(part, lg_catalog::Part::Name(_)));
+    has_constant
+        .then(|| format!("CREATE OR REPLACE VIEW {} {}", quoted(&view.name), view_body(catalog, view)))
 }
 
 /// A table's defaults and checks come last, since they may name any relation.

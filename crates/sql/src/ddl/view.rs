@@ -56,14 +56,14 @@ impl Editor<'_> {
         let catalog = &self.catalog;
         let below = |level: BTreeSet<&str>| -> BTreeSet<&str> {
             let views = level.into_iter().filter_map(|name| catalog.views.get(name));
-            views.flat_map(|view| view.query.objects()).map(|object| object.name_in(catalog)).collect()
+            views.flat_map(|view| view.reads(catalog)).collect()
         };
         let (mut all, mut own) =
             (catalog.views.keys().map(String::as_str).collect(), BTreeSet::from([changed]));
         for _ in 0..=MAX_DEPTH {
             (all, own) = (below(all), below(own));
             if own.contains(changed) {
-                return Err(Error::unsupported("a view that depends on itself"));
+                return Err(Error::unsupported("a view that reads itself"));
             }
         }
         match all.is_empty() {
