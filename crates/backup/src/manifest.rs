@@ -97,7 +97,7 @@ impl Manifest {
         // Only 0.1.0 left this out, and it spelled definitions more loosely.
         if manifest.taken == 0 {
             for statement in &mut manifest.script.before_rows {
-                *statement = lg_syntax::modernized(statement, lg_syntax::parse);
+                *statement = lg_syntax::restorable(statement);
             }
         }
         let bar = progress_bar("Checking", manifest.summary().bytes);

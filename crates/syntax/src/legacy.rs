@@ -64,7 +64,7 @@ fn remedies(text: &str, fault: usize) -> Vec<Edit> {
             edits.push((range, "substring".into()));
         }
     }
-    let loose = [first_comparison(text, &read, fault), default(text, &read, fault)].into_iter().flatten();
+    let loose = first_comparison(text, &read, fault);
     edits.extend(loose.map(|range| (range.clone(), format!("({})", &text[range]))));
     edits
 }
@@ -74,14 +74,4 @@ fn first_comparison(text: &str, read: &[Token], fault: usize) -> Option<Range<us
     let end = text[fault..].starts_with(['=', '<', '>']).then(|| text[..fault].trim_end().len())?;
     let mut ranges = read.iter().filter(|token| token.start < end).map(|token| token.start..end);
     ranges.find(|range| matches!(expression(&text[range.clone()]), Ok(Expr::Operator { left: Some(_), .. })))
-}
-
-/// A backup has no brackets around a column's default, which `AT TIME ZONE` or `AND` needs.
-fn default(text: &str, read: &[Token], fault: usize) -> Option<Range<usize>> {
-    let start = read.iter().rfind(|token| &text[token.start..token.end] == "DEFAULT")?.end + 1;
-    let ends_default =
-        |end: &usize| [",", ")", "NOT NULL"].iter().any(|next| text[*end..].trim_start().starts_with(next));
-    let ends = tokens(text).map(|token| token.end).filter(|end| *end > fault).filter(ends_default);
-    ends.map(|end| start..end)
-        .find(|range| text.get(range.clone()).is_some_and(|part| expression(part).is_ok()))
 }

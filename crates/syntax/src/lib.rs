@@ -7,6 +7,7 @@
 pub mod ast;
 mod keyword;
 mod legacy;
+mod legacy_backup;
 mod lexer;
 mod literal;
 mod parse;
@@ -16,6 +17,7 @@ use lg_types::{Result, error};
 
 use self::ast::{Command, Expr, Name, Query, TypeName};
 pub use self::legacy::modernized;
+pub use self::legacy_backup::restorable;
 pub use self::lexer::statements;
 use self::parse::Parser;
 pub use self::shape::Shape;

@@ -113,13 +113,6 @@ fn definitions_of_version_1_are_spelled_as_postgresql_would() {
         modernized("SELECT limit, desc AS 'It''s', INTERVAL '3' HOURS FROM t WHERE group = 'é'", query),
         r#"SELECT "limit", "desc" AS "It's", INTERVAL '3' HOUR FROM t WHERE "group" = 'é'"#
     );
-    assert_eq!(
-        modernized(
-            "CREATE TABLE t (a date DEFAULT now() AT TIME ZONE 'utc' NOT NULL, b bool DEFAULT NOT f(1, 2))",
-            parse
-        ),
-        "CREATE TABLE t (a date DEFAULT (now() AT TIME ZONE 'utc') NOT NULL, b bool DEFAULT (NOT f(1, 2)))"
-    );
 }
 
 proptest! {
