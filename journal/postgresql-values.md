@@ -28,9 +28,10 @@ These were argued, not measured against their alternatives.
 | Every function and cast on extreme arguments | The longest intervals printed text that did not read back, which would have broken a restore |
 | 36,000 random statements on a cluster | `min(varchar)` had the wrong type; Rust rounds a tie in a float's last digit up where PostgreSQL rounds to even; `nullif` moved a time that the clocks had skipped |
 
-The random generator now avoids three differences that remain and are listed in the manual: it does not merge
-`char(n)` with other strings, does not index a `jsonb` scalar by 0, and puts a column under every operation,
-since PostgreSQL raises errors from constants in branches that never run.
+The random generator avoided three differences. Two remain and are listed in the manual: it does not merge
+`char(n)` with other strings, and puts a column under every operation,
+since PostgreSQL raises errors from constants in branches that never run. The third, a `jsonb` scalar indexed by 0, went with
+[values-or-refusal.md](values-or-refusal.md).
 
 For CSV, 70 respellings of one file showed no crash. They prompted two refusals that PostgreSQL does not make,
 both of files that could load wrongly without an error: a header that names the columns in another order, and

@@ -68,8 +68,7 @@ pub fn relation(name: &str) -> Error {
 }
 
 pub fn setting(name: &str) -> Error {
-    // `pg_settings` leaves out the seed of `random`.
-    match has("setting", &name.to_ascii_lowercase()) || name.eq_ignore_ascii_case("seed") {
+    match has("setting", &name.to_ascii_lowercase()) {
         true => Error::unsupported(format_args!("the setting \"{name}\"")),
         false => error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""),
     }
