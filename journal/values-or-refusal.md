@@ -19,7 +19,7 @@ Afterwards, with the files on aggregates and expressions added, 0 of 6,687 give 
 To check the rule we sent one statement for every function, operator, cast, type, catalog and setting that PostgreSQL has,
 about 10,000. The first run found 345 that still blamed the user: catalog and session functions had their own error for a wrong
 count of arguments, and catalogs' row types were not listed. 37 remain. All take `xid` or a `reg*` type, which we hold as another type.
-61 calls with only untyped arguments are answered here though PostgreSQL finds them ambiguous, since it has overloads that we lack.
+61 calls with only untyped arguments are answered here though PostgreSQL cannot choose a type for them.
 
 ## Regular expressions
 
