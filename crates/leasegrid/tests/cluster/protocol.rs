@@ -319,3 +319,24 @@ fn a_write_that_has_committed_is_not_reported_as_failed() {
     }
     assert_eq!(admin.ask(&[query("SELECT min(n) FROM t")]), "3 [SELECT 1] ZI");
 }
+
+#[tokio::test]
+async fn a_portal_locks_the_rows_that_it_has_given_but_acquires_all_together() {
+    let cluster = Cluster::start();
+    let (mut client, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    let count = async |sql| other.query_one(sql, &[]).await.unwrap().get::<_, i64>(0);
+    let table = "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 5)";
+    client.batch_execute(table).await.unwrap();
+    let transaction = client.transaction().await.unwrap();
+
+    let locking = transaction.bind("SELECT id FROM jobs ORDER BY id FOR UPDATE", &[]).await.unwrap();
+    for free in [3, 1] {
+        assert_eq!(transaction.query_portal(&locking, 2).await.unwrap().len(), 2);
+        assert_eq!(count("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) free").await, free);
+    }
+
+    let batch = "SELECT lease_acquire('jobs', id, ttl => '1h') FROM generate_series(11, 15) id";
+    let acquiring = transaction.bind(batch, &[]).await.unwrap();
+    assert_eq!(transaction.query_portal(&acquiring, 2).await.unwrap().len(), 2);
+    assert_eq!(count("SELECT count(lease_try_acquire('jobs', id)) FROM generate_series(11, 16) id").await, 1);
+}

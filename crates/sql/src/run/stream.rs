@@ -99,7 +99,9 @@ impl Session {
     ) -> Result<Output> {
         let (is_cursor, is_query) = (wanted == Some(0), matches!(pipeline.source, Source::Query(_)));
         // A query's cursor reads ahead, since until its first row a query can be tried again.
-        let wanted = wanted.filter(|_| is_cursor && !is_query || pipeline.has_effects()).unwrap_or(ALL);
+        let is_lazy =
+            || (is_cursor && !is_query || pipeline.has_effects()) && acquiring_step(pipeline).is_none();
+        let wanted = wanted.filter(|_| is_lazy()).unwrap_or(ALL);
         let mut progress = self.start(pipeline, execution, wanted).await?;
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
         let locks = pipeline.lock().is_some();
@@ -229,9 +231,7 @@ impl Session {
         wanted: usize,
     ) -> Result<Option<Vec<Values>>> {
         let steps = &pipeline.steps;
-        // An acquire takes the leases of all its rows or none, so those rows are gathered first.
-        let acquires =
-            steps.iter().position(|step| matches!(step, Step::Project(exprs) if acquires_together(exprs)));
+        let acquires = acquiring_step(pipeline);
         let gathered = acquires.unwrap_or(steps.len());
         let (wanted, mut rows, mut held) =
             (progress.demand(gathered..steps.len(), wanted), Vec::new(), Held::default());
@@ -317,6 +317,12 @@ impl Session {
         }
         Ok(rows)
     }
+}
+
+/// The place of a step that takes the leases of all its rows or none. Those rows are gathered first, however few
+/// the client fetches at a time.
+fn acquiring_step(pipeline: &Pipeline) -> Option<usize> {
+    pipeline.steps.iter().position(|step| matches!(step, Step::Project(exprs) if acquires_together(exprs)))
 }
 
 /// What is left of a demand.
