@@ -37,7 +37,7 @@ Two ways were argued, and neither was measured, since the difference is in the a
   cannot be evaluated one row at a time.
 
 We do the second for whatever needs only the written row, and the first when a column that a join or subquery used has changed. Leases
-are kept between rounds, so it ends.
+are kept between rounds, so it ends. [one-front-end.md](one-front-end.md) tells what later replaced this, and the planner around it.
 
 ## Calls that act
 
