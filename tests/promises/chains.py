@@ -37,10 +37,10 @@ def place(marks: str) -> list[int]:
     return [len(marks), zlib.crc32(marks.encode())]
 
 
-def acquire(client: Client, keys: list[int], mode: str, ttl: float, attach: bool) -> Op:
+def acquire(client: Client, keys: list[int], mode: str, ttl: float, attach: bool, **data: Any) -> Op:
     low, high = keys[0], keys[-1] + 1
     terms = f"mode => '{mode}', ttl => '{int(ttl * 1000)}ms', wait => '2s', attach => {attach}"
-    with client.op("acquire", keys=keys, mode=mode, ttl=ttl) as op:
+    with client.op("acquire", keys=keys, mode=mode, ttl=ttl, **data) as op:
         if high == low + 1:
             op.data["token"] = client.value(f"SELECT lease_acquire('{table(low)}', %s, {terms})", low)
         else:

@@ -10,6 +10,7 @@ def documented(op: Op, faults: list[Op]) -> bool:
         return any(op.node in fault["ended"] and fault.start < op.end for fault in faults)
     return (
         op.outcome in DOCUMENTED
+        or op.outcome in op.data.get("expected", [])
         or op.outcome[:2] in ("53", "54")
         or (op.outcome == "23505" and op.kind in ("claim", "rename"))
         or (op.outcome == "23505" and op.data.get("duplicate", False))
@@ -20,16 +21,18 @@ def documented(op: Op, faults: list[Op]) -> bool:
 
 def check(record: Record) -> Violations:
     faults = record.of("fault")
+    retired = {op.node for op in record.of("retired")}
     for op in record.ops:
         if op.kind == "exit":
-            yield "node-exited", str(op)
+            if op.node not in retired:
+                yield "node-exited", str(op)
         elif op.kind == "crash":
             yield "malformed-answer", op.message
         elif op.kind in ("recovery", "fault") and not op.ok:
             yield "no-progress", str(op)
         elif op.outcome == "pending":
             yield "no-progress", f"{op} was never answered"
-        elif not op.ok and not documented(op, faults):
+        elif not op.ok and op.kind != "restore" and not documented(op, faults):
             yield "undocumented-error", str(op)
         elif op.outcome == "53000" and op.kind in ("renew", "release"):
             yield "holder-turned-away", str(op)

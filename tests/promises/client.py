@@ -36,11 +36,16 @@ class Client:
         if self.random.random() < ROAMING:
             self.close()
 
+    def login(self) -> dict[str, str]:
+        """What replaces the URLs' administrator."""
+        return {}
+
     def connect(self) -> psycopg.Connection[Any]:
         while not self.connection:
             self.node = self.random.randrange(len(self.urls)) + 1
             try:
-                self.connection = psycopg.connect(self.urls[self.node - 1], autocommit=True, connect_timeout=2)
+                url = psycopg.conninfo.make_conninfo(self.urls[self.node - 1], **self.login())
+                self.connection = psycopg.connect(url, autocommit=True, connect_timeout=2)
             except psycopg.OperationalError:
                 time.sleep(0.1)
         return self.connection
@@ -57,6 +62,14 @@ class Client:
     def commit(self, op: Op) -> None:
         op.committing()
         self.sql("COMMIT")
+
+    def read_until_ok(self, kind: str, query: str, **data: Any) -> Iterator[None]:
+        while True:
+            with self.op(kind, **data) as op:
+                op.data["rows"] = self.sql(query)
+            if op.ok:
+                return
+            yield
 
     @contextlib.contextmanager
     def op(self, kind: str, **data: Any) -> Iterator[Op]:

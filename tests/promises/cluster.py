@@ -1,19 +1,22 @@
 """Real node processes, run through the program's own commands: on loopback, in the lab, or on other machines."""
 
+import contextlib
 import json
 import os
 import random
 import re
+import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import psycopg
 from record import Record
 
-NODES = list(range(1, 9))
+NODES = list(range(1, 9))  # unless a mix has more
 NODE_FLAGS = ["--", "--split-kib", "512"]  # small tablets, so that they split and move during the run
 
 
@@ -26,16 +29,30 @@ def alive(pid: int) -> bool:
         return False
 
 
+def await_exit(pids: list[int]) -> None:
+    deadline = time.monotonic() + 60
+    while any(map(alive, pids)):
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"processes {pids} still run a minute after their signal")
+        time.sleep(0.02)
+
+
 class Cluster:
     """A cluster from `leasegrid up`."""
 
-    def __init__(self, program: Path, directory: Path, port: int, record: Record, flags: Sequence[str] = ()) -> None:
+    def __init__(
+        self, program: Path, directory: Path, port: int, record: Record, flags: Sequence[str] = (), size: int = 8
+    ) -> None:
         self.program, self.directory, self.port, self.record = program, directory, port, record
         self.flags = [*NODE_FLAGS, *flags]
         self.pids: dict[int, int] = {}
+        self.members = list(range(1, size + 1))  # without the removed
+        self.client_urls: list[str] = []  # by node; clients share this list, and so find new nodes
 
-    def run(self, *args: str, check: bool = True) -> subprocess.CompletedProcess[str]:
-        done = subprocess.run([self.program, *args], capture_output=True, text=True, timeout=180)
+    def run(
+        self, *args: str, check: bool = True, env: Mapping[str, str] | None = None
+    ) -> subprocess.CompletedProcess[str]:
+        done = subprocess.run([self.program, *args], capture_output=True, text=True, timeout=180, env=env)
         if check and done.returncode:
             raise RuntimeError(f"leasegrid {' '.join(args)}: {done.stdout}{done.stderr}")
         return done
@@ -47,22 +64,48 @@ class Cluster:
         """Runs a command on a node's machine, against that node."""
         self.run(*args, "--dir", str(self.node_directory(node)))
 
-    def launch(self) -> dict[int, int]:
-        self.command("up", "--detach", "--port", str(self.port), *self.flags)
-        nodes = json.loads(self.command("status", "--json", check=False).stdout)["nodes"]
-        return {node["id"]: node["pid"] for node in nodes if node["pid"]}
+    def nodes(self) -> list[dict[str, Any]]:
+        return list(json.loads(self.command("status", "--json", check=False).stdout)["nodes"])
 
-    def start(self) -> None:
+    def states(self) -> dict[int, str]:
+        return {node["id"]: node["state"] for node in self.nodes()}
+
+    def launch(self, env: Mapping[str, str] | None) -> dict[int, int]:
+        place = ["--dir", str(self.directory), "--port", str(self.port), "--nodes", str(max(self.members))]
+        self.run("up", "--detach", *place, *self.flags, env=env)
+        return {node["id"]: node["pid"] for node in self.nodes() if node["pid"]}
+
+    def start(self, env: Mapping[str, str] | None = None) -> None:
         """Starts the nodes that are down."""
         self.note_exits()
-        self.pids = self.launch()
-        for node in set(NODES) - self.pids.keys():
+        self.pids = self.launch(env)
+        for node in set(self.members) - self.pids.keys():
             self.record.begin("exit", node).finish("ok", "it did not stay up")
 
     def note_exits(self) -> None:
         for node, pid in list(self.pids.items()):
             if not alive(pid):
                 self.record.begin("exit", node, pid=self.pids.pop(node)).finish("ok")
+
+    def replace_removed(self, start: bool = True) -> None:
+        """Throws away each removed node and its disk, and adds a new node instead."""
+        for node, state in self.states().items():
+            if state == "removed" and node in self.members:
+                self.record.begin("retired", node).finish("ok")
+                if pid := self.pids.pop(node, None):
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, signal.SIGKILL)
+                    await_exit([pid])
+                shutil.rmtree(self.node_directory(node))
+                new = max(self.members) + 1
+                self.members = [*(member for member in self.members if member != node), new]
+                self.client_urls.append(psycopg.conninfo.make_conninfo(self.client_urls[0], port=self.port + new - 1))
+        if start:
+            self.start()
+
+    def reach(self) -> list[str]:
+        self.client_urls[:] = self.urls()
+        return self.client_urls
 
     def urls(self) -> list[str]:
         return self.command("urls").stdout.split()
@@ -80,11 +123,7 @@ class Cluster:
     def end(self, nodes: list[int], number: signal.Signals = signal.SIGKILL) -> None:
         self.note_exits()
         self.send(nodes, number)
-        pids, deadline = [self.pids.pop(node) for node in nodes], time.monotonic() + 60
-        while any(map(alive, pids)):
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"nodes {nodes} still run a minute after {number.name}")
-            time.sleep(0.02)
+        await_exit([self.pids.pop(node) for node in nodes])
 
 
 class Lab(Cluster):
@@ -96,7 +135,7 @@ class Lab(Cluster):
     def ask(self, node: int, *args: str) -> None:
         super().ask(node, "lab", "exec", "--machine", str(node), "--", str(self.program), *args)
 
-    def launch(self) -> dict[int, int]:
+    def launch(self, env: Mapping[str, str] | None) -> dict[int, int]:
         self.command("up", *self.flags)
         listing = self.command("status", check=False).stdout
         return {int(node): int(pid) for node, pid in re.findall(r"node (\d+), machine \d+, pid (\d+)", listing)}

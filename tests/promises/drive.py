@@ -14,8 +14,8 @@ import names
 import tide
 from client import Client
 from cluster import Cluster, Lab
-from faults import Faults
 from mixes import Mix, Workload
+from upheavals import Upheavals
 
 PATIENCE = 90  # seconds to recover from a fault; the documented waits are 20 s each
 THINK = 0.01
@@ -60,22 +60,13 @@ def read_final_state(client: Client) -> Iterator[None]:
         while not ledger.ask_status(client, xid, final=True):
             yield
     for table, query in (chains.FINAL | ledger.FINAL | names.FINAL | tide.FINAL).items():
-        yield from read_until_ok(client, "final", query, table=table)
-    yield from read_until_ok(client, "audit", " UNION ALL ".join(ledger.PARTS))
-    yield from read_until_ok(client, "join", cargo.SUMMARY)
-    yield from read_until_ok(client, "sweep", tide.SUMMARY, low=0)
+        yield from client.read_until_ok("final", query, table=table)
+    yield from client.read_until_ok("audit", " UNION ALL ".join(ledger.PARTS))
+    yield from client.read_until_ok("join", cargo.SUMMARY)
+    yield from client.read_until_ok("sweep", tide.SUMMARY, low=0)
     while not loads.look(client, whole=True).ok:
         yield
-    yield from read_until_ok(client, "tablets", "SELECT table_name, epoch FROM leasegrid.tablets")
-
-
-def read_until_ok(client: Client, kind: str, query: str, **data: object) -> Iterator[None]:
-    while True:
-        with client.op(kind, **data) as op:
-            op.data["rows"] = client.sql(query)
-        if op.ok:
-            return
-        yield
+    yield from client.read_until_ok("tablets", "SELECT table_name, epoch FROM leasegrid.tablets")
 
 
 def spawn(workload: Workload, client: Client, stop: threading.Event) -> threading.Thread:
@@ -89,7 +80,7 @@ class Load:
 
     def __init__(self, cluster: Cluster, mix: Mix, seed: int) -> None:
         self.record, self.mix, self.stop = cluster.record, mix, threading.Event()
-        self.admin = Client("admin", cluster.urls(), self.record, seed)
+        self.admin = Client("admin", cluster.reach(), self.record, seed)
         self.admin.connect()
         for statement in chains.SCHEMA + ledger.SCHEMA + cargo.SCHEMA + names.SCHEMA + tide.SCHEMA + mix.schema:
             self.admin.sql(statement)
@@ -105,24 +96,59 @@ class Load:
         for thread in self.threads:
             thread.join(max(0, deadline - time.monotonic()))
         for workload in (read_final_state, *self.mix.endings):
-            final = self.record.begin("ending")
-            reader = spawn(workload, self.admin.sibling(""), threading.Event())
-            reader.join(PATIENCE)
-            if not reader.is_alive():
-                final.finish("ok")
+            self.complete(workload)
+
+    def complete(self, workload: Workload) -> None:
+        final = self.record.begin("ending")
+        reader = spawn(workload, self.admin.sibling(""), threading.Event())
+        reader.join(PATIENCE)
+        if not reader.is_alive():
+            final.finish("ok")
 
 
-def drive(cluster: Cluster, faults: Faults, mix: Mix, seconds: float, seed: int) -> None:
+def restore(cluster: Cluster) -> bool:
+    """Replaces the cluster by a new one, made from its backup."""
+    op, backup = cluster.record.begin("restore"), str(cluster.directory / "backup")
+    try:
+        cluster.command("backup", backup)
+        cluster.end(cluster.members)
+        for node in cluster.members:
+            cluster.node_directory(node).rename(cluster.directory / f"before-restore-{node}")
+        cluster.start()
+        cluster.command("restore", backup)
+    except RuntimeError as error:
+        op.finish("refused", str(error))
+    else:
+        op.finish("ok")
+    return op.ok
+
+
+def use_restored(client: Client) -> Iterator[None]:
+    """These are checked as if the cluster were the same: nothing is missing, and tokens still rise."""
+    yield from client.read_until_ok("audit", " UNION ALL ".join(ledger.PARTS))
+    for key in range(chains.CONTENDED):
+        while not (chains.read(client, key, None).ok and chains.acquire(client, [key], "exclusive", 0.15, False).ok):
+            yield
+
+
+def drive(cluster: Cluster, faults: Upheavals, mix: Mix, seconds: float, seed: int) -> None:
+    if mix.earlier_cluster:
+        faults.shelve_disks()
     cluster.start()
     load = Load(cluster, mix, seed)
     links.watch(cluster.record, cluster.pids, faults.mbit, mix.calm)
-    plan, deadline = faults.plan(isinstance(cluster, Lab), mix.often), time.monotonic() + seconds
+    plan, deadline = faults.plan(isinstance(cluster, Lab), mix.often, mix.faults), time.monotonic() + seconds
     while recover(cluster, mix) and time.monotonic() < deadline:
         faults.linger(0, 3)
         op = faults.strike(*plan.pop())
         print(f"{op.start:.1f} ({time.strftime('%T')} at its end): {op['name']} {op['nodes']}", flush=True)
         if not op.ok:
             break
-        plan = plan or faults.plan(isinstance(cluster, Lab), mix.often)
+        plan = plan or faults.plan(isinstance(cluster, Lab), mix.often, mix.faults)
     load.finish()
+    if mix.restores and restore(cluster):
+        load.complete(use_restored)
+    if mix.earlier_cluster:
+        faults.revive_earlier()
+        load.complete(lambda client: client.read_until_ok("earlier", "SELECT count(DISTINCT id) FROM earlier"))
     cluster.note_exits()

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import NODES, Cluster
+from cluster import Cluster
 from record import Op
 
 
@@ -24,11 +24,13 @@ class Faults:
         self.mbit = mbit
         self.cluster, self.scratch, self.random = cluster, scratch, random.Random(seed)
 
-    def plan(self, lab: bool, often: str | None) -> list[tuple[Callable[[Op], None], int]]:
+    def plan(self, lab: bool, often: str | None, own: list[tuple[str, int]]) -> list[tuple[Callable[[Op], None], int]]:
         """Every fault once, with the number of nodes that it strikes, in the seed's order."""
         plan: list[tuple[Callable[[Op], None], int]]
         plan = [(self.kill, 2), (self.pause, 1), (self.wipe, 2), (self.roll_back, 2), (self.kill, 8), (self.storm, 8)]
-        if lab:
+        if own:
+            plan = [(getattr(self, name), count) for name, count in own]
+        elif lab:
             plan += [(self.isolate, 1), (self.isolate, 2), (self.isolate, 4), (self.mute, 2), (self.mute, 1)]
             plan += [(self.cut_some, 3), (self.degrade, 2)]
         else:
@@ -37,7 +39,7 @@ class Faults:
         return [step for fault in plan for step in (fault, (getattr(self, often), 8))] if often else plan
 
     def strike(self, fault: Callable[[Op], None], count: int) -> Op:
-        nodes = self.random.sample(NODES, count)
+        nodes = self.random.sample(self.cluster.members, count)
         op = self.cluster.record.begin("fault", name=fault.__name__, nodes=nodes, ended=[])
         try:
             fault(op)
@@ -93,13 +95,13 @@ class Faults:
 
     def blackout(self, op: Op) -> None:
         """Every node dies, and two come back with old disks."""
-        self.roll_back(op, killed=NODES)
+        self.roll_back(op, killed=self.cluster.members)
 
     def storm(self, op: Op) -> None:
         """Two disks are wiped; before they are rebuilt, any nodes are killed and paused in quick succession."""
         self.wipe(op, op["nodes"][:2])
         for _ in range(6):
-            paused, *killed = self.random.sample(NODES, self.random.choice([2, 2, 3]))
+            paused, *killed = self.random.sample(self.cluster.members, self.random.choice([2, 2, 3]))
             self.cluster.send([paused], signal.SIGSTOP)
             self.linger(0, 1.2)
             self.end(op, killed)

@@ -5,7 +5,7 @@ fix every balance.
 """
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from client import Client
@@ -41,11 +41,13 @@ def change(client: Client, table: str, account: int, amount: int, level: str) ->
         client.sql(f"UPDATE {table} SET balance = %s WHERE id = %s", balance + amount, account)
 
 
-def teller(client: Client) -> Iterator[None]:
+def teller(
+    client: Client, change: Callable[[Client, str, int, int, str], None] = change, levels: list[str] = LEVELS
+) -> Iterator[None]:
     series, number, random = client.new_id(), 1, client.random
     while True:
         payer, payee, amount = random.randrange(ACCOUNTS), random.randrange(ACCOUNTS), random.randrange(1, 10**6)
-        level = random.choice(LEVELS)
+        level = random.choice(levels)
         with client.op("transfer", series=series, number=number, payer=payer, payee=payee, amount=amount) as op:
             client.sql(f"BEGIN ISOLATION LEVEL {level}")
             if random.random() < 0.6:

@@ -12,8 +12,12 @@ import ledger
 import loads
 import names
 import parcels
+import remodel
+import roles
+import rules
 import tide
 from client import Client
+from upheavals import TIMER
 
 Workload = Callable[[Client], Iterator[None]]
 
@@ -27,6 +31,13 @@ class Mix:
     schema: list[str] = dataclasses.field(default_factory=list)  # tables that other mixes lack
     endings: list[Workload] = dataclasses.field(default_factory=list)  # read those tables at the end
     node_flags: list[str] = dataclasses.field(default_factory=list)
+    nodes: int = 8
+    faults: list[tuple[str, int]] = dataclasses.field(default_factory=list)  # instead of the usual, with their sizes
+    restores: bool = False  # whether the run ends with a backup, and its restore
+
+    @property
+    def earlier_cluster(self) -> bool:
+        return any(name.startswith("foreign") for name, _ in self.faults)
 
     @property
     def small_disk(self) -> bool:
@@ -57,6 +68,14 @@ RISING: dict[Workload, int] = {
 }
 BULK: dict[Workload, int] = {loads.loader: 1, loads.onlooker: 2, cargo.sorter: 2, cargo.peeker: 2, cargo.restamper: 2}
 PARCELS: dict[Workload, int] = {parcels.courier: 4, chains.revoker: 1, chains.holder: 6}
+RULES: dict[Workload, int] = {
+    **dict.fromkeys([rules.inspector, rules.weigher, rules.tipper, rules.restarter, roles.warden], 1),
+    **{rules.saver: 3, rules.payer: 2, rules.taker: 4, roles.guest: 8},
+}
+REMODEL: dict[Workload, int] = {
+    **{remodel.builder: 1, remodel.sleeper: 6, remodel.pooler: 1, remodel.trespasser: 1},
+    **{chains.holder: 6, chains.keeper: 0},  # a change would wait for a keeper for ever
+}
 MIXES = {
     "contended": Mix(CONTENDED, WORK),
     "rising": Mix(FEW | RISING | {tide.flooder: 1}, [*WORK, "plant", "sweep"]),
@@ -89,5 +108,33 @@ MIXES = {
         [*WORK, "plant", "sweep", "post", "revoke"],
         schema=parcels.SCHEMA,
         endings=[parcels.read_all],
+    ),
+    "remodel": Mix(FEW | REMODEL, [*WORK, "remodel", "discard"], schema=remodel.SCHEMA),
+    "rules": Mix(
+        FEW | RULES,
+        [*WORK, "weigh", "tip", "toll", "ticket", "restart", "permit", "visit"],
+        schema=rules.SCHEMA + roles.SCHEMA,
+        endings=[rules.read_all],
+    ),
+    "turnover": Mix(
+        FEW | {archive.archivist: 1, archive.visitor: 2, chains.holder: 4},
+        [*WORK, "refile", "fetch"],
+        schema=archive.SCHEMA,
+        endings=[archive.read_all],
+        node_flags=[*archive.NODE_FLAGS, "--remove-after-secs", str(TIMER)],
+        nodes=12,
+        faults=[
+            *[("remove_live", 5), ("remove_dead", 3), ("remove_dead", 2)],
+            *[("expire", 2), ("return_late", 2), ("outage", 4), ("kill", 12)],
+        ],
+    ),
+    "strangers": Mix(
+        CONTENDED, WORK, faults=[("foreign", 1), ("foreign", 2), ("foreign_cold", 1), ("foreign_cold", 2)]
+    ),
+    "dates": Mix(
+        CONTENDED,
+        WORK,
+        faults=[("misdate", 1), ("misdate", 2), ("misdate", 4), ("misdate", 8), ("kill", 8)],
+        restores=True,
     ),
 }

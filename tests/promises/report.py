@@ -9,8 +9,10 @@ import check_cargo
 import check_chains
 import check_ledger
 import check_loads
+import check_members
 import check_names
 import check_parcels
+import check_rules
 import check_service
 import check_tide
 import links
@@ -26,6 +28,8 @@ def violations(record: Record) -> Violations:
     yield from check_loads.check(record)
     yield from check_archive.check(record)
     yield from check_parcels.check(record)
+    yield from check_rules.check(record)
+    yield from check_members.check(record)
     yield from links.check(record)
     if {op["table"] for op in record.ok("final")} != FINAL_TABLES:
         yield "no-progress", "the final state could not be read, so most checks did not run"
@@ -58,6 +62,10 @@ def print_reach(record: Record) -> None:
             counts = [Counter(op["counts"]) for op in meters if op.node == node and op["counts"]]
             counted += sum((after - before for before, after in itertools.pairwise(counts)), Counter())
         print(f"archive: {moves} changes of owner seen; the nodes counted at least {dict(counted)}")
+    if changes := Counter(op["change"] for op in record.ok("remodel") if op.commit_sent):
+        print("changes of definition:", dict(changes))
+    if retired := record.of("retired"):
+        print("removed nodes:", [op.node for op in retired])
     if revokes := record.ok("revoke"):
         print(f"revocations that found a lease: {sum(op['found'] for op in revokes)}")
     if samples := [shares for _, _, shares in links.samples(record)]:

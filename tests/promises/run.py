@@ -12,10 +12,11 @@ from pathlib import Path
 
 from cluster import Cluster, Lab
 from drive import drive
-from faults import Faults, link
+from faults import link
 from mixes import MIXES
 from record import Record
 from report import report
+from upheavals import Upheavals
 
 LABS = Path("/var/lib/leasegrid-lab")
 
@@ -26,7 +27,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=120, help="how long to keep starting faults")
     parser.add_argument("--seed", type=int, default=1, help="fixes the faults and the clients' choices, not timing")
     parser.add_argument("--mix", choices=MIXES, default="contended", help="which clients run")
-    parser.add_argument("--port", type=int, default=14600, help="the first of eight SQL ports")
+    parser.add_argument("--port", type=int, default=14600, help="the first node's SQL port; the others follow")
     parser.add_argument("--lab", action="store_true", help="use capped links and partitions too; needs root")
     parser.add_argument("--mbit", type=int, default=50, help="the lab's link rate; few cores fill only slower links")
     parser.add_argument("--out", type=Path, help="a new directory for the record, logs and data")
@@ -34,14 +35,14 @@ def arguments() -> argparse.Namespace:
     args = parser.parse_args()
     if MIXES[args.mix].calm and not args.lab:
         parser.error(f"--mix {args.mix} needs --lab")
-    if MIXES[args.mix].small_disk and args.lab:
+    if (MIXES[args.mix].small_disk or MIXES[args.mix].faults) and args.lab:
         parser.error(f"--mix {args.mix} runs only on loopback")
     return args
 
 
 def run_and_check(cluster: Cluster, out: Path, args: argparse.Namespace) -> bool:
     try:
-        drive(cluster, Faults(cluster, out, args.seed, args.mbit), MIXES[args.mix], args.seconds, args.seed)
+        drive(cluster, Upheavals(cluster, out, args.seed, args.mbit), MIXES[args.mix], args.seconds, args.seed)
     finally:
         cluster.record.save(out / "record.jsonl")
     return report(Record.load(out / "record.jsonl"))
@@ -84,14 +85,14 @@ def main() -> bool:
         finally:
             lab.command("down")
     else:
-        cluster = Cluster(args.program, out / "cluster", args.port, Record(), flags)
+        cluster = Cluster(args.program, out / "cluster", args.port, Record(), flags, MIXES[args.mix].nodes)
         with small_disk(cluster.directory) if MIXES[args.mix].small_disk else contextlib.nullcontext():
             try:
                 passed = run_and_check(cluster, out, args)
             finally:
                 cluster.command("down")
     if passed:
-        for directory in (out / "cluster").glob("node-?"):
+        for directory in [*out.glob("later-*"), *out.glob("cluster/node-*/"), *out.glob("cluster/before-restore-*")]:
             shutil.rmtree(directory)
     return passed
 

@@ -13,6 +13,8 @@ from loads import ABSENT, EMPTY
 from record import Op, Record
 from remote import add_outside_events
 from report import violations
+from rules import SCALES
+from upheavals import EARLIER
 
 Ops = dict[str, Op]
 
@@ -127,6 +129,26 @@ def honest() -> Ops:
         "look again": op("look", 5, state=2),
         "drop and create": op("load", 6, state=EMPTY, size=0),
         "last look": op("look", 99, state=EMPTY, rows=[]),
+        "weigh": op("weigh", 1, count=SCALES, total=0),
+        "tickets": op("ticket", 1, values=[1, 2]),
+        "more tickets": op("ticket", 1, values=[3]),
+        "toll": op("toll", 1, id="a", size=3),
+        "late toll": op("toll", 2, "57014", id="b", size=1, expected=["57014"]),
+        "tolls": op("tolls", 99, rows=[["a", 3]]),
+        "discard": op("discard", 1, attached=0),
+        "trespass": op("trespass", 1, "55000", expected=["55000"]),
+        "permit": op("permit", 1, generation=1, allowed=True),
+        "unsure ban": op("permit", 3, "40003", generation=1, allowed=False),
+        "ban": op("permit", 5, generation=1, allowed=False),
+        "namesake": op("permit", 7, "40003", generation=2, allowed=True),
+        "visit": op("visit", 5.4, generation=1),
+        "namesake's visit": op("visit", 8, generation=2),
+        "removal": op("fault", 60, ended=[], removable=[1]),
+        "retired": op("retired", 59.9),
+        "stranger": op("fault", 62, ended=[], exit_codes=[5, 5], altered=[]),
+        "earlier": op("earlier", 100, rows=[[EARLIER]]),
+        "wrong date": op("fault", 63, ended=[], unnamed=[]),
+        "restore": op("restore", 100),
         "recovery": op("recovery", 50),
     }
 
@@ -195,7 +217,7 @@ DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
     ("undocumented-error", change("transfer u", outcome="XX000")),
     ("undocumented-error", change("transfer u", outcome="23505")),
     ("undocumented-error", change("transfer u", outcome="broken")),
-    ("node-exited", add(op("exit", 1))),
+    ("node-exited", add(Op("exit", 1, 2, "ok", node=2))),
     ("malformed-answer", add(op("crash", 1))),
     ("no-progress", change("recovery", outcome="stuck")),
     ("no-progress", change("transfer t", outcome="pending")),
@@ -246,6 +268,29 @@ DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
     ("lease-ended-early", change("revoke", keys=[9])),
     ("doubled-grant", change("revoke", keys=[9])),
     ("holder-turned-away", change("renew 7", outcome="53000")),
+    ("not-a-snapshot", change("weigh", total=1)),
+    ("not-a-snapshot", change("weigh", count=SCALES - 1)),
+    ("sequence-repeats", change("more tickets", values=[2])),
+    ("lost-write", change("tolls", rows=[])),
+    ("refused-write-saved", change("tolls", rows=[["a", 3], ["b", 1]])),
+    ("partial-or-duplicate-rows", change("tolls", rows=[["a", 2]])),
+    ("invented-data", change("tolls", rows=[["a", 3], ["z", 1]])),
+    ("undocumented-error", change("late toll", expected=[])),
+    ("lease-inherited", change("discard", attached=1)),
+    ("lease-inherited", change("discard", outcome="55L01")),
+    ("forbidden-act", change("trespass", outcome="ok")),
+    ("old-rights", change("visit", start=5.6)),
+    ("old-rights", change("unsure ban", outcome="ok")),
+    ("old-rights", change("namesake's visit", generation=1)),
+    ("old-rights", change("namesake", outcome="40001")),
+    ("wrongly-removed", change("removal", removable=[2])),
+    ("wrongly-removed", change("removal", start=70)),
+    ("wrongly-removed", change("retired", end=70)),
+    ("foreign-disk-admitted", change("stranger", exit_codes=[5, None])),
+    ("foreign-disk-altered", change("stranger", altered=["journal/1"])),
+    ("foreign-data-lost", change("earlier", rows=[[EARLIER - 1]])),
+    ("clock-unnamed", change("wrong date", unnamed=["+2y"])),
+    ("backup-unusable", change("restore", outcome="refused")),
     ("slow-renewals", flood(0.21)),
     ("links-not-saturated", flood(0.01, share=0.5)),
 ]
@@ -277,7 +322,9 @@ def test_outside_faults_and_gauges_are_checked(ended: list[int], busy: float, ex
     ops = honest()
     flood(0.01)(ops)
     kept = [
-        each for each in ops.values() if each.kind not in ("gauge", "fault", "recovery") and each.outcome != "broken"
+        each
+        for each in ops.values()
+        if each.kind not in ("gauge", "fault", "retired", "recovery") and each.outcome != "broken"
     ]
     record = Record(
         [*kept, op("clock", 0, offset=1000), op("recovery", 19), op("recovery", 40), op("echo", 31, "broken")]
