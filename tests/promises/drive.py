@@ -148,7 +148,6 @@ def drive(cluster: Cluster, faults: Upheavals, mix: Mix, seconds: float, seed: i
     load.finish()
     if mix.restores and restore(cluster):
         load.complete(use_restored)
-    if mix.earlier_cluster:
-        faults.revive_earlier()
+    if mix.earlier_cluster and faults.strike(faults.revive_earlier, 0).ok:
         load.complete(lambda client: client.read_until_ok("earlier", "SELECT count(DISTINCT id) FROM earlier"))
     cluster.note_exits()

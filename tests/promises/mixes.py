@@ -116,6 +116,12 @@ MIXES = {
         schema=rules.SCHEMA + roles.SCHEMA,
         endings=[rules.read_all],
     ),
+    "stalls": Mix(
+        FEW | {rules.weigher: 3, rules.tipper: 1, rules.inspector: 1, roles.warden: 1, roles.guest: 8},
+        [*WORK, "weigh", "tip", "permit", "visit"],
+        schema=rules.SCHEMA + roles.SCHEMA,
+        faults=[("pause", 1), ("pause", 2), ("pause", 2), ("pause", 3)],
+    ),
     "turnover": Mix(
         FEW | {archive.archivist: 1, archive.visitor: 2, chains.holder: 4},
         [*WORK, "refile", "fetch"],

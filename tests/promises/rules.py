@@ -9,7 +9,7 @@ import ledger
 import psycopg
 from client import Client
 
-SCALES, LARGE = 40_000, 1500  # rows; both results are more than a socket holds
+SCALES, LARGE = 6000, 1500  # rows; one tablet holds the first, and no socket either result
 SCHEMA = [
     "CREATE TABLE scales (id bigint PRIMARY KEY, weight bigint NOT NULL)",
     f"INSERT INTO scales SELECT id, 0 FROM generate_series(1, {SCALES}) AS id",
@@ -63,7 +63,7 @@ def weigher(client: Client) -> Iterator[None]:
     while True:
         with client.op("weigh") as op:
             client.sql("SET default_transaction_isolation = serializable")
-            weights = slowly(client, f"SELECT weight, repeat('x', 500) FROM scales WHERE id BETWEEN 1 AND {SCALES}", 3)
+            weights = slowly(client, f"SELECT weight, repeat('x', 5000) FROM scales WHERE id BETWEEN 1 AND {SCALES}", 3)
             op.data.update(count=len(weights), total=sum(weights))
         yield
 

@@ -119,10 +119,10 @@ class Upheavals(Faults):
         for node in cluster.members:
             shutil.move(cluster.node_directory(node), self.scratch / f"foreign-{node}")
 
-    def revive_earlier(self) -> None:
+    def revive_earlier(self, op: Op) -> None:
         """Starts the earlier cluster again, on the disks that were refused meanwhile."""
         cluster = self.cluster
-        cluster.end(list(cluster.pids))
+        self.end(op, list(cluster.pids))
         for node in cluster.members:
             shutil.move(cluster.node_directory(node), self.scratch / f"later-{node}")
             shutil.move(self.scratch / f"foreign-{node}", cluster.node_directory(node))
