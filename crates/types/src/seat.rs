@@ -15,7 +15,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::threads::times_run_and_queued;
 
-pub const PERIOD: Duration = Duration::from_millis(250);
+const PERIOD: Duration = Duration::from_millis(250);
 /// Looking is a tenth of all that an idle node does.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// Shares of a core, at which a thread takes a seat and gives it back.
@@ -42,7 +42,6 @@ struct Seat {
 enum Mark {
     Taken,
     Full,
-    Visited,
 }
 
 struct Watched {
@@ -96,25 +95,6 @@ impl Watched {
             seats.rotate_left(place + 1);
         }
         Ok(ran)
-    }
-}
-
-/// Where one thread of a load generator runs, on a machine that it shares with nodes.
-#[derive(Default)]
-pub struct Visitor(Option<(usize, File)>);
-
-impl Visitor {
-    /// Keeps the calling thread off the seats, and off other visitors' cores while there are enough. With
-    /// queries filling every core, the kernel leaves two busy threads on one for 200 ms at a time.
-    pub fn keep_off(&mut self) -> io::Result<()> {
-        let all = sched_getaffinity(Some(getpid()))?;
-        let free = without(Mark::Taken, all);
-        self.0.take_if(|(core, _)| free == all || !free.is_set(*core));
-        if self.0.is_none() && free != all {
-            let visit = |core| Some((core, claim(core, Mark::Visited)?));
-            self.0 = quietest_first(&free)?.into_iter().find_map(visit);
-        }
-        Ok(sched_setaffinity(None, &self.0.as_ref().map_or(free, |(core, _)| only(*core)))?)
     }
 }
 

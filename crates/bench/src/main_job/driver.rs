@@ -16,7 +16,7 @@ use fastrand::Rng;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_client::Client;
-use lg_types::{SqlState, seat, threads};
+use lg_types::SqlState;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, oneshot};
@@ -99,8 +99,7 @@ pub struct Traffic {
 pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
     let cores = std::thread::available_parallelism()?.get() as u32;
     let (first, connections) = (job.connections.start, job.connections.len() as u32);
-    // Nodes leave a quarter of the cores, and on a large machine the disk's interrupts need one of those.
-    let threads = job.options.threads.unwrap_or(cores.div_ceil(4) - u32::from(cores > 16)).min(connections);
+    let threads = job.options.threads.unwrap_or(cores.div_ceil(4)).min(connections);
     let pace = pace.shared_by(threads as usize);
     let mut traffic = Traffic { signals: Arc::default(), threads: Vec::new() };
     let mut connected = Vec::new();
@@ -118,10 +117,7 @@ pub async fn start(job: &Arc<Shared>, pace: Pace) -> Result<Traffic> {
                 let (go, wait) = oneshot::channel();
                 let _ = ready.send(go);
                 wait.await?;
-                spawn_local(keep_off_seats());
-                let outcomes = Pool::new(job, signals, first + thread).run(clients, pace).await;
-                threads::use_all_cores();
-                outcomes
+                Pool::new(job, signals, first + thread).run(clients, pace).await
             })
         }));
     }
@@ -142,14 +138,6 @@ fn runtime_with_naps() -> std::io::Result<Runtime> {
     };
     let woke = || WORKED_SINCE.set(Instant::now());
     Builder::new_current_thread().on_thread_unpark(woke).on_thread_park(nap).enable_all().build()
-}
-
-/// A generator that shares a machine with the nodes leaves their busiest threads alone.
-async fn keep_off_seats() {
-    let mut visitor = seat::Visitor::default();
-    while visitor.keep_off().is_ok() {
-        sleep(seat::PERIOD).await;
-    }
 }
 
 impl Traffic {

@@ -48,6 +48,9 @@ pub struct Options {
     /// Leased updates to offer each second. Without it, search for the highest rate with p99 under 50 ms.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: Option<u32>,
+    /// Keep every connection busy, to find the peak. Latency then leaves out the wait for a connection.
+    #[arg(long, conflicts_with = "rate")]
+    pub saturate: bool,
     /// How long to measure each rate.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=86_400))]
     pub seconds: u32,
@@ -85,8 +88,8 @@ pub struct Options {
     pub listen: Option<SocketAddr>,
     /// Offer a share of the orders of the generator that listens there, which sets the job and reports on it.
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = [
-        "rate", "seconds", "warmup", "shipments", "seed", "reuse", "connections", "analysts", "workers",
-        "long_leases", "assistants", "json",
+        "rate", "saturate", "seconds", "warmup", "shipments", "seed", "reuse", "connections", "analysts",
+        "workers", "long_leases", "assistants", "json",
     ])]
     pub assist: Option<String>,
     /// Print the report as JSON.
@@ -105,8 +108,8 @@ pub async fn run(options: &Options) -> Result<Report> {
     let job = MainJob::prepare(options).await?;
     let joins_alone = job.joins_alone().await?;
     let trials = match options.rate {
-        Some(rate) => vec![job.trial(Some(rate)).await?],
-        None => job.search().await?,
+        None if !options.saturate => job.search().await?,
+        rate => vec![job.trial(rate).await?],
     };
     job.finish(joins_alone, trials).await
 }
