@@ -246,6 +246,32 @@ def test_the_clock_is_read_once_for_a_literal_and_each_time_for_a_call(clusters,
         assert session.execute(insert, [made]).fetchall() == [(True, True)]
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT generate_series('01/02/2027', at, '20 days')",
+        "SELECT date_bin('7 hours', at, '2027-01-02')",
+        "SELECT at - '2027-01-02', greatest(at, '2028-01-02'), coalesce(NULL, '01/02/2027', at)",
+        "SELECT at = ANY ('{2027-03-01}'), at IN ('2027-03-01', '01/02/2027'), ARRAY['2027-01-02']::timestamptz[]",
+        "SELECT CASE at WHEN '2027-03-01' THEN '01/02/2027' ELSE at END, nullif(at, '2027-03-01')",
+        "SELECT (at, 1) >= ('2027-03-01', 1), lag(at, 1, '2027-01-02') OVER ()",
+        "SELECT '01/02/2027' AT TIME ZONE 'UTC'",
+        "SELECT v.* FROM (VALUES (at), ('01/02/2027')) v",
+        "SELECT '2027-03-01' IN (SELECT at)",
+    ],
+)
+def test_a_time_is_fixed_wherever_it_stands(clusters, postgres, query):
+    answers = []
+    for server in (empty(clusters[0]), postgres):
+        server.db.execute("SET TimeZone = 'Asia/Tokyo'; SET DateStyle = 'ISO, DMY'")
+        server.db.execute(
+            f"CREATE VIEW v AS SELECT q.* FROM (VALUES (timestamptz '2027-03-01')) t(at), LATERAL ({query}) q(a)"
+        )
+        server.db.execute("SET TimeZone = 'America/Lima'; SET DateStyle = 'ISO, MDY'")
+        answers.append(rows(server, "TABLE v"))
+    assert answers[0] == answers[1]
+
+
 def test_rows_that_once_passed_a_check_are_restored(clusters, tmp_path):
     db = empty(clusters[0]).db
     db.execute("SET TimeZone = 'Asia/Tokyo'")
