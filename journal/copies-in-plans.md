@@ -29,6 +29,10 @@ This also replaced a special case in the session, which moved `count(lease_acqui
 A `CHECK` has no plan to put a column in, so `CASE x WHEN` got an expression of its own, `Switch`. Three rare forms are refused.
 `BETWEEN` still draws twice, as it does in PostgreSQL.
 
+We first forgot that each such column deepens the plan: 20,000 calls of `sum(random())` overflowed a node's stack. They now count toward
+the limit of 1,000, and so do windows, which never had. The test of that limit then hung at 990 windows, and so did 160, while 80 took 25 ms.
+DataFusion's sort takes one of Tokio's 128 units of budget on the way down to its input, so no poll reached the bottom. Sorts now run outside that budget.
+
 ## Grouping sets
 
 The first idea was to keep the union, and hold its input at the gateway whenever two reads could differ. But that is also true of

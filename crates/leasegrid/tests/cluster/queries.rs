@@ -246,3 +246,19 @@ async fn a_join_sees_one_snapshot_while_transfers_commit() {
     let (committed, ()) = tokio::join!(transfers, audits);
     assert_eq!(lines(&analyst, audit).await.unwrap(), [format!("5000|{}", 500_000 + committed)]);
 }
+
+#[tokio::test]
+async fn a_deep_plan_runs_and_one_too_deep_for_the_stack_is_refused() {
+    let cluster = Cluster::start();
+    let client = cluster.connect(1).await;
+    client.batch_execute(&format!("SET statement_timeout = '{}s'", PATIENCE.as_secs())).await.unwrap();
+    for call in ["sum(random() * 0 + #)::int", "max(#) OVER (ORDER BY g + #)"] {
+        let query = |count: usize| {
+            let calls: Vec<_> = (1..=count).map(|number| call.replace('#', &number.to_string())).collect();
+            format!("SELECT greatest({}) FROM generate_series(1, 1) g", calls.join(", "))
+        };
+        assert_eq!(lines(&client, &query(990)).await.unwrap(), ["990"], "{call}");
+        let refused = lines(&client, &query(20_000)).await.unwrap_err();
+        assert_eq!(refused.code(), Some(&SqlState::STATEMENT_TOO_COMPLEX), "{call}");
+    }
+}

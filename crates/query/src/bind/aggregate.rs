@@ -53,7 +53,8 @@ impl Binder<'_> {
         if !matches!(clause, Clause::Select | Clause::Having | Clause::WindowArgument) {
             return Err(error!(GROUPING_ERROR, "aggregate functions are not allowed in {}", clause.name()));
         }
-        match &call.over {
+        let windows = self.level().windows.len();
+        let bound = match &call.over {
             Some(over) if !is_aggregate => {
                 refuse([(
                     call.template.filter.is_some(),
@@ -62,8 +63,9 @@ impl Binder<'_> {
                 self.window_function(&call.name, args, over)
             }
             _ => self.formula(&call, args),
-        }
-        .map(Some)
+        }?;
+        let added = self.level().windows.len() - windows;
+        self.count_relation(added).map(|()| Some(bound))
     }
 
     fn arguments(&mut self, name: String, function: &ast::Call) -> Result<(Vec<Expr>, Use)> {

@@ -92,6 +92,7 @@ impl Binder<'_> {
         let twin = keys.shown.iter().any(is_twin);
         if keys.has_sets && (twin || key.is_stable() || key.is_volatile()) {
             key = self.computed("key", key);
+            self.count_relation(0)?;
             place.inspect(|&place| keys.outputs[place].source = Source::Field(key.clone()));
         }
         keys.shown.extend(own.map(|own| (own, key.clone())));

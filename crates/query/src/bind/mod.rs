@@ -199,7 +199,7 @@ impl<'a> Binder<'a> {
         if too_long || self.relation_count > MAX_RELATIONS || self.names.count() > MAX_COLUMNS {
             return Err(error!(
                 STATEMENT_TOO_COMPLEX,
-                "the query has over {MAX_RELATIONS} tables and subqueries, or over {MAX_COLUMNS} columns"
+                "the query has over {MAX_RELATIONS} tables, subqueries, windows and volatile arguments, or over {MAX_COLUMNS} columns"
             ));
         }
         Ok(())

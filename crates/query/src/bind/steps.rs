@@ -27,8 +27,10 @@ impl Binder<'_> {
         expr.is_volatile() || self.system.effect_of(expr) != Effect::None
     }
 
+    /// It deepens the plan as a subquery does, and counts as one. The caller checks the count.
     pub(super) fn computed(&mut self, name: &str, expr: Expr) -> Expr {
         let column = self.names.column(name, expr.ty.clone());
+        self.relation_count += 1;
         self.steps().push(Op::Compute(vec![(column.clone(), expr)]));
         column.expr()
     }

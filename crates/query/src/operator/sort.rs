@@ -19,7 +19,7 @@ use datafusion_physical_plan::sorts::sort::SortExec;
 use datafusion_physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use datafusion_physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion_physical_plan::streaming::{PartitionStream, StreamingTableExec};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lg_types::{Error, Result, error};
 use lg_value::Type;
 use parking_lot::Mutex;
@@ -125,7 +125,10 @@ fn order(
         window,
         runtime.build_arc().map_err(translate)?,
     );
-    let sorted = operator(ordering, sources, Arc::new(context)).map_err(translate)?;
+    let mut sorted = operator(ordering, sources, Arc::new(context)).map_err(translate)?;
+    // DataFusion spends a unit of Tokio's budget before it polls its input, so a stack of 128 sorts would never
+    // reach its bottom. Our operators yield by the clock.
+    let sorted = stream::poll_fn(move |cx| tokio::task::unconstrained(sorted.next()).poll_unpin(cx));
     Ok(sorted.map_ok(move |batch| Batch::from(batch).select(&own)).map_err(translate).boxed())
 }
 

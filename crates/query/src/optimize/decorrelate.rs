@@ -69,9 +69,10 @@ fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan 
     match pull_up(inner.clone(), &outer, names).filter(|_| !volatile) {
         Some((right, on)) => left.join(kind, right, on),
         None => match &inner.op {
-            // Each side may become a join on its own.
+            // Each side may become a join on its own. One that is correlated may be what connects the other.
             Op::Join(own) if kind == JoinKind::Inner && own.kind == kind && !volatile => {
                 let on = own.on.clone();
+                inner.inputs.sort_by_cached_key(|side| side.outer_ids().is_disjoint(&outer));
                 inner
                     .inputs
                     .into_iter()
