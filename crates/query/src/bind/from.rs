@@ -221,6 +221,7 @@ impl Binder<'_> {
         };
         let table = self.system.table(schema.as_deref(), &name).ok_or_else(missing)?;
         self.note_relation(written, Some(&table.schema));
+        self.system_tables.push(format!("{}.{}", table.schema, table.name));
         let (headings, types): (Vec<_>, Vec<_>) = table.columns.into_iter().unzip();
         let held = self.held(
             Source::System { schema: table.schema, name: table.name },

@@ -58,6 +58,8 @@ struct Binder<'a> {
     leasing: Vec<usize>,
     firsts: Vec<(usize, Yields)>,
     relations: Vec<String>,
+    /// Each with its schema.
+    system_tables: Vec<String>,
     privileges: Vec<(String, Privilege)>,
     effort: Effort,
     relation_count: usize,
@@ -158,6 +160,7 @@ impl<'a> Binder<'a> {
             leasing: Vec::new(),
             firsts: Vec::new(),
             relations: Vec::new(),
+            system_tables: Vec::new(),
             privileges: Vec::new(),
             effort: Effort::Full,
             relation_count: 0,
@@ -290,6 +293,12 @@ impl Scope for Binder<'_> {
         let ast::Name { qualifier, name, .. } = written;
         let missing = || match SYSTEM_COLUMNS.contains(&name.as_str()) {
             true => Error::unsupported(format_args!("the system column {name}")),
+            false
+                if let Some(error) =
+                    self.system_tables.iter().find_map(|table| lg_value::missing::column(table, name)) =>
+            {
+                error
+            }
             false if qualifier.is_empty() => error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
             false => error!(UNDEFINED_COLUMN, "column {written} does not exist"),
         };

@@ -1,6 +1,6 @@
 //! The error for a name that we lack: `0A000` if PostgreSQL has it, and else the code of a mistake.
 //!
-//! Each line of `postgresql.txt` is a kind, a name, and for some kinds a list: overloads, names of arguments, or a cast's targets.
+//! Each line of `postgresql.txt` is a kind, a name, and for some kinds a list: overloads, columns, names of arguments, or a cast's targets.
 
 use std::sync::LazyLock;
 
@@ -65,6 +65,14 @@ pub fn relation(name: &str) -> Error {
         true => Error::unsupported(format_args!("the catalog {name}")),
         false => error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"),
     }
+}
+
+/// The error if PostgreSQL's catalog `relation`, named with its schema, has this column.
+pub fn column(relation: &str, name: &str) -> Option<Error> {
+    let mut columns = listed("relation", relation.strip_prefix("pg_catalog.").unwrap_or(relation));
+    columns
+        .any(|own| own == name)
+        .then(|| Error::unsupported(format_args!("the column {name} of {relation}")))
 }
 
 pub fn setting(name: &str) -> Error {
