@@ -94,3 +94,22 @@ idle ones took every core, and idle renewals took 100 ms. Now only a busy line t
 
 Reno recovers slowly from a loss on a long, fast path. With 1% loss at 20 ms, all to all uses 13 to 21% of 100 Mbit/s. With cubic, on
 another machine, it used 26%.
+
+## A serving node gave up most of its link
+
+While a node served updates, its target fell to 0.4 ms and also lost the allowance for waiting on the thread. A busy node's turns are 1 to 4 ms
+long, so its own bursts passed for a queue, and the limit fell to its floor just when joins and updates ran together. No test set this mode.
+
+On the link model, all to all at 1 Gbit/s. Cells are the part of the link used, and a small call's p99 above the round trip in ms:
+
+| Target, with a turn every | 0.05 ms | 0.5 ms | 1 ms | 2 ms | 4 ms |
+|---|--:|--:|--:|--:|--:|
+| 0.4 ms, as it was | 82%, 1.4 | 72%, 2 | 70%, 3 | 57%, 4 | 11%, 8 |
+| 0.4 ms and half the wait | 82%, 1.4 | 75%, 2.5 | 75%, 3 | 68%, 6 | 34%, 4 |
+| **0.4 ms and the wait** | 83%, 1.4 | 78%, 2.5 | 79%, 4 | 76%, 6 | 57%, 8 |
+| 0.4 ms and twice the wait | 83%, 1.5 | 82%, 3 | 84%, 5 | 85%, 8 | 88%, 12 |
+| 0.8 ms and the wait | 86%, 2.6 | 85%, 3.5 | 85%, 5 | 83%, 6 | 71%, 8 |
+| 1.5 ms and the wait, which is no mode at all | 91%, 4.1 | 92%, 5 | 88%, 7 | 87%, 8 | 84%, 12 |
+
+A join alone uses about 62% of these links, so 70% of its speed needs 44%. The third row is the least that gives that at every length of turn, and
+each further millisecond of queue is paid a dozen times by an update. It also leaves the two modes differing in one number.

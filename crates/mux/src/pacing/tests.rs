@@ -57,16 +57,22 @@ impl Wires {
 /// Returns how far the renewals' p99 is above the round trip, in µs, and the part of the link used.
 /// Nodes get a processor only every `wake_every` µs.
 fn flood(pattern: Pattern, mbit_s: f64, round_trip: u64, wake_every: u64) -> (u64, f64) {
-    flood_with_noise(pattern, mbit_s, round_trip, wake_every, 0)
+    flood_under(Conditions::default(), pattern, mbit_s, round_trip, wake_every)
 }
 
-/// After its first second, the path takes `noise` µs longer each way.
-fn flood_with_noise(
+#[derive(Default)]
+struct Conditions {
+    /// After its first second, the path takes this many µs longer each way.
+    noise: u64,
+    is_serving: bool,
+}
+
+fn flood_under(
+    Conditions { noise, is_serving }: Conditions,
     pattern: Pattern,
     mbit_s: f64,
     round_trip: u64,
     wake_every: u64,
-    noise: u64,
 ) -> (u64, f64) {
     let (nodes, receivers) = if let Pattern::AllToAll = pattern { (8, 8) } else { (65, 1) };
     let sends = |from: usize, to: usize| match pattern {
@@ -80,6 +86,9 @@ fn flood_with_noise(
         .map(|pair| (pair, Pacing { ping: true, ..Pacing::default() }))
         .collect();
     let mut budgets: Vec<Budgets> = (0..nodes).map(|_| Budgets::default()).collect();
+    for Budgets { inbound, outbound } in &mut budgets {
+        (inbound.limit.is_serving, outbound.limit.is_serving) = (is_serving, is_serving);
+    }
     let (bytes_a_micro, free) = (mbit_s / 8.0, vec![[0.0; 2]; nodes]);
     let mut wires = Wires {
         bytes_a_micro,
@@ -180,6 +189,19 @@ fn waiting_for_a_processor_does_not_pass_for_a_queue() {
 
 #[test]
 fn delay_that_is_not_of_its_making_does_not_starve_bulk() {
-    let (delay, used) = flood_with_noise(Pattern::AllToAll, 1000.0, 1000, STEP, 4000);
+    let noisy = Conditions { noise: 4000, ..Conditions::default() };
+    let (delay, used) = flood_under(noisy, Pattern::AllToAll, 1000.0, 1000, STEP);
     assert!(delay <= 2 * 4000 + 10_000 && used >= 0.3, "{delay} µs, {used}");
+}
+
+#[test]
+fn a_node_that_serves_updates_keeps_a_short_queue_and_still_uses_its_link() {
+    for (wake_every, least) in [(STEP, 0.8), (1000, 0.75), (2000, 0.7), (4000, 0.5)] {
+        let serving = Conditions { is_serving: true, ..Conditions::default() };
+        let (delay, used) = flood_under(serving, Pattern::AllToAll, 1000.0, 0, wake_every);
+        assert!(
+            delay <= 2000 + 2 * wake_every && used >= least,
+            "turns of {wake_every} µs: {delay} µs, {used}"
+        );
+    }
 }
