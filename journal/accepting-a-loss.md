@@ -24,8 +24,13 @@ its rows may be out of date, and nobody could say which.
 
 Between dropping rows and rebuilding indexes, a unique index would admit duplicates and a lookup would miss rows, and the command may
 be interrupted there. Dropping the indexes first needs a lease on the closed tablets. So the record that drops the rows also sets a
-layout version that no plan has. Statements fail until one ordinary DDL transaction rebuilds the indexes, which sets the layout again.
-The same mark lets a second run find the unfinished work. Any other DDL on that table also clears it, which is a gap.
+layout version that no plan has. Statements fail until the indexes are rebuilt, which sets the layout again. The same mark lets a second
+run find the unfinished work.
+
+At first the rebuild was a script of `DROP INDEX` and `CREATE INDEX`. Nothing told it from other DDL, so any `ALTER TABLE` cleared the mark
+and left the old indexes in use. Owners could refuse a new layout that lacks some flag, but only at the commit, after that transaction had read
+through the old indexes. So the rebuild became `REINDEX TABLE`, and every other change first asks each tablet, under its lease, whether it
+still has the catalog's version. That is one more round trip for DDL. `TRUNCATE` and `DROP TABLE` need not ask, since they keep no entry.
 
 ## Tokens
 

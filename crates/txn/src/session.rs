@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
+use lg_tablet::protocol::Vouch;
 use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, error};
 use lg_value::{Layout, Row};
 
 use crate::attached::Attached;
 use crate::footprint::Footprint;
 use crate::holder::Holder;
+use crate::route::Route;
 use crate::{Gateway, Snapshot, Table};
 
 /// The gateway holds a transaction's writes and leases in memory until it commits.
@@ -125,6 +127,13 @@ impl Session {
         if let Some(undo) = &mut self.txn.undo {
             undo.push(Undo::Layout(table, before));
         }
+    }
+
+    /// Fails unless every tablet of `table` would serve a plan for its version.
+    pub async fn confirm_layout(&mut self, table: Table) -> Result<()> {
+        let (route, txn) = (Route::reading(self.as_saved(table)?), self.txn.holder(&self.gateway).id);
+        let everything = [Span::Range(KeyRange::default())];
+        self.gateway.each(route, &everything, |_| Vouch { txn, holds: Vec::new() }).await.map(drop)
     }
 
     /// This transaction's writes and deletes in `range`, in key order, for a query to lay over its scan.

@@ -1,12 +1,14 @@
 //! `leasegrid accept-loss`: shows what cannot be read, and gives it up when run again with that list's code.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use lg_client::Client;
 use lg_types::{list, say};
 
-use super::{Assessment, reindex};
+use super::Assessment;
 use crate::admin::{Contact, forget};
 use crate::local::ClusterDir;
 
@@ -55,10 +57,10 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
     act("forfeit", &found)?;
     say(format!("Given up:\n  - {}", found.lines.join("\n  - ")))?;
     crate::block_on(async {
-        let mut client = lg_client::Client::connect(&contact.sql_url()?).await?;
-        for (name, quoted) in reindex::tables_of(&mut client, &found.relations).await? {
+        let mut client = Client::connect(&contact.sql_url()?).await?;
+        for (name, quoted) in tables_of(&mut client, &found.relations).await? {
             say(format!("Reopening table {name:?}, which waits for its leases and rebuilds its indexes."))?;
-            let rebuilt = reindex::reindex(&mut client, &quoted).await;
+            let rebuilt = client.run(&format!("REINDEX TABLE public.{quoted}")).await;
             rebuilt.context("the table is not in use yet; run `accept-loss` again")?;
         }
         Ok(())
@@ -69,6 +71,18 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
     }
     say("Everything else is in use again.")?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// These tables, and the tables of these indexes, each with its name as SQL writes it.
+async fn tables_of(
+    client: &mut Client,
+    relations: &BTreeSet<String>,
+) -> Result<BTreeMap<String, String>> {
+    let all = "SELECT tablename, tablename, quote_ident(tablename) FROM pg_tables WHERE schemaname = 'public'
+        UNION ALL SELECT indexname, tablename, quote_ident(tablename) FROM pg_indexes WHERE schemaname = 'public'";
+    let rows = client.run(all).await?.rows;
+    let wanted = rows.iter().filter(|row| row.text(0).is_some_and(|name| relations.contains(name)));
+    wanted.map(|row| Ok((row.get(1)?, row.get(2)?))).collect()
 }
 
 impl Assessment {

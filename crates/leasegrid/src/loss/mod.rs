@@ -5,7 +5,6 @@
 
 mod command;
 mod names;
-mod reindex;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

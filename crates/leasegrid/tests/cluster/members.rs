@@ -1,8 +1,9 @@
 //! Removal, lost disks and other clusters' disks, on real processes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
-use std::process::Output;
+use std::process::{Output, Stdio};
 use std::time::Duration;
 
 use tokio_postgres::Client;
@@ -222,18 +223,23 @@ async fn expect_only_named_keys_lost(cluster: &Cluster, client: &Client, token: 
     expected.len()
 }
 
+/// Deletes the first data shard and both parity shards of the largest segment.
+fn lose_shards_of_largest(cluster: &Cluster) {
+    cluster.kill_all();
+    let holders = holders(cluster);
+    let (largest, _) = shards(cluster, holders[0]).into_iter().max_by_key(|(_, size)| *size).unwrap();
+    for node in [holders[0], holders[4], holders[5]] {
+        let file = shards(cluster, node).into_keys().find(|name| name[..33] == largest[..33]).unwrap();
+        std::fs::remove_file(cluster.node_dir(node).join("segments").join(file)).unwrap();
+    }
+    cluster.up();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn what_is_left_of_a_segment_is_kept() {
     let cluster = loaded(8, &[]).await;
     let token = count(&cluster.connect(1).await, "SELECT lease_acquire('parcels', 1, ttl => '1s')").await;
-    cluster.kill_all();
-    let holders = holders(&cluster);
-    let (largest, _) = shards(&cluster, holders[0]).into_iter().max_by_key(|(_, size)| *size).unwrap();
-    for node in [holders[0], holders[4], holders[5]] {
-        let file = shards(&cluster, node).into_keys().find(|name| name[..33] == largest[..33]).unwrap();
-        std::fs::remove_file(cluster.node_dir(node).join("segments").join(file)).unwrap();
-    }
-    cluster.up();
+    lose_shards_of_largest(&cluster);
     let left = expect_only_named_keys_lost(&cluster, &cluster.connect(1).await, token).await;
     assert!(left > ROWS as usize / 2, "only one of the four data shards was lost, and {left} rows are left");
 }
@@ -344,4 +350,47 @@ async fn a_reopened_table_keeps_its_definition_and_a_lost_catalog_is_never_given
         !refusal.status.success() && shown.contains("- the catalog: ") && !shown.contains("--confirm"),
         "{shown}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_new_indexes_reopen_a_table_after_accept_loss_was_interrupted() {
+    let cluster = loaded(6, &[]).await;
+    lose_shards_of_largest(&cluster);
+    let blocker = cluster.connect(2).await;
+    // The command gives up the rows, and then waits for this transaction's lease on the catalog.
+    blocker.batch_execute("BEGIN; CREATE TABLE unrelated ()").await.unwrap();
+    let shown = said(&cluster.run("accept-loss", &[]));
+    let mut command = std::process::Command::new(crate::common::PROGRAM)
+        .args(["accept-loss", "--confirm", &shown.split("--confirm ").nth(1).unwrap()[..8], "--dir"])
+        .arg(cluster.dir())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut output = BufReader::new(command.stdout.take().unwrap()).lines();
+    assert!(output.any(|line| line.unwrap().starts_with("Reopening")));
+    command.kill().unwrap();
+    command.wait().unwrap();
+    cluster.kill_all();
+    cluster.up();
+
+    let client = cluster.connect(1).await;
+    for sql in [
+        "ALTER TABLE parcels ADD COLUMN kg int",
+        "ALTER TABLE parcels RENAME TO boxes",
+        "CREATE INDEX ON parcels (note)",
+        "DROP INDEX parcels_by_hub",
+        "BEGIN; SAVEPOINT s; TRUNCATE parcels; ROLLBACK TO s; ALTER TABLE parcels SET (fillfactor = 90)",
+        "SELECT count(*) FROM parcels",
+    ] {
+        let refusal = client.batch_execute(sql).await.expect_err(sql);
+        assert!(refusal.as_db_error().unwrap().message().contains("accept-loss"), "{sql}: {refusal:?}");
+        client.batch_execute("ROLLBACK").await.unwrap();
+    }
+    assert!(accept_loss(&cluster).contains("has yet to finish"));
+    let lost = named_keys(&shown);
+    let again = format!(
+        "INSERT INTO parcels SELECT id, 'p' || id, 0, '' FROM generate_series(1, {ROWS}) AS id WHERE {lost}"
+    );
+    assert!(client.execute(&again, &[]).await.unwrap() > 0);
+    expect_every_row(&cluster, 1).await;
 }

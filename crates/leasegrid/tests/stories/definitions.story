@@ -110,3 +110,19 @@ a> CREATE TABLE bad (a int) WITH (colour = 1)
 ERROR 22023
 a> CREATE TABLE elsewhere.bad (a int)
 ERROR 3F000
+
+# REINDEX keeps what indexes refuse and find, with the transaction's own writes, and can be rolled back.
+a> CREATE TABLE bins (id int PRIMARY KEY, code text UNIQUE, hub int); CREATE INDEX ON bins (hub)
+a> INSERT INTO bins VALUES (1, 'one', 7), (2, 'two', 7)
+b> SELECT id FROM bins WHERE hub = 7 ORDER BY id
+1
+2
+a> BEGIN; DELETE FROM bins WHERE id = 1; REINDEX TABLE bins; INSERT INTO bins VALUES (3, 'one', 7); COMMIT
+a> BEGIN; DELETE FROM bins; REINDEX TABLE bins; ROLLBACK
+b> SELECT id FROM bins WHERE hub = 7 ORDER BY id
+2
+3
+b> INSERT INTO bins VALUES (4, 'two', 0)
+ERROR 23505
+b> REINDEX INDEX bins_code_key
+ERROR 0A000

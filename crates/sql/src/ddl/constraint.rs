@@ -102,10 +102,8 @@ impl Editor<'_> {
                 let (columns, suffix) =
                     (declared.positions(table)?, if kind == IndexKind::Constraint { "key" } else { "idx" });
                 let name = self.index_name(table, declared.name, &declared.columns, suffix)?;
-                let mut new = Index { oid: self.new_oid(), name, id: TableId(0), columns, kind };
-                new.id = self.storage_to_fill(table, Some(&new)).await?;
-                table.indexes.push(new);
-                self.fill_index(table).await
+                let new = Index { oid: self.new_oid(), name, id: TableId(0), columns, kind };
+                self.build_index(table, new).await
             }
             Rule::Check(condition) => {
                 let check = self.check(table, declared.name, &condition)?;
@@ -143,6 +141,26 @@ impl Editor<'_> {
             self.add_constraint(&mut table, Declared { name, columns: create.columns.clone(), rule }).await?;
             self.put_table(&table);
         }
+        Ok(())
+    }
+
+    async fn build_index(&mut self, table: &mut Table, mut index: Index) -> Result<()> {
+        index.id = self.storage_to_fill(table, Some(&index)).await?;
+        table.indexes.push(index);
+        self.fill_index(table).await
+    }
+
+    /// Builds every index anew. That also puts a table back in use after a loss.
+    pub(super) async fn reindex(&mut self, name: &str) -> Result<()> {
+        self.check_owner(name)?;
+        let mut table = self.lease_table_to_renew(name).await?;
+        for position in 0..table.indexes.len() {
+            self.retire_index(&table, position).await?;
+        }
+        for index in std::mem::take(&mut table.indexes) {
+            self.build_index(&mut table, index).await?;
+        }
+        self.put_table(&table);
         Ok(())
     }
 

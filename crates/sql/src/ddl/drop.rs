@@ -55,7 +55,7 @@ impl Editor<'_> {
 
     async fn drop_table(&mut self, name: &str) -> Result<()> {
         self.check_owner(name)?;
-        let table = self.lease_table(name).await?;
+        let table = self.lease_table_to_renew(name).await?;
         for position in 0..table.indexes.len() {
             self.retire_index(&table, position).await?;
         }

@@ -202,6 +202,7 @@ impl Editor<'_> {
                 }
                 if *kind == RelationKind::View { "ALTER VIEW" } else { "ALTER SEQUENCE" }
             }
+            Define::Reindex { table } => self.reindex(&relation_name(table)?).await.map(|()| "REINDEX")?,
             Define::Truncate { tables, restart_identity } => {
                 self.truncate(tables, *restart_identity).await.map(|()| "TRUNCATE TABLE")?
             }

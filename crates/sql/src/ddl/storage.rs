@@ -100,16 +100,33 @@ impl Editor<'_> {
 
     /// Waits for every lease on the table, and returns its definition to change.
     pub(super) async fn lease_table(&mut self, name: &str) -> Result<Table> {
+        let table = self.lease_rows(name).await?;
+        // A new layout would put a table back in use whose indexes still list the rows that it has lost.
+        self.session.txn.confirm_layout(lg_txn::Table::new(table.id, table.version)).await?;
+        Ok(self.raise_version(table))
+    }
+
+    /// The same, for a change that keeps none of the table's index entries. So it may follow a loss.
+    pub(super) async fn lease_table_to_renew(&mut self, name: &str) -> Result<Table> {
+        let table = self.lease_rows(name).await?;
+        Ok(self.raise_version(table))
+    }
+
+    async fn lease_rows(&mut self, name: &str) -> Result<Table> {
         if self.catalog.has_relation(name) && !self.catalog.tables.contains_key(name) {
             return Err(lg_types::error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"));
         }
-        let mut table = Table::clone(self.catalog.table(name)?);
+        let table = Table::clone(self.catalog.table(name)?);
         self.session.follow_catalog(&self.session.catalog())?;
         self.session.txn.refuse_any_attached(table.id).await?;
         self.lease_whole(table.id).await?;
+        Ok(table)
+    }
+
+    fn raise_version(&mut self, mut table: Table) -> Table {
         table.version += 1;
         self.session.txn.set_layout(table.id, table.layout());
-        Ok(table)
+        table
     }
 
     pub(super) fn put_table(&mut self, table: &Table) {

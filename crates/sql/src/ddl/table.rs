@@ -103,7 +103,7 @@ impl Editor<'_> {
         for name in tables {
             let name = relation_name(name)?;
             self.catalog.check_privilege(&self.session.role, &name, Privilege::Truncate)?;
-            let old = self.lease_table(&name).await?;
+            let old = self.lease_table_to_renew(&name).await?;
             let mut table = old.clone();
             self.replace_storage(&old, &mut table).await?;
             self.put_table(&table);

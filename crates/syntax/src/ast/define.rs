@@ -40,6 +40,9 @@ pub enum Define {
         if_exists: bool,
         owner: Option<String>,
     },
+    Reindex {
+        table: Name,
+    },
     Truncate {
         tables: Vec<Name>,
         restart_identity: bool,

@@ -17,7 +17,12 @@ const VERBS: &[&str] = &[
     "notify",
     "reassign owned",
     "refresh materialized view",
-    "reindex",
+    "reindex (",
+    "reindex database",
+    "reindex index",
+    "reindex schema",
+    "reindex system",
+    "reindex table concurrently",
     "security label",
     "commit prepared",
     "rollback prepared",
@@ -56,6 +61,10 @@ impl Parser<'_> {
             "fetch" | "move" => return self.fetch(),
             "vacuum" | "analyze" | "analyse" => return self.maintenance(),
             "truncate" => |parser| Ok(Command::Define(Box::new(parser.truncate()?))),
+            "reindex" => |parser| {
+                parser.expect("table")?;
+                Ok(Command::Define(Box::new(Define::Reindex { table: parser.qualified_name()? })))
+            },
             "set" => Self::set,
             "reset" => |parser| parser.setting_or_all().map(Command::Reset),
             "show" => |parser| parser.setting_or_all().map(Command::Show),

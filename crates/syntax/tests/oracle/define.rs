@@ -144,6 +144,9 @@ pub fn define(node: &mut Node) -> Read<Define> {
             };
             Define::AlterTable { name, if_exists, changes: vec![change] }
         }
+        "ReindexStmt" if node.is("kind", "REINDEX_OBJECT_TABLE") => {
+            Define::Reindex { table: node.one("relation", relation)? }
+        }
         "TruncateStmt" => {
             cascade(node);
             Define::Truncate {
