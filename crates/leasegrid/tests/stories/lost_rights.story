@@ -13,6 +13,13 @@ a> REVOKE ALL ON wages FROM kim
 b> SELECT amount FROM wages WHERE id = 1
 ERROR 42501
 b> ROLLBACK
+a> GRANT UPDATE ON wages TO kim
+b> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1
+1
+a> REVOKE ALL ON wages FROM kim
+b> LOCK TABLE wages NOWAIT
+ERROR 42501
+b> ROLLBACK
 
 # A dropped role's session gains nothing from a new role of its name.
 a> DROP ROLE kim; CREATE USER kim PASSWORD 'kim' SUPERUSER

@@ -143,6 +143,8 @@ impl Session {
         self.check_in_block("LOCK TABLE")?;
         self.check_writable("LOCK TABLE")?;
         self.node.store.refresh().await?;
+        self.follow_rights()?;
+        self.follow_catalog(&self.catalog())?;
         let wait = if nowait { Wait::For(Duration::ZERO) } else { self.patience() };
         for name in tables {
             let stored = Stored::new(self.system().namespace().table_to_write(name)?);
