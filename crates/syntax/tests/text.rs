@@ -41,6 +41,9 @@ fn long_lists_pass_and_long_chains_do_not() {
         ("select ", "("),
         ("select ", "not "),
         ("select ", "case when "),
+        ("select 1", " + case when a then b end"),
+        ("select 1", "+ (a.end, 1)"),
+        ("select a", "[1]"),
         ("select 1", "::int"),
         ("select 1", " isnull"),
         ("select (a)", ".a[1]"),
@@ -50,8 +53,10 @@ fn long_lists_pass_and_long_chains_do_not() {
         ("select from a", " join a"),
     ];
     for (start, link) in chains {
-        let text = start.to_owned() + &link.repeat(100_000);
-        assert_eq!(state(text), Some(SqlState::STATEMENT_TOO_COMPLEX), "{link}");
+        for length in [6000, 100_000] {
+            let text = start.to_owned() + &link.repeat(length);
+            assert_eq!(state(text), Some(SqlState::STATEMENT_TOO_COMPLEX), "{length} of {link}");
+        }
     }
     let chains_of_chains = format!("select {}1{}", "(".repeat(100), ("+1".repeat(100) + ")").repeat(100));
     assert_eq!(state(chains_of_chains), Some(SqlState::STATEMENT_TOO_COMPLEX));

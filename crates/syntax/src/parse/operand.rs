@@ -109,7 +109,10 @@ impl Parser<'_> {
                 Expr::Field(Box::new(value), self.label()?)
             } else if self.sees("[") {
                 let subscripts = std::iter::from_fn(|| self.after("[", Self::subscript).transpose());
-                Expr::Subscripts(Box::new(value), subscripts.collect::<Result<_>>()?)
+                let subscripts: Vec<_> = subscripts.collect::<Result<_>>()?;
+                // A list here, but once bound each lies on top of the last.
+                self.grow(subscripts.len() - 1)?;
+                Expr::Subscripts(Box::new(value), subscripts)
             } else {
                 return Ok(value);
             };
