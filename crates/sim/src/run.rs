@@ -109,11 +109,11 @@ impl Run {
         }
         workload.end();
         self.faults.heal(&mut self.world);
-        self.insist("ending drains", async |services| end_drains(&services).await)?;
         // These would otherwise be waited for, or spoil the verdict on health.
         for node in self.faults.removed.clone() {
             self.insist("removing a node", |services| finish_removal(services, node))?;
         }
+        self.insist("ending drains", async |services| end_drains(&services).await)?;
         let deadline = NOW.get() + PATIENCE;
         while self.clients.iter().any(|client| !client.is_finished()) {
             self.step_until(deadline).map_err(|why| format!("a client still waits {why}"))?;
@@ -281,8 +281,12 @@ async fn end_drains(services: &Services) -> Result<(), String> {
 
 /// Succeeds once the node is removed, or if the timer has meanwhile left too few nodes for that.
 async fn finish_removal(services: Services, node: NodeId) -> Result<(), String> {
-    // One that was asked of a node that was cut off may have arrived since, and taken the room.
-    end_drains(&services).await?;
+    // Drains go on beside the removal, unless they leave its shards too few nodes to move to.
+    let map = services.plane.map();
+    let others = map.nodes.values().filter(|other| other.id != node && other.state != NodeState::Removed);
+    if others.filter(|other| other.plan == NodePlan::Stay).count() < lg_control::MIN_NODES {
+        end_drains(&services).await?;
+    }
     let (asked, map) = (services.plane.remove(node).await, services.plane.map());
     let staying =
         map.nodes.values().filter(|node| node.state != NodeState::Removed && node.plan != NodePlan::Leave);

@@ -20,7 +20,7 @@ fn extremes(ty: &Type) -> Vec<Value> {
         Type::Time => "00:00|24:00",
         Type::Timestamp | Type::TimestampTz => "epoch|4714-11-25 BC|294246-12-25|infinity|-infinity",
         Type::Interval => {
-            "0|1 us|2147483647 mons 2147483647 days 9223372036854775806 us|-2147483647 mons -2147483648 days -9223372036854775808 us"
+            "0|1 us|2147483647 mons 2147483647 days 9223372036854775806 us|-2147483647 mons -2147483648 days -9223372036854775808 us|-2147483648 mons -2147483648 days -9223372036854775807 us|9223372036854775807 us"
         }
         Type::Uuid => "00000000000000000000000000000000",
         Type::Json | Type::Jsonb => r#"null|1e400|"é"|[]|[[1], {}]|{"a": {"é": null}}"#,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lg_control::AdminError;
-use lg_types::cluster::{Command, Control, NodeState};
+use lg_types::cluster::{ClusterMap, Command, Control, NodeState};
 use lg_types::{NodeId, TableId};
 use tokio::time::sleep;
 
@@ -70,9 +70,11 @@ async fn remove_releases_a_cold_start() {
     while cluster.plane(8).remove(NodeId(4)).await.is_err() {}
     cluster.settle().await;
     assert_eq!(cluster.map().tables.len(), 9);
-    cluster
-        .until("both removals", |map| [1, 4].map(|node| map.state(NodeId(node))) == [NodeState::Removed; 2])
-        .await;
+    // Both are written off for good. That nothing depends on them can be proved only now that tablets are open.
+    let states = |map: &ClusterMap| [1, 4].map(|node| map.state(NodeId(node)));
+    assert!(states(&cluster.map()).iter().all(|state| matches!(state, NodeState::Lost | NodeState::Removed)));
+    let proved_in = cluster.until("both removals", |map| states(map) == [NodeState::Removed; 2]).await;
+    assert!(proved_in < ms(1000), "{proved_in:?}");
 }
 
 #[tokio::test(start_paused = true)]

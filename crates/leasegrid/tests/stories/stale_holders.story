@@ -133,6 +133,16 @@ a> SELECT state FROM docks WHERE id = 7
 new
 a> UPDATE docks SET state = 'free' WHERE id = 7; DISCARD ALL
 ERROR 25001
+# Only a reset that succeeds frees the connection of a lease that it has lost.
+a> SELECT lease_acquire('docks', 7, ttl => '1 min') > {seven}, lease_revoke('docks', 7)
+t|t
+a> BEGIN; DISCARD ALL
+ERROR 25001
+a> ROLLBACK; UPDATE docks SET state = 'stale' WHERE id = 7
+ERROR 55L01
+a> DISCARD ALL
+a> SELECT state FROM docks WHERE id = 7
+new
 
 # No way of changing rows gets round require_lease.
 b> CREATE TABLE guarded WITH (require_lease = true) AS SELECT 1 AS id, 5 AS kg
