@@ -41,3 +41,6 @@ the same way about two of ours and elect a leader, so only the side with most of
 - The simulator had never had a second cluster. With one, 14 of the first 1,000 seeds changed the foreign disk's segments: the map still
   showed that node as up, and a flush put a shard there. At its next start that table's id would have made the disk ours. A store now
   takes no shard before it has a map.
+- A history check compared a refused disk's bytes, and found its journal changed: a store recorded each run as it started. That is more than
+  untidy. It keeps the last 256, so a supervisor that went on restarting the node would push out the runs that the disk's own logs name, and
+  they would count as lost. A store now only reads until a leader has named the disk's cluster. That puts a round trip and an fsync before each join.

@@ -19,28 +19,38 @@ const SEED_TIMEOUT: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_secs(2);
 
 impl Plane {
-    pub(crate) async fn enter(&self) -> Result<(), Exit> {
+    pub(crate) async fn enter(&self, prepare: impl Future<Output = Result<(), Exit>>) -> Result<(), Exit> {
+        let steps = async {
+            self.identify().await?;
+            prepare.await?;
+            self.announce().await
+        };
         tokio::select! {
             biased;
-            entered = async { self.identify().await?; self.announce().await } => entered,
+            entered = steps => entered,
             exit = self.outnumbered() => Err(exit),
             never = self.voter.recover() => match never {},
         }
     }
 
+    /// Returns once a leader has named the cluster that the disk belongs to.
     async fn identify(&self) -> Result<(), Exit> {
-        while self.feed.identity.get().is_none() {
-            let marks = self.voter.marks();
-            match self.ask(Request::Identify(marks.clone())).await {
-                Ok(Answer::Cluster(cluster)) if marks.is_some() || self.prevails(cluster).await => {
-                    self.voter.adopt(cluster).await
+        loop {
+            let marks = self.feed.identity.get().map_or_else(|| self.voter.marks(), |_| None);
+            // A cold start may give the disk its id meanwhile.
+            match (self.ask(Request::Identify(marks.clone())).await, self.feed.identity.get()) {
+                (Ok(Answer::Cluster(cluster)), Some(own)) if cluster == own => return Ok(()),
+                (Ok(Answer::Cluster(cluster)), None) if marks.is_some() || self.prevails(cluster).await => {
+                    self.voter.adopt(cluster).await;
+                    if self.feed.identity.get() == Some(cluster) {
+                        return Ok(());
+                    }
                 }
-                Ok(Answer::Refused(reason)) => return Err(Exit::Foreign(reason)),
-                Ok(_) => sleep(LOOK_AGAIN).await,
-                Err(ControlUnavailable) => tracing::info!("waiting to join: {}", self.obstacle()),
+                (Ok(Answer::Refused(reason)), None) => return Err(Exit::Foreign(reason)),
+                (Ok(_), _) => sleep(LOOK_AGAIN).await,
+                (Err(ControlUnavailable), _) => tracing::info!("waiting to join: {}", self.obstacle()),
             }
         }
-        Ok(())
     }
 
     /// Whether no other cluster has as many of the seeds. One of them may have led an empty node to a stranger.

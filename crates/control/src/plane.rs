@@ -100,11 +100,12 @@ impl Plane {
     }
 
     /// Returns once the map shows this run of the node, or with the reason that it never will.
-    pub async fn join(self: &Arc<Self>) -> Result<(), Exit> {
+    /// `prepare` runs once the disk is known to be this cluster's, and before the cluster hears of this run.
+    pub async fn join(self: &Arc<Self>, prepare: impl Future<Output = Result<(), Exit>>) -> Result<(), Exit> {
         tokio::select! {
             biased;
             reason = self.failed() => return Err(reason),
-            entered = self.enter() => entered.inspect_err(|exit| _ = self.fatal.send_replace(Some(exit.clone())))?,
+            entered = self.enter(prepare) => entered.inspect_err(|exit| _ = self.fatal.send_replace(Some(exit.clone())))?,
         }
         self.spawn(witness::watch_neighbours(self.host.node, self.net.clone(), self.feed.clone()));
         self.spawn(self.clone().stay_joined());

@@ -32,14 +32,14 @@ pub struct Node {
 }
 
 impl Node {
-    /// Reads the disk and starts every service. The cluster learns of the node at [`Plane::join`].
+    /// Reads the disk and starts the services. The cluster learns of the node at [`Node::join`].
     pub async fn start(host: Arc<Host>, net: Net, disk: Arc<dyn Disk>, config: Config) -> Result<Node> {
         let unreadable = |cause| error!(IO_ERROR, "{cause}");
         let plane = Plane::start(host.clone(), net.clone(), disk.clone(), config.control)
             .await
             .map_err(unreadable)?;
         let control: Arc<dyn Control> = plane.clone();
-        let store = Store::start(host.clone(), net.clone(), disk.clone(), control.watch(), config.store)
+        let store = Store::open(host.clone(), disk.clone(), control.watch(), config.store)
             .await
             .map_err(unreadable)?;
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
@@ -54,6 +54,13 @@ impl Node {
             Tablets::start(host.clone(), net.clone(), control.clone(), logs, storage.clone(), config.tablet);
         let gateway = Gateway::start(host.clone(), net.clone(), control);
         Ok(Node { host, net, plane, store, storage, tablets, gateway })
+    }
+
+    /// Returns once the map shows this run of the node, or with the reason that it never will.
+    pub async fn join(&self) -> Result<(), Exit> {
+        let serve =
+            async { self.store.serve(&self.net).await.map_err(|cause| Exit::Failed(cause.to_string())) };
+        self.plane.join(serve).await
     }
 
     /// Returns, with the reason, when the node cannot go on.

@@ -26,6 +26,8 @@ pub(crate) struct Ring {
     file_bytes: usize,
     /// Oldest first. The last is being written.
     used: VecDeque<UsedFile>,
+    /// Files that an earlier run was still filling with zeros.
+    unfinished: Vec<String>,
     /// Where the next frame goes.
     offset: usize,
     /// Files that end at or before this frame may be damaged or gone, so they are not used again.
@@ -82,7 +84,7 @@ impl Ring {
             genuine().max_by_key(|frame| frame.number).map_or((1, 0), |last| (last.oldest, last.number));
         let is_needed = |frame: &Frame| Some(frame.salt) == salt && frame.number >= oldest;
 
-        let (mut used, mut frames) = (Vec::new(), Vec::new());
+        let (mut used, mut unfinished, mut frames) = (Vec::new(), Vec::new(), Vec::new());
         for (name, len, found) in &files {
             let needed: Vec<Frame> = found.iter().map(|(_, frame)| frame.clone()).filter(is_needed).collect();
             // A killed process may have left a file that was never synced.
@@ -90,7 +92,7 @@ impl Ring {
             match needed.iter().map(|frame| frame.number).max() {
                 Some(last_frame) => used.push(UsedFile { name: name.clone(), last_frame }),
                 None if *len >= file_bytes => spares.names.push(name.clone()),
-                None => disk.remove(name).await?,
+                None => unfinished.push(name.clone()),
             }
             frames.extend(needed);
         }
@@ -104,11 +106,19 @@ impl Ring {
             disk,
             file_bytes,
             used: used.into(),
+            unfinished,
             offset,
             suspect_through: 0,
             spares: watch::Sender::new(spares),
         };
         Ok((ring, Found { frames, damaged }))
+    }
+
+    pub async fn remove_unfinished(&mut self) -> io::Result<()> {
+        for name in std::mem::take(&mut self.unfinished) {
+            self.disk.remove(&name).await?;
+        }
+        Ok(())
     }
 
     pub fn spares(&self) -> watch::Receiver<Spares> {

@@ -47,9 +47,17 @@ struct Shared {
     config: Config,
     map: watch::Receiver<Arc<ClusterMap>>,
     spares: watch::Receiver<Spares>,
+    opened: Mutex<Option<Opened>>,
     state: Mutex<State>,
     work: Notify,
     failure: watch::Sender<Option<String>>,
+}
+
+/// What [`Store::open`] leaves for [`Store::serve`].
+struct Opened {
+    ring: Ring,
+    scrubber: Scrubber,
+    is_damaged: bool,
 }
 
 struct State {
@@ -65,33 +73,25 @@ struct State {
 }
 
 impl Store {
-    /// Reads the journal and starts serving.
-    pub async fn start(
+    /// Reads the journal. The disk may be another cluster's, so nothing is written before [`Store::serve`].
+    pub async fn open(
         host: Arc<Host>,
-        net: Net,
         disk: Arc<dyn Disk>,
         map: watch::Receiver<Arc<ClusterMap>>,
         config: Config,
     ) -> io::Result<Store> {
-        let (mut ring, found) = Ring::open(&host, disk.clone(), config.file_bytes).await?;
+        let (ring, found) = Ring::open(&host, disk.clone(), config.file_bytes).await?;
         let is_damaged = found.damaged;
         if is_damaged {
             tracing::warn!("the journal is damaged; other stores will stand in for what it lost");
         }
         let last = found.frames.last().map(|frame| (frame.salt, frame.number, frame.oldest));
-        let (salt, mut durable_frame, oldest) = last.unwrap_or_else(|| (host.random(), 0, 1));
+        let (salt, durable_frame, oldest) = last.unwrap_or_else(|| (host.random(), 0, 1));
         let scrubber = Scrubber { host: host.clone(), disk, spares: ring.spares(), salt };
         let (boot, queue) = (host.boot, Queue::new(salt, durable_frame, oldest, config.file_bytes / 4));
         let shelf = host.blocking(move || Shelf::replay(boot, &found.frames, is_damaged, queue)).await;
-        let mut shelf =
+        let shelf =
             shelf.map_err(|_| io::Error::other("the journal holds an entry that cannot be decoded"))?;
-        // Records this run before any epoch can name it. A store that does not know a run counts as lost.
-        if ring.make_room().await?
-            && let Some(frame) = shelf.queue.pop()
-        {
-            durable_frame = frame.number;
-            ring.write(frame).await?;
-        }
         let state = Mutex::new(State {
             shelf,
             durable_frame,
@@ -101,7 +101,22 @@ impl Store {
             waiting: VecDeque::new(),
         });
         let (work, failure) = (Notify::new(), watch::Sender::new(None));
-        let shared = Arc::new(Shared { boot, config, map, spares: ring.spares(), state, work, failure });
+        let (spares, opened) = (ring.spares(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
+        Ok(Store(Arc::new(Shared { boot, config, map, spares, opened, state, work, failure })))
+    }
+
+    /// Starts writing and answering. Call it once, before the cluster hears of this run.
+    pub async fn serve(&self, net: &Net) -> io::Result<()> {
+        let shared = &self.0;
+        let Opened { mut ring, scrubber, is_damaged } = shared.opened.lock().take().expect("it serves once");
+        ring.remove_unfinished().await?;
+        // Records this run before any epoch can name it. A store that does not know a run counts as lost.
+        let first = ring.make_room().await?.then(|| shared.state.lock().shelf.queue.pop()).flatten();
+        if let Some(frame) = first {
+            let number = frame.number;
+            ring.write(frame).await?;
+            shared.state.lock().durable_frame = number;
+        }
 
         let store = shared.clone();
         net.serve::<Appends>(move |_, request, responder| store.append(&request, responder));
@@ -116,7 +131,7 @@ impl Store {
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
         tokio::spawn(shared.clone().stop_after(shared.clone().commit(ring)));
-        Ok(Store(shared))
+        Ok(())
     }
 
     /// Why it takes no appends, in words for an operator.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lg_shard::disk::{FileInfo, Image};
+use lg_shard::disk::Image;
 use lg_shard::{Disk, MemoryDisk};
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, Control, NodeState};
@@ -54,15 +54,15 @@ pub fn swap_disk(world: &mut World, node: NodeId, earlier: &[Image]) -> Repair {
     if world.rng.bool() {
         forget_id(&disk);
     }
-    let before = segments(&disk);
+    let before = contents(&disk);
     world.cut_power(node);
     world.machine(node).foreign_disk = Some(disk.clone());
     world.start(node);
     Box::new(move |world| {
         if world.process(node).is_some_and(|process| process.has_joined()) {
             alarm("membership", format!("node {node} has joined with another cluster's disk"));
-        } else if segments(&disk) != before {
-            alarm("membership", format!("the other cluster's segments on node {node} have changed"));
+        } else if contents(&disk) != before {
+            alarm("membership", format!("the other cluster's segments or logs on node {node} have changed"));
         }
         world.kill(node);
         world.machine(node).foreign_disk = None;
@@ -84,9 +84,14 @@ fn forget_id(disk: &Arc<MemoryDisk>) {
     let _ = disk.remove(ID_FILE).now_or_never();
 }
 
-fn segments(disk: &Arc<MemoryDisk>) -> Vec<FileInfo> {
-    let files = disk.list("segments").now_or_never().expect("it never stalls").expect("it never fails");
-    files.into_iter().filter(|file| !file.name.ends_with(".new")).collect()
+/// The name and checksum of each file of the two stores.
+fn contents(disk: &Arc<MemoryDisk>) -> Vec<(String, u32)> {
+    fn at_once<T>(call: impl Future<Output = std::io::Result<T>>) -> T {
+        call.now_or_never().expect("it never stalls").expect("it never fails")
+    }
+    let names = |dir| at_once(disk.list(dir)).into_iter().map(move |file| format!("{dir}/{}", file.name));
+    let files = names("segments").chain(names("journal")).filter(|name| !name.ends_with(".new"));
+    files.map(|name| (name.clone(), crc32fast::hash(&at_once(disk.read(&name, 0, usize::MAX))))).collect()
 }
 
 /// Up to five neighbours stay away for longer than the cluster waits, and return one by one.

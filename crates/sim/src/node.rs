@@ -61,7 +61,7 @@ pub async fn run(
     let config = Config { control, store, rows: sizes.rows, tablet: sizes.tablet };
     let node = Arc::new(Node::start(host, net, disk, config).await?);
     let join = async {
-        node.plane.join().await?;
+        node.join().await?;
         services.send_replace(Some(node.clone()));
         std::future::pending().await
     };

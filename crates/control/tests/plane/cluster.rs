@@ -224,7 +224,7 @@ async fn own_tablets(
     reports: Arc<Mutex<BTreeMap<TabletId, TabletReport>>>,
     is_stuck: Arc<AtomicBool>,
 ) {
-    if plane.join().await.is_err() {
+    if plane.join(async { Ok(()) }).await.is_err() {
         return;
     }
     let mut maps = plane.watch();

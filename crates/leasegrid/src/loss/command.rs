@@ -74,10 +74,7 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
 }
 
 /// These tables, and the tables of these indexes, each with its name as SQL writes it.
-async fn tables_of(
-    client: &mut Client,
-    relations: &BTreeSet<String>,
-) -> Result<BTreeMap<String, String>> {
+async fn tables_of(client: &mut Client, relations: &BTreeSet<String>) -> Result<BTreeMap<String, String>> {
     let all = "SELECT tablename, tablename, quote_ident(tablename) FROM pg_tables WHERE schemaname = 'public'
         UNION ALL SELECT indexname, tablename, quote_ident(tablename) FROM pg_indexes WHERE schemaname = 'public'";
     let rows = client.run(all).await?.rows;

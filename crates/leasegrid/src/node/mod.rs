@@ -102,7 +102,7 @@ async fn serve(config: Config, host: Arc<Host>, homes: Vec<Handle>) -> Result<Ex
     http::serve(http_listener, secrets.tls()?, http::Site { node: node.clone(), secrets, own_sql });
 
     let run = async {
-        if let Err(reason) = plane.join().await {
+        if let Err(reason) = node.join().await {
             return reason;
         }
         tracing::info!("joined; SQL at {}, console at http://{}", addresses.sql_addr, addresses.http_addr);

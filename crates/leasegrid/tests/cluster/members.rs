@@ -38,6 +38,11 @@ fn shards(cluster: &Cluster, node: u16) -> BTreeMap<String, u64> {
         .collect()
 }
 
+fn journal(cluster: &Cluster, node: u16) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = std::fs::read_dir(cluster.node_dir(node).join("journal")).unwrap().flatten();
+    files.map(|file| (file.path(), std::fs::read(file.path()).unwrap())).collect()
+}
+
 fn members(cluster: &Cluster) -> impl Iterator<Item = u16> + use<> {
     1..=cluster.urls().len() as u16
 }
@@ -275,6 +280,8 @@ async fn refuse_earlier_disks(cluster: &Cluster, earlier: Vec<PathBuf>, swapped:
     let files = |nodes: &[u16]| nodes.iter().map(|node| shards(cluster, *node)).collect::<Vec<_>>();
     let before = files(swapped);
     assert!(before.iter().any(|files| !files.is_empty()));
+    let journals = || swapped.iter().map(|node| journal(cluster, *node)).collect::<Vec<_>>();
+    let written = journals();
     let refusal = cluster.run("up", &["--detach"]);
     assert!(!refusal.status.success());
     assert_eq!(
@@ -285,6 +292,7 @@ async fn refuse_earlier_disks(cluster: &Cluster, earlier: Vec<PathBuf>, swapped:
     );
     assert_eq!(count(&cluster.connect(1).await, "SELECT count(*) FROM later").await, 500);
     assert_eq!(files(swapped), before);
+    assert!(journals() == written, "a refused node wrote to its journal");
 
     swapped.iter().for_each(|node| cluster.wipe(*node));
     cluster.up();

@@ -75,7 +75,8 @@ pub struct Node {
 
 impl Node {
     pub async fn start(host: Arc<Host>, net: Net, disk: Arc<dyn Disk>, map: &Map, config: Config) -> Node {
-        let store = Store::start(host.clone(), net.clone(), disk, map.0.subscribe(), config).await.unwrap();
+        let store = Store::open(host.clone(), disk, map.0.subscribe(), config).await.unwrap();
+        store.serve(&net).await.unwrap();
         let info = NodeInfo {
             id: host.node,
             boot: host.boot,

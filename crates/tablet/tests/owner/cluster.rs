@@ -110,9 +110,8 @@ impl Cluster {
         let host = Host::simulated(node, wall, self.host.random());
         let (net, control, disk) =
             (self.network.start(node), self.control.join(&host), self.disks[&node].clone());
-        Store::start(host.clone(), net.clone(), disk.clone(), control.watch(), Default::default())
-            .await
-            .unwrap();
+        let store = Store::open(host.clone(), disk.clone(), control.watch(), Default::default()).await;
+        store.unwrap().serve(&net).await.unwrap();
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
         let rows = lg_rows::Config { row_cache_bytes: 32 << 10, ..Default::default() };
         let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), rows).await.unwrap();
