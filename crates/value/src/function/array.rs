@@ -16,8 +16,9 @@ pub const TABLE: Table = &[
     ("least(T..) T lax", |c| Ok(present(c).min_by(|a, b| a.compare(b)).cloned().into())),
     ("num_nonnulls(any..) int4 lax", |c| Ok((present(c).count() as i64).into())),
     ("num_nulls(any..) int4 lax", |c| Ok(((c.args.len() - present(c).count()) as i64).into())),
-    ("null_fields(any) int4", |c| {
-        Ok((c.array(0)?.iter().filter(|field| field.is_null()).count() as i64).into())
+    ("null_fields(any) int4", |c| match &c.args[0] {
+        Value::Array(fields) => Ok((fields.iter().filter(|field| field.is_null()).count() as i64).into()),
+        _ => Ok(0i64.into()),
     }),
     ("pg_typeof(any) text lax", |c| Ok(c.ty(0).base().to_string().into())),
     ("subscript(T[], int4) T; subscript(int2vector, int4) int2", |c| {
