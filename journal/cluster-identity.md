@@ -41,6 +41,8 @@ the same way about two of ours and elect a leader, so only the side with most of
 - The simulator had never had a second cluster. With one, 14 of the first 1,000 seeds changed the foreign disk's segments: the map still
   showed that node as up, and a flush put a shard there. At its next start that table's id would have made the disk ours. A store now
   takes no shard before it has a map.
+- A test that replaced two voters' disks just after a founding once waited for an operator: a third voter had joined, and had not yet been sent
+  the log. `up` and `status` had both ignored that. Now `status` is not healthy until each voter has caught up, and one with no log is not ready.
 - A history check compared a refused disk's bytes, and found its journal changed: a store recorded each run as it started. That is more than
   untidy. It keeps the last 256, so a supervisor that went on restarting the node would push out the runs that the disk's own logs name, and
   they would count as lost. A store now only reads until a leader has named the disk's cluster. That puts a round trip and an fsync before each join.

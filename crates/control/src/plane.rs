@@ -88,7 +88,7 @@ impl Plane {
         let voter =
             Voter::open(host.clone(), net.clone(), disk, feed.clone(), &config.seeds, fatal.clone()).await?;
         let reporter = Reporter::new(feed.clone());
-        reporter.serve(host.clone(), &net, Condition::default);
+        reporter.serve(host.clone(), &net, &voter, Condition::default);
         let (route, tasks) = Default::default();
         let plane = Arc::new(Plane { host, net, config, feed, voter, reporter, route, fatal, tasks });
         let Plane { host, net, feed, voter, config, .. } = &*plane;
@@ -121,7 +121,12 @@ impl Plane {
 
     /// Names where the leader's questions about this node are answered.
     pub fn report_condition(&self, condition: impl Fn() -> Condition + Send + Sync + 'static) {
-        self.reporter.serve(self.host.clone(), &self.net, condition);
+        self.reporter.serve(self.host.clone(), &self.net, &self.voter, condition);
+    }
+
+    /// Whether this node is a voter that has yet to get its first copy of the map.
+    pub fn lacks_log(&self) -> bool {
+        self.voter.lacks_log()
     }
 
     /// Returns when this node must stop.

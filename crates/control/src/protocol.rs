@@ -170,6 +170,8 @@ pub struct Inspected {
     pub boot: BootId,
     pub tablets: Arc<Reports>,
     pub clock: Timestamp,
+    /// It is a voter, and has yet to catch up since it started.
+    pub is_behind: bool,
     pub condition: Condition,
     pub vitals: Vitals,
 }

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::feed::Feed;
 use crate::protocol::{Condition, Inspect, Inspected, Recency, Reports};
+use crate::raft::Voter;
 use crate::vitals::Vitals;
 
 /// Owners report a few times a second.
@@ -34,12 +35,14 @@ impl Reporter {
         &self,
         host: Arc<Host>,
         net: &Net,
+        voter: &Arc<Voter>,
         condition: impl Fn() -> Condition + Send + Sync + 'static,
     ) {
         let (maps, latest, condition) = (self.feed.watch(), self.latest.subscribe(), Arc::new(condition));
+        let voter = voter.clone();
         net.serve::<Inspect>(move |_, Inspect { version, tablets }, responder| {
             let (mut maps, mut latest) = (maps.clone(), latest.clone());
-            let (host, condition) = (host.clone(), condition.clone());
+            let (host, voter, condition) = (host.clone(), voter.clone(), condition.clone());
             latest.mark_unchanged();
             tokio::spawn(timeout(FRESH_WITHIN, async move {
                 maps.wait_for(|map| map.version >= version).await.ok()?;
@@ -52,6 +55,7 @@ impl Reporter {
                     boot: host.boot,
                     tablets,
                     clock: host.clock.now(),
+                    is_behind: voter.is_behind(),
                     condition: condition(),
                     vitals: Vitals::of(&host),
                 });

@@ -110,6 +110,9 @@ fn assess(leader: NodeId, census: &Census) -> Health {
     } else if map.tables.is_empty() {
         problems.push("the cluster is still being founded".into());
     }
+    let behind = answered.iter().filter(|(_, answer)| answer.is_behind);
+    problems
+        .extend(behind.map(|(node, _)| format!("voter {node} has yet to catch up with the cluster's map")));
     let unlisted: usize = troubled.values().skip(MAX_PROBLEMS).sum();
     problems
         .extend(troubled.iter().take(MAX_PROBLEMS).map(|(why, count)| format!("{}: {why}", tablets(*count))));

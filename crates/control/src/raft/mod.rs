@@ -168,6 +168,20 @@ impl Voter {
         self.floor.lock().is_some_and(|floor| last >= floor.last)
     }
 
+    /// It is a voter, and its log may yet lack what it acknowledged in an earlier run.
+    pub fn is_behind(&self) -> bool {
+        self.votes() && !self.is_complete(self.journal.read(|saved| saved.last()))
+    }
+
+    /// It is a voter, and a cold start would count its disk as lost.
+    pub fn lacks_log(&self) -> bool {
+        self.votes() && self.journal.read(|saved| saved.last().is_none())
+    }
+
+    fn votes(&self) -> bool {
+        self.feed.map().voters.contains(&self.host.node)
+    }
+
     /// Every node saves where the voters are, so that it finds them after its seeds are gone.
     async fn remember_voters(&self) {
         let mut maps = self.feed.watch();

@@ -78,6 +78,21 @@ async fn remove_releases_a_cold_start() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn once_a_wiped_voter_counts_as_healthy_two_others_can_be_lost() {
+    let mut cluster = Cluster::start(8).await;
+    let leader = cluster.leader().await;
+    let others: Vec<u16> = cluster.map().voters.iter().map(|id| id.0).filter(|id| *id != leader).collect();
+    cluster.kill(others[0]);
+    cluster.wipe(others[0]);
+    cluster.boot(others[0]).await;
+    cluster.settle().await;
+    while !cluster.plane(leader).health().await.unwrap().problems.is_empty() {}
+    assert!(!cluster.plane(others[0]).lacks_log());
+    cluster.restart_all(|cluster| others[1..3].iter().for_each(|node| cluster.wipe(*node))).await;
+    cluster.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn three_empty_voters_wait_for_an_operator() {
     let mut cluster = Cluster::start(8).await;
     cluster.create_tables(2..=9).await;

@@ -55,6 +55,8 @@ async fn ready(State(site): Shared) -> Result<&'static str, Refusal> {
         "the cluster takes this node for dead".into()
     } else if map.nodes[&me.node].state == NodeState::Stopping {
         "stopping".into()
+    } else if site.node.plane.lacks_log() {
+        "this voter has yet to save the cluster's map".into()
     } else if !map.tables.contains_key(&TableId::CATALOG) {
         format!("the cluster has fewer than {} nodes", lg_control::MIN_NODES)
     } else {
