@@ -214,3 +214,37 @@ before the clients began. This run's first cold start then went back to its own,
 `83c11b1` fixes the hang ([query-exchange.md](query-exchange.md)). On it, with the checker unchanged, the small reproduction hung nothing in three cuts,
 and seed 70 passed. So did one run of each other mix (seeds 81 to 89), `flood` on 50 Mbit/s included: 292,637 operations in all. These runs were made by
 the author of the fix, and none was on separate machines.
+
+## Round 7
+
+Release 0.1.0 passed every mix, and could still lose data. The faults struck only processes, links and a cluster's own disks, and no
+client changed a leased table, a role or a sequence. The README had said "Not checked" of most of that. Six mixes now cover it. They were
+written from the documents and from known reproductions, again without reading the Rust, so they show little about kinds of fault that nobody has thought of.
+
+**Reusing the checks.** `remodel` changes `chains` itself and keeps its marks, savepoints go into the ledger's transfers, and a restored cluster is
+recorded as if it were the same one. So the exact checks of order and snapshots apply unchanged. Tables of their own were only argued: each needs a
+checker of its own.
+
+Load averages were 40 to 75. Each run was made once, and started faults for 30 to 170 s.
+
+| Mix | Seed | 0.1.0 | Since (4941c45 and 75e592c) |
+|---|--:|---|---|
+| `remodel` | 101 | 87 `stale-write`, 224 `doubled-grant`, 201 `leased-read-behind`, 90 `lease-inherited`, 50 `forbidden-act` | Passed; so did 110, in the lab |
+| `rules` | 102 | 3,800 `sequence-repeats`, 1,024 `old-rights`, 182 `not-a-snapshot`, 39 `refused-write-saved`, 25 `forbidden-act` | Passed; so did 108, and 109 in the lab |
+| `stalls` | 106 | 4 torn SERIALIZABLE reads, and the faults of roles | Passed |
+| `turnover` | 103 | Tablets unreadable after three removals and two wipes | Passed, before the plan gained two faults; 107 passed with them |
+| `strangers` | 104 | After a foreign disk in a cold start, the run could not go on, and the earlier cluster no longer took writes | **Failed** twice: `foreign-disk-altered` |
+| `dates` | 105 | Negative tokens and torn joins; then every node exited | Passed |
+
+The ten older mixes passed once each on 75e592c (seeds 111 to 120), with one to seven faults a run. The flood had a full link in 57 of 59 samples, and a renewal p99 of 28 ms.
+
+**A refused disk was written to.** The node exited with code 5, but had first added to its store's journal, in all nine faults. On an idle disk that was one frame. Nothing
+was lost: the earlier cluster started from those disks with all its rows, which became a check too. But the promise is "left untouched", so the byte check stayed, and 986f413 fixed the node.
+On 543050f, `strangers` passed with the same seed, and so did `dates` (121) and `turnover` (122).
+
+**The checker's own mistakes.** `rules` met no torn single statement on 0.1.0: its table had five tablets, and few pauses fell on a reader. That table is now smaller, and `stalls` only pauses.
+`strangers` on 0.1.0 ended in a traceback, when the earlier cluster would not start. That is now reported as `no-progress`.
+
+**Weak evidence.** In 0.1.0 `remove` declared a node lost and promised no redundancy, so its `turnover` failure shows the old command's danger, not a broken promise. That run ended before it
+reached the timer's removals and the outage. `wrongly-removed` has so far failed only doctored records. A wrong monotonic clock is not injected: it may end leases early,
+which `lease-ended-early` would have to excuse.
