@@ -233,7 +233,7 @@ Load averages were 40 to 75. Each run was made once, and started faults for 30 t
 | `rules` | 102 | 3,800 `sequence-repeats`, 1,024 `old-rights`, 182 `not-a-snapshot`, 39 `refused-write-saved`, 25 `forbidden-act` | Passed; so did 108, and 109 in the lab |
 | `stalls` | 106 | 4 torn SERIALIZABLE reads, and the faults of roles | Passed |
 | `turnover` | 103 | Tablets unreadable after three removals and two wipes | Passed, before the plan gained two faults; 107 passed with them |
-| `strangers` | 104 | After a foreign disk in a cold start, the run could not go on, and the earlier cluster no longer took writes | **Failed** twice: `foreign-disk-altered` |
+| `strangers` | 104 | 2 `foreign-disk-admitted` and 2 `foreign-disk-altered`, segments included; the earlier cluster then took no writes. The new one lost nothing in this run | **Failed** twice: `foreign-disk-altered` |
 | `dates` | 105 | Negative tokens and torn joins; then every node exited | Passed |
 
 The ten older mixes passed once each on 75e592c (seeds 111 to 120), with one to seven faults a run. The flood had a full link in 57 of 59 samples, and a renewal p99 of 28 ms.
