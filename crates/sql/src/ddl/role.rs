@@ -43,7 +43,7 @@ impl Editor<'_> {
     pub(super) fn create_role(&mut self, name: &str, options: &[RoleOption]) -> Result<()> {
         self.check_superuser("create roles")?;
         check_name(name)?;
-        if name == PUBLIC || self.catalog.roles.contains_key(name) {
+        if self.catalog.roles.contains_key(name) {
             return Err(error!(DUPLICATE_OBJECT, "role \"{name}\" already exists"));
         }
         let role = Role { oid: self.new_oid(), name: name.into(), ..Role::default() };

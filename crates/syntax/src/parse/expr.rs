@@ -154,6 +154,11 @@ impl Parser<'_> {
             left = self.apply(left, level, words)?;
             self.grow(1)?;
         }
+        // In `substring(NOT a SIMILAR b ..)`, the word can only begin a `SIMILAR TO` under the `NOT`.
+        let is_under_operator = (Level::Or..=Level::Membership).contains(&floor) && words == Words::All;
+        if is_under_operator && self.peek() == "similar" && self.infix(words).is_none() {
+            return Err(self.unexpected());
+        }
         Ok(left)
     }
 

@@ -41,6 +41,10 @@ fn check_among(names: &Named, allowed: &[&str]) -> Result<()> {
     }
 }
 
+fn reserved(role: &str) -> Error {
+    Error::new(SqlState(*b"42939"), format!("role name \"{role}\" is reserved"))
+}
+
 fn privileges(names: &Named) -> Result<Vec<Privilege>> {
     check_among(names, &PRIVILEGES.map(|(name, _)| name))?;
     let named = |own: &str| names.as_ref().is_none_or(|names| names.iter().any(|name| name == own));
@@ -55,7 +59,7 @@ impl Parser<'_> {
 
     pub(super) fn role_name(&mut self) -> Result<String> {
         match self.unreserved_word()? {
-            name if name == "none" => Err(Error::new(SqlState(*b"42939"), "role name \"none\" is reserved")),
+            name if name == "none" => Err(reserved(&name)),
             name => Ok(name),
         }
     }
@@ -65,7 +69,11 @@ impl Parser<'_> {
         if verb == "drop" {
             return Ok(Admin::DropRoles { if_exists: self.eat("if exists"), names: self.list(Self::role)? });
         } else if verb == "create" {
-            let (name, mut options) = (self.role()?, self.role_options(true)?);
+            let name = self.role()?;
+            if name == lg_catalog::PUBLIC {
+                return Err(reserved(&name));
+            }
+            let mut options = self.role_options(true)?;
             options.insert(0, RoleOption::Login(user));
             return Ok(Admin::CreateRole { name, options });
         }
