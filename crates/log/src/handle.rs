@@ -163,6 +163,14 @@ impl Log {
         self.change(|tail| tail.append(payload, fences))
     }
 
+    /// [`Log::append`] for payloads that can be read end to end. If the last one came this way too, and has not
+    /// left yet, this one is added to it without its first `header` bytes, and the two share an [`Lsn`].
+    ///
+    /// `payload` is left empty, to be filled again.
+    pub fn join(&self, payload: &mut Vec<u8>, header: usize, fences: &[Fence]) -> Lsn {
+        self.change(|tail| tail.join(payload, header, fences))
+    }
+
     /// Appends a payload, such as a checkpoint, after which stores may forget the fences under `floor`.
     /// Its exceptions are the older leases that are live as of this payload. It must not pass the
     /// saved clock ceiling.

@@ -128,6 +128,24 @@ impl Tail {
         Lsn(self.last())
     }
 
+    /// See [`crate::Log::join`].
+    pub fn join(&mut self, payload: &mut Vec<u8>, header: usize, fences: &[Fence]) -> Lsn {
+        if !Record::is_small(payload, fences) {
+            return self.append(std::mem::take(payload).into(), fences);
+        }
+        if self.unsaved.back_mut().is_some_and(|last| last.join(&payload[header..], fences)) {
+            self.unsaved_bytes += payload.len() - header;
+        } else {
+            let mut record = Record::open();
+            let fits = record.join(payload, fences);
+            invariant!(fits, "a small payload did not fit an empty record");
+            self.unsaved_bytes += payload.len();
+            self.unsaved.push_back(record);
+        }
+        payload.clear();
+        Lsn(self.last())
+    }
+
     /// Sets a floor that waits for the records appended so far. Sent earlier, it could fence a lease
     /// whose end is then lost in a takeover, and which the successor would think live.
     pub fn propose_floor(&mut self, floor: &Floor) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lg_lease::Grant;
-use lg_log::Lsn;
+use lg_log::{Fence, Log, Lsn};
 use lg_rows::Manifest;
 use lg_types::{HashMap, Key, RequestId, Result, Timestamp, Token, TxnId, error};
 use lg_value::Row;
@@ -72,8 +72,17 @@ impl Record {
         postcard::to_io(entry, &mut self.0).expect("an entry can be written to memory");
     }
 
-    pub fn take(&mut self) -> Option<Bytes> {
-        (!self.0.is_empty()).then(|| std::mem::take(&mut self.0).into())
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn take(&mut self) -> Bytes {
+        std::mem::take(&mut self.0).into()
+    }
+
+    /// Moves its entries to the end of `log`, where they share a record with any others that have yet to leave.
+    pub fn join(&mut self, log: &Log, fences: &[Fence]) -> Lsn {
+        log.join(&mut self.0, size_of_val(&VERSION), fences)
     }
 }
 

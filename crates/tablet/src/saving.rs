@@ -87,14 +87,23 @@ impl Saving {
         self.unplaced.rotate_right(1);
     }
 
-    /// Appends the open record, if it has entries, and returns the end of the log.
+    /// Appends the open record, if it has entries, in a place of its own. Returns the end of the log.
     pub fn append(&mut self, floor: Option<Floor>) -> Lsn {
-        if let Some(payload) = self.record.take() {
-            self.appended += payload.len() as u64;
-            self.last = match floor {
-                Some(floor) => self.log.append_with_floor(payload, floor),
-                None => self.log.append(payload, &self.fences),
-            };
+        self.place(|record, log, fences| match floor {
+            Some(floor) => log.append_with_floor(record.take(), floor),
+            None => log.append(record.take(), fences),
+        })
+    }
+
+    /// Like [`Saving::append`], but the events of one turn share their place, and so are coded and sent as one.
+    pub fn join(&mut self) {
+        self.place(Record::join);
+    }
+
+    fn place(&mut self, append: impl FnOnce(&mut Record, &Log, &[Fence]) -> Lsn) -> Lsn {
+        if self.record.bytes() > 0 {
+            self.appended += self.record.bytes() as u64;
+            self.last = append(&mut self.record, &self.log, &self.fences);
             self.fences.clear();
             self.fences.shrink_to(64);
         }

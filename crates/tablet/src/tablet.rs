@@ -150,7 +150,7 @@ impl Tablet {
         self.append_with_floor();
     }
 
-    /// Runs `event`, then all that follows from it, and appends what they logged as one record.
+    /// Runs `event`, then all that follows from it, and appends what they logged, all to one record.
     pub fn event<T>(&mut self, event: impl FnOnce(&mut Tablet) -> T) -> T {
         self.uptime.advance(self.is_able(), !self.locks.is_empty());
         let result = event(self);
@@ -168,7 +168,7 @@ impl Tablet {
             self.budget = self.budget.saturating_sub(cost);
         }
         let was_short = self.log_growth() < self.flush_after;
-        self.saving.append(None);
+        self.saving.join();
         self.urgent |= was_short && self.log_growth() >= self.flush_after;
         result
     }
