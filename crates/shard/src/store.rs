@@ -49,6 +49,8 @@ struct Shared {
     spares: watch::Receiver<Spares>,
     opened: Mutex<Option<Opened>>,
     state: Mutex<State>,
+    /// Appends have come while nothing was being written.
+    arrivals: Notify,
     work: Notify,
     failure: watch::Sender<Option<String>>,
 }
@@ -100,9 +102,9 @@ impl Store {
             writing_since: None,
             waiting: VecDeque::new(),
         });
-        let (work, failure) = (Notify::new(), watch::Sender::new(None));
+        let (arrivals, work, failure) = Default::default();
         let (spares, opened) = (ring.spares(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
-        Ok(Store(Arc::new(Shared { boot, config, map, spares, opened, state, work, failure })))
+        Ok(Store(Arc::new(Shared { boot, config, map, spares, opened, state, arrivals, work, failure })))
     }
 
     /// Starts writing and answering. Call it once, before the cluster hears of this run.
@@ -127,10 +129,13 @@ impl Store {
             let page = store.state.lock().shelf.seal(&seal, &store.map.borrow());
             responder.reply(&page);
         });
+        let disk = scrubber.disk.clone();
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
-        tokio::spawn(shared.clone().stop_after(shared.clone().commit(ring)));
+        tokio::spawn(shared.clone().wake_after_turns());
+        let commit = Box::pin(shared.clone().commit(ring));
+        tokio::spawn(shared.clone().stop_after(async move { disk.host(commit).await }));
         Ok(())
     }
 
@@ -171,6 +176,14 @@ impl Shared {
             state.waiting.push_back((frame, verdict, responder));
         }
         if state.writing_since.is_none() {
+            self.arrivals.notify_one();
+        }
+    }
+
+    /// Woken by a turn's first append, the journal's thread would leave the others for a second write.
+    async fn wake_after_turns(self: Arc<Self>) {
+        loop {
+            self.arrivals.notified().await;
             self.work.notify_one();
         }
     }
@@ -214,6 +227,7 @@ impl Shared {
         if state.shelf.bytes() < self.config.max_held_bytes { Ok(()) } else { Err(Unable::MemoryFull) }
     }
 
+    /// On a real disk this has a thread of its own, and goes from write to write without the core thread.
     async fn commit(self: Arc<Self>, mut ring: Ring) -> io::Result<()> {
         loop {
             let frame = {
@@ -236,6 +250,7 @@ impl Shared {
             let state = &mut *self.state.lock();
             invariant!(number == state.durable_frame + 1, "frame {number} was written out of turn");
             (state.durable_frame, state.oldest_frame) = (number, oldest);
+            // Under the lock, so that no later reply can overtake them.
             while let Some((_, verdict, responder)) =
                 state.waiting.pop_front_if(|(frame, ..)| *frame <= number)
             {

@@ -8,6 +8,7 @@ mod real;
 
 use std::io;
 use std::ops::Range;
+use std::pin::Pin;
 
 use bytes::Bytes;
 pub use memory::{Image, MemoryDisk};
@@ -15,6 +16,9 @@ pub use real::RealDisk;
 
 /// The unit of [`Disk::overwrite`].
 pub const BLOCK: usize = 4096;
+
+/// A task that does little but write to a [`Disk`].
+pub type Writer = Pin<Box<dyn Future<Output = io::Result<()>> + Send>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FileInfo {
@@ -50,6 +54,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Durably replaces whole [`BLOCK`]s of a synced file: the fastest way to commit.
     async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()>;
+
+    /// Runs `writer` where it can wait for the device itself, so that its writes cost no hand-off.
+    async fn host(&self, writer: Writer) -> io::Result<()> {
+        writer.await
+    }
 
     /// Atomic and durable. Both names are in one directory.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;

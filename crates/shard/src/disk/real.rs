@@ -1,5 +1,6 @@
 //! Files under one directory. Whatever may wait for the device runs on a blocking thread.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::num::NonZeroU64;
@@ -12,11 +13,18 @@ use std::sync::{Arc, Once};
 use bytes::Bytes;
 use lg_types::directory;
 use rustix::io::{ReadWriteFlags, preadv2};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
-use super::{Disk, FileInfo};
+use super::{Disk, FileInfo, Writer};
 
 /// Several times what the journals of a busy node take.
 const RESERVE: u64 = 1 << 30;
+
+thread_local! {
+    /// This thread is one writer's own. See [`Disk::host`].
+    static MAY_BLOCK: Cell<bool> = const { Cell::new(false) };
+}
 
 #[derive(Clone)]
 pub struct RealDisk(Arc<Root>);
@@ -40,7 +48,8 @@ impl RealDisk {
         work: impl FnOnce(&Root, &Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (root, path) = (self.0.clone(), self.0.dir.join(name));
-        tokio::task::spawn_blocking(move || work(&root, &path).map_err(|error| naming(&path, error))).await?
+        let work = move || work(&root, &path).map_err(|error| naming(&path, error));
+        if MAY_BLOCK.get() { work() } else { tokio::task::spawn_blocking(work).await? }
     }
 
     async fn change(
@@ -141,6 +150,25 @@ impl Disk for RealDisk {
             root.stop_unless(file.write_all_at(&data, offset))
         })
         .await
+    }
+
+    async fn host(&self, writer: Writer) -> io::Result<()> {
+        // The thread ends with this task, or a runtime that shuts down would wait for it for ever.
+        let (_alive, dropped) = oneshot::channel::<()>();
+        let until_dropped = async {
+            tokio::select! {
+                biased;
+                _ = dropped => Ok(()),
+                result = writer => result,
+            }
+        };
+        let run = || {
+            MAY_BLOCK.set(true);
+            let result = Handle::current().block_on(until_dropped);
+            MAY_BLOCK.set(false);
+            result
+        };
+        tokio::task::spawn_blocking(run).await?
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
