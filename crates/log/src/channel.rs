@@ -15,7 +15,7 @@ use crate::tail::Sent;
 /// The most requests in flight to one store. Full ones queue on its disk, where more would only make it late.
 const WINDOW: usize = 6;
 const FULL_WINDOW: usize = 3;
-/// A request costs far more than a record in it, so a small one waits for the last one's answer, and
+/// An append costs far more than a record in it, so a small one waits for the last one's answer, and
 /// takes all that has queued meanwhile. After this time, about a busy node's turn, it goes ahead anyway.
 const SPACING: Duration = Duration::from_micros(700);
 const MIN_PATIENCE: Duration = Duration::from_millis(4);
@@ -31,6 +31,14 @@ pub(crate) enum Kind {
 
 impl Kind {
     pub const ALL: [Kind; 2] = [Kind::Append, Kind::Confirm];
+
+    fn spacing(self) -> Duration {
+        match self {
+            Kind::Append => SPACING,
+            // It costs no write, and a turn asks only once.
+            Kind::Confirm => Duration::ZERO,
+        }
+    }
 }
 
 /// How long to wait for a store, judged by how long all stores have lately taken. Load slows them all,
@@ -77,6 +85,7 @@ enum Condition {
 }
 
 pub(crate) struct Channel {
+    kind: Kind,
     condition: Condition,
     troubled_at: Option<Instant>,
     flights: VecDeque<Flight>,
@@ -103,8 +112,9 @@ pub(crate) struct Part {
 pub(crate) type Rank = (bool, Option<Instant>);
 
 impl Channel {
-    pub fn new() -> Channel {
+    pub fn new(kind: Kind) -> Channel {
         Channel {
+            kind,
             condition: Condition::Prompt,
             troubled_at: None,
             flights: VecDeque::new(),
@@ -129,13 +139,20 @@ impl Channel {
     }
 
     pub fn wants_batch(&self, now: Instant) -> bool {
-        let is_due = |last: &Flight| match last.was_full {
-            true => self.flights.len() < FULL_WINDOW,
-            false => self.flights.len() < WINDOW && last.sent_at + SPACING <= now,
-        };
-        !self.queue.is_empty()
-            && self.flights.back().is_none_or(is_due)
-            && !matches!(self.condition, Condition::Failed { .. })
+        self.has_batch() && (self.flights.is_empty() || self.next_batch().is_some_and(|due| due <= now))
+    }
+
+    fn has_batch(&self) -> bool {
+        !self.queue.is_empty() && !matches!(self.condition, Condition::Failed { .. })
+    }
+
+    /// When a request may follow those in flight, if none of them is answered first.
+    fn next_batch(&self) -> Option<Instant> {
+        let last = self.flights.back().filter(|_| self.has_batch())?;
+        match last.was_full {
+            true => (self.flights.len() < FULL_WINDOW).then_some(last.sent_at),
+            false => (self.flights.len() < WINDOW).then(|| last.sent_at + self.kind.spacing()),
+        }
     }
 
     pub fn wants_probe(&self, now: Instant) -> bool {
@@ -145,6 +162,11 @@ impl Channel {
 
     /// When it next needs attention.
     pub fn deadline(&self, patience: &Patience) -> Option<Instant> {
+        self.next_batch().into_iter().chain(self.next_check(patience)).min()
+    }
+
+    /// When the store turns late, or is to be probed.
+    fn next_check(&self, patience: &Patience) -> Option<Instant> {
         match (&self.condition, self.flights.front()) {
             (Condition::Prompt, Some(oldest)) => Some(oldest.sent_at + patience.limit()),
             (Condition::Failed { probe_at, .. }, None) => Some(*probe_at),
@@ -154,7 +176,7 @@ impl Channel {
 
     /// Whether the store has just become late.
     pub fn check_clock(&mut self, now: Instant, patience: &Patience) -> bool {
-        let late = self.is_prompt() && self.deadline(patience).is_some_and(|deadline| deadline <= now);
+        let late = self.is_prompt() && self.next_check(patience).is_some_and(|check| check <= now);
         if late {
             (self.condition, self.troubled_at) = (Condition::Late, Some(now));
         }

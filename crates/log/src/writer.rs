@@ -116,7 +116,7 @@ impl Writer {
     fn join(&mut self, member: Member) -> usize {
         let known = self.links.iter().find(|(_, link)| link.member == member).map(|(key, _)| key);
         let is_local = member.node == self.node;
-        let new = || Link { member, is_local, logs: 0, channels: [Channel::new(), Channel::new()] };
+        let new = || Link { member, is_local, logs: 0, channels: Kind::ALL.map(Channel::new) };
         let key = known.unwrap_or_else(|| self.links.insert(new()));
         self.links[key].logs += 1;
         key
