@@ -10,7 +10,7 @@ use lg_types::cluster::ClusterMap;
 use lg_types::{BootId, Host, invariant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Disk;
 use crate::journal::Queue;
@@ -23,6 +23,13 @@ use crate::shelf::Shelf;
 const STALLED: Duration = Duration::from_secs(2);
 /// The map can change hundreds of times a second, and a sweep visits every log.
 const SWEEP_PAUSE: Duration = Duration::from_millis(200);
+/// A write costs as much as about 40 updates' shards, so a store that takes more than this many bytes a second
+/// lets them gather. One with fewer clients, whose delay would show, never waits.
+const BUSY_RATE: u32 = 4 << 20;
+/// The longest from the start of one write to that of the next, before the timer rounds it up.
+const LONGEST_GATHER: Duration = Duration::from_micros(1500);
+/// A frame of this size is worth its write.
+const AMPLE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -165,6 +172,12 @@ impl Store {
     }
 }
 
+/// How long after the start of a write of `bytes` the next may start.
+fn gathering(bytes: usize) -> Duration {
+    let at_busy_rate = || Duration::from_secs(bytes as u64) / BUSY_RATE;
+    if bytes < AMPLE_BYTES { at_busy_rate().min(LONGEST_GATHER) } else { Duration::ZERO }
+}
+
 impl Shared {
     fn append(&self, request: &Appends, responder: Responder<Verdict>) {
         let state = &mut *self.state.lock();
@@ -246,16 +259,22 @@ impl Shared {
                 continue;
             };
             let (number, oldest) = (frame.number, frame.oldest);
+            let next_write = Instant::now() + gathering(frame.entries().len());
             ring.write(frame).await?;
-            let state = &mut *self.state.lock();
-            invariant!(number == state.durable_frame + 1, "frame {number} was written out of turn");
-            (state.durable_frame, state.oldest_frame) = (number, oldest);
-            // Under the lock, so that no later reply can overtake them.
-            while let Some((_, verdict, responder)) =
-                state.waiting.pop_front_if(|(frame, ..)| *frame <= number)
-            {
-                responder.reply(&verdict);
+            self.acknowledge(number, oldest);
+            if Instant::now() < next_write {
+                sleep_until(next_write).await;
             }
+        }
+    }
+
+    fn acknowledge(&self, number: u64, oldest: u64) {
+        let state = &mut *self.state.lock();
+        invariant!(number == state.durable_frame + 1, "frame {number} was written out of turn");
+        (state.durable_frame, state.oldest_frame) = (number, oldest);
+        // Under the lock, so that no later reply can overtake them.
+        while let Some((_, verdict, responder)) = state.waiting.pop_front_if(|(frame, ..)| *frame <= number) {
+            responder.reply(&verdict);
         }
     }
 
