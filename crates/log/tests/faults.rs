@@ -320,6 +320,41 @@ async fn a_large_payload_does_not_hold_up_another_log() {
     assert_eq!(cluster.recover(2).await, ["first"]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn small_payloads_share_a_record_until_it_leaves() {
+    let cluster = Cluster::start(11, 8).await;
+    let mut owned = cluster.open(1).await;
+    let log = owned.log.clone();
+    let join = |payload: &[u8]| log.join(&mut payload.to_vec(), 1, &[]);
+    let shared = join(b"#a");
+    assert_eq!(join(b"#b"), shared);
+    let alone = log.append("alone".into(), &[]);
+    let sent = join(b"#c");
+    assert!(shared < alone && alone < sent);
+
+    (1..=8).for_each(|id| cluster.disk(id).set_stalled(true));
+    sleep(Duration::from_millis(2)).await;
+    assert!(join(b"#d") > sent);
+    let large = noise(1, 20_000);
+    join(&large);
+    let last = join(b"#e");
+    (1..=8).for_each(|id| cluster.disk(id).set_stalled(false));
+    owned.until(|progress| progress.saved == last).await.unwrap();
+    assert_eq!(log.unsaved_bytes(), 0);
+    let expected = [&b"first"[..], b"#ab", b"alone", b"#c", b"#d", &large, b"#e"];
+    assert_eq!(cluster.recover(2).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stores_check_the_fences_of_a_payload_that_joined_another() {
+    let cluster = Cluster::start(12, 8).await;
+    let mut owned = cluster.open(1).await;
+    owned.save("second".into(), &[fence(b"k", 34)]).await.unwrap();
+    owned.log.join(&mut b"#a".to_vec(), 1, &[fence(b"other", 35)]);
+    let lsn = owned.log.join(&mut b"#b".to_vec(), 1, &[fence(b"k", 33)]);
+    assert!(owned.until(|progress| progress.saved >= lsn).await.unwrap_err().contains("token 33"));
+}
+
 /// Stores stall and connections break at random, so positions change hands again and again. Then the
 /// power is cut mid-write, and two disks come back old, damaged or empty.
 #[tokio::test(start_paused = true)]
