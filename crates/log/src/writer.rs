@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_shard::coding::SHARDS;
+use lg_shard::gather;
 use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, Unable, pack};
 use lg_types::cluster::{ClusterMap, Member};
 use lg_types::{HashMap, NodeId};
@@ -55,6 +56,8 @@ pub(crate) struct Writer {
     ranking_applied: u64,
     patience: [Patience; 2],
     next_scan: Option<Instant>,
+    /// Until then a busy node sends no appends, so that they go to all stores together, in fewer records.
+    next_round: Option<Instant>,
     scratch: Scratch,
 }
 
@@ -231,19 +234,28 @@ impl Writer {
                 self.next_scan.get_or_insert(now + SCAN_EVERY);
             }
         }
-        let mut deadline = self.next_scan;
+        self.send(now, actions).into_iter().chain(self.next_scan).min()
+    }
+
+    /// Builds the requests that are due, and returns when a channel next needs attention.
+    fn send(&mut self, now: Instant, actions: &mut Actions) -> Option<Instant> {
+        let (mut deadline, round) = (None, self.next_round.filter(|round| now < *round));
         for (key, link) in &mut self.links {
             for kind in Kind::ALL {
                 let channel = &mut link.channels[kind as usize];
-                while channel.wants_batch(now) || channel.wants_probe(now) {
+                let earliest = round.filter(|_| kind == Kind::Append).unwrap_or(now);
+                while channel.next_batch(earliest).is_some_and(|due| due <= now) || channel.wants_probe(now) {
                     self.serial += 1;
                     let request = RequestId { link: key, kind, serial: self.serial };
                     let batch = Batch { to: link.member, request, now };
                     batch.build(channel, &mut self.logs, &mut self.scratch, actions);
                 }
-                deadline = deadline.into_iter().chain(channel.deadline(&self.patience[kind as usize])).min();
+                let check = channel.next_check(&self.patience[kind as usize]);
+                deadline = [deadline, check, channel.next_batch(earliest)].into_iter().flatten().min();
             }
         }
+        let bytes = actions.appends.iter().map(|(.., request)| request.appends.len()).sum();
+        self.next_round = Some(gather::next_batch(now, bytes)).max(round);
         deadline
     }
 }
