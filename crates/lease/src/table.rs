@@ -211,12 +211,6 @@ impl LockTable {
         })
     }
 
-    /// Whether anyone waits for the first thing that `holder` took.
-    pub fn is_awaited(&self, holder: Holder) -> bool {
-        let first = self.holding(holder).and_then(|holding| holding.held.first());
-        first.is_some_and(|&claim| self.waiting_for(&self.claims[claim].span).next().is_some())
-    }
-
     /// The first waiter for the row `key`, if `holder` is all that stands in its way.
     pub fn next_behind(&self, holder: Holder, key: &Key) -> Option<Holder> {
         let &(_, next) = self.index.row(key)?.waiting().first()?;

@@ -139,14 +139,13 @@ impl Channel {
     }
 
     /// When what is queued may leave, if not before `earliest` and no answer comes first.
-    pub fn next_batch(&self, earliest: Instant, hurried: bool) -> Option<Instant> {
+    pub fn next_batch(&self, earliest: Instant) -> Option<Instant> {
         if self.queue.is_empty() || matches!(self.condition, Condition::Failed { .. }) {
             return None;
         }
         let due = match self.flights.back() {
             None => earliest,
             Some(last) if last.was_full => (self.flights.len() < FULL_WINDOW).then_some(earliest)?,
-            Some(_) if hurried => (self.flights.len() < WINDOW).then_some(earliest)?,
             Some(last) => (self.flights.len() < WINDOW).then(|| last.sent_at + self.kind.spacing())?,
         };
         Some(due.max(earliest))

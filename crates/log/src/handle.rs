@@ -182,11 +182,6 @@ impl Log {
         })
     }
 
-    /// Sends what this turn appends without waiting for a fuller request.
-    pub fn hurry(&self) {
-        self.shared.writer.lock().hurry();
-    }
-
     /// Asks for authority. All tickets that wait, of all this node's logs, share one round.
     pub fn confirm(&self) -> Ticket {
         self.change(Tail::confirm)

@@ -58,8 +58,6 @@ pub(crate) struct Writer {
     next_scan: Option<Instant>,
     /// Until then a busy node sends no appends, so that they go to all stores together, in fewer records.
     next_round: Option<Instant>,
-    /// The next poll sends all that it may.
-    is_hurried: bool,
     scratch: Scratch,
 }
 
@@ -154,10 +152,6 @@ impl Writer {
         &mut log.tail
     }
 
-    pub fn hurry(&mut self) {
-        (self.is_hurried, self.next_round) = (true, None);
-    }
-
     /// A last request for each member. One that misses it drops the log when the map moves on.
     pub fn discard(&mut self, key: u64) -> Vec<(NodeId, Appends)> {
         let log = self.logs.get_mut(&key).expect("a log lives as long as its handle");
@@ -246,21 +240,18 @@ impl Writer {
     /// Builds the requests that are due, and returns when a channel next needs attention.
     fn send(&mut self, now: Instant, actions: &mut Actions) -> Option<Instant> {
         let (mut deadline, round) = (None, self.next_round.filter(|round| now < *round));
-        let hurried = std::mem::take(&mut self.is_hurried);
         for (key, link) in &mut self.links {
             for kind in Kind::ALL {
                 let channel = &mut link.channels[kind as usize];
                 let earliest = round.filter(|_| kind == Kind::Append).unwrap_or(now);
-                while channel.next_batch(earliest, hurried).is_some_and(|due| due <= now)
-                    || channel.wants_probe(now)
-                {
+                while channel.next_batch(earliest).is_some_and(|due| due <= now) || channel.wants_probe(now) {
                     self.serial += 1;
                     let request = RequestId { link: key, kind, serial: self.serial };
                     let batch = Batch { to: link.member, request, now };
                     batch.build(channel, &mut self.logs, &mut self.scratch, actions);
                 }
                 let check = channel.next_check(&self.patience[kind as usize]);
-                deadline = [deadline, check, channel.next_batch(earliest, false)].into_iter().flatten().min();
+                deadline = [deadline, check, channel.next_batch(earliest)].into_iter().flatten().min();
             }
         }
         let bytes = actions.appends.iter().map(|(.., request)| request.appends.len()).sum();

@@ -258,13 +258,6 @@ impl Tablet {
         Some(batch)
     }
 
-    /// A hot key moves on only as fast as each holder's last record is saved.
-    pub fn hurry_if_awaited(&self, holder: Holder) {
-        if self.locks.is_awaited(holder) {
-            self.saving.log().hurry();
-        }
-    }
-
     /// Resolves once all that is logged so far is saved and has taken effect.
     pub fn settled(&mut self) -> oneshot::Receiver<()> {
         let (signal, settled) = oneshot::channel();
@@ -374,7 +367,6 @@ impl Tablet {
     /// Fences an explicit lease at once. Its keys move on when that is saved.
     pub fn end_lease(&mut self, token: Token) {
         self.log(Entry::End(token));
-        self.hurry_if_awaited(Holder::Lease(token));
         self.locks.set_term(Holder::Lease(token), Term::Saving);
         self.saving.then(Effect::Free(Holder::Lease(token)));
     }

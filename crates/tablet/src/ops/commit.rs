@@ -196,7 +196,6 @@ impl Serve for Commit {
             return Ok((at, After::Confirmed));
         }
         progress.fences.drain(..).for_each(|fence| tablet.fence(fence));
-        tablet.hurry_if_awaited(holder);
         tablet.write(holder, Entry::Write(batch));
         tablet.log(Entry::Outcome(self.once.id, Outcome::Committed(at)));
         Ok((at, After::Saved))
