@@ -138,17 +138,21 @@ impl Channel {
         }
     }
 
-    /// When what is queued may leave, if not before `earliest` and no answer comes first.
-    pub fn next_batch(&self, earliest: Instant) -> Option<Instant> {
-        if self.queue.is_empty() || matches!(self.condition, Condition::Failed { .. }) {
-            return None;
+    pub fn wants_batch(&self, now: Instant) -> bool {
+        self.has_batch() && (self.flights.is_empty() || self.next_batch().is_some_and(|due| due <= now))
+    }
+
+    fn has_batch(&self) -> bool {
+        !self.queue.is_empty() && !matches!(self.condition, Condition::Failed { .. })
+    }
+
+    /// When a request may follow those in flight, if none of them is answered first.
+    fn next_batch(&self) -> Option<Instant> {
+        let last = self.flights.back().filter(|_| self.has_batch())?;
+        match last.was_full {
+            true => (self.flights.len() < FULL_WINDOW).then_some(last.sent_at),
+            false => (self.flights.len() < WINDOW).then(|| last.sent_at + self.kind.spacing()),
         }
-        let due = match self.flights.back() {
-            None => earliest,
-            Some(last) if last.was_full => (self.flights.len() < FULL_WINDOW).then_some(earliest)?,
-            Some(last) => (self.flights.len() < WINDOW).then(|| last.sent_at + self.kind.spacing())?,
-        };
-        Some(due.max(earliest))
     }
 
     pub fn wants_probe(&self, now: Instant) -> bool {
@@ -156,8 +160,13 @@ impl Channel {
             && matches!(self.condition, Condition::Failed { probe_at, .. } if probe_at <= now)
     }
 
+    /// When it next needs attention.
+    pub fn deadline(&self, patience: &Patience) -> Option<Instant> {
+        self.next_batch().into_iter().chain(self.next_check(patience)).min()
+    }
+
     /// When the store turns late, or is to be probed.
-    pub fn next_check(&self, patience: &Patience) -> Option<Instant> {
+    fn next_check(&self, patience: &Patience) -> Option<Instant> {
         match (&self.condition, self.flights.front()) {
             (Condition::Prompt, Some(oldest)) => Some(oldest.sent_at + patience.limit()),
             (Condition::Failed { probe_at, .. }, None) => Some(*probe_at),

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_shard::coding::SHARDS;
-use lg_shard::gather;
 use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, Unable, pack};
 use lg_types::cluster::{ClusterMap, Member};
 use lg_types::{HashMap, NodeId};
@@ -56,8 +55,6 @@ pub(crate) struct Writer {
     ranking_applied: u64,
     patience: [Patience; 2],
     next_scan: Option<Instant>,
-    /// Until then a busy node sends no appends, so that they go to all stores together, in fewer records.
-    next_round: Option<Instant>,
     scratch: Scratch,
 }
 
@@ -234,28 +231,19 @@ impl Writer {
                 self.next_scan.get_or_insert(now + SCAN_EVERY);
             }
         }
-        self.send(now, actions).into_iter().chain(self.next_scan).min()
-    }
-
-    /// Builds the requests that are due, and returns when a channel next needs attention.
-    fn send(&mut self, now: Instant, actions: &mut Actions) -> Option<Instant> {
-        let (mut deadline, round) = (None, self.next_round.filter(|round| now < *round));
+        let mut deadline = self.next_scan;
         for (key, link) in &mut self.links {
             for kind in Kind::ALL {
                 let channel = &mut link.channels[kind as usize];
-                let earliest = round.filter(|_| kind == Kind::Append).unwrap_or(now);
-                while channel.next_batch(earliest).is_some_and(|due| due <= now) || channel.wants_probe(now) {
+                while channel.wants_batch(now) || channel.wants_probe(now) {
                     self.serial += 1;
                     let request = RequestId { link: key, kind, serial: self.serial };
                     let batch = Batch { to: link.member, request, now };
                     batch.build(channel, &mut self.logs, &mut self.scratch, actions);
                 }
-                let check = channel.next_check(&self.patience[kind as usize]);
-                deadline = [deadline, check, channel.next_batch(earliest)].into_iter().flatten().min();
+                deadline = deadline.into_iter().chain(channel.deadline(&self.patience[kind as usize])).min();
             }
         }
-        let bytes = actions.appends.iter().map(|(.., request)| request.appends.len()).sum();
-        self.next_round = Some(gather::next_batch(now, bytes)).max(round);
         deadline
     }
 }

@@ -7,12 +7,11 @@
 //! - `shelf` decides, with `fence` for tokens and `tail` for each log's shards. It does no I/O.
 //! - `journal` turns the shelf's changes into checksummed frames, and `ring` keeps those in files.
 //! - `scrub` rereads those files.
-//! - `store` joins them to the network and the [`Disk`]; [`gather`] paces it, and owners too.
+//! - `store` joins them to the network and the [`Disk`].
 
 pub mod coding;
 pub mod disk;
 mod fence;
-pub mod gather;
 mod journal;
 pub mod protocol;
 mod ring;

@@ -12,17 +12,24 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::Disk;
 use crate::journal::Queue;
 use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, unpack};
 use crate::ring::{Ring, Spares};
 use crate::scrub::{SCRUB_REST, Scrubber};
 use crate::shelf::Shelf;
-use crate::{Disk, gather};
 
 /// A write that takes this long is worth an operator's notice.
 const STALLED: Duration = Duration::from_secs(2);
 /// The map can change hundreds of times a second, and a sweep visits every log.
 const SWEEP_PAUSE: Duration = Duration::from_millis(200);
+/// A write costs as much as about 40 updates' shards, so a store that takes more than this many bytes a second
+/// lets them gather. One with fewer clients, whose delay would show, never waits.
+const BUSY_RATE: u32 = 4 << 20;
+/// The longest from the start of one write to that of the next, before the timer rounds it up.
+const LONGEST_GATHER: Duration = Duration::from_micros(1500);
+/// A frame of this size is worth its write.
+const AMPLE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -165,6 +172,12 @@ impl Store {
     }
 }
 
+/// How long after the start of a write of `bytes` the next may start.
+fn gathering(bytes: usize) -> Duration {
+    let at_busy_rate = || Duration::from_secs(bytes as u64) / BUSY_RATE;
+    if bytes < AMPLE_BYTES { at_busy_rate().min(LONGEST_GATHER) } else { Duration::ZERO }
+}
+
 impl Shared {
     fn append(&self, request: &Appends, responder: Responder<Verdict>) {
         let state = &mut *self.state.lock();
@@ -246,7 +259,7 @@ impl Shared {
                 continue;
             };
             let (number, oldest) = (frame.number, frame.oldest);
-            let next_write = gather::next_batch(Instant::now(), frame.entries().len());
+            let next_write = Instant::now() + gathering(frame.entries().len());
             ring.write(frame).await?;
             self.acknowledge(number, oldest);
             if Instant::now() < next_write {
