@@ -4,20 +4,15 @@
 //! [`Floor`]. The floor stands in for all that came before, which bounds the memory.
 //!
 //! Only a higher token can refuse a write, and tokens rise with time. So a check looks back over the few keys
-//! written since its lease began, and keys go into a search tree only when old leases make that pay. On a busy
-//! tablet, a small table of tokens by hash spares most checks even that.
+//! written since its lease began, and keys go into a search tree only when old leases make that pay.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 
-use foldhash::fast::FixedState;
 use lg_types::{Key, KeyRange, Span, Token};
 use serde::{Deserialize, Serialize};
 
 /// Putting a key into a tree that is not cached costs about as much as looking back over this many.
 const INDEX_COST: usize = if cfg!(test) { 1 } else { 64 };
-/// The size of [`Fences::by_hash`], which a tablet gets once it has this many recent keys.
-const BUCKETS: usize = if cfg!(test) { 4 } else { 1024 };
 
 /// A write's claim on a key or range. A store refuses it if it has seen a higher token there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,9 +36,7 @@ pub(crate) struct Fences {
     floor: Floor,
     /// In order of arrival.
     recent: Vec<Recent>,
-    /// Empty, or a token at least as high as any in `recent` for the keys of each hash.
-    by_hash: Vec<Token>,
-    /// How many of `recent` checks have looked at, in all.
+    /// How many of those checks have looked at, in all.
     looked_at: usize,
     keys: BTreeMap<Key, Token>,
     /// Ranges, flattened: each token holds from its key up to the next entry's.
@@ -94,13 +87,9 @@ impl Fences {
         if self.looked_at > INDEX_COST * (self.recent.len() + INDEX_COST) {
             self.index_recent();
         }
-        let is_clear = match span {
-            Span::Key(key) => self.by_hash.get(bucket(key)).is_some_and(|highest| highest <= token),
-            Span::Range(_) => false,
-        };
         let later = self.recent.iter().rev().take_while(|seen| seen.highest > *token);
         let mut later = later.inspect(|_| self.looked_at += 1);
-        if !is_clear && later.any(|seen| seen.token > *token && span.contains(&seen.key)) {
+        if later.any(|seen| seen.token > *token && span.contains(&seen.key)) {
             return true;
         }
         self.indexed > *token && self.highest_indexed(span) > *token
@@ -131,7 +120,6 @@ impl Fences {
             Span::Key(key) => {
                 let highest = self.recent.last().map_or(token, |last| last.highest.max(token));
                 self.recent.push(Recent { key, token, highest });
-                self.hash_recent();
                 self.bytes += size;
             }
             Span::Range(range) if range.is_empty() => {}
@@ -143,20 +131,6 @@ impl Fences {
                 }
                 self.steps.range_mut(&range).for_each(|(_, seen)| *seen = token.max(*seen));
             }
-        }
-    }
-
-    /// Takes the newest key into `by_hash`, or all of them when it is new.
-    fn hash_recent(&mut self) {
-        let from = match self.by_hash.is_empty() {
-            true if self.recent.len() < BUCKETS => return,
-            true => 0,
-            false => self.recent.len() - 1,
-        };
-        self.by_hash.resize(BUCKETS, Token::default());
-        for Recent { key, token, .. } in &self.recent[from..] {
-            let highest = &mut self.by_hash[bucket(key)];
-            *highest = (*highest).max(*token);
         }
     }
 
@@ -195,10 +169,6 @@ impl Fences {
         let mut same_token = all[..end].iter().rev().take_while(|own| own.token == fence.token);
         same_token.any(|own| own.span.covers(&fence.span))
     }
-}
-
-fn bucket(key: &Key) -> usize {
-    FixedState::default().hash_one(key) as usize % BUCKETS
 }
 
 fn packed_size(span: &Span) -> usize {
