@@ -23,9 +23,10 @@ use crate::shelf::Shelf;
 const STALLED: Duration = Duration::from_secs(2);
 /// The map can change hundreds of times a second, and a sweep visits every log.
 const SWEEP_PAUSE: Duration = Duration::from_millis(200);
-/// A write costs as much as about 40 updates' shards, so a store that takes more than this many bytes a second
-/// lets them gather. One with fewer clients, whose delay would show, never waits.
-const BUSY_RATE: u32 = 4 << 20;
+/// A write costs as much as dozens of updates' shards, so a store that takes more than this many bytes a second
+/// lets them gather, and goes on down to about half of it. One with fewer clients, whose delay would show, does
+/// not wait. See journal/a-record-a-turn.md.
+const BUSY_RATE: u32 = 8 << 20;
 /// The longest from the start of one write to that of the next, before the timer rounds it up.
 const LONGEST_GATHER: Duration = Duration::from_micros(1500);
 /// A frame of this size is worth its write.
