@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 
 use crate::NetError;
-use crate::command::{Caller, Command, check_size, decode, encode};
+use crate::command::{Caller, Command, Encoded, check_size, decode, encode};
 
 /// A request. Hold bulk bytes in it as `bytes::Bytes`: serde walks a `Vec<u8>` one byte at a time.
 pub trait Call: Serialize + DeserializeOwned + Send + 'static {
@@ -23,12 +23,12 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
 /// The answer to a call that is already on its way. Dropping this does not recall it.
 #[must_use = "use `notify` when the reply does not matter"]
 pub struct Reply<R> {
-    receiver: oneshot::Receiver<Result<Vec<u8>, NetError>>,
+    receiver: oneshot::Receiver<Result<Encoded, NetError>>,
     reply: PhantomData<fn() -> R>,
 }
 
 impl<R> Reply<R> {
-    pub(crate) fn new(receiver: oneshot::Receiver<Result<Vec<u8>, NetError>>) -> Reply<R> {
+    pub(crate) fn new(receiver: oneshot::Receiver<Result<Encoded, NetError>>) -> Reply<R> {
         Reply { receiver, reply: PhantomData }
     }
 }
@@ -70,7 +70,7 @@ impl<R> Responder<R> {
         }
     }
 
-    pub(crate) fn answer(&mut self, body: Result<Vec<u8>, NetError>) {
+    pub(crate) fn answer(&mut self, body: Result<Encoded, NetError>) {
         if let Some(Caller { session, lane, id }) = self.caller.take() {
             let _ = session.commands.send(Command::Reply {
                 to: session.peer,

@@ -9,15 +9,19 @@ use bytes::Bytes;
 use lg_types::{ClusterId, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::stream::Ends;
 use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Sender};
 
+/// Most messages are short, and so need no allocation that one thread makes and another frees.
+pub(crate) type Encoded = SmallVec<[u8; 96]>;
+
 pub(crate) enum Command {
-    Call { to: NodeId, lane: Lane, method: u16, body: Vec<u8>, waiter: Option<Waiter> },
-    Reply { to: NodeId, session: u64, lane: Lane, id: u64, body: Result<Vec<u8>, NetError> },
-    Open { to: NodeId, lane: Lane, method: u16, body: Vec<u8>, ends: Ends },
+    Call { to: NodeId, lane: Lane, method: u16, body: Encoded, waiter: Option<Waiter> },
+    Reply { to: NodeId, session: u64, lane: Lane, id: u64, body: Result<Encoded, NetError> },
+    Open { to: NodeId, lane: Lane, method: u16, body: Encoded, ends: Ends },
     Stream { peer: NodeId, key: u64, command: StreamCommand },
     Serve { method: u16, handler: Handler },
     SetAddress { node: NodeId, address: String },
@@ -67,23 +71,38 @@ pub(crate) enum Handler {
 }
 
 pub(crate) enum Waiter {
-    Future(oneshot::Sender<Result<Vec<u8>, NetError>>),
+    Future(oneshot::Sender<Result<Encoded, NetError>>),
     Callback(Box<Callback>),
 }
 
 impl Waiter {
     pub fn complete(self, reply: Result<Cow<[u8]>, NetError>) {
         match (self, reply) {
-            (Waiter::Future(future), reply) => drop(future.send(reply.map(Cow::into_owned))),
+            (Waiter::Future(future), reply) => drop(future.send(reply.map(|body| match body {
+                Cow::Borrowed(bytes) if !crate::on(4) => {
+                    let mut v = Vec::with_capacity(bytes.len().max(97));
+                    v.extend_from_slice(bytes);
+                    Encoded::from_vec(v)
+                }
+                Cow::Borrowed(bytes) => Encoded::from_slice(bytes),
+                Cow::Owned(bytes) => Encoded::from_vec(bytes),
+            }))),
             (Waiter::Callback(callback), Ok(body)) => callback(Ok(&body)),
             (Waiter::Callback(callback), Err(error)) => callback(Err(error)),
         }
     }
 }
 
-pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    // Room for most calls, so that they allocate once.
-    postcard::to_extend(value, Vec::with_capacity(512)).expect("messages are plain data")
+pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Encoded {
+    if !crate::on(2) {
+        return postcard::to_extend(value, Vec::with_capacity(512)).unwrap().into();
+    }
+    match postcard::to_slice(value, &mut [0; 512]) {
+        Ok(bytes) => Encoded::from_slice(bytes),
+        Err(_) => {
+            postcard::to_extend(value, Vec::with_capacity(4096)).expect("messages are plain data").into()
+        }
+    }
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, NetError> {

@@ -50,6 +50,7 @@ mod switches;
 mod tcp;
 mod tls;
 mod wire;
+mod writer;
 
 pub use call::{Call, Reply, Responder};
 pub use error::NetError;
@@ -83,4 +84,8 @@ impl Lane {
     pub fn name(self) -> &'static str {
         ["lease", "commit", "exchange", "background"][self as usize]
     }
+}
+pub static SW: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(7);
+fn on(b: u32) -> bool {
+    SW.load(std::sync::atomic::Ordering::Relaxed) & b != 0
 }

@@ -12,7 +12,7 @@ use lg_types::{HashMap, NodeId};
 use slab::Slab;
 use tokio::sync::mpsc;
 
-use crate::command::{Caller, Commands, Handler, Session, StreamCommand, Waiter, decode, encode};
+use crate::command::{Caller, Commands, Encoded, Handler, Session, StreamCommand, Waiter, decode, encode};
 use crate::credit::{Pool, Window};
 use crate::frame::{self, Header, Kind, Violation};
 use crate::outbox::Outbox;
@@ -139,7 +139,7 @@ impl Link {
         self.calls.drain().for_each(|waiter| waiter.complete(Err(error.clone())));
     }
 
-    pub fn call(&mut self, lane: Lane, method: u16, body: Vec<u8>, waiter: Option<Waiter>, now: u64) {
+    pub fn call(&mut self, lane: Lane, method: u16, body: Encoded, waiter: Option<Waiter>, now: u64) {
         let kind = match waiter {
             Some(waiter) => Kind::Call { method, id: self.calls.insert(waiter) as u64 },
             None => Kind::Notify { method },
@@ -147,14 +147,14 @@ impl Link {
         self.outbox.push(lane, kind, body, now);
     }
 
-    pub fn reply(&mut self, lane: Lane, id: u64, body: Result<Vec<u8>, NetError>, now: u64) {
+    pub fn reply(&mut self, lane: Lane, id: u64, body: Result<Encoded, NetError>, now: u64) {
         match body {
             Ok(body) => self.outbox.push(lane, Kind::Reply { id }, body, now),
             Err(error) => self.outbox.push(lane, Kind::Failure { id }, encode(&error), now),
         }
     }
 
-    pub fn open(&mut self, lane: Lane, method: u16, body: Vec<u8>, ends: Ends, now: u64) {
+    pub fn open(&mut self, lane: Lane, method: u16, body: Encoded, ends: Ends, now: u64) {
         self.outbox.push(lane, Kind::Open { method, key: ends.key }, body, now);
         self.add_stream(lane, ends);
     }
@@ -179,7 +179,7 @@ impl Link {
                 let Some(stream) = self.incoming.remove(&key) else { return };
                 stream.window.close(&mut shared.pool);
                 if !stream.ended {
-                    self.outbox.push(stream.lane, Kind::Stop { key }, Vec::new(), shared.now);
+                    self.outbox.push(stream.lane, Kind::Stop { key }, Encoded::new(), shared.now);
                 }
             }
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_types::HashMap;
 
-use crate::command::encode;
+use crate::command::{Encoded, encode};
 use crate::frame::{self, Header, Kind, MAX_PAYLOAD};
 use crate::pacing::Backlog;
 use crate::stream::GateKeeper;
@@ -65,7 +65,7 @@ struct Message {
 
 /// Turning a call's vector into `Bytes` would cost an allocation.
 enum Body {
-    Encoded(Vec<u8>),
+    Encoded(Encoded),
     Data(Bytes),
 }
 
@@ -97,7 +97,7 @@ struct Outgoing {
 }
 
 impl Outbox {
-    pub fn push(&mut self, lane: Lane, kind: Kind, body: Vec<u8>, now: u64) {
+    pub fn push(&mut self, lane: Lane, kind: Kind, body: Encoded, now: u64) {
         self.push_body(lane, kind, Body::Encoded(body), now);
     }
 

@@ -12,7 +12,6 @@ use futures::stream::FuturesUnordered;
 use lg_types::{NodeId, threads};
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
-use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Sleep, interval, sleep, timeout};
@@ -21,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::reader::BurstReader;
 use crate::tls::NODE_NAME;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, Wire};
+use crate::writer::RecordWriter;
 use crate::{Credentials, Net, node};
 
 impl Net {
@@ -125,7 +125,7 @@ fn use_reno(_socket: SockRef<'_>) {
     let _ = _socket.set_tcp_congestion(b"reno");
 }
 
-type Halves = tokio::io::Join<BurstReader, OwnedWriteHalf>;
+type Halves = tokio::io::Join<BurstReader, RecordWriter>;
 
 /// Returns the parts of a [`Socket`], before TLS.
 fn prepare(stream: TcpStream) -> io::Result<(Halves, bool, Arc<AtomicU64>)> {
@@ -135,7 +135,7 @@ fn prepare(stream: TcpStream) -> io::Result<(Halves, bool, Arc<AtomicU64>)> {
     let peer = stream.peer_addr()?.ip();
     let nearby = peer.is_loopback() || peer == stream.local_addr()?.ip();
     let ((reader, writer), waited) = (stream.into_split(), Arc::<AtomicU64>::default());
-    Ok((tokio::io::join(BurstReader::new(reader, waited.clone()), writer), nearby, waited))
+    Ok((tokio::io::join(BurstReader::new(reader, waited.clone()), RecordWriter(writer)), nearby, waited))
 }
 
 #[cfg(target_os = "linux")]

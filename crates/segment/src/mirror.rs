@@ -12,7 +12,7 @@ use lg_types::{Error, Key, KeyRange, Result, Span};
 use lg_value::Row;
 
 use crate::descriptor::Extent;
-use crate::format::{Index, Search, from_section};
+use crate::format::{Block, Index, Search, from_section};
 use crate::{Entry, Found, Limit, Segment, Segments, Weighed};
 
 /// A file enters the cache once for this many of its bytes' worth of lookups. While there is room, that is
@@ -25,13 +25,13 @@ pub(crate) struct Mirror {
     index: Index,
     /// Each block's pages lie together here, where the file has them column by column.
     pages: Bytes,
-    /// Where each block starts, and where the last one ends.
+    /// Where each page starts, and where the last one ends. The index would cost a cache miss for each.
     starts: Vec<u32>,
 }
 
 impl Weighed for Arc<Mirror> {
     fn bytes(&self) -> usize {
-        self.pages.len()
+        self.pages.len() + size_of_val(&self.starts[..])
     }
 }
 
@@ -49,14 +49,37 @@ impl Mirror {
         for block in 0..index.blocks() {
             for extent in index.extents(&[block], &columns) {
                 pages.extend_from_slice(part(extent)?);
+                starts.push(pages.len() as u32);
             }
-            starts.push(pages.len() as u32);
         }
         Ok(Mirror { index, pages: pages.into(), starts })
     }
 
-    fn block(&self, block: usize) -> &[u8] {
-        &self.pages[self.starts[block] as usize..self.starts[block + 1] as usize]
+    /// Where each of a block's pages starts, and where the last one ends.
+    fn edges(&self, block: usize) -> &[u32] {
+        &self.starts[block * self.index.columns()..][..=self.index.columns()]
+    }
+
+    fn bytes_of(&self, block: usize) -> &[u8] {
+        let edges = self.edges(block);
+        &self.pages[edges[0] as usize..edges[edges.len() - 1] as usize]
+    }
+
+    fn block(&self, block: usize) -> impl Block<'_> {
+        let pages = self.edges(block).windows(2).map(|page| &self.pages[page[0] as usize..page[1] as usize]);
+        // Touching them all now overlaps the waits for memory, which the decoder would meet one by one.
+        if crate::on(32) {
+            std::hint::black_box(pages.clone().fold(0, |all, page| all | page[0]));
+        }
+        if crate::on(64) {
+            std::hint::black_box(
+                pages
+                    .clone()
+                    .flat_map(|page| page.iter().step_by(64).take(4))
+                    .fold(0, |all, byte| all | byte),
+            );
+        }
+        pages
     }
 }
 
@@ -65,14 +88,31 @@ impl Segments {
     pub fn cached(&self, segment: &Segment, file: usize, key: &Key) -> Option<Option<Option<Row>>> {
         let mirror = self.mirrors.get(&segment.shard(file))?;
         let block = mirror.index.block_of(key);
-        mirror.index.find(block, mirror.block(block), key).ok()
+        let bytes = mirror.bytes_of(block);
+        if crate::on(2) {
+            std::hint::black_box(bytes.iter().step_by(64).fold(0, |all, byte| all | byte));
+        }
+        #[cfg(target_arch = "x86_64")]
+        if crate::on(8) {
+            for line in bytes.chunks(64) {
+                unsafe {
+                    std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
+                        line.as_ptr().cast(),
+                    )
+                }
+            }
+        }
+        if !crate::on(16) {
+            return mirror.index.find(mirror.index.pages(block, bytes), key).ok();
+        }
+        mirror.index.find(mirror.block(block), key).ok()
     }
 
     /// The same for a range that holds only a few entries, as the equal values of an index do.
     pub fn cached_few(&self, segment: &Segment, file: usize, range: &KeyRange) -> Option<Vec<Entry>> {
         let mirror = self.mirrors.get(&segment.shard(file))?;
         let block = Some(mirror.index.blocks_in(range)).filter(|blocks| blocks.len() == 1)?.start;
-        mirror.index.find_few(block, mirror.block(block), range).ok()?
+        mirror.index.find_few(mirror.block(block), range).ok()?
     }
 
     /// Answers a lookup that needs one block of a mirrored file. It may start a mirror, for later lookups.
@@ -91,7 +131,7 @@ impl Segments {
         };
         let (index, search) = (&mirror.index, Search::new(&mirror.index, spans, limit));
         let block = search.first_block().filter(|_| search.is_quick(index))?;
-        Some(search.finish(index, &mirror.pages.slice_ref(mirror.block(block))))
+        Some(search.finish(index, &mirror.pages.slice_ref(mirror.bytes_of(block))))
     }
 
     /// Makes room for other files.

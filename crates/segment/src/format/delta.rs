@@ -63,6 +63,11 @@ impl Number for i128 {
     }
 }
 
+/// The most that this many lengths of values take: the header, and for each group a block's header and 32 bits a number.
+pub fn most_bytes_of_lengths(count: usize) -> usize {
+    16 + count.div_ceil(GROUP) * (16 + 4 * GROUP)
+}
+
 /// Appends at least the first `wanted` numbers, and returns the bytes after the last number.
 pub fn decode<'a, T: Number>(mut input: &'a [u8], wanted: usize, out: &mut Vec<T>) -> &'a [u8] {
     // The sizes of blocks and groups, always the same, take three bytes.

@@ -70,7 +70,7 @@ impl Index {
         self.page_lengths(block).sum()
     }
 
-    pub(super) fn page_lengths(&self, block: usize) -> impl Iterator<Item = usize> {
+    pub(super) fn page_lengths(&self, block: usize) -> impl Iterator<Item = usize> + Clone {
         let pages = (block..self.crcs.len()).step_by(self.rows.len());
         pages.map(|page| (self.offsets[page + 1] - self.offsets[page]) as usize)
     }

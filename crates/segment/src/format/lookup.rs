@@ -109,7 +109,7 @@ impl Search {
     pub fn finish(mut self, index: &Index, bytes: &Bytes) -> Result<Found> {
         if let ([block], true) = (&self.blocks[..], self.is_one_key) {
             let key = self.ranges.remove(0).start;
-            let entries = index.find(*block, bytes, &key)?.map(|row| (key, row));
+            let entries = index.find(index.pages(*block, bytes), &key)?.map(|row| (key, row));
             return Ok(Found { entries: entries.into_iter().collect(), rest: None });
         }
         let mut pages = Pages::new(index, &self.blocks, &self.columns, bytes);

@@ -13,6 +13,7 @@ mod label;
 mod lookup;
 mod page;
 mod point;
+mod prefix;
 #[cfg(test)]
 mod tests;
 mod thrift;
@@ -24,6 +25,7 @@ pub(crate) use index::{Bounds, Index, Pages};
 pub(crate) use label::Label;
 pub(crate) use lookup::Search;
 pub use lookup::{Found, Limit};
+pub(crate) use point::Block;
 
 use lg_types::{Result, error};
 use serde::Serialize;

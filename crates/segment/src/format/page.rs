@@ -9,6 +9,7 @@ use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::datatypes::*;
 use lg_types::{Error, Result, error};
 
+use super::prefix::Prefix;
 use super::{delta, thrift};
 
 const DATA_PAGE_V2: usize = 3;
@@ -336,6 +337,15 @@ pub fn cell<'a>(
     }
     let Scratch { numbers, decompressed } = scratch;
     numbers.clear();
+    if header.compressed && crate::on(4) {
+        let mut values = Prefix::new(values, header.values_bytes, decompressed);
+        let first = values.first(delta::most_bytes_of_lengths(header.present));
+        let lengths_end = first.len() - delta::decode(first, nth + 1, numbers).len();
+        let start = lengths_end + numbers[..nth].iter().sum::<i64>() as usize;
+        let end = start + numbers[nth] as usize;
+        values.first(end);
+        return Ok(Some((numbers[nth], &decompressed[start..end])));
+    }
     let bytes = delta::decode(header.decompress(values, decompressed)?, nth + 1, numbers);
     let mut cursor = Cursor { numbers, bytes, next: 0 };
     cursor.take(kind, nth);

@@ -10,6 +10,11 @@ use crate::Entry;
 /// Each row decodes its pages anew, so for more than this, arrays are cheaper.
 const FEW: usize = 4;
 
+/// A block's pages, one for each column.
+pub trait Block<'a>: Iterator<Item = &'a [u8]> + Clone {}
+
+impl<'a, T: Iterator<Item = &'a [u8]> + Clone> Block<'a> for T {}
+
 impl Index {
     /// The only block that may hold `key`.
     pub fn block_of(&self, key: &Key) -> usize {
@@ -20,26 +25,33 @@ impl Index {
         self.rows.len()
     }
 
-    /// `bytes` are the block's pages, end to end. `Some(None)` is a deletion.
-    pub fn find(&self, block: usize, bytes: &[u8], key: &Key) -> Result<Option<Option<Row>>> {
-        let (mut pages, scratch) = (self.pages(block, bytes), &mut Scratch::default());
+    /// `Some(None)` is a deletion.
+    pub fn find<'a>(&self, mut pages: impl Block<'a>, key: &Key) -> Result<Option<Option<Row>>> {
+        thread_local!(static S: std::cell::Cell<Scratch> = Default::default());
+        let mut own = if crate::on(1) { S.take() } else { Scratch::default() };
+        let scratch = &mut own;
         let row = page::keys(pages.next().unwrap_or_default(), scratch).position(|own| *own == **key);
-        row.map(|row| self.row(pages, row, scratch)).transpose()
+        let r = row.map(|row| self.row(pages, row, scratch)).transpose();
+        if crate::on(1) {
+            S.set(own)
+        }
+        r
     }
 
     /// A block's entries in `range`, unless they are more than a few.
-    pub fn find_few(&self, block: usize, bytes: &[u8], range: &KeyRange) -> Result<Option<Vec<Entry>>> {
+    pub fn find_few<'a>(&self, mut pages: impl Block<'a>, range: &KeyRange) -> Result<Option<Vec<Entry>>> {
         let scratch = &mut Scratch::default();
-        let keys = page::keys(self.pages(block, bytes).next().unwrap_or_default(), scratch).enumerate();
+        let keys = page::keys(pages.next().unwrap_or_default(), scratch).enumerate();
         let from_start = keys.skip_while(|(_, key)| **key < *range.start).map(|(row, key)| (row, key.into()));
         let inside: Vec<(_, Key)> =
             from_start.take_while(|(_, key)| range.ends_after(key)).take(FEW + 1).collect();
         let is_few = inside.len() <= FEW;
-        let entry = |(row, key)| Ok((key, self.row(self.pages(block, bytes).skip(1), row, scratch)?));
+        let entry = |(row, key)| Ok((key, self.row(pages.clone(), row, scratch)?));
         is_few.then(|| inside.into_iter().map(entry).collect()).transpose()
     }
 
-    fn pages<'a>(&self, block: usize, mut bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+    /// `bytes` are the block's pages, end to end.
+    pub fn pages<'a>(&self, block: usize, mut bytes: &'a [u8]) -> impl Block<'a> {
         self.page_lengths(block).map(move |len| bytes.split_off(..len).unwrap_or_default())
     }
 

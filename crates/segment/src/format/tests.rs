@@ -152,8 +152,8 @@ fn each_key_is_found_alone_with_its_row() {
             for (key, row) in entries.iter().filter(|(key, _)| (&file.first..=&file.last).contains(&key)) {
                 let block = index.block_of(key);
                 let pages = read(bytes, &index.extents(&[block], &columns));
-                assert_eq!(index.find(block, &pages, key).unwrap().as_ref(), Some(row));
-                assert_eq!(index.find(block, &pages, &key.next()).unwrap(), None);
+                assert_eq!(index.find(index.pages(block, &pages), key).unwrap().as_ref(), Some(row));
+                assert_eq!(index.find(index.pages(block, &pages), &key.next()).unwrap(), None);
             }
         }
     }
@@ -172,7 +172,7 @@ fn a_narrow_range_is_found_whole_or_not_at_all() {
             let pages = read(bytes, &index.extents(&[block], &Vec::from_iter(0..index.columns())));
             let expected =
                 Some(Vec::from_iter(entries.iter().filter(own).cloned())).filter(|all| all.len() <= 4);
-            assert_eq!(index.find_few(block, &pages, &range).unwrap(), expected);
+            assert_eq!(index.find_few(index.pages(block, &pages), &range).unwrap(), expected);
             answered[usize::from(expected.is_some())] += 1;
         }
     }
