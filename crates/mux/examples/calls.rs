@@ -11,26 +11,8 @@ use bytes::Bytes;
 use lg_mux::{Call, Credentials, Lane, Net};
 use lg_types::NodeId;
 
-#[global_allocator]
-static A: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-fn cpu(name: &str) -> f64 {
-    std::fs::read_dir("/proc/self/task")
-        .unwrap()
-        .map(|t| t.unwrap().path())
-        .filter(|p| std::fs::read_to_string(p.join("comm")).unwrap().trim() == name)
-        .map(|p| {
-            std::fs::read_to_string(p.join("schedstat"))
-                .unwrap()
-                .split(' ')
-                .next()
-                .unwrap()
-                .parse::<f64>()
-                .unwrap()
-        })
-        .sum()
-}
-const NODES: u16 = 3;
-const SECONDS: u64 = 1;
+const NODES: u16 = 8;
+const SECONDS: u64 = 3;
 
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Echo(Bytes);
@@ -53,35 +35,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let net = Net::listen(NodeId(id), listener.try_into()?, &credentials);
         net.serve::<Echo>(|_, Echo(bytes), responder| responder.reply(&bytes));
         (1..).zip(&addresses).for_each(|(id, address)| net.set_address(NodeId(id), address.to_string()));
-        let other = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        (0..callers).for_each(|_| drop(other.spawn(call_forever(net.clone(), calls.clone()))));
-        std::thread::Builder::new()
-            .name("s".into())
-            .spawn(move || other.block_on(std::future::pending::<()>()))?;
+        (0..callers).for_each(|_| drop(tokio::spawn(call_forever(net.clone(), calls.clone()))));
         drop(entered);
-        std::thread::Builder::new()
-            .name("c".into())
-            .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
     }
     std::thread::sleep(Duration::from_secs(1));
-    let modes = [0, 1, 2, 4, 7];
-    let mut all = modes.map(|_| (Vec::new(), Vec::new()));
-    for _ in 0..40 {
-        for (m, a) in modes.iter().zip(&mut all) {
-            lg_mux::SW.store(*m, Relaxed);
-            let (n, c, s) = (calls.load(Relaxed), cpu("c"), cpu("s"));
-            std::thread::sleep(Duration::from_millis(50));
-            let (c, s) = (cpu("c") - c, cpu("s") - s);
-            let n = (calls.load(Relaxed) - n) as f64;
-            a.0.push(c / n);
-            a.1.push(s / n);
-        }
-    }
-    for (m, (mut c, mut s)) in modes.iter().zip(all) {
-        c.sort_by(f64::total_cmp);
-        s.sort_by(f64::total_cmp);
-        println!("{m}: core {:.0} caller {:.0} ns", c[20], s[20]);
-    }
     let before = calls.load(Relaxed);
     std::thread::sleep(Duration::from_secs(SECONDS));
     let rate = (calls.load(Relaxed) - before) / SECONDS;
@@ -90,7 +48,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 async fn call_forever(net: Net, calls: Arc<AtomicU64>) {
-    let request = Echo(Bytes::from(vec![0; std::env::args().nth(2).unwrap().parse().unwrap()]));
+    let request = Echo(Bytes::from_static(&[0; 200]));
     loop {
         for _ in 0..16 {
             let other = NodeId((net.id().0 - 1 + fastrand::u16(1..NODES)) % NODES + 1);

@@ -79,11 +79,6 @@ impl Waiter {
     pub fn complete(self, reply: Result<Cow<[u8]>, NetError>) {
         match (self, reply) {
             (Waiter::Future(future), reply) => drop(future.send(reply.map(|body| match body {
-                Cow::Borrowed(bytes) if !crate::on(4) => {
-                    let mut v = Vec::with_capacity(bytes.len().max(97));
-                    v.extend_from_slice(bytes);
-                    Encoded::from_vec(v)
-                }
                 Cow::Borrowed(bytes) => Encoded::from_slice(bytes),
                 Cow::Owned(bytes) => Encoded::from_vec(bytes),
             }))),
@@ -94,9 +89,7 @@ impl Waiter {
 }
 
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Encoded {
-    if !crate::on(2) {
-        return postcard::to_extend(value, Vec::with_capacity(512)).unwrap().into();
-    }
+    // Writing to a slice is quicker than to a vector, and then a short message allocates nothing.
     match postcard::to_slice(value, &mut [0; 512]) {
         Ok(bytes) => Encoded::from_slice(bytes),
         Err(_) => {

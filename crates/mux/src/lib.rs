@@ -85,7 +85,3 @@ impl Lane {
         ["lease", "commit", "exchange", "background"][self as usize]
     }
 }
-pub static SW: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(7);
-fn on(b: u32) -> bool {
-    SW.load(std::sync::atomic::Ordering::Relaxed) & b != 0
-}

@@ -63,7 +63,7 @@ struct Message {
     queued_at: u64,
 }
 
-/// Turning a call's vector into `Bytes` would cost an allocation.
+/// Turning a call's body into `Bytes` would cost an allocation.
 enum Body {
     Encoded(Encoded),
     Data(Bytes),

@@ -23,7 +23,7 @@ impl AsyncWrite for RecordWriter {
         records: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         match records {
-            [record] if crate::on(1) => self.poll_write(cx, record),
+            [record] => self.poll_write(cx, record),
             _ => Pin::new(&mut self.0).poll_write_vectored(cx, records),
         }
     }

@@ -55,36 +55,7 @@ async fn main() {
         bench.rows.bytes() as f64 / count as f64,
         stored / count as f64
     );
-    for _ in 0..3 {
-        bench.look_up("warm", 64, 50_000).await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-    let cpu = || {
-        let t = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        t.tv_sec as f64 * 1e6 + t.tv_nsec as f64 / 1e3
-    };
-    let modes = [0, 1, 2, 8, 4, 16, 5, 21, 23, 29, 53, 85];
-    let (mut sums, mut cold) = (modes.map(|_| Vec::new()), 0);
-    for _ in 0..100 {
-        for (m, sum) in modes.iter().zip(&mut sums) {
-            lg_segment::SW.store(*m, std::sync::atomic::Ordering::Relaxed);
-            let t = cpu();
-            for _ in 0..1000 {
-                cold += matches!(
-                    bench.rows.get(&key(fastrand::i64(0..count)), None, None).unwrap(),
-                    Read::Cold(_)
-                ) as u32;
-            }
-            sum.push((cpu() - t) / 1000.0);
-        }
-    }
-    for (m, mut s) in modes.iter().zip(sums) {
-        s.sort_by(f64::total_cmp);
-        println!("{m}: {:.2} (cold {cold})", s[50]);
-    }
-    if count > 0 {
-        std::process::exit(0)
-    }
+    bench.read("fresh").await;
     bench.write("update a fifth", (0..count / 5).map(|_| fastrand::i64(0..count)).collect()).await;
     bench.read("a fifth updated").await;
     bench.write("update a tenth more", (0..count / 10).map(|_| fastrand::i64(0..count)).collect()).await;

@@ -20,6 +20,7 @@ use crate::{Entry, Found, Limit, Segment, Segments, Weighed};
 const BYTES_PER_LOOKUP: u64 = 32_000;
 const BYTES_PER_LOOKUP_WHEN_FULL: u64 = 1000;
 const MAX_COPIES: usize = 4;
+const CACHE_LINE: usize = 64;
 
 pub(crate) struct Mirror {
     index: Index,
@@ -66,20 +67,9 @@ impl Mirror {
     }
 
     fn block(&self, block: usize) -> impl Block<'_> {
-        let pages = self.edges(block).windows(2).map(|page| &self.pages[page[0] as usize..page[1] as usize]);
-        // Touching them all now overlaps the waits for memory, which the decoder would meet one by one.
-        if crate::on(32) {
-            std::hint::black_box(pages.clone().fold(0, |all, page| all | page[0]));
-        }
-        if crate::on(64) {
-            std::hint::black_box(
-                pages
-                    .clone()
-                    .flat_map(|page| page.iter().step_by(64).take(4))
-                    .fold(0, |all, byte| all | byte),
-            );
-        }
-        pages
+        // Touching it all now overlaps the waits for memory, which the decoder would meet one by one.
+        std::hint::black_box(self.bytes_of(block).iter().step_by(CACHE_LINE).fold(0, |all, byte| all | byte));
+        self.edges(block).windows(2).map(|page| &self.pages[page[0] as usize..page[1] as usize])
     }
 }
 
@@ -88,23 +78,6 @@ impl Segments {
     pub fn cached(&self, segment: &Segment, file: usize, key: &Key) -> Option<Option<Option<Row>>> {
         let mirror = self.mirrors.get(&segment.shard(file))?;
         let block = mirror.index.block_of(key);
-        let bytes = mirror.bytes_of(block);
-        if crate::on(2) {
-            std::hint::black_box(bytes.iter().step_by(64).fold(0, |all, byte| all | byte));
-        }
-        #[cfg(target_arch = "x86_64")]
-        if crate::on(8) {
-            for line in bytes.chunks(64) {
-                unsafe {
-                    std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
-                        line.as_ptr().cast(),
-                    )
-                }
-            }
-        }
-        if !crate::on(16) {
-            return mirror.index.find(mirror.index.pages(block, bytes), key).ok();
-        }
         mirror.index.find(mirror.block(block), key).ok()
     }
 

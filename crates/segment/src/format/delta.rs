@@ -63,7 +63,7 @@ impl Number for i128 {
     }
 }
 
-/// The most that this many lengths of values take: the header, and for each group a block's header and 32 bits a number.
+/// The most bytes that the lengths of this many values take. It allows each group a header, and 32 bits a number.
 pub fn most_bytes_of_lengths(count: usize) -> usize {
     16 + count.div_ceil(GROUP) * (16 + 4 * GROUP)
 }

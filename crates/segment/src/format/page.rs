@@ -2,6 +2,7 @@
 //!
 //! A page's checksum is verified before it is decoded, so the decoder trusts its input.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use arrow::array::*;
@@ -10,7 +11,7 @@ use arrow::datatypes::*;
 use lg_types::{Error, Result, error};
 
 use super::prefix::Prefix;
-use super::{delta, thrift};
+use super::{QUICK_BYTES, delta, thrift};
 
 const DATA_PAGE_V2: usize = 3;
 
@@ -157,6 +158,19 @@ fn bit(bits: &[u8], position: usize) -> bool {
 pub struct Scratch {
     numbers: Vec<i64>,
     decompressed: Vec<u8>,
+}
+
+impl Scratch {
+    /// Lends the thread's buffers, which a lookup would otherwise allocate, grow and zero.
+    pub fn with<T>(work: impl FnOnce(&mut Scratch) -> T) -> T {
+        thread_local!(static SPARE: Cell<Scratch> = Cell::default());
+        let mut scratch = SPARE.take();
+        let result = work(&mut scratch);
+        if scratch.decompressed.len() <= QUICK_BYTES {
+            SPARE.set(scratch);
+        }
+        result
+    }
 }
 
 /// Gathers chosen rows of successive pages into one array.
@@ -337,7 +351,7 @@ pub fn cell<'a>(
     }
     let Scratch { numbers, decompressed } = scratch;
     numbers.clear();
-    if header.compressed && crate::on(4) {
+    if header.compressed {
         let mut values = Prefix::new(values, header.values_bytes, decompressed);
         let first = values.first(delta::most_bytes_of_lengths(header.present));
         let lengths_end = first.len() - delta::decode(first, nth + 1, numbers).len();
@@ -346,7 +360,7 @@ pub fn cell<'a>(
         values.first(end);
         return Ok(Some((numbers[nth], &decompressed[start..end])));
     }
-    let bytes = delta::decode(header.decompress(values, decompressed)?, nth + 1, numbers);
+    let bytes = delta::decode(values, nth + 1, numbers);
     let mut cursor = Cursor { numbers, bytes, next: 0 };
     cursor.take(kind, nth);
     let (number, bytes) = cursor.take(kind, 1);

@@ -27,27 +27,24 @@ impl Index {
 
     /// `Some(None)` is a deletion.
     pub fn find<'a>(&self, mut pages: impl Block<'a>, key: &Key) -> Result<Option<Option<Row>>> {
-        thread_local!(static S: std::cell::Cell<Scratch> = Default::default());
-        let mut own = if crate::on(1) { S.take() } else { Scratch::default() };
-        let scratch = &mut own;
-        let row = page::keys(pages.next().unwrap_or_default(), scratch).position(|own| *own == **key);
-        let r = row.map(|row| self.row(pages, row, scratch)).transpose();
-        if crate::on(1) {
-            S.set(own)
-        }
-        r
+        Scratch::with(|scratch| {
+            let row = page::keys(pages.next().unwrap_or_default(), scratch).position(|own| *own == **key);
+            row.map(|row| self.row(pages, row, scratch)).transpose()
+        })
     }
 
     /// A block's entries in `range`, unless they are more than a few.
     pub fn find_few<'a>(&self, mut pages: impl Block<'a>, range: &KeyRange) -> Result<Option<Vec<Entry>>> {
-        let scratch = &mut Scratch::default();
-        let keys = page::keys(pages.next().unwrap_or_default(), scratch).enumerate();
-        let from_start = keys.skip_while(|(_, key)| **key < *range.start).map(|(row, key)| (row, key.into()));
-        let inside: Vec<(_, Key)> =
-            from_start.take_while(|(_, key)| range.ends_after(key)).take(FEW + 1).collect();
-        let is_few = inside.len() <= FEW;
-        let entry = |(row, key)| Ok((key, self.row(pages.clone(), row, scratch)?));
-        is_few.then(|| inside.into_iter().map(entry).collect()).transpose()
+        Scratch::with(|scratch| {
+            let keys = page::keys(pages.next().unwrap_or_default(), scratch).enumerate();
+            let from_start =
+                keys.skip_while(|(_, key)| **key < *range.start).map(|(row, key)| (row, key.into()));
+            let inside: Vec<(_, Key)> =
+                from_start.take_while(|(_, key)| range.ends_after(key)).take(FEW + 1).collect();
+            let is_few = inside.len() <= FEW;
+            let entry = |(row, key)| Ok((key, self.row(pages.clone(), row, scratch)?));
+            is_few.then(|| inside.into_iter().map(entry).collect()).transpose()
+        })
     }
 
     /// `bytes` are the block's pages, end to end.

@@ -206,3 +206,21 @@ fn an_unknown_version_is_refused() {
         (SqlState::DATA_CORRUPTED, "segment format version 2 is unknown")
     );
 }
+
+#[test]
+fn each_value_of_a_compressed_page_is_found_alone() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for (rows, longest) in [(1, 100_000), (2, 70_000), (33, 5000), (129, 300), (512, 30), (512, 3000)] {
+        let text = |_| (rng.u8(..5) > 0).then(|| "tiles ".repeat(longest)[..rng.usize(..longest)].to_owned());
+        let mut texts: Vec<_> = (0..rows).map(text).collect();
+        texts[0] = Some("wire ".repeat(longest));
+        let mut bytes = Vec::new();
+        let source = page::Source::new(&arrow::array::StringArray::from(texts.clone()));
+        assert!(source.encode(0..rows, true, &mut bytes).uncompressed_bytes > bytes.len());
+        let scratch = &mut page::Scratch::default();
+        for (row, text) in texts.iter().enumerate().rev() {
+            let found = page::cell(&bytes, page::Kind::Bytes, row, scratch).unwrap().map(|(_, bytes)| bytes);
+            assert_eq!(found, text.as_ref().map(String::as_bytes), "row {row} of {rows}");
+        }
+    }
+}
