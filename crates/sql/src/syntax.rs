@@ -6,10 +6,6 @@ pub use lg_syntax::ast::{Admin, Command, CopyOption, Grant, GrantOn, Modes, Role
 pub use lg_syntax::{Shape, parse, statements};
 use lg_types::{Error, Result};
 
-pub fn relation_name(name: &lg_syntax::ast::Name) -> Result<String> {
-    name.relation()
-}
-
 /// A relation's name as a function's argument spells it: `Orders`, `public."Orders"`.
 pub fn relation_in_text(text: &str) -> Result<Cow<'_, str>> {
     if text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_')) {

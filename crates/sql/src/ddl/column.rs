@@ -6,7 +6,6 @@ use lg_types::{Error, Result, error};
 use lg_value::{Expr, Type, Value};
 
 use super::{Editor, check_name, free_name};
-use crate::syntax::relation_name;
 use crate::system::Vocabulary;
 
 /// PostgreSQL's limit. Dropped columns count.
@@ -135,7 +134,7 @@ impl Editor<'_> {
     ) -> Result<()> {
         let column = &table.columns[position];
         let given = options.iter().find_map(|option| {
-            if let SequenceOption::Name(name) = option { Some(relation_name(name)) } else { None }
+            if let SequenceOption::Name(name) = option { Some(name.relation()) } else { None }
         });
         let name = given.transpose()?.unwrap_or_else(|| {
             free_name(&[&table.name, &column.name], "seq", |name| self.catalog.has_relation(name))

@@ -6,7 +6,7 @@ use lg_types::{Error, Result, TableId, error};
 
 use super::column::{hide_column, row_id_column};
 use super::{Editor, check_name, free_name};
-use crate::syntax::{refuse, relation_name};
+use crate::syntax::refuse;
 
 const MAX_KEY_COLUMNS: usize = 32;
 
@@ -133,7 +133,7 @@ impl Editor<'_> {
 
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
         refuse([(create.options.iter().any(|(name, _)| name != "fillfactor"), "this index option")])?;
-        let (name, table) = (create.name.clone(), relation_name(&create.table)?);
+        let (name, table) = (create.name.clone(), create.table.relation()?);
         self.check_owner(&table)?;
         if name.as_ref().map_or(Ok(true), |name| self.name_is_free(name, create.if_not_exists))? {
             let rule = Rule::Index(if create.unique { IndexKind::Unique } else { IndexKind::Plain });

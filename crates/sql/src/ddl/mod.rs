@@ -28,7 +28,7 @@ use crate::run::Output;
 use crate::server::Node;
 use crate::session::Session;
 use crate::store;
-use crate::syntax::{Admin, refuse, relation_name};
+use crate::syntax::{Admin, refuse};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -171,7 +171,7 @@ impl Editor<'_> {
             Define::CreateIndex(create) => self.create_index(create).await.map(|()| "CREATE INDEX")?,
             Define::CreateView(create) => self.create_view(create).await.map(|()| "CREATE VIEW")?,
             Define::CreateSequence { name, if_not_exists, options } => {
-                let name = relation_name(name)?;
+                let name = name.relation()?;
                 if self.may_create(&name, *if_not_exists)? {
                     self.create_sequence(&name, options, None)?;
                 }
@@ -202,7 +202,7 @@ impl Editor<'_> {
                 }
                 if *kind == RelationKind::View { "ALTER VIEW" } else { "ALTER SEQUENCE" }
             }
-            Define::Reindex { table } => self.reindex(&relation_name(table)?).await.map(|()| "REINDEX")?,
+            Define::Reindex { table } => self.reindex(&table.relation()?).await.map(|()| "REINDEX")?,
             Define::Truncate { tables, restart_identity } => {
                 self.truncate(tables, *restart_identity).await.map(|()| "TRUNCATE TABLE")?
             }
@@ -220,7 +220,7 @@ impl Editor<'_> {
         if_exists: bool,
         absent: impl Fn(&str) -> Error,
     ) -> Result<Option<String>> {
-        let missing = match relation_name(name) {
+        let missing = match name.relation() {
             Ok(name) if self.catalog.has_relation(&name) => return Ok(Some(name)),
             Ok(own) if name.qualifier.is_empty() && lg_reflect::table(None, &own).is_some() => {
                 return Err(error!(

@@ -8,7 +8,7 @@ use lg_types::{Result, error};
 use lg_value::Type;
 
 use super::Editor;
-use crate::syntax::{refuse, relation_name};
+use crate::syntax::refuse;
 
 fn range_of(ty: &Type) -> Result<(i64, i64)> {
     match ty {
@@ -76,14 +76,14 @@ impl Editor<'_> {
                 SequenceOption::Restart(value) => restart = Some(*value),
                 SequenceOption::Cache(count) => sequence.cache = *count,
                 SequenceOption::Name(name) if new && sequence.owned_by.is_some() => {
-                    self.name_is_free(&relation_name(name)?, false)?;
+                    self.name_is_free(&name.relation()?, false)?;
                 }
                 SequenceOption::Name(_) => {
                     return Err(error!(SYNTAX_ERROR, "SEQUENCE NAME belongs to an identity column"));
                 }
                 SequenceOption::OwnedBy(None) => sequence.owned_by = None,
                 SequenceOption::OwnedBy(Some((table, column))) => {
-                    let table = self.catalog.table(&relation_name(table)?)?;
+                    let table = self.catalog.table(&table.relation()?)?;
                     self.check_owner(&table.name)?;
                     sequence.owned_by = Some((table.oid, table.position(column)?));
                 }

@@ -10,7 +10,7 @@ use super::constraint::Declared;
 use crate::program::Program;
 use crate::run::{Arguments, Count, Output};
 use crate::settings::boolean;
-use crate::syntax::{refuse, relation_name};
+use crate::syntax::refuse;
 
 /// PostgreSQL has these too.
 const OTHER_OPTIONS: [&str; 7] = [
@@ -42,7 +42,7 @@ pub(super) fn set_options(table: &mut Table, options: &[ast::StorageOption]) -> 
 
 impl Editor<'_> {
     pub(super) async fn create_table(&mut self, create: &ast::CreateTable) -> Result<Output> {
-        let name = relation_name(&create.name)?;
+        let name = create.name.relation()?;
         if !self.may_create(&name, create.if_not_exists)? {
             return Ok(Output::done("CREATE TABLE"));
         }
@@ -101,7 +101,7 @@ impl Editor<'_> {
 
     pub(super) async fn truncate(&mut self, tables: &[ast::Name], restart_identity: bool) -> Result<()> {
         for name in tables {
-            let name = relation_name(name)?;
+            let name = name.relation()?;
             self.catalog.check_privilege(&self.session.role, &name, Privilege::Truncate)?;
             let old = self.lease_table_to_renew(&name).await?;
             let mut table = old.clone();

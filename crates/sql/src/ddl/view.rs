@@ -10,14 +10,14 @@ use lg_value::Type;
 
 use super::Editor;
 use crate::program::changes_anything;
-use crate::syntax::{refuse, relation_name};
+use crate::syntax::refuse;
 
 /// Of views on views, which are planned by recursion.
 const MAX_DEPTH: usize = 32;
 
 impl Editor<'_> {
     pub(super) async fn create_view(&mut self, create: &ast::CreateView) -> Result<()> {
-        let name = relation_name(&create.name)?;
+        let name = create.name.relation()?;
         let old = self.catalog.views.get(&name).filter(|_| create.or_replace).cloned();
         if old.is_some() {
             self.check_owner(&name)?;
