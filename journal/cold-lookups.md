@@ -25,6 +25,34 @@ it waited for two hedges in a row. The first lookup now goes to the store, and t
 Fetching blocks on demand was still wrong: after a move it filled the link that grants travel on. Files are now copied whole and in the
 background ([the-tail.md](the-tail.md)).
 
+## Decoding in the cache
+
+A review put cold rows at a fifth of the core thread's work. With 10 million rows, seconds after loading, we found 8% in the crates that read them, and perhaps 3% more
+in the kernel for files that were not yet cached. LZ4 was a third of the 8%, and much of the rest was waiting for memory.
+
+The `storage` example of the commit "Try cheaper calls and cold lookups behind switches" looks up random keys among 1.25 million cached rows, one node's share.
+It changes a switch every 1,000 lookups and gives the median of 100 periods. These are two runs at once, on an overloaded machine, in µs of CPU.
+
+| Change | Run 1 | Run 2 | Kept |
+|---|--:|--:|---|
+| None | 13.6 | 7.3 | |
+| A. Reuse the thread's buffers | 12.6 | 6.9 | Yes |
+| B. Decompress a page only up to the row | 12.8 | 7.1 | Yes |
+| C. Keep a block's page offsets together | 12.5 | 6.8 | Yes |
+| Read a byte of each cache line first | 13.3 | 7.4 | |
+| Prefetch instructions for the same | 13.0 | 7.3 | |
+| A, B and C | 11.2 | 5.9 | |
+| With a byte of each page read first | 10.9 | 5.8 | No |
+| With four lines of each page | 10.8 | 5.4 | No |
+| With prefetch instructions | 10.0 | 5.3 | No: no better than reading, and for one processor family only |
+| With a byte of each line | 10.4 | 5.1 | Yes |
+
+That is 24 to 30% less, or about 2% of the core thread. Loading the block first gained nothing alone, and we nearly dropped it: the index keeps offsets column by column, so
+each page still began with a miss. B needs a decoder of our own, since `lz4_flex` cannot stop early. Alone it gained 2 to 9% over four runs.
+
+Two options were only argued. Decoding on another thread costs two hand-offs and a second pass through the tablet, about as much as the 5 µs that it would move.
+Recompressing cached files in smaller pieces would take about a second for each million rows, after every compaction, to save 1 to 2 µs a lookup.
+
 ## From the disk
 
 With the page cache dropped, a lookup waited for its fourteen pages in turn. A small program that reads the same pattern took
