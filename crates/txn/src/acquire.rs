@@ -49,14 +49,14 @@ impl Session {
         if terms.attach && self.attached.len() + sorted.len() > MAX_ATTACHED {
             return Err(error!(LIMIT_EXCEEDED, "a connection may hold at most {MAX_ATTACHED} leases"));
         }
-        let _place = self.admit(table, &sorted).await?;
+        let _place = self.admit(table, sorted.first().map(Span::start)).await?;
         let table = self.as_saved(table)?;
         let own = self.refuse_own_leases(table.id, &sorted).await;
         let identity = Identity::new(&self.gateway);
         let mut request = Acquiring { session: self, table, terms, identity, unanswered: None };
         let tokens = match (own, &sorted[..]) {
             (Err(refusal), _) => Box::pin(request.find_named(&sorted)).await?.ok_or(refusal)?,
-            (Ok(()), [Span::Key(_)]) => request.one_key(&sorted).await?,
+            (Ok(()), [Span::Key(_)]) => request.one_key(&sorted[0]).await?,
             (Ok(()), _) => match Box::pin(request.find_named(&sorted)).await? {
                 Some(tokens) => tokens,
                 None => {
@@ -109,7 +109,7 @@ impl Session {
         }
         let own: Vec<_> = spans.iter().flat_map(|span| self.attached.overlapping(table, span)).collect();
         if !own.is_empty()
-            && try_join_all(own.into_iter().map(|lease| self.is_live(lease))).await?.contains(&true)
+            && Box::pin(try_join_all(own.into_iter().map(|lease| self.is_live(lease)))).await?.contains(&true)
         {
             return Err(refuse("a lease"));
         }
@@ -174,20 +174,20 @@ impl<'a> Acquiring<'a> {
         Acquire { once, txn, spans, mode, ttl, wait: Wait::For(wait), role, name }
     }
 
-    async fn one_key(&mut self, spans: &'a [Span]) -> Result<Vec<Token>> {
-        let (holder, all, deadline) = (self.holder(), KeyRange::default(), Instant::now() + self.terms.wait);
-        self.unanswered = Some(Unanswered::Key(holder.id, &spans[0]));
-        let acquire = |leg: &Leg<Span>| {
-            holder.visit(&leg.tablet);
-            self.request(holder.id, vec![(spans[0].clone(), None)], deadline - Instant::now())
+    async fn one_key(&mut self, span: &'a Span) -> Result<Vec<Token>> {
+        let (holder, deadline) = (self.holder(), Instant::now() + self.terms.wait);
+        self.unanswered = Some(Unanswered::Key(holder.id, span));
+        let acquire = |tablet: &_| {
+            holder.visit(tablet);
+            self.request(holder.id, vec![(span.clone(), None)], deadline - Instant::now())
         };
         let (gateway, number) = (&self.session.gateway, self.session.number);
-        let answer = holder.wait(number, false, pin!(gateway.step(self.route(), spans, &all, acquire))).await;
+        let answer = holder.wait(number, false, pin!(gateway.ask(self.route(), span.start(), acquire))).await;
         // This error alone says that no owner answered.
         self.unanswered
             .take_if(|_| !answer.as_ref().is_err_and(|error| error.state == SqlState::SYSTEM_ERROR));
-        let (leg, tokens) = answer?.expect("one key takes one step");
-        holder.leave(&leg.tablet);
+        let (tablet, tokens) = answer?;
+        holder.leave(&tablet);
         Ok(tokens)
     }
 

@@ -146,14 +146,14 @@ impl State {
 }
 
 impl Session {
-    /// Hold the result while the request is under way. One for several owners counts for its first span's.
-    pub(crate) async fn admit(&self, table: Table, spans: &[Span]) -> Result<Option<Place>> {
+    /// Hold the result while the request is under way. One for several owners counts for its `first` key's.
+    pub(crate) async fn admit(&self, table: Table, first: Option<&Key>) -> Result<Option<Place>> {
         let is_new = table.version.is_some() && !self.holds_leases() && self.attached.len() == 0;
-        let Some(span) = spans.first().filter(|_| is_new) else { return Ok(None) };
+        let Some(key) = first.filter(|_| is_new) else { return Ok(None) };
         let gateway = &self.gateway;
-        let owner = gateway.control.map().tablet_at(table.id, span.start()).map(|tablet| tablet.owner.node);
+        let owner = gateway.atlas.tablet_at(table.id, key).map(|tablet| tablet.owner.node);
         let Some(owner) = owner else { return Ok(None) };
-        gateway.admission.line(owner).enter(|| gateway.probe(table.id, span.start())).await.map(Some)
+        gateway.admission.line(owner).enter(|| gateway.probe(table.id, key)).await.map(Some)
     }
 }
 

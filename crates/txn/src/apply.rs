@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use lg_tablet::protocol::{Applied, Apply, Hold, Wait};
-use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TxnId};
+use lg_types::{Error, Key, Mode, Result, Span, SqlState, TxnId};
 use lg_value::Change;
 
 use crate::holder::Holder;
 use crate::lock::write_under_shared_lease;
 use crate::once::Identity;
-use crate::route::{Leg, Route, unknown};
+use crate::route::{Route, unknown};
 use crate::{Gateway, Session, Table};
 
 /// How long a cancelled statement waits to learn whether it was too late.
@@ -32,10 +32,11 @@ impl Session {
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
         let (spans, mut cancel) = ([Span::Key(key)], pin!(cancel));
+        let key = spans[0].start();
         self.attached.check_not_lost(table.id, &spans)?;
         let _place = tokio::select! {
             biased;
-            place = self.admit(table, &spans) => place?,
+            place = self.admit(table, Some(key)) => place?,
             cause = &mut cancel => return Err(cause),
         };
         if !self.attached.unsettled.is_empty() {
@@ -45,13 +46,13 @@ impl Session {
                 cause = &mut cancel => return Err(cause),
             }
         }
-        let lease = self.attached.overlapping(table.id, &spans[0]).next();
+        let lease = self.attached.at(table.id, key);
         if lease.is_some_and(|lease| lease.mode == Mode::Shared) {
             return Err(write_under_shared_lease());
         }
         let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
         let asking = Asking { session: self.number, under, wait };
-        let apply = pin!(self.gateway.apply(table, &spans, change, asking, cancel));
+        let apply = pin!(self.gateway.apply(table, key, change, asking, cancel));
         self.attached.guard(token.as_slice(), apply).await
     }
 }
@@ -67,7 +68,7 @@ impl Gateway {
     async fn apply(
         self: &Arc<Self>,
         table: Table,
-        spans: &[Span; 1],
+        key: &Key,
         change: &Change,
         Asking { session, under, wait }: Asking,
         cancel: impl Future<Output = Error>,
@@ -75,24 +76,23 @@ impl Gateway {
         let identity = Identity::new(self);
         let holder = Holder::new(self, TxnId(identity.once.id.0));
         let cancelled = AtomicBool::new(false);
-        let request = |leg: &Leg<Span>| {
-            holder.visit(&leg.tablet);
+        let request = |tablet: &_| {
+            holder.visit(tablet);
             Apply {
                 once: identity.once,
-                key: spans[0].start().clone(),
+                key: key.clone(),
                 under: under.clone(),
                 wait: if cancelled.load(Relaxed) { Wait::For(Duration::ZERO) } else { wait },
                 change: change.clone(),
             }
         };
-        let all = KeyRange::default();
-        let step = pin!(self.step(Route::saving(table), spans, &all, request));
-        let mut answer = pin!(holder.wait(session, false, step));
+        let asked = pin!(self.ask(Route::saving(table), key, request));
+        let mut answer = pin!(holder.wait(session, false, asked));
         let cause = tokio::select! {
             biased;
             answer = &mut answer => {
-                let (leg, applied) = answer?.expect("one key takes one step");
-                holder.leave(&leg.tablet);
+                let (tablet, applied) = answer?;
+                holder.leave(&tablet);
                 self.host.meters.commits.add(applied.affected.into());
                 return Ok(applied);
             }
@@ -101,7 +101,7 @@ impl Gateway {
         cancelled.store(true, Relaxed);
         holder.leave_queues();
         match Box::pin(tokio::time::timeout(CANCEL_GRACE, answer)).await {
-            Ok(Ok(answer)) => Ok(answer.expect("one key takes one step").1),
+            Ok(Ok((_, applied))) => Ok(applied),
             Ok(Err(error)) if error.state == SqlState::OUTCOME_UNKNOWN => Err(error),
             Ok(Err(_)) => Err(cause),
             Err(_elapsed) => Err(unknown(&cause.message)),

@@ -1,10 +1,9 @@
 //! The explicit leases that a connection acts under.
 
-use std::collections::BTreeMap;
-
 use lg_tablet::protocol::Hold;
 use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token};
 
+use crate::few::FewMap;
 use crate::lost::{Heir, Lost};
 
 #[derive(Clone, Debug)]
@@ -27,10 +26,10 @@ impl Lease {
 /// No two of them overlap. One that has ended stays, so that its keys keep failing.
 #[derive(Default)]
 pub(crate) struct Attached {
-    by_start: BTreeMap<(TableId, Key), Lease>,
-    starts: BTreeMap<Token, (TableId, Key)>,
+    by_start: FewMap<(TableId, Key), Lease>,
+    starts: FewMap<Token, (TableId, Key)>,
     /// A write under each of these may still be on its way. `true` once we have begun to shut it out.
-    pub unsettled: BTreeMap<Token, bool>,
+    pub unsettled: FewMap<Token, bool>,
     /// What remains of those that have been displaced. A lease above takes precedence.
     pub lost: Lost,
 }
@@ -78,6 +77,9 @@ impl Attached {
 
     /// Counts the leases that overlap `span` as lost.
     pub fn displace(&mut self, table: TableId, span: &Span) {
+        if self.starts.is_empty() {
+            return;
+        }
         for token in self.overlapping(table, span).map(|lease| lease.token).collect::<Vec<_>>() {
             let lease = self.remove(token).expect("just found");
             self.lost.add(table, lease.span, token);
@@ -108,11 +110,18 @@ impl Attached {
         self.lost.check(table, &bare)
     }
 
+    /// The one that covers `key`.
+    pub fn at(&self, table: TableId, key: &Key) -> Option<&Lease> {
+        let (_, before) = self.by_start.range(..=(table, key.clone())).next_back()?;
+        (before.table == table && before.span.contains(key)).then_some(before)
+    }
+
     /// In key order.
     pub fn overlapping<'a>(&'a self, table: TableId, span: &'a Span) -> impl Iterator<Item = &'a Lease> {
         let start = (table, span.start().clone());
         let overlaps = move |lease: &&Lease| lease.table == table && lease.span.overlaps(span);
-        let before = self.by_start.range(..&start).next_back().map(|(_, lease)| lease).filter(overlaps);
+        let before =
+            self.by_start.range(..start.clone()).next_back().map(|(_, lease)| lease).filter(overlaps);
         before.into_iter().chain(self.by_start.range(start..).map(|(_, lease)| lease).take_while(overlaps))
     }
 

@@ -6,6 +6,7 @@ use futures::future::{join_all, try_join_all};
 use lg_tablet::protocol::{Commit, Decide, Prepare, Vote};
 use lg_types::cluster::TabletInfo;
 use lg_types::{Error, Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, error};
+use smallvec::SmallVec;
 use tokio::time::timeout;
 
 use crate::footprint::Footprint;
@@ -20,7 +21,7 @@ struct Committing<'a> {
     gateway: &'a Arc<Gateway>,
     identity: Identity,
     holder: Holder,
-    tables: Vec<(TableId, &'a Footprint, Vec<Span>)>,
+    tables: SmallVec<[(TableId, &'a Footprint, Vec<Span>); 1]>,
 }
 
 fn route(table: TableId) -> Route {
@@ -72,7 +73,7 @@ impl Committing<'_> {
             let tablets = self.tablets().map_err(|error| retry.unless_saved(error))?;
             let [tablet] = &tablets[..] else { return Box::pin(self.save_at_several(&tablets)).await };
             let commit = self.commit_at(self.footprint(tablet.table), tablet);
-            if self.gateway.attempt(route(tablet.table), tablet, commit, &mut retry).await?.is_some() {
+            if self.gateway.attempt(tablet, commit, &mut retry).await?.is_some() {
                 self.holder.leave(tablet);
                 return Ok(());
             }
@@ -85,8 +86,8 @@ impl Committing<'_> {
     }
 
     /// The tablets where the transaction holds a lease.
-    fn tablets(&self) -> Result<Vec<Arc<TabletInfo>>> {
-        let mut tablets = Vec::with_capacity(1);
+    fn tablets(&self) -> Result<SmallVec<[Arc<TabletInfo>; 1]>> {
+        let mut tablets = SmallVec::new();
         for (table, footprint, extent) in &self.tables {
             if !covers_writes(extent, footprint) {
                 return Err(Error::internal("a row was written without a lease"));
@@ -99,7 +100,7 @@ impl Committing<'_> {
                 tablets.push(leg.tablet);
             }
             // Checked last, since a table that goes midway would leave the list short.
-            if !self.gateway.control.map().tables.contains_key(table) {
+            if !self.gateway.atlas.has_table(*table) {
                 return Err(match footprint.explicit.keys().next() {
                     Some(&token) => lost(&[token]),
                     None => error!(SERIALIZATION_FAILURE, "the table was dropped"),

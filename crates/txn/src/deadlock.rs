@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::gateway::TICK;
+use crate::holder::Waiting;
 use crate::{Gateway, Table};
 
 /// Asks a transaction's gateway whom it waits for, on behalf of `searcher`.
@@ -37,13 +38,12 @@ impl Gateway {
     }
 
     async fn blockers(&self, WaitsFor { txn, searcher }: WaitsFor) -> Vec<TxnId> {
-        let tablets: Vec<_> = {
-            let holders = self.holders.0.lock();
-            let followed = holders.get(&txn).filter(|holding| {
-                holding.waiting.as_ref().is_some_and(|waiting| txn <= searcher || waiting.abort.is_none())
-            });
-            followed.into_iter().flat_map(|holding| holding.tablets.values().cloned()).collect()
-        };
+        let followed = self.holders.find(txn, |holding| {
+            let follows =
+                holding.waiting.as_ref().is_some_and(|waiting| txn <= searcher || waiting.abort.is_none());
+            follows.then(|| Vec::from_iter(holding.tablets.values().cloned()))
+        });
+        let tablets = followed.flatten().unwrap_or_default();
         let asks = tablets.iter().map(|tablet| {
             timeout(
                 TICK,
@@ -56,7 +56,7 @@ impl Gateway {
 
     pub(crate) fn search_for_deadlocks(self: &Arc<Self>) {
         let now = Instant::now();
-        for (&txn, holding) in self.holders.0.lock().iter_mut() {
+        self.holders.for_each(|txn, holding| {
             if let Some(waiting) = &mut holding.waiting
                 && waiting.abort.is_some()
                 && waiting.next_search <= now
@@ -65,7 +65,7 @@ impl Gateway {
                 waiting.next_search = now + (now - waiting.since).min(8 * TICK);
                 tokio::spawn(self.clone().abort_if_on_cycle(txn, waiting.since));
             }
-        }
+        });
     }
 
     async fn abort_if_on_cycle(self: Arc<Self>, searcher: TxnId, since: Instant) {
@@ -80,9 +80,10 @@ impl Gateway {
             let answered = join_all(asks).await.into_iter().filter_map(|answer| answer.ok()?.ok());
             frontier = answered.flatten().filter(|&txn| seen.insert(txn)).collect();
         }
-        let mut holders = self.holders.0.lock();
-        let waiting = holders.get_mut(&searcher).and_then(|holding| holding.waiting.as_mut());
-        if let Some(abort) = waiting.filter(|waiting| waiting.since == since).and_then(|w| w.abort.take()) {
+        let same_wait = |waiting: &&mut Waiting| waiting.since == since;
+        let abort =
+            self.holders.find(searcher, |holding| holding.waiting.as_mut().filter(same_wait)?.abort.take());
+        if let Some(abort) = abort.flatten() {
             let _ = abort.send(());
         }
     }

@@ -10,6 +10,7 @@ use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Token, error};
 use tokio::time::{Instant, sleep};
 
 use crate::attached::Lease;
+use crate::few::FewMap;
 use crate::footprint::{clip, normalize};
 use crate::gateway::TICK;
 use crate::lost::{Heir, lost};
@@ -154,7 +155,7 @@ impl Session {
 
     /// Whether a write of this key would carry an explicit lease's token.
     pub fn acts_under_lease(&self, table: TableId, key: &Key) -> bool {
-        self.attached.overlapping(table, &Span::Key(key.clone())).next().is_some()
+        self.attached.at(table, key).is_some()
     }
 
     /// Call when other storage has taken the place of `table`, which has ended every lease there. The
@@ -178,7 +179,7 @@ impl Session {
             Lease { table, span: used.span, mode: used.mode, token, user: identity.once.id, borrowed };
         self.txn.borrowed.extend(borrowed.then_some(token));
         self.txn.leased_requests += 1;
-        self.txn.tables.entry(table).or_default().explicit.insert(token, lease.hold());
+        self.txn.footprint(table).explicit.insert(token, lease.hold());
         self.attached.insert(lease);
         Ok(())
     }
@@ -205,7 +206,7 @@ impl Session {
     /// Shuts out this connection's earlier writes of unknown outcome, by becoming their leases' next user.
     /// Otherwise one could land between a later read and its write, and be overwritten unseen.
     pub(crate) async fn settle(&mut self, table: TableId) -> Result<()> {
-        for (token, begun) in self.attached.unsettled.clone() {
+        for (&token, &begun) in self.attached.unsettled.clone().iter() {
             let Some(lease) = self.attached.get(token).filter(|lease| lease.table == table).cloned() else {
                 continue;
             };
@@ -279,7 +280,7 @@ impl Session {
         &self,
         table: TableId,
         leases: &[(Span, Token)],
-    ) -> Result<BTreeMap<Token, Span>> {
+    ) -> Result<FewMap<Token, Span>> {
         let route = Route { lane: Lane::Lease, ..Route::reading(Table::system(table)) };
         let renew = |leg: &Leg<_>| Renew { leases: references(leg), role: self.role.clone() };
         let started = Instant::now();
@@ -293,7 +294,7 @@ impl Session {
         table: TableId,
         leases: &[(Span, Token)],
         identity: &Identity,
-    ) -> Result<BTreeMap<Token, Span>> {
+    ) -> Result<FewMap<Token, Span>> {
         let route = Route { saves: false, ..Route::saving(Table::system(table)) };
         let release =
             |leg: &Leg<_>| Release { once: identity.once, leases: references(leg), role: self.role.clone() };
@@ -306,14 +307,15 @@ impl Session {
         route: Route,
         leases: &[(Span, Token)],
         make: impl Fn(&Leg<(Span, Token)>) -> O,
-    ) -> Result<BTreeMap<Token, Span>> {
+    ) -> Result<FewMap<Token, Span>> {
         let answers = match self.gateway.each(route, leases, make).await {
             Err(dropped) if dropped.state == SqlState::STALE_PLAN => Vec::new(),
             answers => answers?,
         };
-        let (mut live, mut ended) = (BTreeMap::new(), Vec::new());
+        let (mut live, mut ended) = (FewMap::default(), Vec::new());
         for (leg, answer) in answers {
-            let mut here: BTreeMap<_, _> = answer.into_iter().collect();
+            let mut here = FewMap::default();
+            here.extend(answer);
             for &(_, token) in leg.items {
                 match here.remove(&token) {
                     Some(span) => drop(live.insert(token, span)),
@@ -327,7 +329,7 @@ impl Session {
 }
 
 /// A range that was named by one of its keys may reach into other tablets.
-fn wider(live: &BTreeMap<Token, Span>, token: Token, named: &Span) -> Option<Span> {
+fn wider(live: &FewMap<Token, Span>, token: Token, named: &Span) -> Option<Span> {
     live.get(&token).filter(|whole| *whole != named).cloned()
 }
 

@@ -1,21 +1,24 @@
 //! What one transaction holds and has written in one table.
 
-use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use lg_tablet::protocol::{Hold, Writes};
 use lg_types::{Key, KeyRange, Mode, Span, Token};
 use lg_value::{Layout, Row};
 
+use crate::Table;
+use crate::few::FewMap;
+
 #[derive(Default)]
 pub(crate) struct Footprint {
     /// The layout version that a lease was granted under. It cannot change while that lease is held.
     pub version: Option<u32>,
-    pub keys: BTreeMap<Key, HeldKey>,
+    pub keys: FewMap<Key, HeldKey>,
     pub ranges: Vec<(KeyRange, Mode, Token)>,
     /// The explicit leases that the transaction has acted under.
-    pub explicit: BTreeMap<Token, Hold>,
-    pub writes: BTreeMap<Key, Option<Row>>,
-    pub layout: Option<Layout>,
+    pub explicit: FewMap<Token, Hold>,
+    pub writes: FewMap<Key, Option<Row>>,
+    pub layout: Option<Box<Layout>>,
     pub rekeys: bool,
 }
 
@@ -40,10 +43,11 @@ impl Footprint {
             || self.ranges.iter().any(in_range)
     }
 
-    pub fn granted(&mut self, span: Span, mode: Mode, token: Token) {
+    pub fn granted(&mut self, table: Table, span: Span, mode: Mode, token: Token) {
+        self.version = table.version.or(self.version);
         match span {
             Span::Key(key) => {
-                let held = self.keys.entry(key).or_insert(HeldKey { mode, since: token, saved: None });
+                let held = self.keys.or_insert_with(key, || HeldKey { mode, since: token, saved: None });
                 held.mode = held.mode.max(mode);
             }
             Span::Range(range) => self.ranges.push((range, mode, token)),
@@ -56,7 +60,9 @@ impl Footprint {
     }
 
     pub fn writes_in(&self, span: &Span) -> impl Iterator<Item = (Key, Option<Row>)> {
-        self.writes.range(&span.to_range()).map(|(key, row)| (key.clone(), row.clone()))
+        let KeyRange { start, end } = span.to_range();
+        let range = (Bound::Included(start), end.map_or(Bound::Unbounded, Bound::Excluded));
+        self.writes.range(range).map(|(key, row)| (key.clone(), row.clone()))
     }
 
     pub fn has_writes(&self) -> bool {
@@ -85,7 +91,7 @@ impl Footprint {
         Writes {
             holds: self.holds_in(tablet),
             rows: self.writes.range(tablet).map(|(key, row)| (key.clone(), row.clone())).collect(),
-            layout: self.layout.clone(),
+            layout: self.layout.as_deref().cloned(),
             rekeys: self.rekeys,
         }
     }
@@ -97,6 +103,9 @@ pub(crate) fn clip(hold: &Hold, range: &KeyRange) -> Option<Hold> {
 
 /// Sorts spans, drops empty ones, and joins those that overlap.
 pub(crate) fn normalize(mut spans: Vec<Span>) -> Vec<Span> {
+    if let [Span::Key(_)] = spans[..] {
+        return spans;
+    }
     spans.retain(|span| !matches!(span, Span::Range(range) if range.is_empty()));
     spans.sort_by(|a, b| a.start().cmp(b.start()));
     spans.dedup_by(|next, kept| {

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use crate::Table;
 use crate::admission::Admission;
+use crate::atlas::Atlas;
 use crate::detour::Detours;
 use crate::holder::Holders;
 use crate::once::Unsettled;
@@ -26,6 +27,7 @@ pub struct Gateway {
     pub(crate) runtime: Handle,
     pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
+    pub(crate) atlas: Arc<Atlas>,
     pub(crate) detours: Detours,
     pub(crate) admission: Admission,
     pub(crate) holders: Holders,
@@ -41,6 +43,7 @@ impl Gateway {
             host,
             runtime: Handle::current(),
             net,
+            atlas: Atlas::start(&*control),
             control,
             detours: Detours::default(),
             admission: Admission::default(),

@@ -8,19 +8,26 @@ use lg_mux::Lane;
 use lg_tablet::protocol::{KeepAlive, TRANSACTION_TERM, Unlock};
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, HashSet, Result, TabletId, TxnId, error};
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use crate::few::FewMap;
 use crate::gateway::TICK;
+use crate::local::{PerThread, Thread};
 use crate::{Gateway, Table};
 
-#[derive(Default)]
-pub(crate) struct Holders(pub Mutex<HashMap<TxnId, Holding>>);
+/// Each is listed by the thread that it began on.
+pub(crate) struct Holders(PerThread<HashMap<TxnId, Holding>>);
+
+impl Default for Holders {
+    fn default() -> Holders {
+        Holders(PerThread::new(HashMap::default))
+    }
+}
 
 pub(crate) struct Holding {
     /// Where it may hold or await a lease. These may have moved or split since.
-    pub tablets: BTreeMap<TabletId, Arc<TabletInfo>>,
+    pub tablets: FewMap<TabletId, Arc<TabletInfo>>,
     pub waiting: Option<Waiting>,
     renewed: Instant,
 }
@@ -35,29 +42,49 @@ pub(crate) struct Waiting {
 
 impl Holders {
     pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+        self.0.all().all(|holders| holders.lock().is_empty())
+    }
+
+    pub fn find<T>(&self, txn: TxnId, mut with: impl FnMut(&mut Holding) -> T) -> Option<T> {
+        self.0.all().find_map(|holders| holders.lock().get_mut(&txn).map(&mut with))
+    }
+
+    pub fn for_each(&self, mut with: impl FnMut(TxnId, &mut Holding)) {
+        for holders in self.0.all() {
+            holders.lock().iter_mut().for_each(|(&txn, holding)| with(txn, holding));
+        }
     }
 }
 
 /// One transaction, as owners know it. Dropping it frees all that it holds.
 pub(crate) struct Holder {
     gateway: Arc<Gateway>,
+    thread: Thread,
     pub id: TxnId,
 }
 
 impl Holder {
     pub fn new(gateway: &Arc<Gateway>, id: TxnId) -> Holder {
-        let holding = Holding { tablets: BTreeMap::new(), waiting: None, renewed: Instant::now() };
-        let mut holders = gateway.holders.0.lock();
+        let holding = Holding { tablets: FewMap::default(), waiting: None, renewed: Instant::now() };
+        let thread = Thread::current();
+        let mut holders = gateway.holders.0.of(thread).lock();
         if holders.is_empty() {
             gateway.busy.notify_one();
         }
         holders.insert(id, holding);
-        Holder { gateway: gateway.clone(), id }
+        Holder { gateway: gateway.clone(), thread, id }
     }
 
     fn with<T>(&self, change: impl FnOnce(&mut Holding) -> T) -> T {
-        change(self.gateway.holders.0.lock().get_mut(&self.id).expect("registered until dropped"))
+        change(
+            self.gateway
+                .holders
+                .0
+                .of(self.thread)
+                .lock()
+                .get_mut(&self.id)
+                .expect("registered until dropped"),
+        )
     }
 
     /// Call before asking `tablet` for a lease.
@@ -120,9 +147,9 @@ impl Drop for Queued<'_> {
 
 impl Drop for Holder {
     fn drop(&mut self) {
-        let holding = self.gateway.holders.0.lock().remove(&self.id);
-        for tablet in holding.expect("registered until dropped").tablets.into_values() {
-            let (gateway, txn) = (self.gateway.clone(), self.id);
+        let holding = self.gateway.holders.0.of(self.thread).lock().remove(&self.id);
+        for tablet in holding.expect("registered until dropped").tablets.values() {
+            let (gateway, txn, tablet) = (self.gateway.clone(), self.id, tablet.clone());
             // Asked, not told: leases follow a tablet that moves, and would block others for a whole term.
             self.gateway.runtime.spawn(async move {
                 let unlock = |_: &_| Unlock { txn, keep_leases: false };
@@ -139,21 +166,24 @@ impl Drop for Holder {
 impl Gateway {
     /// The numbers of the sessions that are asking for a lease.
     pub fn waiting_sessions(&self) -> HashSet<u32> {
-        self.holders.0.lock().values().filter_map(|holding| Some(holding.waiting.as_ref()?.session)).collect()
+        let mut sessions = HashSet::default();
+        self.holders
+            .for_each(|_, holding| sessions.extend(holding.waiting.as_ref().map(|waiting| waiting.session)));
+        sessions
     }
 
     /// One message to each tablet renews all that this gateway holds there.
     pub(crate) fn keep_holders_alive(&self) {
         let now = Instant::now();
         let mut due = BTreeMap::<TabletId, (Arc<TabletInfo>, Vec<TxnId>)>::new();
-        for (&txn, holding) in self.holders.0.lock().iter_mut() {
+        self.holders.for_each(|txn, holding| {
             if now - holding.renewed >= 2 * TICK {
                 holding.renewed = now;
-                for (&id, tablet) in &holding.tablets {
+                for (&id, tablet) in holding.tablets.iter() {
                     due.entry(id).or_insert_with(|| (tablet.clone(), Vec::new())).1.push(txn);
                 }
             }
-        }
+        });
         for (tablet, txns) in due.into_values() {
             self.tell(&tablet, Lane::Lease, &KeepAlive { txns });
         }

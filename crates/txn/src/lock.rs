@@ -6,7 +6,7 @@ use lg_tablet::protocol::{Lock, Locked as Grant, Wait, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
 use lg_value::Row;
 
-use crate::footprint::normalize;
+use crate::footprint::{Footprint, normalize};
 use crate::read::{concurrent_update, overlay};
 use crate::route::{Leg, Route};
 use crate::{Isolation, Reading, Session, Table};
@@ -62,7 +62,22 @@ impl Progress {
 impl Session {
     /// `spans` may come in any order, and overlap. Keys of attached leases are used under those.
     pub async fn lock(&mut self, table: Table, spans: Vec<Span>, locking: Locking) -> Result<Locked> {
-        let _place = self.admit(table, &spans).await?;
+        match &spans[..] {
+            [Span::Key(key)] if locking.fetch && locking.wait != Wait::Skip => {
+                let row = self.lock_key(table, key, locking).await?;
+                Ok(Locked { rows: Vec::from_iter(row.map(|row| (key.clone(), row))), skipped: Vec::new() })
+            }
+            _ => self.lock_spans(table, spans, locking).await,
+        }
+    }
+
+    pub(crate) async fn lock_spans(
+        &mut self,
+        table: Table,
+        spans: Vec<Span>,
+        locking: Locking,
+    ) -> Result<Locked> {
+        let _place = self.admit(table, spans.first().map(Span::start)).await?;
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }
@@ -85,7 +100,7 @@ impl Session {
             }
             progress.newest = progress.newest.max(scan.newest);
             self.txn.leased_requests += 1;
-            self.acted_under(table, &scan);
+            self.acted_under(table, &scan.under);
         }
         if progress.met_conflict() && !locking.to_fill {
             return Err(concurrent_update());
@@ -177,6 +192,12 @@ impl Session {
         Ok(())
     }
 
+    pub(crate) fn note_grant(&mut self, table: Table, grant: &Grant) -> &mut Footprint {
+        self.txn.rekeyed = self.txn.rekeyed.max(grant.rekeyed);
+        self.txn.leased_requests += 1;
+        self.txn.footprint(table.id)
+    }
+
     fn record(
         &mut self,
         table: Table,
@@ -185,19 +206,16 @@ impl Session {
         locking: Locking,
         progress: &mut Progress,
     ) {
-        let Grant { token, skipped, page, rekeyed } = grant;
-        self.txn.rekeyed = self.txn.rekeyed.max(rekeyed);
-        self.txn.leased_requests += 1;
+        let footprint = self.note_grant(table, &grant);
+        let Grant { token, skipped, page, .. } = grant;
         progress.newest = progress.newest.max(page.newest);
-        let footprint = self.txn.tables.entry(table.id).or_default();
         let mut own_writes = Vec::new();
         for (position, span) in (0..).zip(leg.spans()) {
             if skipped.binary_search(&position).is_ok() {
                 progress.locked.skipped.push(span);
                 continue;
             }
-            footprint.version = table.version.or(footprint.version);
-            footprint.granted(span.clone(), locking.mode, token);
+            footprint.granted(table, span.clone(), locking.mode, token);
             if !locking.fetch {
                 continue;
             }

@@ -1,6 +1,6 @@
 //! Request identities, and the mark below which owners may forget them.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lg_tablet::protocol::Once;
@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 
 use crate::Gateway;
 
-/// The requests that this gateway might still send again.
+/// The requests that this gateway might still send again, oldest first.
 #[derive(Default)]
-pub(crate) struct Unsettled(Mutex<BTreeSet<RequestId>>);
+pub(crate) struct Unsettled(Mutex<VecDeque<RequestId>>);
 
 /// Owners remember the request's outcome for as long as this lives.
 pub(crate) struct Identity {
@@ -24,14 +24,16 @@ impl Identity {
         let mut unsettled = gateway.unsettled.0.lock();
         // Drawn under the lock, so that no later mark can pass it unseen.
         let id = RequestId(gateway.host.clock.now());
-        let settled_below = unsettled.first().copied().unwrap_or(id);
-        unsettled.insert(id);
+        let settled_below = unsettled.front().copied().unwrap_or(id);
+        unsettled.push_back(id);
         Identity { gateway: gateway.clone(), once: Once { id, settled_below } }
     }
 }
 
 impl Drop for Identity {
     fn drop(&mut self) {
-        self.gateway.unsettled.0.lock().remove(&self.once.id);
+        let mut unsettled = self.gateway.unsettled.0.lock();
+        let position = unsettled.binary_search(&self.once.id).expect("listed until dropped");
+        unsettled.remove(position);
     }
 }

@@ -29,7 +29,7 @@ pub struct Scan {
     /// The keys still to ask for.
     rest: Option<KeyRange>,
     snapshot: Option<Snapshot>,
-    under: Vec<Hold>,
+    pub(crate) under: Vec<Hold>,
     /// In the order of the scan.
     own_writes: VecDeque<(Key, Option<Row>)>,
     rows_left: usize,
@@ -45,16 +45,11 @@ impl Spanned for Hold {
 }
 
 impl Session {
-    pub async fn get(&mut self, table: Table, key: Key) -> Result<Option<Row>> {
-        let rows = self.scan(table, vec![Span::Key(key)], Reading::default()).await?.all().await?;
-        Ok(rows.into_iter().next().map(|(_, row)| row))
-    }
-
     /// `spans` may come in any order, and overlap.
     pub async fn scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
         // A serializable read takes its place when it locks.
         let locks = self.isolation_for(table) == Isolation::Serializable;
-        let _place = if locks { None } else { self.admit(table, &spans).await? };
+        let _place = if locks { None } else { self.admit(table, spans.first().map(Span::start)).await? };
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }
@@ -68,7 +63,7 @@ impl Session {
                 Some(snapshot)
             }
             Isolation::Serializable => {
-                Box::pin(self.lock(table, spans.clone(), Locking::without_rows(Mode::Shared))).await?;
+                Box::pin(self.lock_spans(table, spans.clone(), Locking::without_rows(Mode::Shared))).await?;
                 None
             }
         };
@@ -78,7 +73,7 @@ impl Session {
         } else {
             scan.ready = scan.next(usize::MAX).await?.unwrap_or_default();
         }
-        self.acted_under(table, &scan);
+        self.acted_under(table, &scan.under);
         if locks {
             Box::pin(self.vouch_for(scan.snapshot.as_ref().map_or(scan.newest, Snapshot::at))).await?;
         }
@@ -121,7 +116,7 @@ impl Session {
         }
         let mut scan = self.start_scan(table, normalize(leased), Reading::default())?;
         while scan.next(usize::MAX).await?.is_some() {}
-        self.acted_under(table, &scan);
+        self.acted_under(table, &scan.under);
         if scan.newest > snapshot.at() { Err(concurrent_update()) } else { Ok(()) }
     }
 
@@ -164,12 +159,12 @@ impl Session {
         })
     }
 
-    /// From here on, the transaction commits only if the explicit leases that `scan` relies on are live.
-    pub(crate) fn acted_under(&mut self, table: Table, scan: &Scan) {
-        if !scan.under.is_empty() {
+    /// From here on, the transaction commits only if the explicit leases that it read `under` are live.
+    pub(crate) fn acted_under(&mut self, table: Table, under: &[Hold]) {
+        if !under.is_empty() {
             self.txn.leased_requests += 1;
-            let explicit = &mut self.txn.tables.entry(table.id).or_default().explicit;
-            explicit.extend(scan.under.iter().map(|hold| (hold.token, hold.clone())));
+            let explicit = &mut self.txn.footprint(table.id).explicit;
+            explicit.extend(under.iter().map(|hold| (hold.token, hold.clone())));
         }
     }
 }

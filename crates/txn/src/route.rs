@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
-use lg_tablet::protocol::{Op, Refusal, Request};
+use lg_tablet::protocol::{Op, Refusal, Request, Response};
 use lg_types::cluster::TabletInfo;
-use lg_types::{Error, KeyRange, NodeId, Result, Span, SqlState, TableId, Token, error};
+use lg_types::{Error, Key, KeyRange, NodeId, Result, Span, SqlState, TableId, Token, error};
 use tokio::time::{Instant, sleep};
 
 use crate::Gateway;
-use crate::detour::is_live;
 
 /// How long a tablet may have no reachable owner before its requests fail.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
@@ -132,6 +131,20 @@ impl Gateway {
         items: &'a [T],
         make: impl Fn(&Leg<T>) -> O,
     ) -> Result<Vec<(Leg<'a, T>, O::Output)>> {
+        let (1, Some(Span::Key(key))) = (items.len(), items.first().map(T::span)) else {
+            return Box::pin(self.at_once(route, items, make)).await;
+        };
+        let leg = |tablet: Arc<TabletInfo>| Leg { covers: tablet.range.clone(), tablet, items };
+        let (tablet, answer) = self.ask(route, key, |tablet| make(&leg(tablet.clone()))).await?;
+        Ok(vec![(leg(tablet), answer)])
+    }
+
+    async fn at_once<'a, T: Spanned, O: Op>(
+        &self,
+        route: Route,
+        items: &'a [T],
+        make: impl Fn(&Leg<T>) -> O,
+    ) -> Result<Vec<(Leg<'a, T>, O::Output)>> {
         let mut parts = Vec::new();
         let mut rest = KeyRange::default();
         let whole = Route { max_items: usize::MAX, ..route };
@@ -182,9 +195,27 @@ impl Gateway {
         let mut retry = Retry::new(route);
         loop {
             if let Some(leg) = self.leg(route, items, within)
-                && let Some(answer) = self.attempt(route, &leg.tablet, make(&leg), &mut retry).await?
+                && let Some(answer) = self.attempt(&leg.tablet, make(&leg), &mut retry).await?
             {
                 return Ok(Some((leg, answer)));
+            }
+            Box::pin(self.back_off(&mut retry)).await?;
+        }
+    }
+
+    /// Asks the tablet of `key`, until it or a successor answers.
+    pub(crate) async fn ask<O: Op>(
+        &self,
+        route: Route,
+        key: &Key,
+        make: impl Fn(&Arc<TabletInfo>) -> O,
+    ) -> Result<(Arc<TabletInfo>, O::Output)> {
+        let mut retry = Retry::new(route);
+        loop {
+            if let Some(tablet) = self.atlas.tablet_at(route.table.id, key)
+                && let Some(answer) = self.attempt(&tablet, make(&tablet), &mut retry).await?
+            {
+                return Ok((tablet, answer));
             }
             Box::pin(self.back_off(&mut retry)).await?;
         }
@@ -197,12 +228,12 @@ impl Gateway {
         items: &'a [T],
         within: &KeyRange,
     ) -> Option<Leg<'a, T>> {
-        let (map, table, items) = (self.control.map(), route.table.id, reaching(items, within));
+        let (table, items) = (route.table.id, reaching(items, within));
         let tablet = if route.reverse {
             let last = items.last()?.span().to_range().intersect(within)?;
-            map.tablets_in(table, &last).last()?.clone()
+            self.control.map().tablets_in(table, &last).last()?.clone()
         } else {
-            map.tablet_at(table, items.first()?.span().start().max(&within.start))?.clone()
+            self.atlas.tablet_at(table, items.first()?.span().start().max(&within.start))?
         };
         let mut covers = tablet.range.intersect(within)?;
         let mut items = reaching(items, &covers);
@@ -217,22 +248,31 @@ impl Gateway {
     }
 
     /// Sends `op` once. `None` means that its fate is unknown, and it should be sent again.
-    pub(crate) async fn attempt<O: Op>(
+    pub(crate) fn attempt<O: Op>(
         &self,
-        route: Route,
-        tablet: &TabletInfo,
+        tablet: &Arc<TabletInfo>,
         op: O,
         retry: &mut Retry,
-    ) -> Result<Option<O::Output>> {
-        let (hop, request) = self.addressed(tablet, route.lane, route.table.version, op);
-        let reply = self.net.call(hop, route.lane, &request);
-        drop(request);
+    ) -> impl Future<Output = Result<Option<O::Output>>> {
+        // Not `async`, since a future keeps room for its arguments until it ends.
+        let Route { lane, table, .. } = retry.route;
+        let (hop, request) = self.addressed(tablet, lane, table.version, op);
+        self.answer(tablet, hop, self.net.call(hop, lane, &request), retry)
+    }
+
+    async fn answer<T>(
+        &self,
+        tablet: &Arc<TabletInfo>,
+        hop: NodeId,
+        reply: impl Future<Output = Result<Response<T>, NetError>>,
+        retry: &mut Retry,
+    ) -> Result<Option<T>> {
         let is_only_copy = !std::mem::replace(&mut retry.sent, true);
         let response = tokio::select! {
             biased;
             response = reply => response,
             // A paused owner never answers, and its connection stays up.
-            () = self.superseded(tablet, hop) => {
+            () = self.atlas.superseded(tablet, hop) => {
                 if hop != tablet.owner.node {
                     self.avoid(hop, tablet);
                 }
@@ -259,7 +299,7 @@ impl Gateway {
             Ok(answer) => Ok(Some(answer)),
             Err(Refusal::Moved) => Ok(None),
             // Only a write outwaits its own cancellation. This one was for an earlier wait, and came a slower way.
-            Err(Refusal::Failed(error)) if error.state == SqlState::QUERY_CANCELED && !route.saves => {
+            Err(Refusal::Failed(error)) if error.state == SqlState::QUERY_CANCELED && !retry.route.saves => {
                 Ok(None)
             }
             Err(Refusal::Failed(error)) => Err(error),
@@ -287,19 +327,6 @@ impl Gateway {
         let (owner, hop) = (tablet.owner.node, self.first_hop(tablet.owner.node));
         let forward = (hop != owner).then_some((owner, lane));
         (hop, Request { layout, forward, ..Request::to(tablet, self.host.clock.now(), op) })
-    }
-
-    /// Returns once the tablet has another epoch, or the node that was to pass the request on is down.
-    async fn superseded(&self, tablet: &TabletInfo, hop: NodeId) {
-        let mut maps = self.control.watch();
-        let changed = maps.wait_for(|map| {
-            let now = map.tablet_at(tablet.table, &tablet.range.start);
-            now.is_none_or(|now| (now.id, now.epoch) != (tablet.id, tablet.epoch))
-                || (hop != tablet.owner.node && !is_live(map, hop))
-        });
-        if changed.await.is_err() {
-            std::future::pending().await
-        }
     }
 
     /// Waits until another attempt is worth making, or gives up.

@@ -1,14 +1,15 @@
 //! One connection's transaction: its life, its buffered writes and its savepoints.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
 use lg_tablet::protocol::Vouch;
 use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, error};
 use lg_value::{Layout, Row};
+use smallvec::SmallVec;
 
 use crate::attached::Attached;
+use crate::few::FewMap;
 use crate::footprint::Footprint;
 use crate::holder::Holder;
 use crate::route::Route;
@@ -44,7 +45,7 @@ pub(crate) struct Transaction {
     pub isolation: Isolation,
     pub holder: Option<Holder>,
     pub snapshot: Option<Snapshot>,
-    pub tables: BTreeMap<TableId, Footprint>,
+    pub tables: FewMap<TableId, Footprint>,
     /// Requests that relied on a lease. A lone one vouches for itself; several need a last check.
     pub leased_requests: usize,
     /// The latest change of a row's key that a grant has told of.
@@ -61,7 +62,7 @@ pub(crate) struct Transaction {
 
 enum Undo {
     Write(TableId, Key, Option<Option<Row>>),
-    Layout(TableId, Option<Layout>),
+    Layout(TableId, Option<Box<Layout>>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +103,7 @@ impl Session {
         let size = |row: &Option<Row>| row.as_ref().map_or(0, |row| row.0.len());
         let txn = &mut self.txn;
         txn.grow(key.len() + size(&row))?;
-        let before = txn.tables.entry(table).or_default().writes.insert(key.clone(), row);
+        let before = txn.footprint(table).writes.insert(key.clone(), row);
         match (&mut txn.undo, before) {
             (Some(undo), before) => undo.push(Undo::Write(table, key, before)),
             (None, Some(before)) => txn.bytes -= ENTRY_BYTES + key.len() + size(&before),
@@ -113,7 +114,7 @@ impl Session {
 
     /// Notes that a row of `table` has moved to another key. Its waiters would otherwise take it for deleted.
     pub fn note_key_change(&mut self, table: TableId) {
-        self.txn.tables.entry(table).or_default().rekeys = true;
+        self.txn.footprint(table).rekeys = true;
     }
 
     /// Whether a row may have changed its key after `time`, in a tablet where this transaction has leased since.
@@ -123,7 +124,7 @@ impl Session {
 
     /// Buffers a new layout. The whole table must have been locked exclusively.
     pub fn set_layout(&mut self, table: TableId, layout: Layout) {
-        let before = self.txn.tables.entry(table).or_default().layout.replace(layout);
+        let before = self.txn.footprint(table).layout.replace(layout.into());
         if let Some(undo) = &mut self.txn.undo {
             undo.push(Undo::Layout(table, before));
         }
@@ -164,24 +165,29 @@ impl Session {
         for step in undo.drain(savepoint.0.min(undo.len())..).rev() {
             match step {
                 Undo::Write(table, key, Some(row)) => {
-                    drop(tables.entry(table).or_default().writes.insert(key, row))
+                    drop(tables.or_insert_with(table, Footprint::default).writes.insert(key, row))
                 }
-                Undo::Write(table, key, None) => drop(tables.entry(table).or_default().writes.remove(&key)),
-                Undo::Layout(table, layout) => tables.entry(table).or_default().layout = layout,
+                Undo::Write(table, key, None) => {
+                    drop(tables.or_insert_with(table, Footprint::default).writes.remove(&key))
+                }
+                Undo::Layout(table, layout) => {
+                    tables.or_insert_with(table, Footprint::default).layout = layout
+                }
             }
         }
     }
 
     /// Saves the transaction and ends it, whatever the result. One that only locked confirms its leases.
     pub async fn commit(&mut self) -> Result<()> {
-        let (mut txn, releases) = self.end();
+        if self.txn.tables.is_empty() {
+            self.rollback().await;
+            return Ok(());
+        }
+        let (releases, mut txn) = (self.end_loans(), std::mem::take(&mut self.txn));
         let written = txn.tables.values().filter(|footprint| footprint.has_writes());
-        let under: Vec<Token> = written.flat_map(|footprint| footprint.explicit.keys().copied()).collect();
-        let result = if txn.tables.is_empty() {
-            Ok(())
-        } else {
-            self.attached.guard(&under, pin!(txn.commit(&self.gateway))).await
-        };
+        let under: SmallVec<[Token; 2]> =
+            written.flat_map(|footprint| footprint.explicit.keys().copied()).collect();
+        let result = self.attached.guard(&under, pin!(txn.commit(&self.gateway))).await;
         drop(txn);
         self.release_deferred(releases).await;
         result
@@ -191,29 +197,34 @@ impl Session {
     /// statement that made one request and wrote nothing.
     pub async fn commit_statement(&mut self) -> Result<()> {
         if self.txn.leased_requests <= 1 && !self.txn.tables.values().any(Footprint::has_writes) {
-            self.txn.tables.clear();
+            self.txn.tables = FewMap::default();
         }
         self.commit().await
     }
 
     pub async fn rollback(&mut self) {
-        let (_, releases) = self.end();
+        let releases = self.end_loans();
+        self.txn = Transaction::default();
         self.release_deferred(releases).await;
     }
 
-    fn end(&mut self) -> (Transaction, Vec<(TableId, Span, Token)>) {
-        let mut txn = std::mem::take(&mut self.txn);
+    /// Forgets the explicit leases that last only as long as the transaction, and returns those to release.
+    fn end_loans(&mut self) -> Vec<(TableId, Span, Token)> {
+        let txn = &mut self.txn;
         for token in txn.borrowed.drain(..).chain(txn.releases.iter().map(|&(.., token)| token)) {
             self.attached.forget(token);
         }
-        let releases = std::mem::take(&mut txn.releases);
-        (txn, releases)
+        std::mem::take(&mut txn.releases)
     }
 }
 
 impl Transaction {
     pub fn holder(&mut self, gateway: &Arc<Gateway>) -> &Holder {
         self.holder.get_or_insert_with(|| Holder::new(gateway, TxnId(gateway.host.clock.now())))
+    }
+
+    pub fn footprint(&mut self, table: TableId) -> &mut Footprint {
+        self.tables.or_insert_with(table, Footprint::default)
     }
 
     /// Makes room for one more row or lease.

@@ -1,7 +1,7 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
 use lg_query::plan::RowLock;
-use lg_types::{Error, Key, Result, Span};
+use lg_types::{Error, Key, Result};
 use lg_value::{Change, Encoded, Outcome, Row, Write};
 
 use super::insert::stable_values;
@@ -32,15 +32,14 @@ impl Session {
             Point::Read { lookup, lock, .. } => (lookup, *lock),
             Point::Change { lookup, .. } => (lookup, Some(RowLock::TO_WRITE)),
         };
-        let found = match (lookup.access.key(&arguments.over(&[]))?, lock) {
-            (None, _) => None,
-            (Some(key), None) => {
-                self.txn.get(lookup.stored.storage(), key.clone()).await?.map(|row| (key, row))
-            }
-            (Some(key), Some(lock)) => {
-                self.lease(lookup.stored.storage(), vec![Span::Key(key)], self.locking(lock)).await?.pop()
-            }
+        let Some(key) = lookup.access.key(&arguments.over(&[]))? else {
+            return self.use_row(point, None, arguments);
         };
+        let row = match lock {
+            None => self.txn.get(lookup.stored.storage(), key.clone()).await?,
+            Some(lock) => self.txn.lock_key(lookup.stored.storage(), &key, self.locking(lock)).await?,
+        };
+        let found = row.map(|row| (key, row));
         self.venue.heavy_if(found.as_ref().is_some_and(|(_, row)| row.0.len() > LIGHT_BYTES)).await;
         self.use_row(point, found, arguments)
     }

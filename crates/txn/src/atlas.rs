@@ -1,0 +1,146 @@
+//! Requests' view of the cluster map: which tablet has a key, and when an owner is no longer worth waiting for.
+//!
+//! The map is made to be changed cheaply, and all threads share it. So each thread copies the tablets that it
+//! uses into a flat list, and a request that waits leaves a note there instead of watching the map itself.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use lg_types::cluster::{ClusterMap, Control, TabletInfo};
+use lg_types::{Key, NodeId, TableId};
+use parking_lot::{Mutex, MutexGuard};
+use slab::Slab;
+use tokio::sync::watch;
+
+use crate::detour::is_live;
+use crate::local::{PerThread, Thread};
+
+/// Bounds the time that one more takes to insert.
+const MAX_COPIED: usize = 4096;
+
+pub(crate) struct Atlas(PerThread<View>);
+
+struct View {
+    maps: watch::Receiver<Arc<ClusterMap>>,
+    map: Arc<ClusterMap>,
+    /// Tablets of `map`, sorted by table and first key.
+    copied: Vec<(TableId, Key, Arc<TabletInfo>)>,
+    waiting: Slab<Note>,
+}
+
+/// A request that was sent to `hop`, and is not yet answered.
+struct Note {
+    tablet: Arc<TabletInfo>,
+    hop: NodeId,
+    waker: Waker,
+}
+
+impl Atlas {
+    pub fn start(control: &dyn Control) -> Arc<Atlas> {
+        let atlas = Arc::new(Atlas(PerThread::new(|| {
+            let mut maps = control.watch();
+            let map = maps.borrow_and_update().clone();
+            View { maps, map, copied: Vec::new(), waiting: Slab::new() }
+        })));
+        tokio::spawn(atlas.clone().wake_superseded(control.watch()));
+        atlas
+    }
+
+    async fn wake_superseded(self: Arc<Self>, mut maps: watch::Receiver<Arc<ClusterMap>>) {
+        while maps.changed().await.is_ok() {
+            for mut view in self.0.all().map(latest) {
+                let mut waiting = std::mem::take(&mut view.waiting);
+                let superseded = waiting.iter().filter(|(_, note)| view.supersedes(&note.tablet, note.hop));
+                superseded.for_each(|(_, note)| note.waker.wake_by_ref());
+                // After a crowd has left, its empty places would be walked at every change.
+                waiting.shrink_to_fit();
+                view.waiting = waiting;
+            }
+        }
+    }
+
+    pub fn tablet_at(&self, table: TableId, key: &Key) -> Option<Arc<TabletInfo>> {
+        latest(self.0.of(Thread::current())).tablet_at(table, key).cloned()
+    }
+
+    pub fn has_table(&self, table: TableId) -> bool {
+        latest(self.0.of(Thread::current())).map.tables.contains_key(&table)
+    }
+
+    /// Ready once the tablet has another epoch, or the node that was to pass the request on is down.
+    pub fn superseded<'a>(&'a self, tablet: &'a Arc<TabletInfo>, hop: NodeId) -> Superseded<'a> {
+        Superseded { view: self.0.of(Thread::current()), tablet, hop, note: None }
+    }
+}
+
+/// Never older than [`Control::map`] was before the call.
+fn latest(view: &Mutex<View>) -> MutexGuard<'_, View> {
+    let mut view = view.lock();
+    if view.maps.has_changed().unwrap_or(true) {
+        let map = view.maps.borrow_and_update().clone();
+        if !map.tables.ptr_eq(&view.map.tables) {
+            view.copied.clear();
+        }
+        view.map = map;
+    }
+    view
+}
+
+impl View {
+    fn tablet_at(&mut self, table: TableId, key: &Key) -> Option<&Arc<TabletInfo>> {
+        let mut after = self.copied.partition_point(|(own, start, _)| (*own, start) <= (table, key));
+        let before = self.copied[..after].last();
+        if before.is_some_and(|(own, _, tablet)| *own == table && tablet.range.ends_after(key)) {
+            return Some(&self.copied[after - 1].2);
+        }
+        let copy = Arc::new(TabletInfo::clone(self.map.tablet_at(table, key)?));
+        if self.copied.len() == MAX_COPIED {
+            self.copied.clear();
+            after = 0;
+        }
+        self.copied.insert(after, (table, copy.range.start.clone(), copy));
+        Some(&self.copied[after].2)
+    }
+
+    fn supersedes(&mut self, tablet: &TabletInfo, hop: NodeId) -> bool {
+        let now = self.tablet_at(tablet.table, &tablet.range.start);
+        now.is_none_or(|now| (now.id, now.epoch) != (tablet.id, tablet.epoch))
+            || (hop != tablet.owner.node && !is_live(&self.map, hop))
+    }
+}
+
+pub(crate) struct Superseded<'a> {
+    view: &'a Mutex<View>,
+    tablet: &'a Arc<TabletInfo>,
+    hop: NodeId,
+    note: Option<usize>,
+}
+
+impl Future for Superseded<'_> {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        // The note is left under the same lock, so no change of the map can pass between the two.
+        let mut view = latest(self.view);
+        if view.supersedes(self.tablet, self.hop) {
+            return Poll::Ready(());
+        }
+        match self.note {
+            Some(note) => view.waiting[note].waker.clone_from(context.waker()),
+            None => {
+                let note =
+                    Note { tablet: self.tablet.clone(), hop: self.hop, waker: context.waker().clone() };
+                self.note = Some(view.waiting.insert(note));
+            }
+        }
+        Poll::Pending
+    }
+}
+
+impl Drop for Superseded<'_> {
+    fn drop(&mut self) {
+        // A waker may hold the last reference to a task, so it is dropped outside the lock.
+        drop(self.note.map(|note| self.view.lock().waiting.remove(note)));
+    }
+}

@@ -1,0 +1,93 @@
+//! Reads and locks of one key at READ COMMITTED: one request, with no scan or list of spans around it.
+//!
+//! Whatever is unusual about the key or the answer is left to the general code, which starts afresh.
+
+use std::pin::pin;
+
+use lg_tablet::protocol::{Lock, Page, Read, Wait, Window};
+use lg_types::{Key, Result, Span};
+use lg_value::Row;
+
+use crate::footprint::clip;
+use crate::route::Route;
+use crate::{Isolation, Locking, Reading, Session, Table};
+
+const ALL_ROWS: Window = Window { max_rows: u32::MAX, reverse: false };
+
+/// The row or its absence, unless the page was cut short.
+fn only_row(mut page: Page) -> Option<Option<Row>> {
+    page.rest.is_none().then(|| page.rows.pop().map(|(_, row)| row))
+}
+
+impl Session {
+    fn is_plain(&self, table: Table) -> bool {
+        self.isolation_for(table) == Isolation::ReadCommitted
+            && self.attached.unsettled.is_empty()
+            && self.attached.lost.is_empty()
+    }
+
+    pub async fn get(&mut self, table: Table, key: Key) -> Result<Option<Row>> {
+        let has_written = self.txn.tables.get(&table.id).is_some_and(|own| own.writes.contains_key(&key));
+        if self.is_plain(table)
+            && !has_written
+            && let Some(row) = only_row(self.read_key(table, &key).await?)
+        {
+            return Ok(row);
+        }
+        let mut scan = Box::pin(self.scan(table, vec![Span::Key(key)], Reading::default())).await?;
+        Ok(Box::pin(scan.all()).await?.pop().map(|(_, row)| row))
+    }
+
+    async fn read_key(&mut self, table: Table, key: &Key) -> Result<Page> {
+        let _place = self.admit(table, Some(key)).await?;
+        let (route, lease) = (Route::reading(self.as_saved(table)?), self.attached.at(table.id, key));
+        let read = self.gateway.ask(route, key, |tablet| Read {
+            spans: vec![Span::Key(key.clone())],
+            at: None,
+            window: ALL_ROWS,
+            under: Vec::from_iter(lease.and_then(|lease| clip(&lease.hold(), &tablet.range))),
+        });
+        let (_, page) = read.await?;
+        let under = lease.map(|lease| lease.hold());
+        self.acted_under(table, under.as_slice());
+        Ok(page)
+    }
+
+    /// [`Session::lock`] for a caller that wants one key's row. A key that is skipped has none.
+    pub async fn lock_key(&mut self, table: Table, key: &Key, locking: Locking) -> Result<Option<Row>> {
+        if self.is_plain(table) && locking.wait != Wait::Skip && self.attached.at(table.id, key).is_none() {
+            let (table, span) = (self.as_saved(table)?, Span::Key(key.clone()));
+            if !self.txn.tables.get(&table.id).is_some_and(|own| own.holds(&span, locking.mode)) {
+                self.take_key(table, span, locking).await?;
+            }
+            if let Some(row) = self.txn.tables.get(&table.id).and_then(|own| own.known(key)) {
+                return Ok(row.clone());
+            }
+        }
+        let mut locked = Box::pin(self.lock_spans(table, vec![Span::Key(key.clone())], locking)).await?;
+        Ok(locked.rows.pop().map(|(_, row)| row))
+    }
+
+    async fn take_key(
+        &mut self,
+        table: Table,
+        span: Span,
+        Locking { mode, wait, .. }: Locking,
+    ) -> Result<()> {
+        let key = span.start();
+        let _place = self.admit(table, Some(key)).await?;
+        self.txn.grow(key.len())?;
+        let holder = self.txn.holder(&self.gateway);
+        let lock = |tablet: &_| {
+            holder.visit(tablet);
+            let spans = vec![span.clone()];
+            Lock { txn: holder.id, spans, mode, wait, max_spans: u32::MAX, window: ALL_ROWS }
+        };
+        let route = Route::reading(table);
+        let (_, grant) = holder.wait(self.number, false, pin!(self.gateway.ask(route, key, lock))).await?;
+        let footprint = self.note_grant(table, &grant);
+        footprint.granted(table, span.clone(), mode, grant.token);
+        footprint.keys.get_mut(key).expect("just granted").saved = only_row(grant.page);
+        Ok(())
+    }
+}
