@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
-use lg_catalog::Role;
+use lg_catalog::{Oid, Role};
 use lg_mux::{Call, Lane};
 use lg_types::{Error, NodeId, Result, SqlState, error};
 use parking_lot::Mutex;
@@ -37,6 +37,7 @@ pub struct Activity {
     pub role: Arc<str>,
     /// Tells its role from an earlier or later one of the same name.
     pub identity: Arc<str>,
+    pub role_oid: Oid,
     pub address: SocketAddr,
     pub connected: i64,
     doing: Mutex<Doing>,
@@ -63,7 +64,7 @@ impl Doing {
 }
 
 /// [`lg_tablet::protocol::role_name`] reads the name back.
-pub fn identity(role: &Role) -> String {
+fn identity(role: &Role) -> String {
     format!("{}\0{}", role.name, role.oid)
 }
 
@@ -155,6 +156,7 @@ impl Sessions {
             secret,
             role: role.name.as_str().into(),
             identity: identity(role).into(),
+            role_oid: role.oid,
             address,
             connected,
             doing,

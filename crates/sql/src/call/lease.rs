@@ -8,6 +8,7 @@ use lg_txn::{LeaseName, Terms};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, Timestamp, Token, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Kind, Type, Value, key};
+use smallvec::SmallVec;
 
 use super::signature::TERMS;
 use super::{Call, Request};
@@ -108,8 +109,9 @@ impl Request {
                 _ => part.clone().cast(from, &to, how, &self.context),
             }
         };
-        let key =
-            key::encode(&parts.iter().zip(types).zip(&table.key).map(convert).collect::<Result<Vec<_>>>()?);
+        let values: Result<SmallVec<[Value; 2]>> =
+            parts.iter().zip(types).zip(&table.key).map(convert).collect();
+        let key = key::encode(&values?);
         check_key_size(&key)?;
         Ok((key, parts.len() == table.key.len()))
     }
@@ -165,10 +167,9 @@ impl Session {
     /// Leasing takes the right to update, since even a shared lease holds writers up.
     async fn leased_table(&mut self, name: &Value, privilege: Option<Privilege>) -> Result<Arc<Table>> {
         let name = relation_in_text(name.as_str().ok_or_else(|| null_argument("table"))?)?;
-        let role = self.role.clone();
         let find = |catalog: &Arc<Catalog>| {
             let table = catalog.table(&name)?.clone();
-            privilege.map_or(Ok(()), |privilege| catalog.check_privilege(&role, &name, privilege))?;
+            privilege.map_or(Ok(()), |privilege| catalog.check_privilege(&self.role, &name, privilege))?;
             Ok((catalog.clone(), table))
         };
         let (catalog, table) = self.in_catalog(find).await?;
@@ -201,7 +202,10 @@ impl Session {
         }
         self.confirm_rights().await?;
         let table = self.leased_table(&first.args[0], Some(Privilege::Update)).await?;
-        let spans = requests.iter().map(|request| request.span(&table)).collect::<Result<_>>()?;
+        let mut spans = Vec::with_capacity(requests.len());
+        for request in requests {
+            spans.push(request.span(&table)?);
+        }
         let tokens =
             self.txn.acquire(lg_txn::Table::new(table.id, table.version), spans, &first.terms()?).await?;
         self.progress.acted = true;

@@ -41,7 +41,10 @@ impl Env for Attempt<'_> {
     }
 
     fn external(&self, id: usize, args: &[Expr]) -> Result<Value> {
-        let values = args.iter().map(|arg| arg.eval(self)).collect::<Result<Values>>()?;
+        let mut values = Vec::with_capacity(args.len());
+        for arg in args {
+            values.push(arg.eval(self)?);
+        }
         if id == ONLY_ROW {
             return only_row(&values);
         } else if call::effect_of_call(id) == Effect::None {
@@ -123,7 +126,14 @@ impl Session {
         loop {
             match self.attempt(expr, inputs, &mut answers)? {
                 Step::Done(value) => return Ok(value),
-                Step::Asks(id, request) => answers.push((id, self.call(request, rows_left).await?)),
+                Step::Asks(id, request) => {
+                    let answer = self.call(request, rows_left).await?;
+                    // The call was the whole expression, so another attempt would only repeat its answer.
+                    if matches!(expr.kind, Kind::External(own) if own == id) && count_calls(&expr.args) == 0 {
+                        return Ok(answer);
+                    }
+                    answers.push((id, answer));
+                }
             }
         }
     }

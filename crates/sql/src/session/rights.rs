@@ -16,7 +16,6 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::Session;
 use crate::ADMIN;
-use crate::activity::identity;
 use crate::server::Node;
 use crate::store::TRUST;
 
@@ -150,7 +149,7 @@ impl Session {
     /// Privileges are granted to names, so a session may use its name only while that means its own role.
     pub(super) fn check_role(&self, catalog: &Catalog) -> Result<()> {
         match catalog.roles.get(&*self.role) {
-            Some(role) if identity(role) == *self.activity.identity => Ok(()),
+            Some(role) if role.oid == self.activity.role_oid => Ok(()),
             _ => {
                 Err(error!(INSUFFICIENT_PRIVILEGE, "this session's role \"{}\" has been dropped", self.role))
             }
