@@ -6,12 +6,11 @@ use lg_types::{Error, Result, error};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
 
+use crate::encryption::Encryption;
 use crate::message::Fields;
-use crate::socket::Stream;
 use crate::{MAX_MESSAGE_BYTES, Socket, Writer, broken, scram, violation};
 
 const VERSION_3_0: u32 = 3 << 16;
@@ -25,7 +24,7 @@ const MAX_LOGIN_BYTES: usize = 10_000;
 /// The certificate that clients are shown.
 #[derive(Clone)]
 pub struct Tls {
-    acceptor: TlsAcceptor,
+    pub(crate) config: Arc<rustls::ServerConfig>,
     /// Binds a login to that certificate, which defeats a man in the middle even if the client does not
     /// verify it.
     scram: ScramServerAuth,
@@ -53,7 +52,7 @@ impl Tls {
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         let mut scram = ScramServerAuth::new();
         scram.configure_certificate(chain.as_bytes()).map_err(unusable)?;
-        Ok(Tls { acceptor: Arc::new(config).into(), scram })
+        Ok(Tls { config: config.into(), scram })
     }
 }
 
@@ -88,14 +87,14 @@ pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
         packet = read_packet(&mut socket).await;
     }
     let encrypted = asks(&packet, TLS_REQUEST);
-    let mut socket = Socket::new(if encrypted {
+    let mut socket = if encrypted {
         socket.write_u8(b'S').await.map_err(broken)?;
-        let mut socket = tls.acceptor.accept(socket).await.map_err(broken)?;
-        packet = read_packet(&mut socket).await;
-        Stream::Tls(Box::new(socket))
+        let mut socket = Socket::new(socket, Some(Encryption::new(tls.config.clone())?.into()));
+        packet = read_encrypted_packet(&mut socket).await;
+        socket
     } else {
-        Stream::Plain(socket)
-    });
+        Socket::new(socket, None)
+    };
     if let Some(key) =
         packet.as_ref().ok().and_then(|packet| packet.strip_prefix(&CANCEL_REQUEST.to_be_bytes()))
     {
@@ -111,14 +110,22 @@ pub async fn greet(mut socket: TcpStream, tls: &Tls) -> Result<Greeting> {
 }
 
 /// Reads no further than the packet, so plain text sent before TLS starts cannot pass as encrypted.
-async fn read_packet(socket: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
-    let length = socket.read_u32().await.map_err(broken)? as usize;
-    if !(8..=MAX_LOGIN_BYTES).contains(&length) {
-        return Err(violation("invalid length of startup packet: this port speaks the PostgreSQL protocol"));
-    }
-    let mut packet = vec![0; length - 4];
+async fn read_packet(socket: &mut TcpStream) -> Result<Vec<u8>> {
+    let mut packet = vec![0; body_length(socket.read_u32().await.map_err(broken)?)?];
     socket.read_exact(&mut packet).await.map_err(broken)?;
     Ok(packet)
+}
+
+async fn read_encrypted_packet(socket: &mut Socket) -> Result<Vec<u8>> {
+    let length = body_length(Fields(&socket.take(4).await?).u32()?)?;
+    socket.take(length).await
+}
+
+fn body_length(whole: u32) -> Result<usize> {
+    match whole as usize {
+        length @ 8..=MAX_LOGIN_BYTES => Ok(length - 4),
+        _ => Err(violation("invalid length of startup packet: this port speaks the PostgreSQL protocol")),
+    }
 }
 
 fn parameters(packet: &[u8], writer: &mut Writer) -> Result<Vec<(String, String)>> {

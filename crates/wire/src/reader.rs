@@ -82,6 +82,12 @@ impl Reader {
         Some(Execution { bind, describe: described.is_some(), length: self.buffer.len() - rest.len() })
     }
 
+    pub(crate) fn take(&mut self, length: usize) -> Vec<u8> {
+        let bytes = self.buffer[..length].into();
+        self.skip(length);
+        bytes
+    }
+
     pub fn skip(&mut self, length: usize) {
         if length == self.buffer.len() { self.buffer = BytesMut::new() } else { self.buffer.advance(length) }
     }

@@ -10,10 +10,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use lg_types::{Error, Result};
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio_rustls::server::TlsStream;
 
+use crate::encryption::{Encryption, Then};
 use crate::{Frame, Reader, Writer, broken};
 
 /// How far a client's pipeline is read ahead of the running statement.
@@ -22,20 +22,19 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 /// As much as one TLS record holds.
 const READ_BYTES: usize = 16 << 10;
 
-pub(crate) enum Stream {
-    Plain(TcpStream),
-    Tls(Box<TlsStream<TcpStream>>),
-}
+/// How much is encrypted ahead of a client that is not reading.
+const ENCRYPT_BYTES: usize = 64 << 10;
 
 /// Dropping any of its futures loses nothing.
 pub struct Socket {
-    stream: Stream,
+    stream: TcpStream,
+    tls: Option<Box<Encryption>>,
     pub reader: Reader,
 }
 
 impl Socket {
-    pub(crate) fn new(stream: Stream) -> Socket {
-        Socket { stream, reader: Reader::default() }
+    pub(crate) fn new(stream: TcpStream, tls: Option<Box<Encryption>>) -> Socket {
+        Socket { stream, tls, reader: Reader::default() }
     }
 
     /// Waits until the reader has a whole frame.
@@ -61,42 +60,58 @@ impl Socket {
         Poll::Pending
     }
 
-    fn poll_more(&mut self, context: &mut Context) -> Poll<Result<()>> {
-        let count = match &mut self.stream {
-            Stream::Plain(stream) => {
-                let mut room = [MaybeUninit::uninit(); READ_BYTES];
-                let mut bytes = ReadBuf::uninit(&mut room);
-                ready!(Pin::new(stream).poll_read(context, &mut bytes)).map_err(broken)?;
-                self.reader.feed(bytes.filled());
-                bytes.filled().len()
-            }
-            Stream::Tls(stream) => {
-                let bytes = ready!(Pin::new(&mut *stream).poll_fill_buf(context)).map_err(broken)?;
-                self.reader.feed(bytes);
-                let count = bytes.len();
-                Pin::new(stream).consume(count);
-                count
-            }
-        };
-        Poll::Ready(if count == 0 { Err(broken("it was closed")) } else { Ok(()) })
+    /// The next `count` bytes, whatever they are.
+    pub(crate) async fn take(&mut self, count: usize) -> Result<Vec<u8>> {
+        while self.reader.unread_bytes() < count {
+            poll_fn(|context| self.poll_more(context)).await?;
+        }
+        Ok(self.reader.take(count))
     }
 
-    fn sink(&mut self) -> Pin<&mut (dyn AsyncWrite + Unpin)> {
-        Pin::new(match &mut self.stream {
-            Stream::Plain(stream) => stream,
-            Stream::Tls(stream) => &mut **stream,
-        })
+    fn poll_more(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        // A client that is not reading may still have something to say, so this does not wait.
+        let _ = self.poll_records(context)?;
+        if self.tls.as_ref().is_some_and(|tls| tls.is_closed) {
+            return Poll::Ready(Err(closed()));
+        }
+        let mut room = [MaybeUninit::uninit(); READ_BYTES];
+        let mut bytes = ReadBuf::uninit(&mut room);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut bytes)).map_err(broken)?;
+        match (bytes.filled_mut(), &mut self.tls) {
+            ([], _) => return Poll::Ready(Err(closed())),
+            (bytes, None) => self.reader.feed(bytes),
+            (bytes, Some(tls)) => tls.advance(bytes, &mut self.reader, Then::Wait),
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Sends all that is already encrypted.
+    fn poll_records(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        let Some(tls) = &mut self.tls else { return Poll::Ready(Ok(())) };
+        let mut sent = Poll::Ready(());
+        while !tls.unsent.is_empty() && sent.is_ready() {
+            sent = poll_write(&mut self.stream, context, &tls.unsent)?.map(|count| {
+                tls.unsent = tls.unsent[count..].into();
+            });
+        }
+        tls.failure.clone().map_or(sent.map(Ok), |failure| Poll::Ready(Err(failure)))
     }
 
     /// Pending while the client is not reading.
     pub fn poll_send(&mut self, context: &mut Context, writer: &mut Writer) -> Poll<Result<()>> {
-        while !writer.unsent().is_empty() {
-            match ready!(self.sink().poll_write(context, writer.unsent())).map_err(broken)? {
-                0 => return Poll::Ready(Err(broken(io::ErrorKind::WriteZero))),
-                count => writer.advance(count),
-            }
+        loop {
+            ready!(self.poll_records(context))?;
+            let count = match (writer.unsent(), &mut self.tls) {
+                ([], _) => return Poll::Ready(Ok(())),
+                (bytes, None) => ready!(poll_write(&mut self.stream, context, bytes))?,
+                (bytes, Some(tls)) => {
+                    let bytes = &bytes[..bytes.len().min(ENCRYPT_BYTES)];
+                    tls.advance(&mut [], &mut self.reader, Then::Send(bytes));
+                    bytes.len()
+                }
+            };
+            writer.advance(count);
         }
-        self.sink().poll_flush(context).map_err(broken)
     }
 
     pub async fn send(&mut self, writer: &mut Writer) -> Result<()> {
@@ -106,19 +121,33 @@ impl Socket {
     /// Sends what is left and ends the stream, which over TLS takes a message of its own.
     pub async fn close(&mut self, writer: &mut Writer) -> Result<()> {
         self.send(writer).await?;
-        poll_fn(|context| self.sink().poll_shutdown(context)).await.map_err(broken)
+        if let Some(tls) = &mut self.tls {
+            tls.advance(&mut [], &mut self.reader, Then::Close);
+            self.send(writer).await?;
+        }
+        self.stream.shutdown().await.map_err(broken)
     }
 
     /// The state that it keeps elsewhere in memory.
     pub fn tls(&self) -> Option<&impl Sized> {
-        if let Stream::Tls(stream) = &self.stream { Some(&**stream) } else { None }
+        self.tls.as_deref()
     }
+}
+
+fn closed() -> Error {
+    broken("it was closed")
+}
+
+fn poll_write(stream: &mut TcpStream, context: &mut Context, bytes: &[u8]) -> Poll<Result<usize>> {
+    Pin::new(stream).poll_write(context, bytes).map(|written| match written {
+        Ok(0) => Err(broken(io::ErrorKind::WriteZero)),
+        written => written.map_err(broken),
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use lg_types::SqlState;
-    use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
     use super::*;
@@ -127,7 +156,7 @@ mod tests {
     async fn frames_survive_any_cutting_and_a_watch_for_the_end() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut socket = Socket::new(Stream::Plain(listener.accept().await.unwrap().0));
+        let mut socket = Socket::new(listener.accept().await.unwrap().0, None);
         let bodies = [vec![], vec![1; 3], vec![2; 5000], vec![3; 900]];
         let mut bytes = Vec::new();
         bodies.iter().for_each(|body| crate::framed(&mut bytes, b'd', |out| out.extend(body)));
