@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +17,7 @@ use lg_types::Key;
 use lg_value::Row;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::prefetch::Lines;
 use crate::turns::Turns;
 
 /// Text or rows up to this size take well under 100 µs.
@@ -115,18 +117,29 @@ impl Venue {
         }
     }
 
-    /// Runs `work` to its end, on whichever thread it asks for. On this one it waits for its `turns`.
-    pub async fn drive(self, turns: Option<Arc<Turns>>, mut work: Work) {
+    /// Runs `work` to its end, on whichever thread it asks for. On this one it waits for its `turns`, and begins
+    /// each by prefetching itself and its `state`. `None` if it panicked on another.
+    pub async fn drive<T: Send + 'static, const N: usize>(
+        self,
+        turns: Option<Arc<Turns>>,
+        mut work: Work<T>,
+        state: [Lines; N],
+    ) -> Option<T> {
+        let own = [Lines::of(&*work), Lines::of(&*self.0)];
         loop {
-            if let Some(turns) = turns.as_ref().filter(|_| !self.0.goes_first.load(Relaxed)) {
+            if let Some(turns) =
+                turns.as_ref().filter(|turns| !turns.try_take() && !self.0.goes_first.load(Relaxed))
+            {
                 turns.take().await;
             }
-            if poll_fn(|context| Poll::Ready(poll_marked(&mut work, context))).await.is_ready() {
-                return;
+            own.iter().chain(&state).for_each(|lines| lines.prefetch());
+            if let Poll::Ready(done) = poll_fn(|context| Poll::Ready(poll_marked(&mut work, context))).await {
+                return Some(done);
             } else if self.0.heavy.load(Relaxed) {
-                let away = WORKERS.spawn(self.clone().while_heavy(work, Handle::current()));
-                let Ok(Some(unfinished)) = away.await else { return };
-                work = unfinished;
+                match WORKERS.spawn(self.clone().while_heavy(work, Handle::current())).await.ok()? {
+                    ControlFlow::Break(done) => return Some(done),
+                    ControlFlow::Continue(unfinished) => work = unfinished,
+                }
             } else {
                 futures::pending!();
             }
@@ -134,26 +147,25 @@ impl Venue {
     }
 
     /// Tasks and timers that `work` starts while away still belong to its `home` runtime.
-    async fn while_heavy(self, mut work: Work, home: Handle) -> Option<Work> {
+    async fn while_heavy<T>(self, mut work: Work<T>, home: Handle) -> ControlFlow<T, Work<T>> {
         let finished = poll_fn(|context| {
             let _home = home.enter();
             match poll_marked(&mut work, context) {
-                Poll::Ready(()) => Poll::Ready(true),
-                Poll::Pending if !self.0.heavy.load(Relaxed) => Poll::Ready(false),
-                Poll::Pending => Poll::Pending,
+                Poll::Pending if !self.0.heavy.load(Relaxed) => Poll::Ready(None),
+                polled => polled.map(Some),
             }
         });
-        (!finished.await).then_some(work)
+        finished.await.map_or(ControlFlow::Continue(work), ControlFlow::Break)
     }
 }
 
-fn poll_marked(work: &mut Work, context: &mut Context<'_>) -> Poll<()> {
+fn poll_marked<T>(work: &mut Work<T>, context: &mut Context<'_>) -> Poll<T> {
     let _marked = Marked;
     IN_CONNECTION.set(true);
     work.as_mut().poll(context)
 }
 
-type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
+type Work<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 #[cfg(test)]
 mod tests {
@@ -171,7 +183,7 @@ mod tests {
             venue.light().await;
             report.send([away, spawned, current().id()].map(|thread| thread == home)).unwrap();
         };
-        venue.clone().drive(None, Box::pin(work(venue))).await;
+        venue.clone().drive(None, Box::pin(work(venue)), []).await;
         assert_eq!(threads.await.unwrap(), [false, true, true]);
     }
 
@@ -186,7 +198,11 @@ mod tests {
                 venue.starts_statement();
                 venue.awaits_statement();
             }
-            tokio::spawn(venue.drive(Some(turns.clone()), Box::pin(async move { order.lock().push(renews) })))
+            tokio::spawn(venue.drive(
+                Some(turns.clone()),
+                Box::pin(async move { order.lock().push(renews) }),
+                [],
+            ))
         };
         futures::future::try_join_all((0..=2000).map(|nth| connect(nth == 2000))).await.unwrap();
         assert!(order.lock().iter().position(|&renews| renews).unwrap() < 200);

@@ -12,6 +12,7 @@ mod call;
 mod connection;
 mod ddl;
 mod heavy;
+mod prefetch;
 mod program;
 mod resolve;
 mod run;

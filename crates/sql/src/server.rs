@@ -145,9 +145,13 @@ async fn accept(node: Arc<Node>, listener: TcpListener, homes: Vec<Handle>) {
         };
         match listener.accept().await.and_then(move_home) {
             Ok((socket, address)) => {
-                let venue = Venue::default();
-                let work = Box::pin(serve(node.clone(), venue.clone(), socket, address, arrival));
-                home.spawn(venue.drive(Some(turns.clone()), work));
+                let (venue, turns) = (Venue::default(), Some(turns.clone()));
+                let login = Box::pin(receive(node.clone(), venue.clone(), socket, address, arrival));
+                home.spawn(async move {
+                    let connection = venue.clone().drive(turns.clone(), login, []).await??;
+                    let state = connection.state();
+                    venue.drive(turns, Box::pin(connection.serve()), state).await
+                });
                 // So that it is counted, and another dropped for it, before the next takes a descriptor.
                 if arrival % 16 == 0 {
                     tokio::task::yield_now().await;
@@ -162,7 +166,13 @@ async fn accept(node: Arc<Node>, listener: TcpListener, homes: Vec<Handle>) {
     }
 }
 
-async fn serve(node: Arc<Node>, venue: Venue, socket: TcpStream, address: SocketAddr, arrival: u64) {
+async fn receive(
+    node: Arc<Node>,
+    venue: Venue,
+    socket: TcpStream,
+    address: SocketAddr,
+    arrival: u64,
+) -> Option<Box<Connection>> {
     let (keep, dropped) = oneshot::channel();
     let crowded = {
         let mut logins = node.logins.lock();
@@ -178,9 +188,7 @@ async fn serve(node: Arc<Node>, venue: Venue, socket: TcpStream, address: Socket
         _ = dropped => None,
     };
     node.logins.lock().remove(&arrival);
-    if let Some(connection) = connection {
-        connection.serve().await;
-    }
+    connection
 }
 
 async fn log_in(

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 /// About a millisecond's work, and enough that they share their messages.
 const PER_PASS: usize = 32;
@@ -24,9 +24,14 @@ impl Turns {
         turns
     }
 
-    /// Returns at once, unless this pass has had its share.
-    pub async fn take(&self) {
+    /// Takes a turn, unless this pass has had its share.
+    pub fn try_take(&self) -> bool {
         self.asked.notify_one();
+        self.left.try_acquire().map(SemaphorePermit::forget).is_ok()
+    }
+
+    /// Waits in line, after [`Turns::try_take`] has failed.
+    pub async fn take(&self) {
         self.left.acquire().await.expect("it is never closed").forget();
     }
 

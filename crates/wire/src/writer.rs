@@ -9,6 +9,8 @@ const FULL_BYTES: usize = 32 << 10;
 /// The reply to a point statement fits.
 const FIRST_BYTES: usize = 1 << 10;
 
+const BIND_COMPLETE: &[u8] = b"2\0\0\0\x04";
+
 #[derive(Default)]
 pub struct Writer {
     buffer: Vec<u8>,
@@ -16,6 +18,8 @@ pub struct Writer {
     sent: usize,
     /// Bytes in earlier buffers.
     before: u64,
+    /// A BindComplete comes first. Alone it takes no buffer, which would go cold while the statement waits.
+    owes_bind: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +90,9 @@ impl Writer {
     pub fn buffer(&mut self) -> &mut Vec<u8> {
         if self.buffer.capacity() == 0 {
             self.buffer = Vec::with_capacity(FIRST_BYTES);
+            if std::mem::take(&mut self.owes_bind) {
+                self.buffer.put_slice(BIND_COMPLETE);
+            }
         }
         &mut self.buffer
     }
@@ -96,20 +103,25 @@ impl Writer {
 
     /// How many bytes have ever been appended.
     pub fn position(&self) -> u64 {
-        self.before + self.buffer.len() as u64
+        self.before + self.bytes().len() as u64
     }
 
     /// Takes back all that follows `position`, unless some of it has been sent.
     pub fn rewind(&mut self, position: u64) -> bool {
         let unsent = position >= self.before + self.sent as u64;
         if unsent {
-            self.buffer.truncate((position - self.before) as usize);
+            let kept = (position - self.before) as usize;
+            self.buffer().truncate(kept);
         }
         unsent
     }
 
+    fn bytes(&self) -> &[u8] {
+        if self.owes_bind { BIND_COMPLETE } else { &self.buffer }
+    }
+
     pub(crate) fn unsent(&self) -> &[u8] {
-        &self.buffer[self.sent..]
+        &self.bytes()[self.sent..]
     }
 
     pub(crate) fn advance(&mut self, count: usize) {
@@ -235,7 +247,10 @@ impl Writer {
     }
 
     pub fn bind_complete(&mut self) {
-        self.empty(b'2');
+        match self.buffer.capacity() == 0 && !self.owes_bind {
+            true => self.owes_bind = true,
+            false => self.buffer().put_slice(BIND_COMPLETE),
+        }
     }
 
     pub fn close_complete(&mut self) {

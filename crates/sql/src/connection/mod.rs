@@ -1,12 +1,11 @@
 //! One client's conversation: the simple protocol, and Parse, Bind, Describe, Execute and Sync.
 
 mod copy;
-mod prefetch;
 mod results;
 mod script;
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -16,17 +15,14 @@ use lg_value::Type;
 use lg_wire::{Bind, Execution, Formats, Frame, Message, Severity, Socket, Target, Writer};
 use tokio::time::{Instant, Sleep};
 
-use self::prefetch::Place;
 use crate::activity::{self, Activity, is_fatal, shown};
 use crate::heavy::LIGHT_BYTES;
+use crate::prefetch::Lines;
 use crate::session::{Block, Session, State};
 use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement};
 use crate::syntax::Command;
 use crate::watch::{Deadline, Watch};
-
-/// How much of a connection's future is prefetched. A point statement's state fits.
-const ACTIVE_BYTES: usize = 4096;
 
 pub struct Connection {
     socket: Socket,
@@ -76,6 +72,18 @@ impl Connection {
         Connection { socket, writer, session, activity, deadline, idle, reported, skipping }
     }
 
+    /// What each of its statements touches, wherever that lies.
+    pub fn state(&self) -> [Lines; 5] {
+        let (tls, session) = (self.socket.tls().map(Lines::of).unwrap_or_default(), &self.session);
+        [
+            Lines::of(self),
+            tls,
+            Lines::of(&*self.activity),
+            Lines::of(&*session.settings),
+            Lines::of(&*self.idle),
+        ]
+    }
+
     pub async fn serve(mut self: Box<Self>) {
         let facts = self.session.facts();
         for name in ["is_superuser", "session_authorization"] {
@@ -83,19 +91,7 @@ impl Connection {
         }
         drop(facts);
         self.writer.backend_key(self.activity.pid, self.activity.secret);
-        let ended = {
-            let (connection, activity) = (Place::of(&*self), Place::of(&*self.activity));
-            let (settings, tls) = (Place::of(&*self.session.settings), self.socket.tls().map(Place::of));
-            let timer = Place::of(&*self.idle);
-            let mut conversation = pin!(self.converse());
-            let own = Place::of(&*conversation).first(ACTIVE_BYTES);
-            let places = [connection, own, tls.unwrap_or_default(), activity, settings, timer];
-            poll_fn(move |context| {
-                places.into_iter().for_each(Place::prefetch);
-                conversation.as_mut().poll(context)
-            })
-            .await
-        };
+        let ended = self.converse().await;
         Box::pin(self.session.rollback()).await;
         if let Err(error) = ended {
             self.writer.report(Severity::Fatal, &error);
@@ -151,7 +147,13 @@ impl Connection {
             let cancelled = if running { watch!(self).poll_cancelled(context) } else { Poll::Pending };
             let done = match (cancelled, client) {
                 (Poll::Ready(cause), _) => Poll::Ready(Err(cause)),
-                (_, Client::Sends) => self.socket.poll_frame(context),
+                (_, Client::Sends) => {
+                    // It has been woken, so the list arrives while the request is read.
+                    if limited.is_some() {
+                        self.session.statements.prefetch();
+                    }
+                    self.socket.poll_frame(context)
+                }
                 (_, Client::Reads) => self.socket.poll_send(context, &mut self.writer),
             };
             if done.is_ready() {
@@ -254,7 +256,7 @@ impl Connection {
             Message::Execute { portal, max_rows } => Box::pin(self.execute(portal, max_rows)).await?,
             Message::Close(target) => {
                 match target {
-                    Target::Statement(name) => drop(self.session.statements.remove(name.as_bytes())),
+                    Target::Statement(name) => drop(self.session.statements.remove(name)),
                     Target::Portal(name) => drop(self.session.portals.take(name)),
                 }
                 self.writer.close_complete();
@@ -269,7 +271,7 @@ impl Connection {
 
     /// Freeing a huge plan takes long too.
     async fn forget_unnamed(&mut self) {
-        let old = self.session.statements.remove(&b""[..]);
+        let old = self.session.statements.remove("");
         self.session.venue.heavy_if(old.as_ref().is_some_and(|old| old.text.len() > LIGHT_BYTES)).await;
     }
 
@@ -303,7 +305,7 @@ impl Connection {
     /// it is left to be handled message by message.
     fn take_execution(&mut self) -> Option<(Bound<'static>, Formats)> {
         let Execution { bind, describe, length } = self.socket.reader.execution()?;
-        let statement = self.session.statements.get(bind.statement.as_bytes())?;
+        let statement = self.session.statements.get(bind.statement)?;
         let usual = match &statement.kind {
             Kind::Planned(planning) => self.session.plans_from(&planning.catalog),
             Kind::Utility(command) => matches!(command, Command::Transaction(_)),
@@ -336,7 +338,7 @@ impl Connection {
     fn columns_of(&self, statement: &Statement) -> Option<Arc<crate::program::Columns>> {
         match &statement.kind {
             Kind::Utility(Command::Execute { name, .. }) => {
-                self.session.statements.get(name.as_bytes())?.columns.clone()
+                self.session.statements.get(name)?.columns.clone()
             }
             Kind::Utility(Command::Fetch { name, skip: false, .. }) => {
                 self.session.portals.get(name).ok()?.columns.clone()

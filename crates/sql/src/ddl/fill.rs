@@ -12,7 +12,6 @@ use lg_tablet::protocol::Adopt;
 use lg_txn::{Gateway, Locking};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::{Context, Layout, Row};
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::heavy::Venue;
@@ -149,18 +148,17 @@ impl Fill {
     async fn transact(&mut self, rows: Vec<Numbered>, appends: bool) -> Result<()> {
         self.wait_until_at_most(IN_FLIGHT - 1).await?;
         let (gateway, id, checks) = (self.node.gateway.clone(), self.id, !appends && self.unique.is_some());
-        let (venue, (report, outcome)) = (Venue::default(), oneshot::channel());
+        let venue = Venue::default();
         let work = venue.clone().drive(
             None,
             Box::pin(async move {
                 venue.heavy().await;
-                let _ = report.send(save(&gateway, id, &rows, appends, checks).await);
+                save(&gateway, id, &rows, appends, checks).await
             }),
+            [],
         );
-        self.saving.spawn(async {
-            work.await;
-            outcome.await.map_err(Error::internal)?
-        });
+        self.saving
+            .spawn(async { work.await.ok_or_else(|| Error::internal("saving a batch of rows panicked"))? });
         Ok(())
     }
 

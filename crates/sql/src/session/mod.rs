@@ -4,18 +4,17 @@
 mod bookmark;
 mod leased;
 mod portal;
+mod prepared;
 mod rights;
 mod transaction;
 mod utility;
 
-use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use lg_catalog::Catalog;
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::Context;
 use lg_wire::Severity;
-use smallvec::SmallVec;
 
 pub use leased::needs_lease;
 pub use portal::{Portals, State};
@@ -41,6 +40,7 @@ const MAX_NAMED: usize = 10_000;
 pub struct Session {
     pub node: Arc<Node>,
     pub role: Arc<str>,
+    is_admin: bool,
     pub venue: Venue,
     pub activity: Arc<Activity>,
     pub txn: lg_txn::Session,
@@ -53,8 +53,7 @@ pub struct Session {
     /// The catalog that its role and `leased` were last checked against.
     followed: Weak<Catalog>,
     leased: Vec<leased::LeasedTable>,
-    /// A short name lies in the table itself, which saves a lookup one miss in the caches.
-    pub statements: HashMap<SmallVec<[u8; 24]>, Arc<Statement>, foldhash::fast::RandomState>,
+    pub statements: prepared::Prepared,
     pub portals: Portals,
     /// Still to be sent.
     pub notices: Vec<(Severity, Error)>,
@@ -87,6 +86,7 @@ impl Session {
         Session {
             txn,
             node,
+            is_admin: *role == *crate::ADMIN,
             role,
             venue,
             activity,
@@ -97,7 +97,7 @@ impl Session {
             sequences: Sequences::default(),
             followed: Weak::new(),
             leased: Vec::new(),
-            statements: HashMap::default(),
+            statements: Default::default(),
             portals: Portals::default(),
             notices: Vec::new(),
         }
@@ -181,27 +181,27 @@ impl Session {
     }
 
     pub fn keep_statement(&mut self, name: &str, statement: Arc<Statement>) -> Result<()> {
-        if !name.is_empty() && self.statements.contains_key(name.as_bytes()) {
+        if !name.is_empty() && self.statements.get(name).is_some() {
             return Err(error!(DUPLICATE_STATEMENT, "prepared statement \"{name}\" already exists"));
-        } else if self.statements.len() >= MAX_NAMED {
+        } else if self.statements.count() >= MAX_NAMED {
             return Err(error!(
                 LIMIT_EXCEEDED,
                 "a connection can have at most {MAX_NAMED} prepared statements"
             ));
         }
-        self.statements.insert(name.as_bytes().into(), statement);
+        self.statements.insert(name, statement);
         Ok(())
     }
 
     /// A prepared statement, planned for the present catalog.
     pub async fn named_statement(&mut self, name: &str) -> Result<Arc<Statement>> {
         let missing = || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
-        let statement = self.statements.get(name.as_bytes()).ok_or_else(missing)?.clone();
+        let statement = self.statements.get(name).ok_or_else(missing)?.clone();
         if !matches!(&statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog)) {
             return Ok(statement);
         }
         let statement = Box::pin(self.prepare_again(&statement)).await?;
-        self.statements.insert(name.as_bytes().into(), statement.clone());
+        self.statements.insert(name, statement.clone());
         Ok(statement)
     }
 
@@ -214,8 +214,7 @@ impl Session {
     ) -> Result<Output> {
         let alone = last && self.transaction.is_idle();
         self.progress = Progress { alone, ..Progress::default() };
-        let statement = bound.statement.clone();
-        let Kind::Utility(command) = &statement.kind else {
+        let Kind::Utility(command) = &bound.statement.kind else {
             return self.run_with_retries(bound, watch).await;
         };
         self.check_not_failed(command)?;

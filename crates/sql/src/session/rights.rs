@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::Session;
-use crate::ADMIN;
 use crate::server::Node;
 use crate::store::TRUST;
 
@@ -118,7 +117,7 @@ impl Node {
 impl Session {
     /// Whether [`Node::check_rights`] must come before the next use of a privilege.
     pub fn doubts_rights(&self) -> bool {
-        *self.role != *ADMIN && !self.node.store.is_trusted()
+        !self.is_admin && !self.node.store.is_trusted()
     }
 
     /// Call before using a privilege that no plan has checked.

@@ -43,10 +43,10 @@ impl Session {
             Command::Deallocate(Some(name)) => {
                 let missing =
                     || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
-                self.statements.remove(name.as_bytes()).ok_or_else(missing).map(|_| "DEALLOCATE")?
+                self.statements.remove(name).ok_or_else(missing).map(|_| "DEALLOCATE")?
             }
             Command::Deallocate(None) => {
-                self.statements.retain(|name, _| name.is_empty());
+                self.statements.remove_named();
                 "DEALLOCATE ALL"
             }
             Command::Close(Some(name)) => self.portals.take(name).map(|_| "CLOSE CURSOR")?,
@@ -57,7 +57,7 @@ impl Session {
             Command::DiscardAll if self.transaction.is_idle() => {
                 self.txn.detach_all();
                 self.portals.close_since(0);
-                self.statements.retain(|name, _| name.is_empty());
+                self.statements.remove_named();
                 self.sequences.clear();
                 self.reset_all().map(|()| "DISCARD ALL")?
             }

@@ -7,18 +7,18 @@ const LINE_BYTES: usize = 64;
 
 /// Where something lay in memory. It is never read, so it may have moved or gone since.
 #[derive(Clone, Copy, Default)]
-pub struct Place {
+pub struct Lines {
     address: usize,
     bytes: usize,
 }
 
-impl Place {
-    pub fn of<T>(value: &T) -> Place {
-        Place { address: std::ptr::from_ref(value).addr(), bytes: size_of::<T>() }
+impl Lines {
+    pub fn of<T: ?Sized>(value: &T) -> Lines {
+        Lines { address: std::ptr::from_ref(value).addr(), bytes: size_of_val(value) }
     }
 
-    pub fn first(self, bytes: usize) -> Place {
-        Place { bytes: self.bytes.min(bytes), ..self }
+    pub fn first(self, bytes: usize) -> Lines {
+        Lines { bytes: self.bytes.min(bytes), ..self }
     }
 
     pub fn prefetch(self) {
