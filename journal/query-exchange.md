@@ -79,7 +79,7 @@ only 82% full (68% at 1 Gbit/s). Whether the transport's budget or a producer wa
 
 A scan of 0.08 s took 0.45 s beside 20,000 updates a second, on under 3 processor-seconds. We suspected the hot rows, but the newest 2% alone
 took a tenth as long as the rest. Every part asks its owner for newer rows, through two busy core threads. A worker now opens up to eight
-parts ahead while one waits, which gave 0.37 s, in one run each. That is far less than we hoped, and the rest of the wait is not explained.
+parts ahead while one waits, which gave 0.37 s, in one run each. That is far less than we hoped. The rest is a wait for cores ([joins-beside-updates.md](joins-beside-updates.md)).
 
 ## Join filters
 
