@@ -130,16 +130,12 @@ impl Limit {
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
 
         let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
-        let base = if self.is_serving && !lg_types::threads::trial(b'm') {
-            SERVING_TARGET_MICROS
-        } else {
-            TARGET_MICROS
-        };
+        let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + round_trip * TARGET_OF_PATH
             + MAX_NOISE_MICROS / lg_types::threads::local_nodes() as f64
                 * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
-            + if self.is_serving && lg_types::threads::trial(b'o') { 0.0 } else { self.idle };
+            + self.idle;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;

@@ -138,11 +138,7 @@ impl Tasks {
         if self.scheduler.micros(now) < self.scheduler.full_until.load(Relaxed) {
             self.is_on_reserve.store(true, Relaxed);
         }
-        if self.is_on_reserve.load(Relaxed) || lg_types::threads::trial(b'r') {
-            Tier::Reserve
-        } else {
-            Tier::Background
-        }
+        if self.is_on_reserve.load(Relaxed) { Tier::Reserve } else { Tier::Background }
     }
 }
 

@@ -61,11 +61,7 @@ pub fn keep(threads: &[Pid]) -> io::Result<()> {
     loop {
         std::thread::sleep(period);
         let (was_seated, mut busiest) = (watched.iter().any(|one| one.seat.is_some()), 0.0);
-        for (place, one) in watched.iter_mut().enumerate() {
-            if crate::threads::trial(b's') || (place > 0 && crate::threads::trial(b'c')) {
-                (one.seat, busiest) = (None, 1.0);
-                continue;
-            }
+        for one in &mut watched {
             busiest = one.review(period, &mut seats)?.max(busiest);
         }
         let seated: Vec<_> = watched.iter().filter(|one| one.seat.is_some()).map(|one| one.thread).collect();

@@ -44,22 +44,3 @@ pub fn times_run_and_queued(thread: Pid) -> std::io::Result<[Duration; 2]> {
     let mut nanoseconds = text.split_whitespace().map(|field| field.parse().unwrap_or(0));
     Ok([(); 2].map(|()| Duration::from_nanos(nanoseconds.next().unwrap_or(0))))
 }
-
-/// A trial's setting, by its letter in the file that `LEASEGRID_TRIAL` names.
-pub fn trial(letter: u8) -> bool {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-    static ON: AtomicU32 = AtomicU32::new(0);
-    static READER: std::sync::Once = std::sync::Once::new();
-    READER.call_once(|| {
-        let Ok(path) = std::env::var("LEASEGRID_TRIAL") else { return };
-        std::thread::spawn(move || {
-            loop {
-                let letters =
-                    std::fs::read(&path).unwrap_or_default().into_iter().filter(u8::is_ascii_lowercase);
-                ON.store(letters.fold(0, |all, letter| all | 1 << (letter - b'a')), Relaxed);
-                std::thread::sleep(Duration::from_millis(200));
-            }
-        });
-    });
-    ON.load(Relaxed) >> (letter - b'a') & 1 == 1
-}

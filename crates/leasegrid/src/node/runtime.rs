@@ -70,10 +70,8 @@ fn build(config: &Config) -> io::Result<Runtime> {
         thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
         builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(|| {
             let worked = WOKE.get().elapsed();
-            if worked > NAP_AFTER && !lg_types::threads::trial(b'n') {
-                std::thread::sleep(
-                    (LONGEST_NAP * if lg_types::threads::trial(b'l') { 3 } else { 1 }).min(worked),
-                );
+            if worked > NAP_AFTER {
+                std::thread::sleep(LONGEST_NAP.min(worked));
             }
         });
     }
