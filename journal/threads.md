@@ -64,3 +64,27 @@ otherwise. The generator keeps off them too, which an ordinary client on the sam
   33,000 of 48,000 requests a second at one owner. A table now keeps its shape through a pause (`1f5ae2b`).
 - The nap once followed the number of requests in flight. Waiters for a hot key count as in flight, so it slowed just the
   hand-overs that they waited for. It now follows the length of the last turn.
+
+## Seats and naps again, with an ordinary generator
+
+The figures for seats above came from a generator that read the nodes' lock files and kept off their cores. Once it no longer did, we measured
+again (`Try seats, naps and queries' shares inside one run`): 8 nodes on 32 quiet Zen 3 cores, the 1 Gbit/s lab, 4 million rows, 30,000 updates a
+second beside joins, each setting for 6 s in this order, in three runs. A join alone took 0.5 to 0.7 s.
+
+| Setting | p50, ms | p99, ms | A join, s |
+|---|--:|--:|--:|
+| Seats for all three threads; first after the load, so probably too slow | 207, 55, 59 | 537, 212, 174 | 1.79, 1.45, 1.45 |
+| The same, with the budget's old serving mode ([bulk-budget.md](bulk-budget.md)) | 60, 33, 50 | 225, 132, 202 | 2.13, 1.68, 1.48 |
+| No seats | 44, 34, 40 | 200, 168, 142 | 1.56, 1.59, 1.65 |
+| **A seat for the core thread alone** | 35, 35, 32 | 142, 140, 141 | 1.90, 1.69, 1.75 |
+| No seats, no naps | 49, 41, 40 | 211, 150, 162 | 1.80, 2.01, 1.87 |
+| No seats, naps of 0.6 ms | 35, 32, 153 | 167, 120, 383 | 1.98, 1.68, 1.94 |
+| No seats, queries at nice 10 from the start | 47, 45, 78 | 168, 139, 232 | 1.57, 1.77, 1.88 |
+| Seats for all three, and no serving mode in the budget | 89, 70, 151 | 512, 226, 578 | 1.39, 1.39, 1.89 |
+
+Seats for sessions no longer earn their place: with 24 cores taken, an ordinary client shares the other eight with the disks' threads. The core
+thread's seat does, by little, and costs joins a tenth. Naps save about 0.6 of 26 cores. Both now have a flag.
+
+We had expected a share of the cores to be what joins lack. It is not: at nice 10 they were no faster, and six or seven cores stood idle in every row.
+Taking the budget's serving mode away gave them the most, and doubled the updates' latency. So the old mode's loss on the link model did not show
+as much here: the first two rows differ by 0.03 to 0.3 s a join.

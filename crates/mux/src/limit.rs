@@ -133,7 +133,7 @@ impl Limit {
         let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + round_trip * TARGET_OF_PATH
-            + MAX_NOISE_MICROS / lg_types::threads::local_nodes() as f64
+            + MAX_NOISE_MICROS / lg_threads::local_nodes() as f64
                 * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
             + self.idle;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);

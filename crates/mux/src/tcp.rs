@@ -2,18 +2,17 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lg_types::{NodeId, threads};
+use lg_types::NodeId;
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Sleep, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -78,15 +77,9 @@ impl Wire for Tcp {
     }
 }
 
-/// Runs a handshake on a thread that does nothing else. A thousand gateways may dial a new owner at once,
-/// and on the core thread their signatures would silence it for long enough to be taken for dead.
+/// Runs a handshake off the core thread.
 fn aside<T: Send + 'static>(handshake: impl Future<Output = T> + Send + 'static) -> AbortOnDropHandle<T> {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-        let mut builder = Builder::new_multi_thread();
-        builder.thread_name("handshakes").worker_threads(1).on_thread_start(threads::use_all_cores);
-        builder.build().expect("the thread starts")
-    });
-    AbortOnDropHandle::new(RUNTIME.spawn(handshake))
+    AbortOnDropHandle::new(lg_threads::pools::handshakes().spawn(handshake))
 }
 
 /// The first of several staggered attempts to be answered.

@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
+use lg_threads::times_run_and_queued;
 use lg_types::Host;
-use lg_types::threads::times_run_and_queued;
 use rustix::thread::gettid;
 use rustix::time::{ClockId, clock_gettime};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -182,7 +182,7 @@ mod tests {
             names.push(thread_after_steps(3).await);
             RUN_MILLIS.store(1, Relaxed);
             // A thread judges on its third step, and the task may wander over all of them.
-            for _ in 0..3 * lg_types::threads::own_cores() {
+            for _ in 0..3 * lg_threads::own_cores() {
                 if thread_after_steps(1).await != "background" {
                     break;
                 }

@@ -8,14 +8,14 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 
 use lg_types::Key;
 use lg_value::Row;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 
 use crate::prefetch::Lines;
 use crate::turns::Turns;
@@ -24,15 +24,6 @@ use crate::turns::Turns;
 pub const LIGHT_TEXT_BYTES: usize = 1000;
 pub const LIGHT_ROWS: usize = 128;
 pub const LIGHT_BYTES: usize = 32 << 10;
-
-/// The stacks are for deeply nested statements; untouched pages cost nothing.
-static WORKERS: LazyLock<Runtime> = LazyLock::new(|| {
-    let threads = lg_types::threads::cores().clamp(2, 4);
-    let mut builder = Builder::new_multi_thread();
-    builder.on_thread_start(lg_types::threads::use_all_cores);
-    builder.worker_threads(threads).thread_name("sql").thread_stack_size(64 << 20);
-    builder.build().expect("the SQL worker threads start")
-});
 
 thread_local!(static IN_CONNECTION: Cell<bool> = const { Cell::new(false) });
 
@@ -136,7 +127,8 @@ impl Venue {
             if let Poll::Ready(done) = poll_fn(|context| Poll::Ready(poll_marked(&mut work, context))).await {
                 return Some(done);
             } else if self.0.heavy.load(Relaxed) {
-                match WORKERS.spawn(self.clone().while_heavy(work, Handle::current())).await.ok()? {
+                let away = self.clone().while_heavy(work, Handle::current());
+                match lg_threads::pools::statements().spawn(away).await.ok()? {
                     ControlFlow::Break(done) => return Some(done),
                     ControlFlow::Continue(unfinished) => work = unfinished,
                 }

@@ -10,8 +10,6 @@ pub mod invariant;
 mod key;
 mod meters;
 mod say;
-pub mod seat;
-pub mod threads;
 
 pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};
 pub use error::{Error, Result, SqlState};

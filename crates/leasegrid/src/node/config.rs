@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use lg_threads::busy;
 use lg_types::NodeId;
 use serde::Deserialize;
 
@@ -51,6 +52,12 @@ pub struct NodeArgs {
     /// How many nodes share this machine's cores. Each sizes itself to its share [default: 1]
     #[arg(long, env = "LEASEGRID_LOCAL_NODES")]
     local_nodes: Option<usize>,
+    /// While busy, keep the thread for leases and writes on a core of its own [default: true]
+    #[arg(long, env = "LEASEGRID_SEAT")]
+    seat: Option<bool>,
+    /// With under eight cores, wait up to 0.2 ms a turn to gather larger batches [default: true]
+    #[arg(long, env = "LEASEGRID_NAPS")]
+    naps: Option<bool>,
     /// Memory for queries, in MiB. Past it they spill to disk or queue [default: 2048]
     #[arg(long, env = "LEASEGRID_QUERY_MEMORY_MIB", value_name = "MIB")]
     query_memory_mib: Option<usize>,
@@ -73,8 +80,7 @@ pub struct Config {
     pub dir: PathBuf,
     pub secrets: PathBuf,
     pub listen: Option<std::net::IpAddr>,
-    pub threads: usize,
-    pub local_nodes: usize,
+    pub threads: busy::Config,
     pub query_memory_bytes: usize,
     pub services: lg_node::Config,
 }
@@ -114,7 +120,7 @@ impl NodeArgs {
 
         let local_nodes = self.local_nodes.or(file.local_nodes).unwrap_or(1);
         ensure!(local_nodes > 0, "--local-nodes must be 1 or more");
-        let threads = self.threads.or(file.threads).unwrap_or(super::runtime::default_threads(local_nodes));
+        let threads = self.threads.or(file.threads).unwrap_or(busy::default_threads(local_nodes));
         ensure!((1..=256).contains(&threads), "--threads must be from 1 to 256");
         let query_memory_mib = self.query_memory_mib.or(file.query_memory_mib).unwrap_or(2048);
         ensure!((16..=1 << 24).contains(&query_memory_mib), "--query-memory-mib must be from 16 to 16777216");
@@ -143,8 +149,12 @@ impl NodeArgs {
                 self.secrets.or(file.secrets).unwrap_or("leasegrid-secrets".into()),
             )?,
             listen: self.listen.or(file.listen),
-            threads,
-            local_nodes,
+            threads: busy::Config {
+                threads,
+                local_nodes,
+                seat: self.seat.or(file.seat).unwrap_or(true),
+                naps: self.naps.or(file.naps).unwrap_or(true),
+            },
             query_memory_bytes: query_memory_mib << 20,
             services: lg_node::Config { control, store: lg_shard::Config::default(), rows, tablet },
         })

@@ -6,7 +6,6 @@
 mod config;
 pub mod directory;
 mod memory;
-mod runtime;
 
 use std::io::IsTerminal;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -48,7 +47,7 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     abort_on_panic();
 
     let host = Host::real(config.id);
-    runtime::run(config, host, serve)?
+    lg_threads::busy::run(config.threads, |homes| serve(config, host, homes))?
 }
 
 /// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a

@@ -9,15 +9,15 @@
 
 use std::cell::Cell;
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use lg_types::{Host, seat, threads};
 use rustix::process::Pid;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use super::Config;
+use crate::cores::{cores, share_cores_among, use_all_cores};
+use crate::seat;
 
 /// Deeply nested SQL is planned on these threads.
 const STACK_BYTES: usize = 32 << 20;
@@ -33,31 +33,37 @@ const LONGEST_NAP: Duration = Duration::from_micros(200);
 
 /// Two threads of sessions are as many as the core thread can feed.
 pub fn default_threads(local_nodes: usize) -> usize {
-    (threads::cores() / local_nodes).saturating_sub(1).clamp(1, 3)
+    (cores() / local_nodes).saturating_sub(1).clamp(1, 3)
+}
+
+#[derive(Clone, Copy)]
+pub struct Config {
+    pub threads: usize,
+    pub local_nodes: usize,
+    /// Whether the core thread takes a core to itself while it is busy.
+    pub seat: bool,
+    pub naps: bool,
 }
 
 /// Runs `serve` on the core thread, and gives it the runtimes for sessions.
 pub fn run<F: Future<Output: Send + 'static>>(
     config: Config,
-    host: Arc<Host>,
-    serve: impl FnOnce(Config, Arc<Host>, Vec<Handle>) -> F + Send + 'static,
+    serve: impl FnOnce(Vec<Handle>) -> F + Send + 'static,
 ) -> io::Result<F::Output> {
-    threads::share_cores_among(config.local_nodes);
-    let (core, mut homes, mut sessions) = (build(&config)?, Vec::new(), Vec::new());
+    share_cores_among(config.local_nodes);
+    let (core, mut homes) = (build(&config)?, Vec::new());
     for _ in 1..config.threads {
         let runtime = build(&config)?;
         homes.push(runtime.handle().clone());
-        sessions.push(start("sessions", runtime, std::future::pending::<()>)?.0);
+        start("sessions", runtime, std::future::pending::<()>)?;
     }
     if homes.is_empty() {
         homes.push(core.handle().clone());
     }
-    let seats = seat::most_seats(threads::cores()) / config.local_nodes;
-    let (core, ended) = start("core", core, || serve(config, host, homes))?;
-    let seated: Vec<_> = [core].into_iter().chain(sessions).take(seats).collect();
-    if !seated.is_empty() {
+    let (core, ended) = start("core", core, || serve(homes))?;
+    if config.seat && seat::most_seats(cores()) >= config.local_nodes {
         // It gives up where the kernel keeps no figures for threads.
-        std::thread::Builder::new().name("seats".into()).spawn(move || seat::keep(&seated))?;
+        std::thread::Builder::new().name("seats".into()).spawn(move || seat::keep(core))?;
     }
     Ok(ended.join().expect("a panic aborts"))
 }
@@ -65,8 +71,8 @@ pub fn run<F: Future<Output: Send + 'static>>(
 fn build(config: &Config) -> io::Result<Runtime> {
     let mut builder = Builder::new_current_thread();
     // Measured: with one thread and over a core for it, naps slow a hot key by a quarter and gain little.
-    let is_lone = config.threads == 1 && threads::cores() > config.local_nodes;
-    if threads::cores() / config.local_nodes < AMPLE_CORES && !is_lone {
+    let is_lone = config.threads == 1 && cores() > config.local_nodes;
+    if config.naps && cores() / config.local_nodes < AMPLE_CORES && !is_lone {
         thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
         builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(|| {
             let worked = WOKE.get().elapsed();
@@ -76,7 +82,7 @@ fn build(config: &Config) -> io::Result<Runtime> {
         });
     }
     builder.event_interval(TASKS_PER_TURN).max_blocking_threads(BLOCKING_THREADS);
-    builder.on_thread_start(threads::use_all_cores);
+    builder.on_thread_start(use_all_cores);
     builder.thread_name("worker").thread_stack_size(STACK_BYTES).enable_all().build()
 }
 

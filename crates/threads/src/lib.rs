@@ -1,0 +1,10 @@
+//! A node's threads, their priorities and their cores.
+//!
+//! The [`busy`] threads serve requests, and never wait or compute for long. All longer work goes to [`pools`].
+
+pub mod busy;
+mod cores;
+pub mod pools;
+mod seat;
+
+pub use cores::{local_nodes, own_cores, times_run_and_queued};
