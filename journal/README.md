@@ -6,3 +6,32 @@ failed, and why we chose as we did. Unlike `docs/`, it keeps old figures and wro
 
 A caution on the 32-core machine that several entries name: it was shared with builds, and a stray `taskset` confined
 some of that work to 12 of its cores for most of an afternoon. Where an entry gives a load average, trust only its ratios.
+
+## The main job's speed
+
+These entries overrule each other in places. This is what stands.
+
+| Question | What stands | Entries, oldest first |
+|---|---|---|
+| What could an update cost? | A budget for each stage, beside today's cost | [first-version](first-version.md), [hot-path](hot-path.md), [roofline](roofline.md) |
+| Which threads? | One core thread, up to two for sessions, and one for the journal | [transport-task](transport-task.md), [sql-off-the-core-thread](sql-off-the-core-thread.md), [threads](threads.md) |
+| Naps | Up to 0.2 ms, after a turn of over 0.1 ms, with under eight cores a node. A node of one thread naps only if it has no more than one core | [hot-path](hot-path.md), [the-tail](the-tail.md), [threads](threads.md) |
+| Seats | For the core thread alone. The generator knows nothing of them | [the-tail](the-tail.md), [threads](threads.md) |
+| Huge pages, other allocators, link-time optimization | None | [hot-path](hot-path.md), [the-tail](the-tail.md) |
+| Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md) |
+| A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md) |
+| Joins beside updates | Idle-class threads, and a shorter queue on the links while a node serves | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md) |
+| Hot ranges, cold rows and rushes | | [rising-keys](rising-keys.md), [cold-lookups](cold-lookups.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
+| The release's figures | | [release-figures](release-figures.md) |
+
+## The rest
+
+| Topic | Entries |
+|---|---|
+| Leases | [lock-table](lock-table.md), [fencing-at-the-store](fencing-at-the-store.md), [tablet-owner](tablet-owner.md), [lost-leases](lost-leases.md), [lost-transaction-leases](lost-transaction-leases.md) |
+| Transactions | [true-errors](true-errors.md), [serializable-reads](serializable-reads.md), [sequences](sequences.md), [rights](rights.md) |
+| Membership and time | [failure-detection](failure-detection.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md) |
+| Storage | [row-encoding](row-encoding.md), [row-versions](row-versions.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md) |
+| SQL | [grammar](grammar.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md) |
+| Queries | [query-planner](query-planner.md), [query-exchange](query-exchange.md), [copies-in-plans](copies-in-plans.md) |
+| Checking | [simulator](simulator.md), [invariants](invariants.md), [outside-check](outside-check.md), [large-clusters](large-clusters.md), [separate-machines](separate-machines.md) |
