@@ -19,7 +19,7 @@ The shares are from call graphs of 2,874 samples of the saturated main job, with
 crate of ours. So they include the allocator and copies. Only the journal's has a figure from before, by the disk threads' time.
 
 We had expected these stages to be 45% of an update. That was the core thread and the disk threads whole. Of the core thread, the transport
-and its sockets are 17 of 39 points, and reading and storing rows 5. **The four crates and the journal were under a quarter, and are now 18%,
+and its sockets are 17 of 39 points, and reading and storing rows 5. **The four crates and the journal were about a quarter, and are now 18%,
 or 2.3 times their budget.** No function in them is over 0.6%, and the hot instructions are first touches of a tablet's state.
 
 ## How it was measured
@@ -94,6 +94,12 @@ Argued, and not built:
 - **Outcomes in a queue, not a tree.** About 0.3%, but 10,000 waiters that finish late would each shift megabytes.
 - **Passing an append to the journal without decoding it.** Its lists are already copied whole, and all decoding and encoding at a store is under 1%.
 - **Fewer run-time invariants.** The only ones that search, in the lock table, are about 0.15%.
+
+## All together
+
+Two separate runs of the saturated main job in one minute gave 25,000 a second before and 37,300 after, at 560 and 458 µs each. Most of that is the machine:
+the sessions' threads, which these changes do not touch, fell from 281 to 243 µs. Against them the core thread fell by 7% and the disk threads by 20%, so **an update is about
+5% cheaper**. At that rate stores are near the doubled threshold, and gather only part of the time. We did not measure it at 75,000 a second.
 
 ## What is left
 

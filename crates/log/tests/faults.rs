@@ -355,6 +355,31 @@ async fn stores_check_the_fences_of_a_payload_that_joined_another() {
     assert!(owned.until(|progress| progress.saved >= lsn).await.unwrap_err().contains("token 33"));
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_request_waits_a_round_trip_for_the_one_before() {
+    const ONE_WAY: Duration = Duration::from_millis(50);
+    let cluster = Cluster::start(13, 8).await;
+    cluster.network.set_delay(ONE_WAY, ONE_WAY);
+    let mut owned = cluster.open(1).await;
+    // Until this is the usual time, stores count as late, and that alarm would send the second request too.
+    for _ in 0..100 {
+        owned.save("usual".into(), &[]).await.unwrap();
+        owned.confirm().await.unwrap();
+    }
+    let log = owned.log.clone();
+    let ask = || (log.append("next".into(), &[]), log.confirm());
+    let start = Instant::now();
+    ask();
+    for _ in 0..10 {
+        tokio::task::yield_now().await;
+    }
+    let (lsn, ticket) = ask();
+    owned.until(|progress| progress.confirmed >= ticket).await.unwrap();
+    assert!(start.elapsed() < 3 * ONE_WAY, "confirmed after {:?}", start.elapsed());
+    owned.until(|progress| progress.saved >= lsn).await.unwrap();
+    assert!(start.elapsed() < 3 * ONE_WAY, "saved after {:?}", start.elapsed());
+}
+
 /// Stores stall and connections break at random, so positions change hands again and again. Then the
 /// power is cut mid-write, and two disks come back old, damaged or empty.
 #[tokio::test(start_paused = true)]
