@@ -358,6 +358,7 @@ async fn stores_check_the_fences_of_a_payload_that_joined_another() {
 #[tokio::test(start_paused = true)]
 async fn no_request_waits_a_round_trip_for_the_one_before() {
     const ONE_WAY: Duration = Duration::from_millis(50);
+    const ONE_ROUND: Duration = Duration::from_millis(110);
     let cluster = Cluster::start(13, 8).await;
     cluster.network.set_delay(ONE_WAY, ONE_WAY);
     let mut owned = cluster.open(1).await;
@@ -366,6 +367,9 @@ async fn no_request_waits_a_round_trip_for_the_one_before() {
         owned.save("usual".into(), &[]).await.unwrap();
         owned.confirm().await.unwrap();
     }
+    sleep(SECOND).await;
+    // So would a prompt answer from the owner's own store.
+    cluster.disk(1).set_sync_time(Duration::from_millis(60));
     let log = owned.log.clone();
     let ask = || (log.append("next".into(), &[]), log.confirm());
     let start = Instant::now();
@@ -375,9 +379,9 @@ async fn no_request_waits_a_round_trip_for_the_one_before() {
     }
     let (lsn, ticket) = ask();
     owned.until(|progress| progress.confirmed >= ticket).await.unwrap();
-    assert!(start.elapsed() < 3 * ONE_WAY, "confirmed after {:?}", start.elapsed());
+    assert!(start.elapsed() < ONE_ROUND, "confirmed after {:?}", start.elapsed());
     owned.until(|progress| progress.saved >= lsn).await.unwrap();
-    assert!(start.elapsed() < 3 * ONE_WAY, "saved after {:?}", start.elapsed());
+    assert!(start.elapsed() < ONE_ROUND, "saved after {:?}", start.elapsed());
 }
 
 /// Stores stall and connections break at random, so positions change hands again and again. Then the
