@@ -51,3 +51,9 @@ It now removes any node, by command and by a timer of 0.1 or 2 s, keeps up to fi
 turn in which the map says `removed`. Waiting for three such losses to meet in one segment would be slow, so a checker also
 demands that nothing names a removed node. Its first 1,000 seeds found that the map's list of voters, which follows Raft's by up to a
 quarter of a second, could still have the node.
+
+Seed 16588 later removed all five voters within half a second, and none ever left. A leader that was draining did nothing but look
+for a voter that was up to hand over to, and only a leader that was up replaced voters. Three draining voters and two dead ones
+stuck in the same way. Now a leader with no heir replaces the other voters first, and then hands over to a new one, which replaces
+it. We argued against two other ways: refusing the last voter's removal misses the voters that die, and a leader that votes itself
+out in the same change leaves the cluster without one until an election.

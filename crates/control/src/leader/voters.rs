@@ -43,11 +43,12 @@ impl Leader {
             let (map, voters, now) = (self.feed.map(), voters_of(&self.raft), Instant::now());
             let Some(own) = map.nodes.get(&me).filter(|own| own.boot == self.host.boot) else { continue };
             let state = |node: &NodeId| map.nodes.get(node).map_or(NodeState::Down, |node| node.state);
-            if own.state != NodeState::Up {
-                if let Some(heir) = voters.iter().find(|node| state(node) == NodeState::Up) {
-                    let _ = self.raft.trigger().transfer_leader(*heir).await;
-                    sleep(REVIEW_EVERY).await;
-                }
+            // Only a voter can take over. If none is up, a leader that is on its way out first brings some in.
+            if own.state != NodeState::Up
+                && let Some(heir) = voters.iter().find(|node| state(node) == NodeState::Up)
+            {
+                let _ = self.raft.trigger().transfer_leader(*heir).await;
+                sleep(REVIEW_EVERY).await;
                 continue;
             }
             down_since.retain(|node, _| state(node) == NodeState::Down);

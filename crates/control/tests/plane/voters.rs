@@ -211,3 +211,29 @@ async fn removed_voters_stop_only_once_they_are_replaced() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn all_five_voters_can_be_removed_at_once() {
+    let cluster = Cluster::start(11).await;
+    let (plane, voters) = (cluster.plane(11), cluster.map().voters.clone());
+    let removals = futures::future::join_all(voters.iter().map(|node| plane.remove(*node))).await;
+    assert!(removals.iter().all(Result::is_ok));
+    cluster
+        .until("five removals", |map| voters.iter().all(|node| map.state(*node) == NodeState::Removed))
+        .await;
+    assert_eq!(cluster.map().voters.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_are_replaced_when_each_is_draining_or_dead() {
+    let mut cluster = Cluster::start(11).await;
+    let leader = cluster.leader().await;
+    let (plane, voters) = (cluster.plane(11), cluster.map().voters.clone());
+    let dead: Vec<_> = voters.iter().filter(|node| node.0 != leader).take(2).collect();
+    dead.iter().for_each(|node| cluster.kill(node.0));
+    cluster.until("two deaths", |map| dead.iter().all(|node| map.state(**node) == NodeState::Down)).await;
+    let drains = voters.iter().filter(|node| !dead.contains(node)).map(|node| plane.drain(*node, true));
+    assert!(futures::future::join_all(drains).await.iter().all(Result::is_ok));
+    cluster.until("five new voters", |map| map.voters.iter().all(|node| !voters.contains(node))).await;
+    assert_eq!(cluster.map().voters.len(), 5);
+}
