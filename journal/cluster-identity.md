@@ -46,3 +46,8 @@ the same way about two of ours and elect a leader, so only the side with most of
 - A history check compared a refused disk's bytes, and found its journal changed: a store recorded each run as it started. That is more than
   untidy. It keeps the last 256, so a supervisor that went on restarting the node would push out the runs that the disk's own logs name, and
   they would count as lost. A store now only reads until a leader has named the disk's cluster. That puts a round trip and an fsync before each join.
+- Seed 33048 had a cluster refuse its own disk for ever. We had thought 16 copies ample, but one flip spoils a copy, nothing mended the file, and
+  repeated damage reached them all. The marks failed for the same cause: a store with a damaged journal disowns its earlier runs, and the
+  young disk had no segment. Now the copies also vote bit by bit, a join mends the file, disowned runs still count as marks, and so do the ids
+  of the tablets in the journal, which 0.1.0 also drew at random. Taking any disk with a damaged id for ours was only argued: a stranger's rots
+  too. So a disk on which the id and every mark are destroyed is still refused, as nothing tells it from a stranger's.

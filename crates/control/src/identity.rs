@@ -15,13 +15,13 @@ use bytes::Bytes;
 use lg_mux::Net;
 use lg_shard::Disk;
 use lg_types::cluster::ClusterMap;
-use lg_types::{BootId, ClusterId, TableId};
+use lg_types::{BootId, ClusterId, TableId, TabletId};
 use serde::{Deserialize, Serialize};
 
 use crate::delta::{Delta, Edit};
 
 const FILE: &str = "control/cluster";
-/// The file is written once and never repaired, so it must outlast scattered damage.
+/// The file is mended only when the node joins, so it must outlast scattered damage.
 const COPIES: usize = 16;
 const COPY_BYTES: usize = 12;
 
@@ -48,7 +48,7 @@ impl Identity {
     pub async fn adopt(&self, cluster: ClusterId) -> io::Result<()> {
         let _turn = self.saving.lock().await;
         while self.get().is_none() {
-            match self.disk.replace(FILE, encode(cluster).repeat(COPIES).into()).await {
+            match self.disk.replace(FILE, whole_file(cluster)).await {
                 Ok(()) => self.assume(cluster),
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                     tokio::time::sleep(Duration::from_millis(500)).await;
@@ -57,6 +57,19 @@ impl Identity {
             }
         }
         Ok(())
+    }
+
+    /// Writes a damaged file again, so that damage does not add up. Only for a disk that a leader has accepted.
+    pub async fn mend(&self) {
+        let Some(whole) = self.get().map(whole_file) else { return };
+        let _turn = self.saving.lock().await;
+        if self.disk.read(FILE, 0, usize::MAX).await.is_ok_and(|file| file == whole) {
+            return;
+        }
+        match self.disk.replace(FILE, whole).await {
+            Ok(()) => tracing::warn!("{FILE} was damaged, and has been written again"),
+            Err(error) => tracing::warn!("{FILE} is damaged, and cannot be written again: {error}"),
+        }
     }
 
     fn assume(&self, cluster: ClusterId) {
@@ -78,14 +91,27 @@ fn encode(cluster: ClusterId) -> Vec<u8> {
     [&id[..], &crc32fast::hash(&id).to_le_bytes()].concat()
 }
 
+fn whole_file(cluster: ClusterId) -> Bytes {
+    encode(cluster).repeat(COPIES).into()
+}
+
+/// Each bit as most copies have it. A few dozen flips can spoil every copy, but hardly ever in the same place.
+fn vote(file: &[u8]) -> [u8; COPY_BYTES] {
+    let copies = file.chunks_exact(COPY_BYTES);
+    std::array::from_fn(|byte| {
+        let wins = |bit: &u8| 2 * copies.clone().filter(|copy| copy[byte] & bit != 0).count() > copies.len();
+        (0..8).map(|shift| 1 << shift).filter(wins).sum()
+    })
+}
+
 fn decode(file: &[u8]) -> Option<ClusterId> {
-    file.chunks_exact(COPY_BYTES).find_map(|copy| {
+    file.chunks_exact(COPY_BYTES).chain([&vote(file)[..]]).find_map(|copy| {
         Some(ClusterId(u64::from_le_bytes(*copy.first_chunk()?))).filter(|cluster| encode(*cluster) == copy)
     })
 }
 
-/// Random numbers that only one cluster can know: its id, its tables' and its nodes' boots. Two disks that
-/// have one in common are of the same cluster.
+/// Random numbers that only one cluster can know: its id, its tables', its tablets' and its nodes' boots. Two
+/// disks that have one in common are of the same cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Marks(BTreeSet<u64>);
 
@@ -106,6 +132,15 @@ impl Marks {
         self.0.extend(
             tables.chain(boots.into_iter().map(|boot| boot.0)).chain(cluster.map(|cluster| cluster.0)),
         );
+    }
+
+    pub fn add_tablets(&mut self, tablets: impl IntoIterator<Item = TabletId>) {
+        self.0.extend(tablets.into_iter().map(|tablet| tablet.0));
+    }
+
+    /// [`Marks::of`] leaves out the map's tablets, which are too many to send with each poll.
+    pub fn belong_to(&self, map: &ClusterMap) -> bool {
+        self.is_kin(&Marks::of(map)) || map.tablets().any(|tablet| self.0.contains(&tablet.id.0))
     }
 
     pub fn add_delta(&mut self, delta: &Delta) {
@@ -133,9 +168,17 @@ mod tests {
         let mut file = encode(ClusterId(77)).repeat(COPIES);
         for copy in 0..COPIES {
             assert_eq!(decode(&file), Some(ClusterId(77)));
-            file[copy * COPY_BYTES + copy % COPY_BYTES] ^= 4;
+            file[copy * COPY_BYTES + 3] ^= 4;
         }
         assert_eq!(decode(&file), None);
         assert_eq!(decode(&[0; COPY_BYTES]), None);
+        assert_eq!(decode(&[]), None);
+    }
+
+    #[test]
+    fn copies_that_are_all_damaged_in_different_places_outvote_the_damage() {
+        let mut file = encode(ClusterId(77)).repeat(COPIES);
+        (0..COPIES).for_each(|copy| file[copy * COPY_BYTES + copy % COPY_BYTES] ^= 4);
+        assert_eq!(decode(&file), Some(ClusterId(77)));
     }
 }

@@ -22,6 +22,7 @@ impl Plane {
     pub(crate) async fn enter(&self, prepare: impl Future<Output = Result<(), Exit>>) -> Result<(), Exit> {
         let steps = async {
             self.identify().await?;
+            self.feed.identity.mend().await;
             prepare.await?;
             self.announce().await
         };

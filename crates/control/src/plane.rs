@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use lg_mux::{Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::{ClusterMap, Command, Control, ControlUnavailable, Health, NodeState, Wish};
-use lg_types::{BootId, Host, NodeId, TableId};
+use lg_types::{BootId, Host, NodeId, TableId, TabletId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -115,8 +115,8 @@ impl Plane {
     }
 
     /// Says, before [`Plane::join`], what the stores found on the disk. That tells whose it is, if it has no id.
-    pub fn describe_disk(&self, boots: Vec<BootId>, tables: BTreeSet<TableId>, has_logs: bool) {
-        self.voter.shards.get_or_init(|| Shards { boots, tables, has_logs });
+    pub fn describe_disk(&self, boots: Vec<BootId>, tables: BTreeSet<TableId>, tablets: Vec<TabletId>) {
+        self.voter.shards.get_or_init(|| Shards { boots, tables, tablets });
     }
 
     /// Names where the leader's questions about this node are answered.

@@ -44,7 +44,7 @@ impl Node {
             .map_err(unreadable)?;
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
         let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), config.rows).await?;
-        plane.describe_disk(store.boots(), storage.stored_tables(), store.held_bytes() > 0);
+        plane.describe_disk(store.boots(), storage.stored_tables(), store.tablets());
         let (logs_disk, rows) = (store.clone(), Arc::downgrade(&storage));
         plane.report_condition(move || Condition {
             disk_trouble: logs_disk.trouble(),

@@ -39,6 +39,8 @@ pub(crate) struct Shelf {
     pub queue: Queue,
     boot: BootId,
     boots: Vec<BootId>,
+    /// Runs that it no longer answers for. They still show whose disk this is.
+    disowned: Vec<BootId>,
     boots_frame: u64,
     tablets: HashMap<TabletId, Tablet>,
     bytes: usize,
@@ -64,8 +66,15 @@ struct Log {
 
 impl Shelf {
     pub fn replay(boot: BootId, frames: &[Frame], damaged: bool, queue: Queue) -> Result<Shelf, Unable> {
-        let mut shelf =
-            Shelf { queue, boot, boots: Vec::new(), boots_frame: 0, tablets: HashMap::default(), bytes: 0 };
+        let mut shelf = Shelf {
+            queue,
+            boot,
+            boots: Vec::new(),
+            disowned: Vec::new(),
+            boots_frame: 0,
+            tablets: HashMap::default(),
+            bytes: 0,
+        };
         for frame in frames {
             unpack(frame.entries()).try_for_each(|entry| shelf.replay_entry(entry?, frame.number))?;
         }
@@ -75,7 +84,7 @@ impl Shelf {
         }
         shelf.bytes = shelf.tablets.values().map(Tablet::bytes).sum();
         shelf.boots.insert(0, boot);
-        shelf.boots.truncate(if damaged { 1 } else { BOOTS_KEPT });
+        shelf.disowned = shelf.boots.split_off(if damaged { 1 } else { BOOTS_KEPT.min(shelf.boots.len()) });
         shelf.boots_frame = shelf.queue.push(&Entry::Boots(shelf.boots.clone()));
         Ok(shelf)
     }
@@ -104,8 +113,12 @@ impl Shelf {
         self.bytes
     }
 
-    pub fn boots(&self) -> &[BootId] {
-        &self.boots
+    pub fn boots(&self) -> Vec<BootId> {
+        [&self.boots[..], &self.disowned].concat()
+    }
+
+    pub fn tablets(&self) -> Vec<TabletId> {
+        self.tablets.keys().copied().collect()
     }
 
     pub fn confirms(&self, id: LogId) -> bool {

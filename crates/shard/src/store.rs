@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lg_mux::{Net, Responder};
 use lg_types::cluster::ClusterMap;
-use lg_types::{BootId, Host, invariant};
+use lg_types::{BootId, Host, TabletId, invariant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -164,7 +164,12 @@ impl Store {
 
     /// The runs that have written to this journal, latest first.
     pub fn boots(&self) -> Vec<BootId> {
-        self.0.state.lock().shelf.boots().to_vec()
+        self.0.state.lock().shelf.boots()
+    }
+
+    /// The tablets that it holds logs or fences of.
+    pub fn tablets(&self) -> Vec<TabletId> {
+        self.0.state.lock().shelf.tablets()
     }
 
     /// The size of the untrimmed logs and their fences.

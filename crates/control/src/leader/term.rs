@@ -15,7 +15,6 @@ use super::court::{Court, Probe};
 use super::departure::Finding;
 use super::{Event, Leader};
 use crate::MIN_NODES;
-use crate::identity::Marks;
 use crate::planner::Planner;
 use crate::protocol::{Answer, Ask, Outcome, Ping, Request};
 use crate::raft::{Floor, voters_of};
@@ -135,7 +134,7 @@ impl Term {
         let result = match request {
             Request::Identify(marks) => {
                 let map = self.planner.map();
-                let own = map.cluster.filter(|_| marks.is_none_or(|marks| marks.is_kin(&Marks::of(map))));
+                let own = map.cluster.filter(|_| marks.is_none_or(|marks| marks.belong_to(map)));
                 let answer = own.map_or_else(
                     || Answer::Refused("its leader knows nothing of that data".into()),
                     Answer::Cluster,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lg_types::{BootId, ClusterId, NodeId, TableId};
+use lg_types::{BootId, ClusterId, NodeId, TableId, TabletId};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,8 @@ pub struct Account {
 pub struct Shards {
     pub boots: Vec<BootId>,
     pub tables: BTreeSet<TableId>,
-    pub has_logs: bool,
+    /// Those that it holds logs or fences of.
+    pub tablets: Vec<TabletId>,
 }
 
 impl Voter {
@@ -41,12 +42,15 @@ impl Voter {
         let (cluster, applied, shards) = (self.feed.identity.get(), self.machine.map(), self.shards.get());
         let mut marks = Marks::of(&applied);
         marks.add(cluster, None, None);
-        shards.iter().for_each(|shards| marks.add(None, shards.boots.clone(), shards.tables.clone()));
+        if let Some(shards) = shards {
+            marks.add(None, shards.boots.clone(), shards.tables.clone());
+            marks.add_tablets(shards.tablets.clone());
+        }
         let has_joined = self.journal.read(|saved| {
             deltas(saved).for_each(|delta| marks.add_delta(delta));
             !saved.contacts.is_empty() || deltas(saved).any(|delta| delta.nodes().next().is_some())
         });
-        let has_shards = shards.is_some_and(|shards| shards.has_logs || !shards.tables.is_empty());
+        let has_shards = shards.is_some_and(|shards| !shards.tablets.is_empty() || !shards.tables.is_empty());
         (cluster.is_some() || has_joined || has_shards || !applied.nodes.is_empty()).then_some(marks)
     }
 

@@ -78,7 +78,9 @@ impl Cluster {
         };
         let net = self.network.start(host.node);
         let plane = Plane::start(host.clone(), net, disk.clone(), config).await.unwrap();
-        plane.describe_disk(note_boot(&*disk, host.boot).await, Default::default(), false);
+        let held = disk.read("tablets", 0, usize::MAX).await.unwrap_or_default();
+        let held = held.as_chunks().0.iter().map(|tablet| TabletId(u64::from_le_bytes(*tablet))).collect();
+        plane.describe_disk(note_boot(&*disk, host.boot).await, Default::default(), held);
         let owner = tokio::spawn(own_tablets(
             host,
             plane.clone(),

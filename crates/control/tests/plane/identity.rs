@@ -126,3 +126,33 @@ async fn one_of_them_among_empty_disks_does_not_bring_its_cluster_back() {
     cluster.settle().await;
     assert_eq!(cluster.map().tables.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_own_disk_with_every_copy_of_the_id_damaged_joins_and_is_mended() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.kill(8);
+    let disk = cluster.disks[&8].clone();
+    let whole = disk.read("control/cluster", 0, usize::MAX).await.unwrap();
+    let mut damaged = whole.to_vec();
+    damaged.chunks_mut(12).enumerate().for_each(|(index, copy)| copy[index % 12] ^= 1);
+    disk.replace("control/cluster", damaged.into()).await.unwrap();
+    disk.remove("boots").await.unwrap();
+    cluster.boot(8).await;
+    cluster.settle().await;
+    assert_eq!(disk.read("control/cluster", 0, usize::MAX).await.unwrap(), whole);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_with_no_id_and_no_boots_is_known_by_its_tablets() {
+    let (mut cluster, earlier) = two_clusters([false, false]).await;
+    let own = cluster.map().tablets().next().unwrap().id.0;
+    for (node, disk, tablet) in [(7, earlier[&7].clone(), !own), (8, cluster.disks[&8].clone(), own)] {
+        cluster.kill(node);
+        disk.remove("boots").await.unwrap();
+        disk.replace("tablets", tablet.to_le_bytes().to_vec().into()).await.unwrap();
+        cluster.disks.insert(node, disk);
+        cluster.boot(node).await;
+    }
+    expect_refusal(&mut cluster, &[7]).await;
+    expect_own_tables(&cluster).await;
+}
