@@ -5,7 +5,7 @@ use lg_types::{Error, Result, SqlState, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Comparison, Expr, Interval, Kind, Type, Value};
 
-use crate::{Scope, data_type};
+use crate::Scope;
 
 /// Bounds the stack of everything that walks an expression. Chains of `AND` and `OR` count as one level.
 const MAX_DEPTH: usize = 256;
@@ -182,7 +182,7 @@ impl Binder<'_> {
         {
             return Ok(Expr::constant(interval, Type::Interval));
         }
-        let to = data_type(to)?;
+        let to = self.scope.data_type(to)?;
         if let (ast::Expr::Array(items), Some(element)) = (operand, to.element()) {
             let items = self.all(items)?;
             if items.iter().any(|item| item.ty.element().is_some()) {

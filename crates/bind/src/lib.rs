@@ -9,7 +9,7 @@ mod names;
 
 use lg_syntax::ast;
 use lg_types::Result;
-use lg_value::Expr;
+use lg_value::{Expr, Type};
 use lg_value::typing::Typer;
 
 pub use call::function_name;
@@ -22,6 +22,11 @@ pub trait Scope {
 
     /// The qualifier is empty, a table, or a schema and a table.
     fn column(&mut self, name: &ast::Name) -> Result<Expr>;
+
+    /// The type that a cast names.
+    fn data_type(&self, written: &ast::TypeName) -> Result<Type> {
+        data_type(written)
+    }
 
     /// Is offered every expression before the binder looks at it, and may call [`bind`] on its parts.
     /// Subqueries, aggregates and window calls that it leaves are errors.

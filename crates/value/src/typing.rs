@@ -285,8 +285,10 @@ impl Typer {
     /// `(a, b) < (x, y)` is `a <= x AND (a < x OR b < y)`, whose first part a key range can use.
     fn compare_rows(&mut self, op: Comparison, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
         const MAX_FIELDS: usize = 32;
-        if left.len() != right.len() || left.is_empty() {
+        if left.len() != right.len() {
             return Err(error!(SYNTAX_ERROR, "unequal number of entries in row expressions"));
+        } else if left.is_empty() {
+            return Err(Error::unsupported("comparing rows of no fields"));
         }
         let mut pairs = left.into_iter().zip(right);
         let (weak, strict) = match op {

@@ -19,6 +19,7 @@ mod sets;
 mod statement;
 mod steps;
 mod subquery;
+mod types;
 mod window;
 
 use std::sync::Arc;
@@ -27,11 +28,12 @@ use lg_bind::{Argument, Scope};
 use lg_catalog::{Catalog, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
-use lg_value::Expr;
+use lg_value::{Expr, Type};
 use lg_value::typing::Typer;
 
 pub use first::Yields;
 pub use statement::{Bound, Effort, Namespace};
+pub use types::data_type;
 
 pub use self::notes::{Found, Notes, take_notes};
 use crate::System;
@@ -319,6 +321,10 @@ impl Scope for Binder<'_> {
         }
         refuse([(self.table_fields(name).is_ok(), "a reference to a whole row")])?;
         Err(missing())
+    }
+
+    fn data_type(&self, written: &ast::TypeName) -> Result<Type> {
+        data_type(written, self.catalog)
     }
 
     fn intercept(&mut self, expr: &ast::Expr) -> Result<Option<Expr>> {

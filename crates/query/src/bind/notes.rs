@@ -11,6 +11,7 @@ use lg_types::Result;
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type};
 
+use super::types::is_declared;
 use super::{Binder, Field, Namespace};
 use crate::System;
 use crate::plan::{Id, expr};
@@ -25,6 +26,8 @@ pub struct Notes {
     pub names: BTreeSet<String>,
     /// As [`Typer::literals`].
     pub literals: Vec<(usize, Type)>,
+    /// For each output, whether a table or a cast gave it its type.
+    pub declared: Vec<bool>,
     /// For a table's column: the place of the table, and the column's position.
     origins: BTreeMap<Id, (usize, usize)>,
 }
@@ -48,9 +51,10 @@ pub fn take_notes(
     let mut binder = Binder { typer: Typer::noting_literals(), ..Binder::new(Namespace { catalog, system }) };
     binder.notes = Some(Notes::default());
     let (headings, root) = binder.settled_query(query)?;
+    let declared = root.columns.iter().map(|column| is_declared(&root.plan, column.id)).collect();
     let columns = headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty)).collect();
     let literals = binder.typer.literals.unwrap_or_default();
-    Ok((columns, Notes { literals, ..binder.notes.unwrap_or_default() }))
+    Ok((columns, Notes { literals, declared, ..binder.notes.unwrap_or_default() }))
 }
 
 impl Notes {

@@ -178,7 +178,8 @@ impl Editor<'_> {
         written: &ast::TypeName,
         using: Option<&ast::Expr>,
     ) -> Result<()> {
-        let (old, ty, mut typer) = (table.clone(), lg_bind::data_type(written)?, Typer::default());
+        let ty = lg_query::data_type(written, &self.catalog)?;
+        let (old, mut typer) = (table.clone(), Typer::default());
         check_storable(&ty)?;
         self.check_unused_by_views(table, position)?;
         if let Some(sequence) = table.columns[position].identity_sequence() {
