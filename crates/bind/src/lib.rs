@@ -9,8 +9,8 @@ mod names;
 
 use lg_syntax::ast;
 use lg_types::Result;
-use lg_value::{Expr, Type};
 use lg_value::typing::Typer;
+use lg_value::{Expr, Type};
 
 pub use call::function_name;
 pub use names::{column_name, data_type};

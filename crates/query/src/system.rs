@@ -59,7 +59,7 @@ impl Effect {
 pub fn misplaced_call() -> Error {
     Error::unsupported("a lease call, or another function that acts, in this place").with_detail(
         "It would run an unpredictable number of times there. Put it in the select list of the statement, \
-         or of a subquery in FROM or WITH.",
+         or of a subquery in its own FROM or WITH.",
     )
 }
 

@@ -28,8 +28,8 @@ use lg_bind::{Argument, Scope};
 use lg_catalog::{Catalog, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
-use lg_value::{Expr, Type};
 use lg_value::typing::Typer;
+use lg_value::{Expr, Type};
 
 pub use first::Yields;
 pub use statement::{Bound, Effort, Namespace};
