@@ -97,6 +97,29 @@ a> DROP TABLE t, copy CASCADE
 b> SELECT * FROM w
 ERROR 42P01
 
+# A view that is replaced keeps the scales that a table or a cast gave it.
+a> CREATE TABLE fares (low numeric(10,1), high numeric(10,2)); CREATE VIEW fare AS SELECT low AS plain, low * 1.5 AS worked FROM fares
+a> CREATE OR REPLACE VIEW fare AS SELECT high AS plain, low * 1.5 AS worked FROM fares
+ERROR 42P16
+a> CREATE OR REPLACE VIEW fare AS SELECT low * 2 AS plain, low * 1.5 AS worked FROM fares
+ERROR 42P16
+a> CREATE OR REPLACE VIEW fare AS SELECT low AS plain, (low * 1.5)::numeric(10,3) AS worked FROM fares
+ERROR 42P16
+a> CREATE OR REPLACE VIEW fare AS SELECT low AS plain, worked FROM (SELECT low, high * 1.25 AS worked FROM fares) inside
+
+# A table's or a view's name is a type only in PostgreSQL.
+a> SELECT NULL::fares
+ERROR 0A000
+a> SELECT '{}'::public.fare[]
+ERROR 0A000
+a> CREATE TABLE trips (paid fares)
+ERROR 0A000
+a> ALTER TABLE fares ALTER high TYPE fare
+ERROR 0A000
+a> SELECT NULL::tariffs
+ERROR 42704
+a> DROP TABLE fares CASCADE
+
 # Mistakes in a definition.
 a> CREATE TABLE bad (a int, a int)
 ERROR 42701

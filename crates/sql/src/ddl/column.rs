@@ -70,7 +70,7 @@ fn serial(ty: &ast::TypeName) -> Option<Type> {
 impl Editor<'_> {
     pub(super) fn define_column(&mut self, table: &mut Table, column: &ast::ColumnDefinition) -> Result<()> {
         let (serial, position) = (serial(&column.ty), table.columns.len());
-        let ty = serial.clone().map_or_else(|| lg_bind::data_type(&column.ty), Ok)?;
+        let ty = serial.clone().map_or_else(|| lg_query::data_type(&column.ty, &self.catalog), Ok)?;
         plain_column(table, column.name.clone(), ty)?;
         if serial.is_some() {
             self.number_from_sequence(table, position, &[])?;

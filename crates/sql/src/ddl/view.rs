@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lg_catalog::View;
+use lg_catalog::{Definition, View};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::Type;
 
 use super::Editor;
-use crate::program::changes_anything;
+use crate::program::{Columns, changes_anything};
 use crate::syntax::refuse;
+use crate::system::Vocabulary;
 
 /// Of views on views, which are planned by recursion.
 const MAX_DEPTH: usize = 32;
@@ -32,11 +33,7 @@ impl Editor<'_> {
         let bound = self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?).await?;
         refuse([(changes_anything(&bound), "a view that locks rows or calls a function that acts")])?;
         let (oid, access) = match old {
-            Some(old)
-                if columns.len() >= old.columns.len() && columns.iter().zip(&old.columns).all(is_kept) =>
-            {
-                (old.oid, old.access.clone())
-            }
+            Some(old) if self.keeps_columns(&old, &query, &columns) => (old.oid, old.access.clone()),
             Some(_) => {
                 return Err(error!(
                     INVALID_TABLE_DEFINITION,
@@ -49,6 +46,24 @@ impl Editor<'_> {
             .views
             .insert(name.clone(), Arc::new(View { oid, name: name.clone(), query, columns, access }));
         self.check_view_depth(&name)
+    }
+
+    /// A computed `numeric` has a precision here and none in PostgreSQL, so that may change.
+    fn keeps_columns(&self, old: &View, query: &Definition, columns: &Columns) -> bool {
+        let declared = [&old.query, query].map(|query| self.declared_outputs(query));
+        let is_computed = |at| declared.iter().all(|outputs| outputs.get(at) != Some(&true));
+        let is_kept = |(at, (new, old)): (usize, (&(String, Type), &(String, Type)))| match (&new.1, &old.1) {
+            (Type::Numeric(_), Type::Numeric(_)) if is_computed(at) => new.0 == old.0,
+            _ => new == old,
+        };
+        columns.len() >= old.columns.len() && columns.iter().zip(&old.columns).enumerate().all(is_kept)
+    }
+
+    /// None if the query cannot be bound, so that such a view can still be replaced.
+    fn declared_outputs(&self, query: &Definition) -> Vec<bool> {
+        lg_syntax::query(&query.sql(&self.catalog))
+            .and_then(|tree| lg_query::take_notes(&tree, &self.catalog, &Vocabulary))
+            .map_or(Vec::new(), |(_, notes)| notes.declared)
     }
 
     /// `changed` may have come between others, so every view counts.
@@ -71,9 +86,4 @@ impl Editor<'_> {
             false => Err(error!(STATEMENT_TOO_COMPLEX, "views are nested more than {MAX_DEPTH} deep")),
         }
     }
-}
-
-/// A computed `numeric` has a precision here and none in PostgreSQL, so that may change.
-fn is_kept((new, old): (&(String, Type), &(String, Type))) -> bool {
-    new == old || new.0 == old.0 && matches!((&new.1, &old.1), (Type::Numeric(_), Type::Numeric(_)))
 }
