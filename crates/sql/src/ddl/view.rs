@@ -52,14 +52,13 @@ impl Editor<'_> {
     fn keeps_columns(&self, old: &View, query: &Definition, columns: &Columns) -> bool {
         let declared = [&old.query, query].map(|query| self.declared_outputs(query));
         let is_computed = |at| declared.iter().all(|outputs| outputs.get(at) != Some(&true));
-        let is_kept = |(at, (new, old)): (usize, (&(String, Type), &(String, Type)))| match (&new.1, &old.1) {
-            (Type::Numeric(_), Type::Numeric(_)) if is_computed(at) => new.0 == old.0,
-            _ => new == old,
-        };
-        columns.len() >= old.columns.len() && columns.iter().zip(&old.columns).enumerate().all(is_kept)
+        old.columns.iter().enumerate().all(|(at, (name, ty))| match (columns.get(at), ty) {
+            (Some((new_name, Type::Numeric(_))), Type::Numeric(_)) if is_computed(at) => new_name == name,
+            (new, _) => new == old.columns.get(at),
+        })
     }
 
-    /// None if the query cannot be bound, so that such a view can still be replaced.
+    /// Empty if the query cannot be bound, so that such a view can still be replaced.
     fn declared_outputs(&self, query: &Definition) -> Vec<bool> {
         lg_syntax::query(&query.sql(&self.catalog))
             .and_then(|tree| lg_query::take_notes(&tree, &self.catalog, &Vocabulary))
