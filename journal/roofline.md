@@ -1,0 +1,55 @@
+# What a leased update could cost
+
+## The yardstick
+
+The *floor* is a bare program that sends the main job's messages, encrypted, with a confirmation for each read and six synced shards for each write.
+It has no SQL, coding, waits, cold rows or joins. Saturated on 8 nodes it takes 80 to 93 µs of CPU an update. The goal is twice that.
+
+With its share of reads, inserts and counters, an update is 5.25 round trips with a client, 4.25 requests to owners and 2.25 saved events.
+
+## The budget
+
+Budgets are argued from warm system calls, and from 120 ns for a cache miss. Costs are shares of profiles, scaled to the release's 304 µs on a quiet Zen 5 machine.
+They come from different profiles of a busy machine, so they do not add up exactly. The sessions' rows are from before this round's changes, and the others from after.
+
+| Stage | System calls, hand-offs and bytes in the budget | Budget, µs | Cost, µs | Entry |
+|---|---|--:|--:|---|
+| The client's socket | 5.25 reads and 5.25 sends | 26 | 59 | [one-key-path](one-key-path.md) |
+| TLS and framing | 10.5 records, 1.5 kB | 3 | 16 | The same |
+| Waiting, and scheduling sessions | 3 calls a turn, 9.5 task wake-ups | 5 | 29 | The same |
+| SQL | 5.25 statements | 5 | 36 | The same |
+| Transactions, routing and calls | 8 hand-offs between threads | 4 | 27 | The same |
+| Transport, with its sockets and TLS | One read and one write a peer a turn | 13, which is what the floor leaves | 52 | [cheaper-calls](cheaper-calls.md) |
+| Tablet and lock table | None | 11 | 24 | [a-record-a-turn](a-record-a-turn.md) |
+| Reading and storing rows | None while cached | 3 | 15 | [cold-lookups](cold-lookups.md) |
+| Log and store | None | 8 | 17 | [a-record-a-turn](a-record-a-turn.md) |
+| Journal | 0.05 writes, 1 kB | 5 | 14 | The same |
+| All | | 83 | 289 | |
+
+## What the small changes came to
+
+Each entry has its changes' own gains. Together, against the release on a quiet 32-core Zen 3 machine, in three alternating runs with one generator:
+
+| Saturated, 1 million rows, no joins | 0.1.0 | After | The floor |
+|---|--:|--:|--:|
+| Updates a second | 39,800; 40,300; 41,500 | 50,300; 50,200; 45,700 | 105,700; 109,500; 93,200 |
+| CPU for each, µs | 445; 439; 441 | 361; 365; 381 | 83; 80; 93 |
+
+That is 1.25 times the rate, and from 5.3 times the floor to 4.4. Part of it is probably that sessions lost their seats ([threads.md](threads.md)), which we did not time alone at the peak.
+**The tail did not gain.** At 25,000 a second beside joins, p99 was 74, 79 and 80 ms, against the release's 75, 60 and 63, with the same p50. Stores that gather, the longer queue
+that joins may now keep, and the lost seats could each be the cause, and we have not told them apart.
+
+## What is left
+
+No stage is within twice its budget, and no function is large. The client's socket alone is at twice its budget with the least possible calls, so even the kernel's part
+runs cold. Each stage's entry ends at the same place: a turn takes one request through everything, and touches too much. The redesign that takes a batch through each stage
+has not been built. Fewer, longer turns would also cut the transport's writes, which are its largest cost.
+
+## Measuring that did not work
+
+- **Rented 8-core machines.** One build gave 5,600 to 24,500 updates a second on five of them at once.
+- **Two clusters at once on one such machine,** so that both meet the same noise. A build against itself differed by up to 65% in CPU an update, saturated or at a fixed rate.
+  Whichever falls behind gets larger batches and looks cheaper.
+- **Pausing compilers on the shared machine.** Tests and fault runs went on, and an update cost 500 to 1,000 µs.
+
+What worked was counting, switches alternated inside one run, and a machine that ran nothing else.
