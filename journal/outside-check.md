@@ -248,3 +248,8 @@ On 543050f, `strangers` passed with the same seed, and so did `dates` (121) and 
 **Weak evidence.** In 0.1.0 `remove` declared a node lost and promised no redundancy, so its `turnover` failure shows the old command's danger, not a broken promise. That run ended before it
 reached the timer's removals and the outage. `wrongly-removed` has so far failed only doctored records. A wrong monotonic clock is not injected: it may end leases early,
 which `lease-ended-early` would have to excuse.
+
+## The repeat on the last code
+
+At `c8c9934`, after the work on speed, the unchanged checker passed all 15 mixes on loopback, and `rules`, `remodel` and `flood` in the lab. Each ran once, for 30 to 150 s, on an
+8-core machine of its own. Renewal p99 on full links was 30 ms. No run had separate machines or power loss.

@@ -45,26 +45,3 @@ connections, and the others 2,048. Three alternating runs of each commit, of 3 t
 | The same, p99 | 79 (77–88) | 35 (35–38) | 0.44 |
 | The same, renewal p99 | 40 (34–63) | 14 (10–18) | 0.36 |
 | 20,000 a second beside joins: p99, ms | 2,261 (1,352–2,884), not sustained | 46 (41–50) | |
-
-## Against PostgreSQL and etcd
-
-`CPUS=0-11 SECONDS_EACH=3 scripts/compare/run`. All servers and clients share 12 cores and one disk, and each system survives two
-losses: 8 Leasegrid nodes, PostgreSQL 18.6 with two synchronous standbys, and five members of etcd 3.5.16. The machine's other cores
-and its disk were busy with tests, except in the last row. The table has 1 million rows of 300 bytes. Each runs at its fastest of 64, 256 and
-1,024 clients, or on hot keys of 16, 64 and 1,024. Ranges are of three alternating runs of only 3 s.
-
-| Work | Leasegrid: a second; p99 in ms (clients) | Peer | Ratio | Goal |
-|---|---|---|--:|--:|
-| `FOR UPDATE` transaction, uniform | 43,100–47,000; 66–70 (1,024) | 15,600–17,600; 44–51 (256) | 2.7–2.8, **p99 worse** | 2, with p99 no worse |
-| The same with 256 clients each | 31,300–34,100; 17–20 | 15,400–16,700; 40–54 | **1.9**–2.2, p99 better | The same |
-| The same, zipf 0.99 | 6,100–6,700; 107–121 (64) | 5,700–6,700; 9–12 (16) | **1.0–1.2, p99 worse** | The same |
-| Uniform, beside four joins | 22,000–46,900; 61–237 (1,024) | 9,000–12,600; 85–157 (256) | **2.4**–3.7 | 3 |
-| One-statement `UPDATE`, uniform | 104,000–115,200; 20–28 (1,024) | 21,900–22,600; 24–71 (256) | 4.6–5.3 | 3 |
-| The same, zipf 0.99 | 104,700–114,300; 21–23 (1,024) | 6,500–6,700; 212–222 (64) | 16–17 | 10 |
-| Explicit acquire, read, write, release | 28,200–34,200; 94–106 (1,024) | etcd: 7,200–7,600; 180–237 (1,024) | **3.7–4.5** | 10 |
-
-Those joins took 2.4 to 3.1 s here and 1.5 to 1.8 s on PostgreSQL, since Leasegrid's give way to updates. PostgreSQL's hot keys depend on the disk:
-it has done 8,500 transactions and 11,200 single statements a second on this machine, which would make those ratios 0.8 and 10.
-
-Leasegrid is cheap only in batches, so it needs many clients. With 64, it did 17,200 uniform transactions a second at a p99 of 10 ms, to
-PostgreSQL's 15,100 at 8 ms, in one run.

@@ -53,3 +53,15 @@ has not been built. Fewer, longer turns would also cut the transport's writes, w
 - **Pausing compilers on the shared machine.** Tests and fault runs went on, and an update cost 500 to 1,000 µs.
 
 What worked was counting, switches alternated inside one run, and a machine that ran nothing else.
+
+## At full size
+
+With 10 million rows in the lab on the Zen 5 machine, 30,000 a second had a p99 of 181 to 1,688 ms, far from the release's [own figures](release-figures.md). We feared a regression, and
+restarted that cluster on a build from before the work on speed, with seats for all three threads and the old budget. At 25,000 a second, warm, one run of 8 s each:
+
+| | p50, ms | p99, ms | Renewals' p50, p99 | A join, s |
+|---|--:|--:|--:|--:|
+| Before | 48 | 155 | 11, 32 | 4.64 |
+| After | 40 | 153 | 20, 60 | 4.62 |
+
+So that work did not cause it, nor help. It did make renewals slower, perhaps because sessions now wait for a core. For 15 s after a restart, both had a p99 of over a second.

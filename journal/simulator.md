@@ -77,3 +77,9 @@ A review suspected five faults. Each got a test first, in `tablet/tests/owner`, 
 
 The simulator has no `COPY`, accepts any `57014`, and accepted that a failed revocation might strike at any later time. It no longer
 accepts the last.
+
+## A hundred thousand seeds with removals, foreign disks and wrong clocks
+
+After a few thousand clean seeds for each of those changes, the first full run failed two. In 16588 every voter was draining, and nobody replaced them
+([removal.md](removal.md)). In 33048 repeated damage made a cluster refuse its own disk ([cluster-identity.md](cluster-identity.md)). Neither lost data.
+With both fixed, seeds 0 to 99,999 passed at `c8c9934`.
