@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Summary, progress_bar};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 const MANIFEST: &str = "manifest.json";
 /// Written last, so a backup without it is partial. `sha256sum --check` reads it too.
 const CHECKSUMS: &str = "SHA256SUMS";
@@ -88,14 +88,14 @@ impl Manifest {
         check(MANIFEST)?;
         let json: serde_json::Value = serde_json::from_slice(&fs::read(dir.join(MANIFEST))?)?;
         ensure!(
-            json["version"] == VERSION,
-            "backup format version {} is unknown; this program reads {VERSION}",
+            (1..=VERSION).any(|known| json["version"] == known),
+            "backup format version {} is unknown; this program reads 1 to {VERSION}",
             json["version"]
         );
         let mut manifest: Manifest =
             serde_json::from_value(json).context("the backup's manifest is malformed")?;
-        // Only 0.1.0 left this out, and it spelled definitions more loosely.
-        if manifest.taken == 0 {
+        // It spelled definitions more loosely.
+        if manifest.version == 1 {
             for statement in &mut manifest.script.before_rows {
                 *statement = lg_syntax::restorable(statement);
             }
