@@ -65,3 +65,6 @@ restarted that cluster on a build from before the work on speed, with seats for 
 | After | 40 | 153 | 20, 60 | 4.62 |
 
 So that work did not cause it, nor help. It did make renewals slower, perhaps because sessions now wait for a core. For 15 s after a restart, both had a p99 of over a second.
+
+The release itself, on that machine and with today's generator, did 24,000 and 18,600 of 30,000 offered, with about 14 cores idle. So its published figures do not repeat here, whether
+because of their generator or of a slower host. Minutes later today's build also fell behind, at 27,600 with 11 cores idle. We have not found what they wait for, and it is the first thing to look at.
