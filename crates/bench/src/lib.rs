@@ -1,6 +1,7 @@
 //! Load generators and their answer checkers. They use only SQL, as any client would.
 
 pub mod main_job;
+mod orders;
 
 use clap::Subcommand;
 use lg_types::say;
@@ -9,12 +10,17 @@ use lg_types::say;
 pub enum Workload {
     /// Leased updates under analyst load, with every answer checked.
     MainJob(main_job::Options),
+    /// An order service's other work: serial keys, indexes, small joins and a queue.
+    Orders(orders::Options),
 }
 
 impl Workload {
     /// Prints the report, and fails if any answer was wrong or a healthy lease was lost.
     pub async fn run(self) -> anyhow::Result<()> {
-        let Workload::MainJob(options) = self;
+        let options = match self {
+            Workload::MainJob(options) => options,
+            Workload::Orders(options) => return orders::run(options).await,
+        };
         if let Some(lead) = &options.assist {
             return main_job::assist(&options, lead).await;
         }

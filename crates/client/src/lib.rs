@@ -62,19 +62,31 @@ impl Client {
 
     /// Runs a statement that is prepared on first use.
     pub async fn query(&mut self, sql: &'static str, params: &[Param<'_>]) -> Result<Answer> {
-        let known = self.prepared.iter().position(|(text, _)| *text == sql);
-        let position = known.unwrap_or(self.prepared.len());
-        if known.is_none() {
-            let name = format!("s{position}");
-            frontend::parse(&name, sql, [], &mut self.output).map_err(broken)?;
-            frontend::sync(&mut self.output);
-            self.answer().await?;
-            self.prepared.push((sql, name));
+        self.pipeline([(sql, params)]).await
+    }
+
+    /// Sends all before it reads any answer, so their rows must be few. They share one `Sync`, and one answer.
+    pub async fn pipeline<'a>(
+        &mut self,
+        statements: impl IntoIterator<Item = (&'static str, &'a [Param<'a>])>,
+    ) -> Result<Answer> {
+        for (sql, params) in statements {
+            let known = self.prepared.iter().position(|(text, _)| *text == sql);
+            let position = known.unwrap_or(self.prepared.len());
+            if known.is_none() {
+                let (name, earlier) = (format!("s{position}"), self.output.split());
+                frontend::parse(&name, sql, [], &mut self.output).map_err(broken)?;
+                frontend::sync(&mut self.output);
+                self.answer().await?;
+                self.prepared.push((sql, name));
+                self.output.unsplit(earlier);
+            }
+            let as_text =
+                |param: &Param, out: &mut BytesMut| Ok(write!(out, "{param}").map(|()| IsNull::No)?);
+            frontend::bind("", &self.prepared[position].1, [], params, as_text, [], &mut self.output)
+                .map_err(|_| broken("a parameter is too large"))?;
+            frontend::execute("", 0, &mut self.output).map_err(broken)?;
         }
-        let as_text = |param: &Param, out: &mut BytesMut| Ok(write!(out, "{param}").map(|()| IsNull::No)?);
-        frontend::bind("", &self.prepared[position].1, [], params, as_text, [], &mut self.output)
-            .map_err(|_| broken("a parameter is too large"))?;
-        frontend::execute("", 0, &mut self.output).map_err(broken)?;
         frontend::sync(&mut self.output);
         self.answer().await
     }

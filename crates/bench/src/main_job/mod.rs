@@ -35,6 +35,7 @@ use driver::Pace;
 use holders::LongLeases;
 pub use holders::Loss;
 use ledger::Ledger;
+pub(crate) use orders::saved_nothing;
 pub use report::{JoinsAlone, Latency, Report, Trial};
 
 /// The headline is the highest rate whose p99 stays under this.

@@ -17,6 +17,7 @@ mod load;
 mod main_job;
 mod members;
 mod operations;
+mod orders;
 mod protocol;
 mod queries;
 mod retries;
