@@ -1,139 +1,107 @@
 //! Finds the claims on a span.
-//!
-//! Each claimed row has a queue. Ranges cut the key space into stretches, each with the queue of the
-//! ranges that cover it. With no range claimed, a row's lookup is one search of one small tree.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::Bound;
 
-use lg_types::{Key, KeyRange, Span};
+use lg_types::{Key, Mode, Span};
 use smallvec::SmallVec;
 
-/// Orders a queue: held claims first, then the waiters in the order they will be served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place(pub i64);
+use crate::tree::{Place, Slot, Tree};
 
-impl Place {
-    pub const HELD_EXCLUSIVE: Place = Place(i64::MIN);
-    pub const HELD_SHARED: Place = Place(i64::MIN + 1);
-
-    pub fn is_held(self) -> bool {
-        self <= Place::HELD_SHARED
-    }
-}
-
-/// A claim's place, and its number in the table.
-pub type Slot = (Place, usize);
-
-#[derive(Clone, Default, PartialEq)]
-pub struct Queue(SmallVec<[Slot; 1]>);
-
-impl Queue {
-    pub fn before(&self, place: Place) -> &[Slot] {
-        &self.0[..self.0.partition_point(|slot| slot.0 < place)]
-    }
-
-    pub fn held_exclusive(&self) -> &[Slot] {
-        self.before(Place::HELD_SHARED)
-    }
-
-    pub fn held(&self) -> &[Slot] {
-        &self.0[..self.0.partition_point(|slot| slot.0.is_held())]
-    }
-
-    pub fn waiting(&self) -> &[Slot] {
-        &self.0[self.held().len()..]
-    }
-
-    fn insert(&mut self, slot: Slot) {
-        self.0.insert(self.0.partition_point(|other| *other < slot), slot);
-    }
-
-    fn remove(&mut self, slot: Slot) {
-        self.0.remove(self.0.binary_search(&slot).expect("a claim is in each queue that it covers"));
-    }
-}
-
+/// Claims by mode, so that a reader never looks at other readers.
 #[derive(Default)]
-pub struct Index {
-    rows: BTreeMap<Key, Queue>,
-    /// Each stretch runs from its key to the next one's. Neighbours differ.
-    stretches: BTreeMap<Key, Queue>,
+pub struct Trees {
+    pub shared: Tree,
+    pub exclusive: Tree,
 }
 
-impl Index {
-    pub fn insert(&mut self, span: &Span, slot: Slot) {
-        match span {
-            Span::Key(key) => self.rows.entry(key.clone()).or_default().insert(slot),
-            Span::Range(range) => self.change_stretches(range, |queue| queue.insert(slot)),
+impl Trees {
+    pub fn of(&mut self, mode: Mode) -> &mut Tree {
+        match mode {
+            Mode::Shared => &mut self.shared,
+            Mode::Exclusive => &mut self.exclusive,
         }
     }
 
-    pub fn remove(&mut self, span: &Span, slot: Slot) {
-        match span {
-            Span::Key(key) => {
-                if let Entry::Occupied(mut row) = self.rows.entry(key.clone()) {
-                    row.get_mut().remove(slot);
-                    if row.get().0.is_empty() {
-                        row.remove();
-                    }
-                }
+    /// See [`Tree::latest`]. Only claims that conflict with `mode` count.
+    pub fn latest(
+        &self,
+        span: &Span,
+        mode: Mode,
+        before: Place,
+        counts: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        if self.is_empty() {
+            return None;
+        }
+        let shared = if mode == Mode::Exclusive { self.shared.latest(span, before, &counts) } else { None };
+        shared.max(self.exclusive.latest(span, before, &counts)).map(|(_, claim)| claim)
+    }
+
+    /// The claims ahead of `before` that conflict with one on `span`.
+    pub fn conflicting<'a>(
+        &'a self,
+        span: &'a Span,
+        mode: Mode,
+        before: Place,
+    ) -> impl Iterator<Item = usize> {
+        let shared = self.shared.overlapping(span, if mode == Mode::Shared { Place::FRONT } else { before });
+        self.exclusive.overlapping(span, before).chain(shared).map(|(_, claim)| claim)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.shared.is_empty() && self.exclusive.is_empty()
+    }
+}
+
+/// The claims that are held.
+#[derive(Default)]
+pub struct Held {
+    /// The exclusive ones on single rows, which are nearly all. An explicit lease shares its row with its users.
+    rows: BTreeMap<Key, SmallVec<[usize; 2]>>,
+    others: Trees,
+}
+
+impl Held {
+    pub fn insert(&mut self, span: &Span, mode: Mode, slot: Slot) {
+        match (span, mode) {
+            (Span::Key(key), Mode::Exclusive) => self.rows.entry(key.clone()).or_default().push(slot.1),
+            _ => self.others.of(mode).insert(span, slot),
+        }
+    }
+
+    pub fn remove(&mut self, span: &Span, mode: Mode, slot: Slot) {
+        let (Span::Key(key), Mode::Exclusive) = (span, mode) else {
+            return self.others.of(mode).remove(span, slot);
+        };
+        if let Entry::Occupied(mut row) = self.rows.entry(key.clone()) {
+            row.get_mut().retain(|claim| *claim != slot.1);
+            if row.get().is_empty() {
+                row.remove();
             }
-            Span::Range(range) => self.change_stretches(range, |queue| queue.remove(slot)),
         }
     }
 
-    /// Every queue with a key in `span`. A range's claim may be in several.
-    pub fn queues<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Queue> {
+    /// The claims that conflict with one on `span`.
+    pub fn conflicting<'a>(&'a self, span: &'a Span, mode: Mode) -> impl Iterator<Item = usize> {
+        self.rows_in(span).chain(self.others.conflicting(span, mode, Place::BACK))
+    }
+
+    /// One of [`Held::conflicting`] that `counts`, and is likely to outlast the others.
+    pub fn lasting(&self, span: &Span, mode: Mode, counts: impl Fn(usize) -> bool) -> Option<usize> {
+        let other = self.others.latest(span, mode, Place::BACK, &counts);
+        other.or_else(|| self.rows_in(span).rfind(|&claim| counts(claim)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.others.is_empty()
+    }
+
+    fn rows_in(&self, span: &Span) -> impl DoubleEndedIterator<Item = usize> {
         let (row, rows) = match span {
             Span::Key(key) => (self.rows.get(key), None),
             Span::Range(range) => (None, (!range.is_empty()).then(|| self.rows.range(range))),
         };
-        self.range_queues(span).chain(row).chain(rows.into_iter().flatten().map(|(_, queue)| queue))
-    }
-
-    /// The queues of ranges alone.
-    pub fn range_queues<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Queue> {
-        let (first, later) = match span {
-            Span::Key(key) => (self.stretch_at(key), None),
-            Span::Range(range) if range.is_empty() => (None, None),
-            Span::Range(range) => {
-                let end = range.end.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
-                let later = self.stretches.range((Bound::Excluded(&range.start), end));
-                (self.stretch_at(&range.start), Some(later))
-            }
-        };
-        first.into_iter().chain(later.into_iter().flatten().map(|(_, queue)| queue))
-    }
-
-    pub fn row(&self, key: &Key) -> Option<&Queue> {
-        self.rows.get(key)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty() && self.stretches.is_empty()
-    }
-
-    fn stretch_at(&self, key: &Key) -> Option<&Queue> {
-        self.stretches.range(..=key).next_back().map(|(_, queue)| queue)
-    }
-
-    fn change_stretches(&mut self, range: &KeyRange, change: impl Fn(&mut Queue)) {
-        if range.is_empty() {
-            return;
-        }
-        let edges = || std::iter::once(&range.start).chain(&range.end);
-        for edge in edges() {
-            let queue = self.stretch_at(edge).cloned().unwrap_or_default();
-            self.stretches.insert(edge.clone(), queue);
-        }
-        self.stretches.range_mut(range).for_each(|(_, queue)| change(queue));
-        for edge in edges() {
-            let before = self.stretches.range(..edge).next_back().map(|(_, queue)| queue);
-            if self.stretches[edge] == *before.unwrap_or(&Queue::default()) {
-                self.stretches.remove(edge);
-            }
-        }
+        row.into_iter().chain(rows.into_iter().flatten().map(|(_, claims)| claims)).flatten().copied()
     }
 }

@@ -10,6 +10,7 @@
 
 mod index;
 mod table;
+mod tree;
 
 use std::time::Duration;
 
@@ -53,4 +54,15 @@ pub struct ClaimView<'a> {
     pub mode: Mode,
     /// `None` while it waits.
     pub token: Option<Token>,
+}
+
+/// One edge of the graph in which deadlocks are cycles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WaitsFor {
+    pub waiter: TxnId,
+    /// Names the wait. A later one of the same waiter has another name.
+    pub wait: Token,
+    pub holder: TxnId,
+    /// The holder has what the waiter wants. Otherwise it may only be holding up a waiter that is ahead.
+    pub is_direct: bool,
 }

@@ -14,7 +14,11 @@ struct Story {
 }
 
 fn txn(n: u64) -> Holder {
-    Holder::Txn(TxnId(Timestamp(n)))
+    Holder::Txn(id(n))
+}
+
+fn id(n: u64) -> TxnId {
+    TxnId(Timestamp(n))
 }
 
 fn key(n: u64) -> Key {
@@ -48,6 +52,15 @@ impl Story {
         self.table.take_granted()
     }
 
+    /// The holders among 0 to 9 that `n` waits for: directly, and only by way of other waiters.
+    fn waits(&self, n: u64) -> [Vec<u64>; 2] {
+        let waits = self.table.waits_among(&Vec::from_iter((0..10).map(id)));
+        [true, false].map(|is_direct| {
+            let own = waits.iter().filter(|wait| wait.waiter == id(n) && wait.is_direct == is_direct);
+            own.map(|wait| wait.holder.0.0).collect()
+        })
+    }
+
     fn token(&self, n: u64, key: u64) -> Option<Token> {
         self.table.claim_on(txn(n), &row(key), Exclusive).map(|(_, token)| token)
     }
@@ -64,8 +77,8 @@ fn readers_share_and_a_late_reader_does_not_starve_a_writer() {
     assert!(s.lock(1, row(7), Shared) && s.lock(2, row(7), Shared));
     assert!(!s.lock(3, row(7), Exclusive));
     assert!(!s.lock(4, row(7), Shared) && !s.lock(5, row(7), Shared));
-    assert_eq!(s.table.blockers(txn(3)), [txn(1), txn(2)]);
-    assert_eq!(s.table.blockers(txn(5)), [txn(3)]);
+    assert_eq!(s.waits(3), [vec![1, 2], vec![]]);
+    assert_eq!(s.waits(5), [vec![], vec![1, 2]]);
     assert_eq!(s.end(1), []);
     assert_eq!(s.end(2), [txn(3)]);
     assert_eq!(s.end(3), [txn(4), txn(5)]);
@@ -88,7 +101,7 @@ fn an_upgrade_passes_the_waiters_and_takes_a_new_token() {
     let mut s = Story::default();
     assert!(s.lock(1, row(7), Shared) && s.lock(2, row(7), Shared));
     assert!(!s.lock(3, row(7), Exclusive) && !s.lock(1, row(7), Exclusive));
-    assert_eq!(s.table.blockers(txn(1)), [txn(2)]);
+    assert_eq!(s.waits(1), [vec![2], vec![]]);
     assert_eq!(s.end(2), [txn(1)]);
     assert!(s.lock(1, row(7), Exclusive));
     assert_eq!(s.token(1, 7), Some(Token(5)));
@@ -98,8 +111,9 @@ fn an_upgrade_passes_the_waiters_and_takes_a_new_token() {
 fn two_upgrades_wait_for_each_other() {
     let mut s = Story::default();
     assert!(s.lock(1, row(7), Shared) && s.lock(2, row(7), Shared));
-    assert!(!s.lock(1, row(7), Exclusive) && !s.lock(2, row(7), Exclusive));
-    assert_eq!((s.table.blockers(txn(1)), s.table.blockers(txn(2))), (vec![txn(2)], vec![txn(1)]));
+    assert!(!s.lock(1, row(7), Exclusive) && !s.table.upgrades_in_vain(txn(1)));
+    assert!(!s.lock(2, row(7), Exclusive) && s.table.upgrades_in_vain(txn(2)));
+    assert_eq!((&s.waits(1)[0], &s.waits(2)[0]), (&vec![2], &vec![1]));
 }
 
 #[test]
@@ -165,34 +179,133 @@ fn large_holders_and_long_lines_are_served_in_order() {
     assert!(s.table.is_empty());
 }
 
+/// Nor may one cost more the more others overlap it, in either mode, or hold something themselves.
 #[test]
-fn random_histories_never_double_a_grant_or_strand_a_waiter() {
-    for seed in 0..300 {
+fn crowds_of_overlapping_ranges_are_served_one_wait_at_a_time() {
+    const CROWD: u64 = 30_000;
+    for (seed, widest, shared_in_8) in [(0, 200, 0), (1, 5000, 4), (2, 200, 7), (3, 1, 1)] {
         let (mut rng, mut s) = (fastrand::Rng::with_seed(seed), Story::default());
-        let mut waiting: Vec<(u64, Span, Mode)> = Vec::new();
+        assert!(s.lock(0, range(0, 10_000), Exclusive));
+        for n in 1..=CROWD {
+            let (start, mode) = (rng.u64(0..widest * 25).min(5000), rng.u8(..8));
+            let wanted = range(start, start + rng.u64(1..=widest));
+            assert!(s.lock(n, row(20_000 + n), Exclusive));
+            assert!(!s.lock(n, wanted, if mode < shared_in_8 { Shared } else { Exclusive }));
+        }
+        assert_eq!(s.table.take_suspects(false), [id(0)]);
+        let (mut holders, mut served) = (s.end(0), 0);
+        while !holders.is_empty() {
+            let Holder::Txn(TxnId(Timestamp(n))) = holders.swap_remove(rng.usize(..holders.len())) else {
+                panic!()
+            };
+            holders.extend(s.end(n));
+            served += 1;
+        }
+        assert!(served == CROWD && s.table.is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_waiter_that_is_let_past_waits_only_for_holders() {
+    let mut s = Story::default();
+    assert!(s.lock(1, row(7), Shared) && s.lock(4, row(9), Exclusive));
+    assert!(!s.lock(2, row(7), Exclusive) && !s.lock(3, range(7, 10), Shared));
+    assert_eq!(s.waits(3), [vec![4], vec![1]]);
+    s.table.let_pass(id(3), Token(s.tokens));
+    assert_eq!((s.table.take_granted(), s.waits(3)), (vec![], [vec![4], vec![]]));
+    assert_eq!(s.end(4), [txn(3)]);
+}
+
+type Wish = (u64, Span, Mode);
+
+fn clash(a: &Wish, b: &Wish) -> bool {
+    a.0 != b.0 && a.1.overlaps(&b.1) && a.2.conflicts_with(b.2)
+}
+
+/// The table's rules by brute force. The line is in the order of service.
+#[derive(Default)]
+struct Model {
+    held: Vec<Wish>,
+    line: Vec<Wish>,
+}
+
+impl Model {
+    fn is_free(&self, wish: &Wish, place: usize) -> bool {
+        !self.held.iter().chain(&self.line[..place]).any(|other| clash(wish, other))
+    }
+
+    fn lock(&mut self, wish: Wish) -> bool {
+        let own = || self.held.iter().filter(|held| held.0 == wish.0);
+        if own().any(|held| held.2 >= wish.2 && held.1.covers(&wish.1)) {
+            return true;
+        }
+        let mut wanted = self.line.iter().chain(Some(&wish)).filter(|other| other.1.overlaps(&wish.1));
+        let goes_first = wanted.any(|other| own().any(|held| held.1.overlaps(&other.1)));
+        let place = if goes_first { 0 } else { self.line.len() };
+        let is_free = self.is_free(&wish, place);
+        if is_free {
+            self.held.push(wish)
+        } else {
+            self.line.insert(place, wish)
+        }
+        is_free
+    }
+
+    fn end(&mut self, n: u64) -> Vec<Wish> {
+        self.held.retain(|held| held.0 != n);
+        self.line.retain(|wish| wish.0 != n);
+        let mut granted = Vec::new();
+        while let Some(place) = (0..self.line.len()).find(|&place| self.is_free(&self.line[place], place)) {
+            granted.push(self.line.remove(place));
+            self.held.extend(granted.last().cloned());
+        }
+        granted
+    }
+
+    /// The holders that the waiter at `place` waits for, by any chain of waiters.
+    fn blockers(&self, place: usize) -> Vec<u64> {
+        let wish = &self.line[place];
+        let ahead = (0..place).filter(|&other| clash(wish, &self.line[other]));
+        let held = self.held.iter().filter(|held| clash(wish, held)).map(|held| held.0);
+        held.chain(ahead.flat_map(|other| self.blockers(other))).collect()
+    }
+}
+
+#[test]
+fn random_histories_go_as_a_brute_force_model_says() {
+    for seed in 0..300 {
+        let (mut rng, mut s, mut model) =
+            (fastrand::Rng::with_seed(seed), Story::default(), Model::default());
         for _ in 0..300 {
             let n = rng.u64(0..8);
             if rng.u8(0..4) == 0 {
-                waiting.retain(|(waiter, ..)| *waiter != n);
-                for woken in s.end(n) {
-                    let at = waiting.iter().position(|(waiter, ..)| txn(*waiter) == woken).unwrap();
-                    let (waiter, span, mode) = waiting.remove(at);
-                    assert!(s.lock(waiter, span, mode), "seed {seed}");
-                }
-            } else if waiting.iter().all(|(waiter, ..)| *waiter != n) {
+                let (mut woken, mut granted) = (s.end(n), model.end(n));
+                woken.sort();
+                granted.sort_by_key(|wish| wish.0);
+                assert_eq!(woken, Vec::from_iter(granted.iter().map(|wish| txn(wish.0))), "seed {seed}");
+                assert!(granted.into_iter().all(|(n, span, mode)| s.lock(n, span, mode)), "seed {seed}");
+            } else if model.line.iter().all(|wish| wish.0 != n) {
                 let start = rng.u64(0..12);
                 let span = if rng.bool() { row(start) } else { range(start, start + rng.u64(1..5)) };
                 let mode = if rng.bool() { Shared } else { Exclusive };
-                if !s.lock(n, span.clone(), mode) {
-                    waiting.push((n, span, mode));
-                }
+                assert_eq!(s.lock(n, span.clone(), mode), model.lock((n, span, mode)), "seed {seed}");
             }
             let held: Vec<_> = s.table.claims().filter(|claim| claim.token.is_some()).collect();
             for (a, b) in held.iter().flat_map(|a| held.iter().map(move |b| (a, b))) {
                 let clash = a.holder != b.holder && a.span.overlaps(b.span) && a.mode.conflicts_with(b.mode);
                 assert!(!clash, "seed {seed}: {a:?} and {b:?}");
             }
-            assert!(waiting.iter().all(|(n, ..)| !s.table.blockers(txn(*n)).is_empty()), "seed {seed}");
+            let suspects = s.table.take_suspects(true);
+            for (place, wish) in model.line.iter().enumerate() {
+                let ([direct, indirect], blockers) = (s.waits(wish.0), s.table.blockers(&[id(wish.0)]));
+                let is_direct = |n: &u64| model.held.iter().any(|held| held.0 == *n && clash(wish, held));
+                assert_eq!(direct, Vec::from_iter((0..8).filter(is_direct)), "seed {seed}");
+                assert!(!model.blockers(place).is_empty(), "seed {seed}");
+                for n in model.blockers(place) {
+                    assert!(direct.contains(&n) || indirect.contains(&n), "seed {seed}");
+                    assert!(blockers.contains(&id(n)) && suspects.contains(&id(n)), "seed {seed}");
+                }
+            }
         }
         (0..8).for_each(|n| drop(s.end(n)));
         assert!(s.table.is_empty(), "seed {seed}");

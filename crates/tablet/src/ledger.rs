@@ -14,11 +14,14 @@ use lg_types::{
 use lg_value::{Layout, Row};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{Applied, Once};
+use crate::protocol::{Applied, Once, Settled};
 use crate::record::Entry;
 
 /// A gateway that has been silent for this long is taken to have given up on all its requests.
 const SILENCE: Duration = Duration::from_secs(600);
+
+/// A gateway is asked what it has settled once this many outcomes have piled up behind one this old.
+const PILE: (usize, Duration) = (16, Duration::from_secs(1));
 
 pub type Participants = Vec<(TableId, KeyRange)>;
 
@@ -76,12 +79,18 @@ pub enum Outcome {
     Applied(Applied),
     Leases(Vec<(Token, Span)>),
     Used(Span, Mode),
+    /// None yet. Its gateway has settled later requests, but may still send this one.
+    Awaited,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Gateway {
+    /// Lower ids are settled, unless they are in `outcomes`.
     settled_below: RequestId,
     outcomes: BTreeMap<RequestId, Outcome>,
+    /// How many were left after it was last asked, at most.
+    #[serde(skip)]
+    kept: usize,
     #[serde(skip)]
     heard: Duration,
 }
@@ -97,9 +106,13 @@ impl Outcome {
 impl Gateway {
     fn settle(&mut self, below: RequestId) {
         self.settled_below = self.settled_below.max(below);
-        while let Some(oldest) = self.outcomes.first_entry().filter(|old| *old.key() < self.settled_below) {
+        while let Some(oldest) = self.outcomes.first_entry().filter(|old| *old.key() < below) {
             oldest.remove();
         }
+    }
+
+    fn has_settled(&self, id: RequestId) -> bool {
+        id < self.settled_below && !self.outcomes.contains_key(&id)
     }
 }
 
@@ -134,7 +147,7 @@ impl Ledger {
         let prepared = || Some(Outcome::Prepared(self.prepared.get(&id)?.batch.at));
         let committed = || Some(Outcome::Committed(self.committed.get(&id)?.0));
         let other = || self.gateways.get(&id.0.issuer())?.outcomes.get(&id).cloned();
-        prepared().or_else(committed).or_else(other)
+        prepared().or_else(committed).or_else(other).filter(|outcome| !matches!(outcome, Outcome::Awaited))
     }
 
     /// What to answer a request that has been here before.
@@ -142,7 +155,7 @@ impl Ledger {
         let gateway = self.gateways.entry(once.id.0.issuer()).or_default();
         gateway.heard = now;
         gateway.settle(once.settled_below);
-        let settled = once.id < gateway.settled_below;
+        let settled = gateway.has_settled(once.id);
         let forgotten =
             || Box::new(error!(OUTCOME_UNKNOWN, "the request is too old for its outcome to be known"));
         self.outcome(once.id).or_else(|| settled.then(|| Outcome::Failed(forgotten())))
@@ -157,6 +170,28 @@ impl Ledger {
         if let Some((at, _)) = self.committed.remove(&id) {
             self.remember(id, Outcome::Committed(at));
         }
+    }
+
+    /// The gateways whose outcomes pile up. An answer may list every request that is open there, so the pile
+    /// must double before it is worth another.
+    pub fn lagging_gateways(&mut self, now: Timestamp) -> Vec<NodeId> {
+        let (least, age) = PILE;
+        let lags = |(node, gateway): (&NodeId, &mut Gateway)| {
+            gateway.kept = gateway.kept.min(gateway.outcomes.len());
+            let is_old = gateway.outcomes.first_key_value()?.0.0.plus(age) < now;
+            (is_old && gateway.outcomes.len() > least + 2 * gateway.kept).then_some(*node)
+        };
+        self.gateways.iter_mut().filter_map(lags).collect()
+    }
+
+    pub fn forget(&mut self, gateway: NodeId, Settled { below, except }: Settled) {
+        let gateway = self.gateways.entry(gateway).or_default();
+        gateway.outcomes.retain(|id, _| *id >= below || except.binary_search(id).is_ok());
+        for id in except.into_iter().filter(|id| *id >= gateway.settled_below) {
+            gateway.outcomes.entry(id).or_insert(Outcome::Awaited);
+        }
+        gateway.settled_below = gateway.settled_below.max(below);
+        gateway.kept = gateway.outcomes.range(..below).count();
     }
 
     pub fn forget_silent_gateways(&mut self, now: Duration) {
@@ -190,12 +225,14 @@ impl Ledger {
         self.ceiling = self.ceiling.max(other.ceiling);
         self.leases.extend(other.leases);
         self.committed.extend(other.committed);
-        for (node, theirs) in other.gateways {
+        for (node, mut theirs) in other.gateways {
             let gateway = self.gateways.entry(node).or_default();
+            gateway.outcomes.retain(|id, _| !theirs.has_settled(*id));
+            theirs.outcomes.retain(|id, _| !gateway.has_settled(*id));
             for (id, outcome) in theirs.outcomes {
                 match (gateway.outcomes.get_mut(&id), outcome) {
                     // One request may have gone to both. If either refused it, so did the whole.
-                    (Some(Outcome::Failed(_)), _) => {}
+                    (Some(Outcome::Failed(_)), _) | (Some(_), Outcome::Awaited) => {}
                     (Some(Outcome::Leases(own)), Outcome::Leases(mut leases)) => {
                         leases.retain(|lease| !own.contains(lease));
                         own.append(&mut leases);
@@ -203,13 +240,13 @@ impl Ledger {
                     (_, outcome) => drop(gateway.outcomes.insert(id, outcome)),
                 }
             }
-            gateway.settle(theirs.settled_below);
+            gateway.settled_below = gateway.settled_below.max(theirs.settled_below);
         }
     }
 
     fn remember(&mut self, id: RequestId, outcome: Outcome) {
         let gateway = self.gateways.entry(id.0.issuer()).or_default();
-        if id >= gateway.settled_below {
+        if !gateway.has_settled(id) {
             gateway.outcomes.insert(id, outcome);
         }
     }

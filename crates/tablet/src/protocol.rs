@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+pub use lg_lease::WaitsFor;
 use lg_mux::Lane;
 use lg_rows::ScanPart;
 use lg_types::cluster::TabletInfo;
@@ -111,6 +112,8 @@ ops! {
     0x414 Retire => (),
     0x415 FindLeases => Vec<(Token, Span)>,
     0x41e Vouch => (),
+    0x430 WaitsAmong => Vec<WaitsFor>,
+    0x431 Untangle => (),
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -131,6 +134,22 @@ pub struct Once {
     /// This gateway will never again send an id below this. The owner may forget those outcomes, and
     /// from then on fails such ids with `OUTCOME_UNKNOWN`.
     pub settled_below: RequestId,
+}
+
+/// An owner asks a gateway what it may forget, when one old request keeps [`Once::settled_below`] from rising.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WhatIsSettled;
+
+impl lg_mux::Call for WhatIsSettled {
+    const METHOD: u16 = 0x502;
+    type Reply = Settled;
+}
+
+/// The gateway will never again send an id below `below`, except these, which are sorted.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Settled {
+    pub below: RequestId,
+    pub except: Vec<RequestId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,10 +237,36 @@ pub struct Vouch {
     pub holds: Vec<Hold>,
 }
 
-/// The transactions that `txn` waits for here: holders, and conflicting waiters ahead of it.
+/// An owner tells a gateway that others have begun to wait for these transactions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Suspects {
+    pub txns: Vec<TxnId>,
+}
+
+impl lg_mux::Call for Suspects {
+    const METHOD: u16 = 0x501;
+    type Reply = ();
+}
+
+/// The holders that any of `txns` waits for here, also by way of other waiters, and perhaps a few more.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Blockers {
-    pub txn: TxnId,
+    pub txns: Vec<TxnId>,
+}
+
+/// Which of `txns`, which are sorted, waits for which here.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitsAmong {
+    pub txns: Vec<TxnId>,
+}
+
+/// Breaks a deadlock, if the transaction is still in the wait of that name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Untangle {
+    /// Its request fails with `DEADLOCK`.
+    Fail(TxnId, Token),
+    /// It no longer waits for those ahead of it in line.
+    Pass(TxnId, Token),
 }
 
 /// One tablet's share of a transaction.

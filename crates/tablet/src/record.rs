@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
 use crate::snapshots::Carried;
 
-const VERSION: u8 = 1;
+/// Each version has only added to the one before.
+const VERSION: u8 = 2;
 
 pub type Version = (Key, Timestamp, Option<Row>);
 
@@ -107,9 +108,12 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
     let mut rows: Vec<(Lsn, Version)> = Vec::new();
     let mut found_checkpoint = payloads.is_empty();
     for (lsn, payload) in payloads {
-        let Some((&VERSION, mut rest)) = payload.split_first() else {
+        let Some((1..=VERSION, mut rest)) = payload.split_first() else {
             let version = payload.first().copied().unwrap_or_default();
-            return Err(error!(DATA_CORRUPTED, "its log has format {version}; this build reads {VERSION}"));
+            return Err(error!(
+                DATA_CORRUPTED,
+                "its log has format {version}; this build reads up to {VERSION}"
+            ));
         };
         while !rest.is_empty() {
             let mut entry: Entry;

@@ -420,7 +420,7 @@ impl Tablet {
         self.saving.then(Effect::Ceiling(self.ledger.ceiling));
     }
 
-    fn wake_granted(&mut self, by_save: bool) {
+    pub fn wake_granted(&mut self, by_save: bool) {
         for holder in self.locks.take_granted() {
             self.parked.wake_for(holder, by_save);
         }
@@ -493,5 +493,6 @@ impl Tablet {
             let mut grants = prepared.batch.rows.iter().map(row).chain(prepared.grants.iter().cloned());
             restore(Holder::Txn(prepared.txn), token, Term::Pinned { at, prepared: true }, &mut grants);
         }
+        self.ledger.leases.iter().for_each(|(&token, lease)| lease.label(token, &mut self.locks));
     }
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use lg_tablet::protocol::{Acquire, Lock, Wait};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, Token, TxnId, error};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::attached::Lease;
+use crate::deadline::{Deadline, Overdue};
 use crate::explicit::NO_ROWS;
 use crate::footprint::normalize;
 use crate::holder::Holder;
@@ -22,6 +23,9 @@ use crate::{Session, Table};
 const MAX_ATTACHED: usize = 1_000_000;
 /// A round trip this short delays a term no more than any reply does.
 const PROMPT: Duration = Duration::from_millis(50);
+/// Far more than it takes to grant one lease of a batch, which is not time spent waiting.
+const PER_LEASE: Duration = Duration::from_micros(200);
+const AT_ONCE: Wait = Wait::For(Duration::ZERO);
 const MAX_RESTARTS: usize = 4;
 
 #[derive(Clone, Debug)]
@@ -51,20 +55,15 @@ impl Session {
         }
         let _place = self.admit(table, sorted.first().map(Span::start)).await?;
         let table = self.as_saved(table)?;
-        let own = self.refuse_own_leases(table.id, &sorted).await;
-        let identity = Identity::new(&self.gateway);
-        let mut request = Acquiring { session: self, table, terms, identity, unanswered: None };
-        let tokens = match (own, &sorted[..]) {
-            (Err(refusal), _) => Box::pin(request.find_named(&sorted)).await?.ok_or(refusal)?,
-            (Ok(()), [Span::Key(_)]) => request.one_key(&sorted[0]).await?,
-            (Ok(()), _) => match Box::pin(request.find_named(&sorted)).await? {
-                Some(tokens) => tokens,
-                None => {
-                    // Owners remember the search's failure under its identity.
-                    request.identity = Identity::new(&self.gateway);
-                    Box::pin(request.hold_then_convert(&sorted)).await?
-                }
-            },
+        let (identity, deadline) = (Identity::new(&self.gateway), Deadline::start(Wait::For(terms.wait)));
+        let mut request = Acquiring { session: self, table, terms, deadline, identity, unanswered: None };
+        let tokens = match (&sorted[..], deadline.overdue_at()) {
+            ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => request.one_key(key).await?,
+            (_, None) => return Err(error!(INVALID_PARAMETER_VALUE, "the wait is too long")),
+            (_, Some(overdue)) => {
+                let overdue = overdue + PER_LEASE * sorted.len() as u32;
+                Box::pin(timeout_at(overdue, request.in_steps(&sorted))).await.map_err(|_| Overdue)??
+            }
         };
         let (mode, user) = (terms.mode, request.identity.once.id);
         drop(request);
@@ -94,6 +93,10 @@ impl Session {
         }
     }
 
+    fn may_hold(&self, table: TableId, span: &Span) -> bool {
+        self.txn.tables.contains_key(&table) || self.attached.overlapping(table, span).next().is_some()
+    }
+
     /// Waiting for a lease of one's own would never end well.
     async fn refuse_own_leases(&self, table: TableId, spans: &[Span]) -> Result<()> {
         let refuse =
@@ -121,6 +124,7 @@ struct Acquiring<'a> {
     session: &'a Session,
     table: Table,
     terms: &'a Terms,
+    deadline: Deadline,
     identity: Identity,
     unanswered: Option<Unanswered<'a>>,
 }
@@ -137,18 +141,19 @@ impl Drop for Acquiring<'_> {
     fn drop(&mut self) {
         let Some(unanswered) = self.unanswered.take().filter(|_| self.terms.name.is_none()) else { return };
         let session = self.session.gateway.session(&self.session.role);
-        let (table, terms) = (Table::system(self.table.id), self.terms.clone());
+        let (table, terms, deadline) = (Table::system(self.table.id), self.terms.clone(), self.deadline);
         let identity = std::mem::replace(&mut self.identity, Identity::new(&session.gateway));
         let (txn, mut leases) = match unanswered {
             Unanswered::Key(txn, key) => (Some(txn), self.with_new_tokens(std::slice::from_ref(key))),
             Unanswered::Leases(leases) => (None, leases),
         };
         self.session.gateway.runtime.spawn(async move {
-            let request = Acquiring { session: &session, table, terms: &terms, identity, unanswered: None };
+            let request =
+                Acquiring { session: &session, table, terms: &terms, deadline, identity, unanswered: None };
             // The same request again gets the same answer. As a conversion, it takes nothing anew.
             if let Some(txn) = txn {
                 let again = |_: &Leg<_>| {
-                    request.request(txn, vec![(leases[0].0.clone(), Some(leases[0].1))], Duration::ZERO)
+                    request.request(txn, vec![(leases[0].0.clone(), Some(leases[0].1))], AT_ONCE)
                 };
                 let tokens = session.gateway.each(Route::saving(table), &leases, again).await?.remove(0).1;
                 leases[0].1 = tokens[0];
@@ -168,21 +173,37 @@ impl<'a> Acquiring<'a> {
         Route { saves: false, ..Route::saving(self.table) }
     }
 
-    fn request(&self, txn: TxnId, spans: Vec<(Span, Option<Token>)>, wait: Duration) -> Acquire {
+    fn request(&self, txn: TxnId, spans: Vec<(Span, Option<Token>)>, wait: Wait) -> Acquire {
         let Terms { mode, ttl, name, .. } = self.terms.clone();
         let (once, role) = (self.identity.once, self.session.role.clone());
-        Acquire { once, txn, spans, mode, ttl, wait: Wait::For(wait), role, name }
+        Acquire { once, txn, spans, mode, ttl, wait, role, name }
+    }
+
+    async fn in_steps(&mut self, spans: &'a [Span]) -> Result<Vec<Token>> {
+        match (self.session.refuse_own_leases(self.table.id, spans).await, spans) {
+            (Err(refusal), _) => self.find_named(spans).await?.ok_or(refusal),
+            (Ok(()), [key @ Span::Key(_)]) => self.one_key(key).await,
+            (Ok(()), _) => match self.find_named(spans).await? {
+                Some(tokens) => Ok(tokens),
+                None => {
+                    // Owners remember the search's failure under its identity.
+                    self.identity = Identity::new(&self.session.gateway);
+                    self.hold_then_convert(spans).await
+                }
+            },
+        }
     }
 
     async fn one_key(&mut self, span: &'a Span) -> Result<Vec<Token>> {
-        let (holder, deadline) = (self.holder(), Instant::now() + self.terms.wait);
+        let (holder, deadline) = (self.holder(), self.deadline);
         self.unanswered = Some(Unanswered::Key(holder.id, span));
         let acquire = |tablet: &_| {
             holder.visit(tablet);
-            self.request(holder.id, vec![(span.clone(), None)], deadline - Instant::now())
+            self.request(holder.id, vec![(span.clone(), None)], deadline.left())
         };
         let (gateway, number) = (&self.session.gateway, self.session.number);
-        let answer = holder.wait(number, false, pin!(gateway.ask(self.route(), span.start(), acquire))).await;
+        let answer =
+            holder.wait(number, deadline, pin!(gateway.ask(self.route(), span.start(), acquire))).await?;
         // This error alone says that no owner answered.
         self.unanswered
             .take_if(|_| !answer.as_ref().is_err_and(|error| error.state == SqlState::SYSTEM_ERROR));
@@ -194,15 +215,16 @@ impl<'a> Acquiring<'a> {
     /// Holds everything under transaction leases first. Only then is a token sure to be above all earlier
     /// ones in each tablet, and only then does any term begin.
     async fn hold_then_convert(&mut self, spans: &[Span]) -> Result<Vec<Token>> {
-        let (gateway, holder, deadline) =
-            (&self.session.gateway, self.holder(), Instant::now() + self.terms.wait);
+        let (gateway, holder, deadline) = (&self.session.gateway, self.holder(), self.deadline);
         let lock = |leg: &Leg<Span>| {
             holder.visit(&leg.tablet);
-            let (mode, wait) = (self.terms.mode, Wait::For(deadline - Instant::now()));
+            let (mode, wait) = (self.terms.mode, deadline.left());
             Lock { txn: holder.id, spans: leg.spans(), mode, wait, max_spans: u32::MAX, window: NO_ROWS }
         };
         let (route, number) = (Route::reading(self.table), self.session.number);
-        holder.wait(number, true, pin!(gateway.in_order(route, spans, KeyRange::default(), &lock))).await?;
+        // The caller keeps the time, with an allowance for the size of the batch.
+        let locks = pin!(gateway.in_order(route, spans, KeyRange::default(), &lock));
+        holder.wait(number, Deadline::start(Wait::Forever), locks).await??;
         let leases = self.with_new_tokens(spans);
         self.unanswered = Some(Unanswered::Leases(leases.clone()));
         let converted = self.convert(holder.id, &leases).await;
@@ -237,7 +259,7 @@ impl<'a> Acquiring<'a> {
     async fn convert(&self, txn: TxnId, leases: &[(Span, Token)]) -> Result<BTreeMap<Key, Token>> {
         let acquire = |leg: &Leg<(Span, Token)>| {
             let spans = leg.items.iter().map(|(span, token)| (span.clone(), Some(*token)));
-            self.request(txn, spans.collect(), Duration::ZERO)
+            self.request(txn, spans.collect(), AT_ONCE)
         };
         let started = Instant::now();
         let answers = self.session.gateway.each(self.route(), leases, acquire).await?;

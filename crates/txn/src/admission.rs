@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use lg_tablet::protocol::Blockers;
-use lg_types::{HashMap, Key, NodeId, Result, Span, TableId, TxnId, error};
+use lg_types::{HashMap, Key, NodeId, Result, Span, TableId, error};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -158,15 +158,15 @@ impl Session {
 }
 
 impl Gateway {
-    /// Asks the tablet of `key` whom a transaction that does not exist is waiting for.
+    /// Asks the tablet of `key` who holds up nobody.
     fn probe(self: &Arc<Self>, table: TableId, key: &Key) -> Probe {
         let (gateway, range) = (Arc::downgrade(self), Span::Key(key.clone()).to_range());
         Box::new(move || {
             let (gateway, range) = (gateway.upgrade(), range.clone());
             Box::pin(async move {
                 let Some(gateway) = gateway else { return };
-                let txn = TxnId(gateway.host.clock.now());
-                let _ = gateway.ask_each(Table::system(table), &range, |_| Blockers { txn }).await;
+                let _ =
+                    gateway.ask_each(Table::system(table), &range, |_| Blockers { txns: Vec::new() }).await;
             })
         })
     }

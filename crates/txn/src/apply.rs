@@ -9,6 +9,7 @@ use lg_tablet::protocol::{Applied, Apply, Hold, Wait};
 use lg_types::{Error, Key, Mode, Result, Span, SqlState, TxnId};
 use lg_value::Change;
 
+use crate::deadline::{Deadline, Overdue};
 use crate::holder::Holder;
 use crate::lock::write_under_shared_lease;
 use crate::once::Identity;
@@ -75,19 +76,22 @@ impl Gateway {
     ) -> Result<Applied> {
         let identity = Identity::new(self);
         let holder = Holder::new(self, TxnId(identity.once.id.0));
-        let cancelled = AtomicBool::new(false);
+        let (cancelled, deadline) = (AtomicBool::new(false), Deadline::start(wait));
         let request = |tablet: &_| {
             holder.visit(tablet);
             Apply {
                 once: identity.once,
                 key: key.clone(),
                 under: under.clone(),
-                wait: if cancelled.load(Relaxed) { Wait::For(Duration::ZERO) } else { wait },
+                wait: if cancelled.load(Relaxed) { Wait::For(Duration::ZERO) } else { deadline.left() },
                 change: change.clone(),
             }
         };
         let asked = pin!(self.ask(Route::saving(table), key, request));
-        let mut answer = pin!(holder.wait(session, false, asked));
+        let mut answer = pin!(async {
+            let answer = holder.wait(session, deadline, asked).await;
+            answer.unwrap_or_else(|Overdue| Err(unknown("its owner did not answer within the time limit")))
+        });
         let cause = tokio::select! {
             biased;
             answer = &mut answer => {

@@ -94,7 +94,7 @@ impl Session {
                     && let Some(leg) = self.gateway.leg(route, leases, &within)
                 {
                     let renew = Renew { leases: references(&leg), role: self.role.clone() };
-                    self.gateway.tell(&leg.tablet, Lane::Lease, &renew);
+                    self.gateway.tell(leg.tablet.table, &leg.tablet.range, Lane::Lease, &renew);
                     rest = leg.rest(&within, false);
                 }
             }

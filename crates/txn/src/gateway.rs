@@ -18,7 +18,7 @@ use crate::holder::Holders;
 use crate::once::Unsettled;
 use crate::snapshot::Snapshots;
 
-/// Most transactions end well inside one tick, and so never cost a renewal or a deadlock search.
+/// Most transactions end well inside one tick, and so never cost a renewal.
 pub(crate) const TICK: Duration = Duration::from_millis(250);
 const CREATE_TRIES: usize = 3;
 
@@ -53,6 +53,7 @@ impl Gateway {
             busy: Notify::new(),
         });
         gateway.serve_waits();
+        gateway.serve_settled();
         tokio::spawn(gateway.clone().tick());
         gateway
     }
@@ -65,7 +66,7 @@ impl Gateway {
             tokio::time::sleep(TICK).await;
             self.keep_holders_alive();
             self.pin_snapshots();
-            self.search_for_deadlocks();
+            self.holders.wake_overdue();
         }
     }
 

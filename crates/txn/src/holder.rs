@@ -1,16 +1,18 @@
 //! Keeps a transaction's leases and queued requests alive, and frees them when it ends.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Poll, Waker};
 
 use lg_mux::Lane;
 use lg_tablet::protocol::{KeepAlive, TRANSACTION_TERM, Unlock};
 use lg_types::cluster::TabletInfo;
-use lg_types::{HashMap, HashSet, Result, TabletId, TxnId, error};
-use tokio::sync::oneshot;
+use lg_types::{HashMap, HashSet, Result, TabletId, TxnId};
 use tokio::time::{Instant, timeout};
 
+use crate::deadline::{Deadline, Overdue};
 use crate::few::FewMap;
 use crate::gateway::TICK;
 use crate::local::{PerThread, Thread};
@@ -34,10 +36,8 @@ pub(crate) struct Holding {
 
 pub(crate) struct Waiting {
     session: u32,
-    pub since: Instant,
-    /// Ends the wait as a deadlock's victim. Only those that hold something can be one.
-    pub abort: Option<oneshot::Sender<()>>,
-    pub next_search: Instant,
+    /// The gateway's tick wakes it then, so that a wait needs no timer of its own.
+    overdue: Option<(Instant, Waker)>,
 }
 
 impl Holders {
@@ -49,7 +49,16 @@ impl Holders {
         self.0.all().find_map(|holders| holders.lock().get_mut(&txn).map(&mut with))
     }
 
-    pub fn for_each(&self, mut with: impl FnMut(TxnId, &mut Holding)) {
+    pub fn wake_overdue(&self) {
+        let (now, mut wakers) = (Instant::now(), Vec::new());
+        self.for_each(|_, holding| {
+            let overdue = holding.waiting.as_ref().and_then(|waiting| waiting.overdue.as_ref());
+            wakers.extend(overdue.filter(|(at, _)| *at <= now).map(|(_, waker)| waker.clone()));
+        });
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    fn for_each(&self, mut with: impl FnMut(TxnId, &mut Holding)) {
         for holders in self.0.all() {
             holders.lock().iter_mut().for_each(|(&txn, holding)| with(txn, holding));
         }
@@ -97,28 +106,35 @@ impl Holder {
         self.with(|holding| holding.tablets.remove(&tablet.id));
     }
 
-    /// Runs requests that may queue for leases. `takes_several` says that they may hold one lease while
-    /// they wait for the next.
+    /// Runs requests that may queue for leases.
     pub async fn wait<T>(
         &self,
         session: u32,
-        takes_several: bool,
-        requests: Pin<&mut impl Future<Output = Result<T>>>,
-    ) -> Result<T> {
-        let aborted = self.with(|holding| {
-            let (abort, aborted) =
-                (takes_several || !holding.tablets.is_empty()).then(oneshot::channel).unzip();
-            let since = Instant::now();
-            holding.waiting = Some(Waiting { session, since, abort, next_search: since + TICK / 2 });
-            aborted
-        });
-        let mut queued = Queued { holder: self, answered: false };
-        let answer = tokio::select! {
-            biased;
-            answer = requests => answer?,
-            Some(()) = async { aborted?.await.ok() } => return Err(error!(DEADLOCK, "deadlock detected")),
+        deadline: Deadline,
+        mut requests: Pin<&mut impl Future<Output = Result<T>>>,
+    ) -> Result<Result<T>, Overdue> {
+        let (overdue_at, mut is_new) = (deadline.overdue_at(), true);
+        let note = |waker: &Waker| {
+            let overdue = overdue_at.map(|at| (at, waker.clone()));
+            self.with(|holding| holding.waiting.replace(Waiting { session, overdue }))
         };
-        queued.answered = true;
+        let mut queued = Queued { holder: self, answered: false };
+        let answer = poll_fn(|context| {
+            let was_new = std::mem::take(&mut is_new);
+            if was_new {
+                note(context.waker());
+            }
+            match (requests.as_mut().poll(context), overdue_at.filter(|_| !was_new)) {
+                (Poll::Pending, Some(at)) if at <= Instant::now() => Poll::Ready(Err(Overdue)),
+                (Poll::Pending, Some(_)) => {
+                    note(context.waker());
+                    Poll::Pending
+                }
+                (answer, _) => answer.map(Ok),
+            }
+        });
+        let answer = answer.await?;
+        queued.answered = answer.is_ok();
         Ok(answer)
     }
 
@@ -126,7 +142,12 @@ impl Holder {
     pub fn leave_queues(&self) {
         for tablet in self.with(|holding| holding.tablets.clone()).values() {
             // On the lane of the requests that it undoes, so that it cannot overtake them.
-            self.gateway.tell(tablet, Lane::Commit, &Unlock { txn: self.id, keep_leases: true });
+            self.gateway.tell(
+                tablet.table,
+                &tablet.range,
+                Lane::Commit,
+                &Unlock { txn: self.id, keep_leases: true },
+            );
         }
     }
 }
@@ -138,7 +159,7 @@ struct Queued<'a> {
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.holder.with(|holding| holding.waiting = None);
+        self.holder.with(|holding| holding.waiting.take());
         if !self.answered {
             self.holder.leave_queues();
         }
@@ -185,7 +206,7 @@ impl Gateway {
             }
         });
         for (tablet, txns) in due.into_values() {
-            self.tell(&tablet, Lane::Lease, &KeepAlive { txns });
+            self.tell(tablet.table, &tablet.range, Lane::Lease, &KeepAlive { txns });
         }
     }
 }

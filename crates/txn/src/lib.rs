@@ -13,6 +13,7 @@ mod apply;
 mod atlas;
 mod attached;
 mod commit;
+mod deadline;
 mod deadlock;
 mod detour;
 mod explicit;

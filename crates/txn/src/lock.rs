@@ -6,9 +6,10 @@ use lg_tablet::protocol::{Lock, Locked as Grant, Wait, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
 use lg_value::Row;
 
+use crate::deadline::Deadline;
 use crate::footprint::{Footprint, normalize};
 use crate::read::{concurrent_update, overlay};
-use crate::route::{Leg, Route};
+use crate::route::{Leg, Route, reaching};
 use crate::{Isolation, Reading, Session, Table};
 
 #[derive(Clone, Copy, Debug)]
@@ -154,37 +155,37 @@ impl Session {
         let (gateway, route) = (&self.gateway, Route::reading(table));
         let holder = self.txn.holder(gateway);
         let window = Window { max_rows: if locking.fetch { u32::MAX } else { 0 }, reverse: false };
-        let request = |leg: &Leg<Span>, max_spans: usize| {
+        let request = |leg: &Leg<Span>, max_spans: usize, deadline: Deadline| {
             holder.visit(&leg.tablet);
             let max_spans = max_spans.min(u32::MAX as usize) as u32;
             Lock {
                 txn: holder.id,
                 spans: leg.spans(),
                 mode: locking.mode,
-                wait: locking.wait,
+                wait: deadline.left(),
                 max_spans,
                 window,
             }
         };
-        let requests = async {
-            if locking.any_order {
-                return Box::pin(gateway.each(route, spans, |leg| request(leg, usize::MAX))).await;
-            }
-            let (mut grants, mut rest, mut left) = (Vec::new(), Some(KeyRange::default()), locking.max_spans);
-            while let Some(within) = rest.take_if(|_| left > 0)
-                && let Some((leg, grant)) =
-                    gateway.step(route, spans, &within, |leg| request(leg, left)).await?
-            {
+        let mut grants = Vec::new();
+        if locking.any_order {
+            let deadline = Deadline::start(locking.wait);
+            let mut all = Box::pin(gateway.each(route, spans, |leg| request(leg, usize::MAX, deadline)));
+            grants = holder.wait(self.number, deadline, all.as_mut()).await??;
+        } else {
+            let (mut rest, mut left) = (Some(KeyRange::default()), locking.max_spans);
+            while let Some(within) = rest.take_if(|_| left > 0) {
+                let deadline = Deadline::start(locking.wait);
+                let step = pin!(gateway.step(route, spans, &within, move |leg| request(leg, left, deadline)));
+                let Some((leg, grant)) = holder.wait(self.number, deadline, step).await?? else { break };
                 left = left.saturating_sub(leg.items.len() - grant.skipped.len());
-                rest = leg.rest(&within, false);
+                rest = leg.rest(&within, false).filter(|rest| !reaching(spans, rest).is_empty());
                 grants.push((leg, grant));
             }
             if let Some(rest) = rest {
                 progress.locked.skipped.extend(spans.iter().filter_map(|span| span.clip(&rest)));
             }
-            Ok(grants)
-        };
-        let grants = holder.wait(self.number, !matches!(spans, [Span::Key(_)]), pin!(requests)).await?;
+        }
         for (leg, grant) in grants {
             self.record(table, &leg, grant, locking, progress);
         }

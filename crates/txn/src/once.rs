@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lg_tablet::protocol::Once;
+use lg_tablet::protocol::{Once, Settled, WhatIsSettled};
 use lg_types::RequestId;
 use parking_lot::Mutex;
 
@@ -17,6 +17,18 @@ pub(crate) struct Unsettled(Mutex<VecDeque<RequestId>>);
 pub(crate) struct Identity {
     gateway: Arc<Gateway>,
     pub once: Once,
+}
+
+impl Gateway {
+    pub(crate) fn serve_settled(self: &Arc<Self>) {
+        let gateway = self.clone();
+        self.net.serve::<WhatIsSettled>(move |_, _, responder| {
+            let unsettled = gateway.unsettled.0.lock();
+            let (below, except) = (RequestId(gateway.host.clock.now()), unsettled.clone().into());
+            drop(unsettled);
+            responder.reply(&Settled { below, except });
+        });
+    }
 }
 
 impl Identity {

@@ -8,6 +8,7 @@ use lg_tablet::protocol::{Lock, Page, Read, Wait, Window};
 use lg_types::{Key, Result, Span};
 use lg_value::Row;
 
+use crate::deadline::Deadline;
 use crate::footprint::clip;
 use crate::route::Route;
 use crate::{Isolation, Locking, Reading, Session, Table};
@@ -77,14 +78,15 @@ impl Session {
         let key = span.start();
         let _place = self.admit(table, Some(key)).await?;
         self.txn.grow(key.len())?;
-        let holder = self.txn.holder(&self.gateway);
+        let (holder, deadline) = (self.txn.holder(&self.gateway), Deadline::start(wait));
         let lock = |tablet: &_| {
             holder.visit(tablet);
             let spans = vec![span.clone()];
-            Lock { txn: holder.id, spans, mode, wait, max_spans: u32::MAX, window: ALL_ROWS }
+            Lock { txn: holder.id, spans, mode, wait: deadline.left(), max_spans: u32::MAX, window: ALL_ROWS }
         };
         let route = Route::reading(table);
-        let (_, grant) = holder.wait(self.number, false, pin!(self.gateway.ask(route, key, lock))).await?;
+        let (_, grant) =
+            holder.wait(self.number, deadline, pin!(self.gateway.ask(route, key, lock))).await??;
         let footprint = self.note_grant(table, &grant);
         footprint.granted(table, span.clone(), mode, grant.token);
         footprint.keys.get_mut(key).expect("just granted").saved = only_row(grant.page);

@@ -10,13 +10,17 @@ use futures::future::try_join_all;
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
 use lg_tablet::protocol::{Op, Refusal, Request, Response};
 use lg_types::cluster::TabletInfo;
-use lg_types::{Error, Key, KeyRange, NodeId, Result, Span, SqlState, TableId, Token, error};
+use lg_types::{
+    Epoch, Error, Key, KeyRange, NodeId, Result, Span, SqlState, TableId, TabletId, Token, error,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::Gateway;
 
 /// How long a tablet may have no reachable owner before its requests fail.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
+/// A request that an owner kept for this long was waiting there, and the trouble before it is forgotten.
+const SETTLED_IN: Duration = Duration::from_secs(3);
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
 
 /// A table's storage, as one plan saw it.
@@ -267,7 +271,11 @@ impl Gateway {
         reply: impl Future<Output = Result<Response<T>, NetError>>,
         retry: &mut Retry,
     ) -> Result<Option<T>> {
-        let is_only_copy = !std::mem::replace(&mut retry.sent, true);
+        let earlier = retry.sent_to.replace((tablet.id, tablet.epoch));
+        let is_only_copy = earlier.is_none();
+        if earlier != retry.sent_to {
+            retry.progress();
+        }
         let response = tokio::select! {
             biased;
             response = reply => response,
@@ -280,6 +288,11 @@ impl Gateway {
                 return Ok(None);
             }
         };
+        if !matches!(response, Err(NetError::Unreachable))
+            && retry.resent.is_some_and(|resent| resent.elapsed() > SETTLED_IN)
+        {
+            retry.progress();
+        }
         let response = match response {
             Ok(response) => response,
             Err(NetError::TooLarge) => {
@@ -308,9 +321,9 @@ impl Gateway {
         }
     }
 
-    /// Tells the present owners of `tablet`'s keys something that needs no answer.
-    pub(crate) fn tell<O: Op + Clone>(&self, tablet: &TabletInfo, lane: Lane, op: &O) {
-        for tablet in self.control.map().tablets_in(tablet.table, &tablet.range) {
+    /// Tells the present owners of these keys something that needs no answer.
+    pub(crate) fn tell<O: Op + Clone>(&self, table: TableId, range: &KeyRange, lane: Lane, op: &O) {
+        for tablet in self.control.map().tablets_in(table, range) {
             let (hop, request) = self.addressed(tablet, lane, None, op.clone());
             self.net.notify(hop, lane, &request);
         }
@@ -351,29 +364,31 @@ impl Gateway {
             }
         }
         retry.backoff = (retry.backoff * 2).clamp(Duration::from_millis(1), MAX_BACKOFF);
+        retry.resent = Some(Instant::now());
         Ok(())
     }
 }
 
 pub(crate) struct Retry {
     route: Route,
-    sent: bool,
+    sent_to: Option<(TabletId, Epoch)>,
+    resent: Option<Instant>,
     since: Option<Instant>,
     backoff: Duration,
 }
 
 impl Retry {
     pub fn new(route: Route) -> Retry {
-        Retry { route, sent: false, since: None, backoff: Duration::ZERO }
+        Retry { route, sent_to: None, resent: None, since: None, backoff: Duration::ZERO }
     }
 
-    /// The tablet has a new owner, so there is fresh hope.
+    /// The tablet has a new owner, or one that was reached, so there is fresh hope.
     fn progress(&mut self) {
         (self.since, self.backoff) = (None, Duration::ZERO);
     }
 
     pub fn unless_saved(&self, cause: Error) -> Error {
-        if self.route.saves && self.sent { unknown(&cause.message) } else { cause }
+        if self.route.saves && self.sent_to.is_some() { unknown(&cause.message) } else { cause }
     }
 }
 

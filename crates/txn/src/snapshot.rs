@@ -67,7 +67,7 @@ impl Gateway {
     fn pin(&self, taken: &Taken) {
         let map = self.control.map();
         for tablet in taken.ranges.iter().flat_map(|(table, range)| map.tablets_in(*table, range)) {
-            self.tell(tablet, Lane::Lease, &Pin { at: taken.at });
+            self.tell(tablet.table, &tablet.range, Lane::Lease, &Pin { at: taken.at });
         }
     }
 

@@ -1,8 +1,9 @@
 //! Explicit leases. Grants, changes of user and ends are logged; renewals are not.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use lg_lease::{Grant, Holder, Term};
+use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_log::Fence;
 use lg_types::{Error, HashMap, Key, Mode, Span, Timestamp, Token, TxnId, error};
 
@@ -16,7 +17,18 @@ use crate::record::Entry;
 use crate::saving::Effect;
 use crate::tablet::Tablet;
 
+/// Leases with a name, and requests that wait for one, find each other by this among any number of others.
+fn label(name: &str, span: &Span) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((name, span))
+}
+
 impl Lease {
+    pub fn label(&self, token: Token, locks: &mut LockTable) {
+        if let Some(name) = &self.name {
+            locks.label(Holder::Lease(token), label(name, &self.span));
+        }
+    }
+
     /// One that was stored with a bare name belongs to any role of that name.
     fn belongs_to(&self, role: &str) -> bool {
         *self.role == *role || *self.role == *role_name(role)
@@ -64,10 +76,14 @@ impl Acquire {
     /// The lease that an earlier try under the same name got.
     fn earlier(&self, tablet: &mut Tablet, span: &Span) -> Option<Token> {
         let name = self.name.as_deref()?;
-        tablet.leases_in(span).into_iter().find(|token| {
-            let lease = &tablet.ledger.leases[token];
+        let is_same = |lease: &Lease| {
             (&lease.span, lease.mode, lease.name.as_deref()) == (span, self.mode, Some(name))
                 && lease.belongs_to(&self.role)
+        };
+        let namesakes: Vec<_> = tablet.locks.labelled(label(name, span)).collect();
+        namesakes.into_iter().find_map(|holder| match holder {
+            Holder::Lease(token) => tablet.live_lease(token).is_some_and(is_same).then_some(token),
+            Holder::Txn(_) => None,
         })
     }
 
@@ -108,16 +124,21 @@ impl Acquire {
             // Stores would refuse a token that was so long on its way that their floor has passed it.
             Some(token) if held_since().is_some_and(|since| since < *token) && *token >= tablet.floor => {}
             Some(_) => return Err(lost_txn_lease().into()),
-            None => drop(tablet.take(want, &span, progress)?),
+            None => {
+                if let Some(name) = &self.name {
+                    tablet.locks.label(Holder::Txn(self.txn), label(name, whole));
+                }
+                tablet.take(want, &span, progress)?;
+            }
         }
         Ok(None)
     }
 
     fn grant(&self, tablet: &mut Tablet, token: Token, lease: Lease) {
         let span = lease.span.clip(&tablet.range).expect("checked on arrival");
-        if self.name.is_some() {
-            // A retry under the same name may be waiting right behind.
-            for waiter in tablet.locks.waiting_for(&span) {
+        if let Some(name) = &self.name {
+            // A retry under the same name may be waiting behind.
+            for waiter in tablet.locks.labelled(label(name, &lease.span)) {
                 tablet.parked.wake_for(waiter, false);
             }
         }
@@ -126,6 +147,7 @@ impl Acquire {
         }
         tablet.locks.begin(Holder::Lease(token), token, Term::Saving);
         tablet.locks.restore(Holder::Lease(token), Grant { span, mode: self.mode, token });
+        lease.label(token, &mut tablet.locks);
         tablet.log(Entry::Grant(token, lease));
     }
 }

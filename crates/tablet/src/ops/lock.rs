@@ -4,11 +4,11 @@ use lg_lease::{ClaimView, Holder, Term};
 use lg_types::{Key, Span, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
-use super::{Want, check_count, lost_txn_lease};
+use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Unlock, Vouch, Wait,
-    role_name,
+    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Unlock, Untangle,
+    Vouch, Wait, WaitsAmong, WaitsFor, role_name,
 };
 use crate::tablet::Tablet;
 
@@ -112,9 +112,34 @@ impl Serve for Blockers {
     type Answer = Vec<TxnId>;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<TxnId>, After)> {
-        let txn = |holder| if let Holder::Txn(txn) = holder { Some(txn) } else { None };
-        let blockers = tablet.locks.blockers(Holder::Txn(self.txn));
-        Ok((blockers.into_iter().filter_map(txn).collect(), After::Confirmed))
+        Ok((tablet.locks.blockers(&self.txns), After::Confirmed))
+    }
+}
+
+impl Serve for WaitsAmong {
+    type Answer = Vec<WaitsFor>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<WaitsFor>, After)> {
+        Ok((tablet.locks.waits_among(&self.txns), After::Confirmed))
+    }
+}
+
+impl Serve for Untangle {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        match *self {
+            Untangle::Fail(txn, wait) if tablet.locks.is_waiting(txn, wait) => {
+                tablet.parked.fail(txn, deadlock);
+                tablet.stop_waiting(txn);
+            }
+            Untangle::Fail(..) => {}
+            Untangle::Pass(txn, wait) => {
+                tablet.locks.let_pass(txn, wait);
+                tablet.wake_granted(false);
+            }
+        }
+        Ok(((), After::Nothing))
     }
 }
 

@@ -86,6 +86,7 @@ impl Tablet {
             _ if !queue => {
                 return Err(error!(LOCK_NOT_AVAILABLE, "could not obtain the lease in time").into());
             }
+            _ if self.locks.upgrades_in_vain(Holder::Txn(want.txn)) => return Err(deadlock().into()),
             Wait::For(limit) => progress.deadline = progress.deadline.or(now.checked_add(limit)),
             Wait::Forever => {}
         }
@@ -181,6 +182,10 @@ pub fn disks_full() -> Error {
 
 fn no_layout() -> Error {
     error!(STALE_PLAN, "the table has no definition yet")
+}
+
+fn deadlock() -> Error {
+    error!(DEADLOCK, "deadlock detected")
 }
 
 fn lost_txn_lease() -> Error {

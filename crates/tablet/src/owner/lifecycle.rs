@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::recut::recut;
 use super::slot::Slot;
 use super::upkeep::{self, Change};
-use super::{Node, forfeit, resolve};
+use super::{Node, forfeit, gateways, resolve};
 use crate::record::{Replayed, replay};
 use crate::snapshots::Snapshots;
 use crate::tablet::{Inheritance, SLICE, Tablet};
@@ -42,6 +42,8 @@ pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
             never = upkeep::compact(&node, &slot) => match never {},
             never = resolve::resolve_prepares(&node, &slot) => match never {},
             never = resolve::forget_outcomes(&node, &slot) => match never {},
+            never = gateways::forget_settled(&node, &slot) => match never {},
+            never = gateways::report_suspects(&node, &slot) => match never {},
         };
         match &change {
             // Nothing is awaited here, so whatever happens, the merge goes on to release the others.

@@ -1,6 +1,7 @@
 //! A node's tablets: follows the map, routes requests to them, and reports on them.
 
 mod forfeit;
+mod gateways;
 mod lifecycle;
 mod recut;
 mod resolve;
@@ -75,6 +76,7 @@ impl Node {
         }
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
         serve!(FindLeases Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
+        serve!(WaitsAmong Untangle);
         let node = Arc::downgrade(self);
         self.control.on_wish(Box::new(move |wish| {
             let ids = match &wish {

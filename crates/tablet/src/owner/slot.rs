@@ -32,6 +32,8 @@ pub struct Slot {
     sooner: Notify,
     /// Something may have come up for the tasks that look after the tablet.
     chores: Notify,
+    /// Someone has begun to wait for a lease, or for another holder.
+    waits: Notify,
 }
 
 #[derive(Default)]
@@ -52,7 +54,7 @@ struct State {
 impl Slot {
     pub fn new(info: Arc<TabletInfo>) -> Slot {
         let state = Mutex::new(State { held: Some(Vec::new()), ..State::default() });
-        Slot { info, state, sooner: Notify::new(), chores: Notify::new() }
+        Slot { info, state, sooner: Notify::new(), chores: Notify::new(), waits: Notify::new() }
     }
 
     pub fn submit(self: &Arc<Self>, job: Box<dyn Job>) {
@@ -93,6 +95,10 @@ impl Slot {
             }
             chores.await;
         }
+    }
+
+    pub async fn waits_changed(&self) {
+        self.waits.notified().await;
     }
 
     pub fn map_changed(&self) {
@@ -233,7 +239,11 @@ impl Slot {
 
     fn run<T>(self: &Arc<Self>, state: &mut State, event: impl FnOnce(&mut Tablet) -> T) -> Option<T> {
         let tablet = state.tablet.as_mut()?;
+        let had_changed = tablet.locks.has_changed_waits();
         let result = tablet.event(event);
+        if !had_changed && tablet.locks.has_changed_waits() {
+            self.waits.notify_one();
+        }
         for (job, fetch) in tablet.parked.fetches.drain(..) {
             self.clone().fetch(job, fetch);
         }

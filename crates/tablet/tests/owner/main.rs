@@ -10,3 +10,4 @@ mod prepares;
 mod spreading;
 mod strays;
 mod takeover;
+mod waits;

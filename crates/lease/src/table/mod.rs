@@ -1,12 +1,18 @@
-//! Who holds what, who waits, and who goes next.
+//! Who holds what, and until when.
 
+mod line;
+mod waits;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lg_types::{HashMap, Key, Mode, Span, Timestamp, Token, invariant};
+use lg_types::{HashMap, Mode, Span, Timestamp, Token, invariant};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::index::{Index, Place, Queue};
+use self::line::{Line, Loose};
+use crate::index::Held;
+use crate::tree::{Place, Slot};
 use crate::{ClaimView, Grant, Holder, Term};
 
 /// Expiry is one pass over the holders, so granting and renewing touch no timer. Passes are at least this
@@ -18,7 +24,8 @@ const DRAIN_SLICE: usize = 2048;
 
 #[derive(Default)]
 pub struct LockTable {
-    index: Index,
+    held: Held,
+    line: Line,
     claims: Slab<Claim>,
     /// An ended holder keeps its slot until its claims are freed, so its name can be used again at once.
     holdings: Slab<Holding>,
@@ -28,6 +35,10 @@ pub struct LockTable {
     next_sweep: Option<Duration>,
     last_sweep: Duration,
     granted: Vec<Holder>,
+    /// See [`LockTable::take_suspects`].
+    changed: Vec<Slot>,
+    /// With their holdings.
+    labels: BTreeSet<(u64, usize)>,
     /// No claim has had a higher token.
     highest: Token,
 }
@@ -39,12 +50,21 @@ struct Claim {
     place: Place,
     /// Set when the holder collects the grant.
     token: Option<Token>,
+    waiting: Option<Waiting>,
+}
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    follows: usize,
+    /// Tells this wait from all others, in any tablet.
+    name: Token,
 }
 
 struct Holding {
     holder: Holder,
     since: Token,
     term: Term,
+    label: Option<u64>,
     held: SmallVec<[usize; 2]>,
     waiting: SmallVec<[usize; 1]>,
 }
@@ -52,7 +72,8 @@ struct Holding {
 impl LockTable {
     /// Adds a holder that has no claims. `since` tells it from an earlier one of the same name.
     pub fn begin(&mut self, holder: Holder, since: Token, term: Term) {
-        let holding = Holding { holder, since, term, held: SmallVec::new(), waiting: SmallVec::new() };
+        let holding =
+            Holding { holder, since, term, label: None, held: SmallVec::new(), waiting: SmallVec::new() };
         let earlier = self.live.insert(holder, self.holdings.insert(holding));
         invariant!(earlier.is_none(), "{holder:?} began twice");
         self.watch(term);
@@ -82,44 +103,57 @@ impl LockTable {
             return true;
         }
         let same = |&claim: &usize| self.claims[claim].span == *span && self.claims[claim].mode == mode;
-        if let Some(claim) = self.holdings[holding].waiting.iter().copied().find(same) {
-            return self.try_grant(claim) && self.lock(holder, span, mode, token, queue);
+        if self.holdings[holding].waiting.iter().any(same) {
+            return false;
         }
         self.arrivals += 1;
-        let mut place = Place(self.arrivals);
-        let mut free = self.in_the_way(holding, span, mode, place).next().is_none();
-        if !free && self.goes_first(holding, span) {
+        let (mut place, is_other) = (Place(self.arrivals), |other| other != holding);
+        let mut blocker = self.in_the_way(span, mode, place, is_other);
+        let goes_first = blocker.is_some() && self.goes_first(holding, span);
+        if goes_first {
             place = Place(-self.arrivals);
-            free = self.in_the_way(holding, span, mode, place).next().is_none();
+            blocker = self.in_the_way(span, mode, place, is_other);
         }
-        if free {
-            self.restore(holder, Grant { span: span.clone(), mode, token });
-        } else if queue {
-            let claim = self.insert(Claim { holding, span: span.clone(), mode, place, token: None });
+        let Some(follows) = blocker else {
+            let claim = self.hold(holding, Grant { span: span.clone(), mode, token });
+            if goes_first {
+                self.note_change(claim);
+            }
+            return true;
+        };
+        if queue {
+            let waiting = Some(Waiting { follows, name: token });
+            let claim =
+                self.claims.insert(Claim { holding, span: span.clone(), mode, place, token: None, waiting });
             self.holdings[holding].waiting.push(claim);
+            self.enter_line(claim);
         }
-        free
+        false
     }
 
     /// Gives a live holder a claim without asking anyone: one that it had before a takeover, or that it
     /// shares with the explicit lease it acts under.
-    pub fn restore(&mut self, holder: Holder, Grant { span, mode, token }: Grant) {
-        let holding = self.live[&holder];
+    pub fn restore(&mut self, holder: Holder, grant: Grant) {
         if let Holder::Lease(_) = holder {
-            let rival = self.rivals(holder, &span, mode).find(|(rival, _)| matches!(rival, Holder::Lease(_)));
+            let is_lease = |(rival, _): &(Holder, _)| matches!(rival, Holder::Lease(_));
+            let rival = self.rivals(holder, &grant.span, grant.mode).find(is_lease);
             invariant!(rival.is_none(), "{holder:?} was granted keys of {rival:?}");
         }
-        self.highest = self.highest.max(token);
-        let claim = self.insert(Claim { holding, span, mode, place: held_place(mode), token: Some(token) });
-        self.holdings[holding].held.push(claim);
+        self.highest = self.highest.max(grant.token);
+        self.arrivals += 1;
+        self.hold(self.live[&holder], grant);
     }
 
-    /// Takes a holder out of every line that it waits in.
-    pub fn stop_waiting(&mut self, holder: Holder) {
-        let Some(&holding) = self.live.get(&holder) else { return };
-        while let Some(claim) = self.holdings[holding].waiting.pop() {
-            self.free(claim);
-        }
+    /// Lets [`Self::labelled`] find a live holder, until it ends or gets another label.
+    pub fn label(&mut self, holder: Holder, label: u64) {
+        let holding = self.live[&holder];
+        self.unlabel(holding);
+        self.holdings[holding].label = Some(label);
+        self.labels.insert((label, holding));
+    }
+
+    pub fn labelled(&self, label: u64) -> impl Iterator<Item = Holder> {
+        self.labels.range((label, 0)..=(label, usize::MAX)).map(|&(_, holding)| self.holdings[holding].holder)
     }
 
     /// Frees all that a holder has, if it is live.
@@ -127,6 +161,7 @@ impl LockTable {
         self.stop_waiting(holder);
         if let Some(holding) = self.live.remove(&holder) {
             self.holdings[holding].term = Term::Saving;
+            self.unlabel(holding);
             self.ended.push(holding);
             self.free_some();
         }
@@ -140,11 +175,6 @@ impl LockTable {
 
     pub fn is_draining(&self) -> bool {
         !self.ended.is_empty()
-    }
-
-    /// The holders whose turn has come since the last call, in order.
-    pub fn take_granted(&mut self) -> Vec<Holder> {
-        std::mem::take(&mut self.granted)
     }
 
     /// When [`Self::expired`] may next have something to say.
@@ -194,40 +224,16 @@ impl LockTable {
 
     /// Those who hold any key of `span`, possibly with repeats.
     pub fn holding_any<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = Holder> {
-        self.index.queues(span).flat_map(Queue::held).map(|&(_, claim)| self.holding_of(claim).holder)
-    }
-
-    /// Those who wait for any key of `span`, possibly with repeats.
-    pub fn waiting_for<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = Holder> {
-        self.index.queues(span).flat_map(Queue::waiting).map(|&(_, claim)| self.holding_of(claim).holder)
+        self.held.conflicting(span, Mode::Exclusive).map(|claim| self.holding_of(claim).holder)
     }
 
     /// The pinned holders that may have written in `span`: each with its time, and whether it is prepared.
     pub fn pinned_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = (Holder, Timestamp, bool)> {
-        self.index.queues(span).flat_map(Queue::held_exclusive).filter_map(|&(_, claim)| {
+        self.held.conflicting(span, Mode::Shared).filter_map(|claim| {
             let holding = self.holding_of(claim);
             let Term::Pinned { at, prepared } = holding.term else { return None };
             Some((holding.holder, at, prepared))
         })
-    }
-
-    /// The first waiter for the row `key`, if `holder` is all that stands in its way.
-    pub fn next_behind(&self, holder: Holder, key: &Key) -> Option<Holder> {
-        let &(_, next) = self.index.row(key)?.waiting().first()?;
-        let only = self.blocking(next).all(|other| self.holding_of(other).holder == holder);
-        only.then(|| self.holding_of(next).holder)
-    }
-
-    /// Everyone that `holder` waits for: those who hold, and conflicting waiters ahead of it.
-    pub fn blockers(&self, holder: Holder) -> Vec<Holder> {
-        let waiting = self.holding(holder).into_iter().flat_map(|holding| &holding.waiting);
-        let mut blockers: Vec<_> = waiting
-            .flat_map(|&claim| self.blocking(claim))
-            .map(|other| self.holding_of(other).holder)
-            .collect();
-        blockers.sort_unstable();
-        blockers.dedup();
-        blockers
     }
 
     pub fn claims(&self) -> impl Iterator<Item = ClaimView<'_>> {
@@ -242,7 +248,7 @@ impl LockTable {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.holdings.is_empty() && self.index.is_empty()
+        self.holdings.is_empty() && self.held.is_empty() && self.line.claims.is_empty()
     }
 
     fn holding(&self, holder: Holder) -> Option<&Holding> {
@@ -260,8 +266,7 @@ impl LockTable {
         span: &'a Span,
         mode: Mode,
     ) -> impl Iterator<Item = (Holder, Option<Token>)> {
-        let held = if mode == Mode::Shared { Queue::held_exclusive } else { Queue::held };
-        self.index.queues(span).flat_map(held).filter_map(move |&(_, claim)| {
+        self.held.conflicting(span, mode).filter_map(move |claim| {
             let Claim { holding, token, .. } = self.claims[claim];
             let other = self.holdings[holding].holder;
             (other != holder && self.live.get(&other) == Some(&holding)).then_some((other, token))
@@ -274,109 +279,50 @@ impl LockTable {
         }
     }
 
-    /// One of a holding's claims that overlaps `span` and passes `test`. A small holder is searched
-    /// directly, since the key may have thousands of sharers; a large one through the index.
+    /// One of a holding's claims that overlaps `span` and passes `test`. It may have a million claims, and the
+    /// span thousands of sharers. So the two lists are searched side by side, until the shorter ends.
     fn find_held(&self, holding: usize, span: &Span, test: impl Fn(&Claim) -> bool) -> Option<usize> {
-        let held = &self.holdings[holding].held;
-        let passes = |&claim: &usize| self.claims[claim].holding == holding && test(&self.claims[claim]);
-        if held.len() <= 8 {
-            held.iter().copied().filter(|&claim| self.claims[claim].span.overlaps(span)).find(passes)
-        } else {
-            self.index.queues(span).flat_map(Queue::held).map(|slot| slot.1).find(passes)
+        let mut own = self.holdings[holding].held.iter().copied();
+        let passes = |&claim: &usize| {
+            let claim = &self.claims[claim];
+            claim.holding == holding && claim.span.overlaps(span) && test(claim)
+        };
+        if own.len() <= 8 {
+            return own.find(passes);
         }
+        self.held.conflicting(span, Mode::Exclusive).zip(own).flat_map(<[usize; 2]>::from).find(passes)
     }
 
     fn covering(&self, holding: usize, span: &Span, mode: Mode) -> Option<usize> {
         self.find_held(holding, span, |claim| claim.mode >= mode && claim.span.covers(span))
     }
 
-    /// Waiters that want something the holder already has must wait for it anyway. Queueing behind them
-    /// would deadlock: 1 shares a row, 2 waits to write it, and 1 upgrades.
-    fn goes_first(&self, holding: usize, span: &Span) -> bool {
-        let holds_part_of = |span: &Span| self.find_held(holding, span, |_| true).is_some();
-        let mut waiting_ranges = self.index.range_queues(span).flat_map(Queue::waiting);
-        !self.holdings[holding].held.is_empty()
-            && (holds_part_of(span) || waiting_ranges.any(|slot| holds_part_of(&self.claims[slot.1].span)))
+    fn hold(&mut self, holding: usize, Grant { span, mode, token }: Grant) -> usize {
+        let (id, place) = (self.claims.vacant_key(), Place(self.arrivals));
+        self.held.insert(&span, mode, (place, id));
+        self.holdings[holding].held.push(id);
+        self.claims.insert(Claim { holding, span, mode, place, token: Some(token), waiting: None })
     }
 
-    /// Others' conflicting claims that are held, or ahead of `place` in line.
-    fn in_the_way<'a>(
-        &'a self,
-        holding: usize,
-        span: &'a Span,
-        mode: Mode,
-        place: Place,
-    ) -> impl Iterator<Item = usize> {
-        let ahead = move |queue: &'a Queue| {
-            let held = if mode == Mode::Shared { queue.held_exclusive() } else { queue.held() };
-            held.iter().chain(&queue.before(place)[queue.held().len()..])
-        };
-        self.index.queues(span).flat_map(ahead).map(|slot| slot.1).filter(move |&other| {
-            self.claims[other].holding != holding && self.claims[other].mode.conflicts_with(mode)
-        })
-    }
-
-    fn blocking(&self, claim: usize) -> impl Iterator<Item = usize> {
-        let claim = &self.claims[claim];
-        self.in_the_way(claim.holding, &claim.span, claim.mode, claim.place)
-    }
-
-    fn insert(&mut self, claim: Claim) -> usize {
-        self.index.insert(&claim.span, (claim.place, self.claims.vacant_key()));
-        self.claims.insert(claim)
-    }
-
-    fn try_grant(&mut self, id: usize) -> bool {
-        if self.claims[id].place.is_held() || self.blocking(id).next().is_some() {
-            return false;
+    fn unlabel(&mut self, holding: usize) {
+        if let Some(label) = self.holdings[holding].label.take() {
+            self.labels.remove(&(label, holding));
         }
-        let claim = &mut self.claims[id];
-        self.index.remove(&claim.span, (claim.place, id));
-        claim.place = held_place(claim.mode);
-        self.index.insert(&claim.span, (claim.place, id));
-        let holding = &mut self.holdings[claim.holding];
-        holding.waiting.retain(|waiting| *waiting != id);
-        holding.held.push(id);
-        true
     }
 
     fn free_some(&mut self) {
         let Some(&holding) = self.ended.last() else { return };
+        let mut loose = Loose::new();
         for _ in 0..DRAIN_SLICE {
             let Some(claim) = self.holdings[holding].held.pop() else {
                 self.holdings.remove(holding);
                 self.ended.pop();
-                return;
+                break;
             };
-            self.free(claim);
+            self.free(claim, &mut loose);
         }
-    }
-
-    /// Removes a claim, and looks only at the head of each line that it was in.
-    fn free(&mut self, id: usize) {
-        let freed = self.claims.remove(id);
-        self.index.remove(&freed.span, (freed.place, id));
-        let mut heads = SmallVec::<[usize; 4]>::new();
-        for queue in self.index.queues(&freed.span) {
-            for &(_, next) in queue.waiting() {
-                heads.push(next);
-                // A shared claim held up no other shared one, and no one passes an exclusive one.
-                if freed.mode == Mode::Shared || self.claims[next].mode == Mode::Exclusive {
-                    break;
-                }
-            }
+        if !loose.is_empty() {
+            self.advance(loose);
         }
-        for next in heads {
-            if self.try_grant(next) {
-                self.granted.push(self.holding_of(next).holder);
-            }
-        }
-    }
-}
-
-fn held_place(mode: Mode) -> Place {
-    match mode {
-        Mode::Shared => Place::HELD_SHARED,
-        Mode::Exclusive => Place::HELD_EXCLUSIVE,
     }
 }

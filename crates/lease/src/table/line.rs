@@ -1,0 +1,160 @@
+//! Who waits, and who goes next.
+//!
+//! A waiting claim *follows* one claim that is in its way, if possible the last. Only when that one is freed does
+//! it look again. So a release disturbs its own followers, however long the line is.
+
+use std::collections::BTreeSet;
+
+use lg_types::{Key, KeyRange, Mode, Span};
+use smallvec::SmallVec;
+
+use super::{Claim, LockTable, Waiting};
+use crate::Holder;
+use crate::index::Trees;
+use crate::tree::{Place, Slot};
+
+/// Arrivals count up from here, and those that go first count down.
+pub const FIRST_ARRIVAL: Place = Place(0);
+/// Places below this wait for holders alone.
+pub const PASSING: Place = Place(i64::MIN / 2);
+
+#[derive(Default)]
+pub struct Line {
+    pub claims: Trees,
+    /// How many of them are ranges.
+    ranges: usize,
+    /// Each of them, after the claim that it follows.
+    followers: BTreeSet<(usize, Slot)>,
+}
+
+/// Claims that have lost the one that they followed.
+pub type Loose = SmallVec<[Slot; 2]>;
+
+impl Line {
+    fn following(&self, claim: usize) -> impl Iterator<Item = Slot> {
+        self.followers.range((claim, (Place::FRONT, 0))..=(claim, (Place::BACK, 0))).map(|&(_, slot)| slot)
+    }
+}
+
+impl Place {
+    /// A claim here waits for the waiters ahead of the result.
+    pub(super) fn horizon(self) -> Place {
+        if self < PASSING { Place::FRONT } else { self }
+    }
+}
+
+impl LockTable {
+    /// Takes a holder out of every line that it waits in.
+    pub fn stop_waiting(&mut self, holder: Holder) {
+        let Some(&holding) = self.live.get(&holder) else { return };
+        while let Some(claim) = self.holdings[holding].waiting.pop() {
+            let mut loose = Loose::new();
+            self.free(claim, &mut loose);
+            self.advance(loose);
+        }
+    }
+
+    /// The holders whose turn has come since the last call, in order.
+    pub fn take_granted(&mut self) -> Vec<Holder> {
+        std::mem::take(&mut self.granted)
+    }
+
+    /// The first waiter for the row `key`, if `holder` is all that stands in its way.
+    pub fn next_behind(&self, holder: Holder, key: &Key) -> Option<Holder> {
+        let (own, span) = (*self.live.get(&holder)?, Span::Key(key.clone()));
+        let (_, next) = self.line.following(self.covering(own, &span, Mode::Exclusive)?).next()?;
+        let Claim { holding, mode, place, .. } = self.claims[next];
+        let is_next = self.claims[next].span == span
+            && self.in_the_way(&span, mode, place, |other| other != holding && other != own).is_none();
+        is_next.then(|| self.holdings[holding].holder)
+    }
+
+    /// A conflicting claim that is ahead of `place` in line, or else held. `counts` picks among holdings.
+    pub(super) fn in_the_way(
+        &self,
+        span: &Span,
+        mode: Mode,
+        place: Place,
+        counts: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let counts = |claim: usize| counts(self.claims[claim].holding);
+        let waiter = self.line.claims.latest(span, mode, place.horizon(), counts);
+        waiter.or_else(|| self.held.lasting(span, mode, counts))
+    }
+
+    /// Waiters that want something the holder already has must wait for it anyway. Queueing behind them
+    /// would deadlock: 1 shares a row, 2 waits to write it, and 1 upgrades.
+    pub(super) fn goes_first(&self, holding: usize, span: &Span) -> bool {
+        !self.holdings[holding].held.is_empty() && {
+            let wanted = self.widened(&span.to_range(), Place::BACK).map(Span::Range);
+            self.find_held(holding, wanted.as_ref().unwrap_or(span), |_| true).is_some()
+        }
+    }
+
+    /// `range` with the overlapping waiters ahead of `before`, unless they all lie inside it.
+    pub(super) fn widened(&self, range: &KeyRange, before: Place) -> Option<KeyRange> {
+        if self.line.ranges == 0 {
+            return None;
+        }
+        let (span, mut wider) = (Span::Range(range.clone()), range.clone());
+        for tree in [&self.line.claims.shared, &self.line.claims.exclusive] {
+            if let Some((_, first)) = tree.overlapping(&span, before).next() {
+                wider.start = wider.start.min(self.claims[first].span.start().clone());
+            }
+            if let Some(end) = tree.beyond(range, before) {
+                wider.end = wider.end.zip(end).map(|(one, other)| one.max(other));
+            }
+        }
+        (wider != *range).then_some(wider)
+    }
+
+    pub(super) fn enter_line(&mut self, id: usize) {
+        let Claim { span, mode, place, waiting, .. } = &self.claims[id];
+        self.line.claims.of(*mode).insert(span, (*place, id));
+        self.line.ranges += usize::from(matches!(span, Span::Range(_)));
+        self.line.followers.extend(waiting.map(|waiting| (waiting.follows, (*place, id))));
+        self.note_change(id);
+    }
+
+    pub(super) fn leave_line(&mut self, id: usize, Waiting { follows, .. }: Waiting) {
+        let Claim { span, mode, place, .. } = &self.claims[id];
+        self.line.claims.of(*mode).remove(span, (*place, id));
+        self.line.ranges -= usize::from(matches!(span, Span::Range(_)));
+        self.line.followers.remove(&(follows, (*place, id)));
+    }
+
+    /// Removes a claim. The caller passes `loose` on to [`Self::advance`].
+    pub(super) fn free(&mut self, id: usize, loose: &mut Loose) {
+        match &self.claims[id] {
+            &Claim { waiting: Some(waiting), .. } => self.leave_line(id, waiting),
+            Claim { span, mode, place, .. } => self.held.remove(span, *mode, (*place, id)),
+        }
+        self.claims.remove(id);
+        if !self.line.followers.is_empty() {
+            loose.extend(self.line.following(id));
+        }
+    }
+
+    /// Grants each of these waiters its claim, or finds it another to follow.
+    pub(super) fn advance(&mut self, mut loose: Loose) {
+        loose.sort_unstable();
+        for (place, id) in loose {
+            let Claim { holding, mode, waiting, .. } = self.claims[id];
+            let waiting = waiting.expect("a follower waits");
+            if let Some(follows) = self.in_the_way(&self.claims[id].span, mode, place, |it| it != holding) {
+                self.line.followers.remove(&(waiting.follows, (place, id)));
+                self.line.followers.insert((follows, (place, id)));
+                self.claims[id].waiting = Some(Waiting { follows, ..waiting });
+                continue;
+            }
+            self.leave_line(id, waiting);
+            self.claims[id].waiting = None;
+            self.held.insert(&self.claims[id].span, mode, (place, id));
+            let holding = &mut self.holdings[holding];
+            holding.waiting.retain(|waiting| *waiting != id);
+            holding.held.push(id);
+            self.granted.push(holding.holder);
+            self.note_change(id);
+        }
+    }
+}

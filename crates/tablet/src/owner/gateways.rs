@@ -1,0 +1,65 @@
+//! What an owner takes up with gateways of its own accord.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lg_mux::Lane;
+use lg_types::{NodeId, TxnId};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Node;
+use super::slot::Slot;
+use crate::protocol::{Suspects, WhatIsSettled};
+use crate::tablet::Tablet;
+use crate::time::BUSY_TICK;
+
+/// Most waits are over by then, and the rest share one report.
+const REPORT_AFTER: Duration = Duration::from_millis(4);
+/// A report or a search may be lost.
+const REPORT_ALL_EVERY: Duration = Duration::from_secs(2);
+/// Several times what it costs to find a suspect and clear it, so that crowds of them take a small share.
+const REST_PER_SUSPECT: Duration = Duration::from_micros(10);
+
+/// Names to their gateways the transactions that hold others up. Those that also wait may be deadlocked.
+pub async fn report_suspects(node: &Node, slot: &Arc<Slot>) -> Infallible {
+    let mut reported_all = Instant::now();
+    loop {
+        if timeout(REPORT_ALL_EVERY, slot.waits_changed()).await.is_ok() {
+            sleep(REPORT_AFTER).await;
+        }
+        let all = reported_all.elapsed() >= REPORT_ALL_EVERY;
+        if all {
+            reported_all = Instant::now();
+        }
+        let suspects = slot.on(|tablet| tablet.locks.take_suspects(all)).await;
+        let mut by_gateway = BTreeMap::<NodeId, Vec<TxnId>>::new();
+        suspects.iter().for_each(|&txn| by_gateway.entry(txn.0.issuer()).or_default().push(txn));
+        for (gateway, txns) in by_gateway {
+            node.net.notify(gateway, Lane::Commit, &Suspects { txns });
+        }
+        sleep(REST_PER_SUSPECT * suspects.len() as u32).await;
+    }
+}
+
+/// Forgets the outcomes that have piled up behind a long wait, which may be at any tablet.
+pub async fn forget_settled(node: &Node, slot: &Arc<Slot>) -> Infallible {
+    let lagging = |tablet: &mut Tablet| {
+        let mut gateways = tablet.ledger.lagging_gateways(node.host.clock.now());
+        gateways.retain(|id| node.control.map().nodes.get(id).is_none_or(|node| node.state.is_live()));
+        (!gateways.is_empty()).then_some(gateways)
+    };
+    let ask = async |gateway| {
+        if let Ok(Ok(settled)) =
+            timeout(4 * BUSY_TICK, node.net.call(gateway, Lane::Commit, &WhatIsSettled)).await
+        {
+            slot.with(|tablet| tablet.ledger.forget(gateway, settled));
+        }
+    };
+    loop {
+        join_all(slot.until(|| slot.with(lagging).flatten()).await.into_iter().map(ask)).await;
+        sleep(BUSY_TICK / 2).await;
+    }
+}
