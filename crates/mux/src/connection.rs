@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
+use lg_types::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::wire::Socket;
@@ -26,6 +27,10 @@ impl Connection {
 
     pub fn is_nearby(&self) -> bool {
         self.socket.nearby
+    }
+
+    pub fn via(&self) -> Option<NodeId> {
+        self.socket.via
     }
 
     /// How many microseconds the bytes read last had been on this machine.

@@ -34,6 +34,7 @@ mod command;
 mod connection;
 mod credit;
 mod delay;
+mod detour;
 mod error;
 mod frame;
 mod limit;
@@ -68,7 +69,7 @@ pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// A class of traffic. Earlier lanes go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Lane {
-    /// Renewals, confirmations, liveness and votes. Never paced, so keep them small.
+    /// Renewals, confirmations, liveness and votes. Never paced, not even streams, so keep them small.
     Lease,
     /// Grants, log shards and point reads. Large messages are paced like bulk.
     Commit,

@@ -387,10 +387,11 @@ impl Link {
         lanes
     }
 
-    pub fn stats(&self, shared: &Shared) -> LinkStats {
+    pub fn stats(&self, via: Option<NodeId>, shared: &Shared) -> LinkStats {
         let (budgets, delays) = (&shared.budgets[usize::from(self.state.nearby)], &self.state.pacing.delays);
         LinkStats {
             peer: self.session.peer,
+            via,
             round_trip: Duration::from_micros(delays.round_trip()),
             network_delay: Duration::from_micros(delays.inbound),
             budget_in: budgets.inbound.limit.bytes(),

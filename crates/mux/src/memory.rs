@@ -18,10 +18,12 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, UNACKNOWLEDGED_TIMEOUT, Wire};
+use crate::wire::{
+    CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, UNACKNOWLEDGED_TIMEOUT, Wire,
+};
 use crate::{Net, node};
 
-/// Works on tokio's paused clock, where a seed replays exactly. It needs no `set_address`.
+/// Works on tokio's paused clock, where a seed replays exactly. Only detours need `set_address`.
 #[derive(Clone)]
 pub struct MemoryNetwork(Arc<Mutex<World>>);
 
@@ -171,6 +173,7 @@ impl MemoryNetwork {
         let socket = |id| Socket {
             stream: Box::new(End { network: self.clone(), id, timer: None }),
             nearby: false,
+            via: None,
             waited: Arc::default(),
         };
         let _ = incoming.send(socket(id ^ 1));
@@ -224,9 +227,15 @@ struct Port {
 }
 
 impl Wire for Port {
-    fn dial(&self, peer: NodeId, _address: Option<&str>) -> Connecting {
-        let connect = self.network.clone().connect(self.node, peer);
-        Box::pin(async { timeout(CONNECT_TIMEOUT, connect).await? })
+    fn dialler(&self) -> Dialler {
+        let (network, node) = (self.network.clone(), self.node);
+        Box::new(move |peer, _| {
+            let connect = network.clone().connect(node, peer);
+            Box::pin(async {
+                let socket = timeout(CONNECT_TIMEOUT, connect).await??;
+                Ok(Box::pin(async { Ok(socket) }) as Connecting)
+            })
+        })
     }
 
     fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<Connecting> {

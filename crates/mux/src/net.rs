@@ -1,9 +1,9 @@
 //! A node's handle on the network.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use lg_types::{ClusterId, NodeId};
 use tokio::sync::{broadcast, oneshot};
@@ -24,6 +24,15 @@ use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, R
 /// again. Callers own timeouts and retries.
 #[derive(Clone)]
 pub struct Net(Arc<Inner>);
+
+/// Does not keep the transport running.
+pub(crate) struct WeakNet(Weak<Inner>);
+
+impl WeakNet {
+    pub fn upgrade(&self) -> Option<Net> {
+        self.0.upgrade().map(Net)
+    }
+}
 
 struct Inner {
     id: NodeId,
@@ -60,6 +69,10 @@ impl Net {
     ) -> Net {
         // Keys start at random, so a peer's leftover handle cannot name a stream of this run.
         Net(Arc::new(Inner { id, commands, events, streams_opened: AtomicU64::new(boot >> 16) }))
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakNet {
+        WeakNet(Arc::downgrade(&self.0))
     }
 
     pub fn id(&self) -> NodeId {
@@ -133,6 +146,7 @@ impl Net {
     }
 
     /// Says where `node` listens, as `host:port`. Nothing is dialled until there is something to send.
+    /// If that address does not answer, the connection goes through another node that reaches it.
     pub fn set_address(&self, node: NodeId, address: impl Into<String>) {
         self.send(Command::SetAddress { node, address: address.into() });
     }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use self::handshake::{Event, Phase};
 use crate::budget::Budget;
 use crate::command::{Chore, Command, check_size};
+use crate::detour::Detours;
 use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
 use crate::wire::Wire;
 use crate::{Lane, LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
@@ -45,7 +47,7 @@ struct Node {
     wire: Box<dyn Wire>,
     peers: HashMap<NodeId, Box<Peer>>,
     shared: Shared,
-    addresses: HashMap<NodeId, String>,
+    detours: Arc<Detours>,
     /// When each unreachable peer's last dial failed.
     failed_dials: HashMap<NodeId, Instant>,
     /// Numbers dials and sessions.
@@ -89,6 +91,9 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
     let (events, event_queue) = mpsc::unbounded_channel();
     let changes = broadcast::Sender::new(1024);
     let net = Net::new(id, boot, commands.clone(), changes.clone());
+    let relayed = events.clone();
+    let accept = move |socket| handshake::greet(Box::pin(async { Ok(socket) }), relayed.clone());
+    let detours = Detours::start(&net, boot, wire.dialler(), accept);
     let node = Node {
         id,
         boot,
@@ -98,7 +103,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         wire: Box::new(wire),
         peers: HashMap::default(),
         shared: Shared::new(commands),
-        addresses: HashMap::default(),
+        detours,
         failed_dials: HashMap::default(),
         counter: 0,
         dirty: Vec::new(),
@@ -200,7 +205,7 @@ impl Node {
             self.event(event);
         }
         while let Poll::Ready(connecting) = self.wire.poll_accept(cx) {
-            self.greet(connecting);
+            handshake::greet(connecting, self.events.clone());
         }
         if inputs.tick.take_if(|tick| tick.as_mut().poll(cx).is_ready()).is_some() {
             self.tick();
@@ -264,12 +269,15 @@ impl Node {
             }
             Command::Serve { method, handler } => drop(self.shared.handlers.insert(method, handler)),
             Command::Chore(chore) => self.chores.push(chore),
-            Command::SetAddress { node, address } => drop(self.addresses.insert(node, address)),
+            Command::SetAddress { node, address } => self.detours.set_address(node, address),
             Command::SetCluster(cluster) => self.set_cluster(cluster),
             Command::Strangers(reply) => drop(reply.send(self.strangers.clone())),
             Command::Stats(reply) => {
-                let open = self.peers.values().filter(|peer| matches!(peer.phase, Phase::Open { .. }));
-                let mut links: Vec<_> = open.map(|peer| peer.link.stats(&self.shared)).collect();
+                let open = self.peers.values().filter_map(|peer| match &peer.phase {
+                    Phase::Open { connection, .. } => Some(peer.link.stats(connection.via(), &self.shared)),
+                    _ => None,
+                });
+                let mut links: Vec<_> = open.collect();
                 links.sort_by_key(|link| link.peer);
                 let _ = reply.send(links);
             }

@@ -136,8 +136,9 @@ impl Outbox {
         let (kind, lane, body) = (Kind::Data { key }, stream.lane, Body::Data(body));
         let queue = &mut self.lanes[lane as usize];
         stream.bytes += body.len();
-        // A short stream need not wait a round trip for a grant.
-        if stream.bytes <= UNPACED_BYTES[Lane::Exchange as usize] || !switches().lanes {
+        // A short stream need not wait a round trip for a grant. A detour's bytes were paced from end to end.
+        if stream.bytes <= UNPACED_BYTES[Lane::Exchange as usize] || lane == Lane::Lease || !switches().lanes
+        {
             stream.after = queue.pushed() + 1;
             stream.gate.0.sent(body.len());
             return self.push_body(lane, kind, body, now);

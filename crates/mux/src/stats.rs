@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LinkStats {
     pub peer: NodeId,
+    /// The node that relays it, while the peer cannot be reached directly.
+    pub via: Option<NodeId>,
     /// The shortest round trip seen lately.
     pub round_trip: Duration,
     /// How long bulk bytes from the peer last queued in the network.

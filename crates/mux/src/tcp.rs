@@ -14,11 +14,12 @@ use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Sleep, interval, sleep, timeout};
+use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::reader::BurstReader;
 use crate::tls::NODE_NAME;
-use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Socket, Wire};
+use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, Wire};
 use crate::writer::RecordWriter;
 use crate::{Credentials, Net, node};
 
@@ -42,16 +43,14 @@ struct Tcp {
 }
 
 impl Wire for Tcp {
-    fn dial(&self, _peer: NodeId, address: Option<&str>) -> Connecting {
-        let (address, connector) = (address.map(str::to_owned), self.credentials.connector.clone());
-        Box::pin(async move {
-            let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
-            let (stream, nearby, waited) = prepare(timeout(CONNECT_TIMEOUT, connect(&address)).await??)?;
-            let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
-            let secure =
-                async move { connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await };
-            let stream = aside(secure).await??;
-            Ok(Socket { stream: Box::new(stream), nearby, waited })
+    fn dialler(&self) -> Dialler {
+        let connector = self.credentials.connector.clone();
+        Box::new(move |_, address| {
+            let connector = connector.clone();
+            Box::pin(async move {
+                let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
+                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&address)).await??, connector))
+            })
         })
     }
 
@@ -72,9 +71,20 @@ impl Wire for Tcp {
             let (stream, nearby, waited) = prepare(stream)?;
             let secure = async move { acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await };
             let stream = aside(secure).await??;
-            Ok(Socket { stream: Box::new(stream), nearby, waited })
+            Ok(Socket { stream: Box::new(stream), nearby, via: None, waited })
         }))
     }
+}
+
+fn secure(stream: TcpStream, connector: TlsConnector) -> Connecting {
+    Box::pin(async move {
+        let (stream, nearby, waited) = prepare(stream)?;
+        let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
+        let secure =
+            async move { connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await };
+        let stream = aside(secure).await??;
+        Ok(Socket { stream: Box::new(stream), nearby, via: None, waited })
+    })
 }
 
 /// Runs a handshake off the core thread.

@@ -27,14 +27,20 @@ pub(crate) struct Socket {
     pub stream: Box<dyn Stream>,
     /// The peer is on this machine.
     pub nearby: bool,
+    /// The node that relays it, if it is a detour.
+    pub via: Option<NodeId>,
     /// How many microseconds the bytes read last had been on this machine.
     pub waited: Arc<AtomicU64>,
 }
 
 pub(crate) type Connecting = BoxFuture<'static, io::Result<Socket>>;
 
+/// Dials a node at its address, if that is known. The future is ready once the node's machine has answered.
+pub(crate) type Dialler =
+    Box<dyn Fn(NodeId, Option<String>) -> BoxFuture<'static, io::Result<Connecting>> + Send + Sync>;
+
 pub(crate) trait Wire: Send + 'static {
-    fn dial(&self, peer: NodeId, address: Option<&str>) -> Connecting;
+    fn dialler(&self) -> Dialler;
 
     /// The next connection from a peer, still to be authenticated.
     fn poll_accept(&mut self, cx: &mut std::task::Context<'_>) -> std::task::Poll<Connecting>;

@@ -7,8 +7,11 @@ use std::process::{Command, Output};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use clap::ValueEnum;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, setrlimit};
+
+use crate::ordeal::Ordeal;
 
 /// A seed takes a fraction of a second. One that takes this many has a task that never yields.
 const CPU_SECONDS: u64 = 60;
@@ -19,6 +22,9 @@ pub struct Campaign {
     first: u64,
     #[arg(long, default_value_t = 1000)]
     count: u64,
+    /// One lasting trouble in place of the mixed faults.
+    #[arg(long)]
+    ordeal: Option<Ordeal>,
     /// How many run at once. The default is one for each core.
     #[arg(long)]
     jobs: Option<std::num::NonZeroUsize>,
@@ -38,7 +44,7 @@ impl Campaign {
                 && index < self.count
             {
                 let seed = self.first.wrapping_add(index);
-                let Output { status, stdout, stderr } = run_seed(seed);
+                let Output { status, stdout, stderr } = run_seed(seed, self.ordeal);
                 let output = String::from_utf8_lossy(&stdout);
                 let (summary, violations): (Vec<_>, Vec<_>) =
                     output.lines().partition(|line| line.starts_with("history "));
@@ -66,10 +72,12 @@ impl Campaign {
     }
 }
 
-fn run_seed(seed: u64) -> Output {
+fn run_seed(seed: u64, ordeal: Option<Ordeal>) -> Output {
     let mut command = Command::new(std::env::current_exe().expect("this program has a path"));
     let limit = Rlimit { current: Some(CPU_SECONDS), maximum: Some(CPU_SECONDS) };
     // SAFETY: the closure makes one system call, and neither locks nor allocates.
     unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Cpu, limit)?)) };
-    command.args(["seed", &seed.to_string()]).output().expect("this program can run itself")
+    let ordeal =
+        ordeal.and_then(|ordeal| Some(format!("--ordeal={}", ordeal.to_possible_value()?.get_name())));
+    command.args(["seed", &seed.to_string()]).args(ordeal).output().expect("this program can run itself")
 }

@@ -96,9 +96,11 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn draw(world: &mut World) -> Faults {
+    /// If `is_calm`, it enables none.
+    pub fn draw(world: &mut World, is_calm: bool) -> Faults {
         let (nodes, rng) = (world.nodes(), &mut world.rng);
-        let kinds = rng.choice([0, 1, 2, 2, 3, 3, 4, 4, 5, 6, 8, 12]).unwrap_or_default();
+        let kinds =
+            rng.choice([0, 1, 2, 2, 3, 3, 4, 4, 5, 6, 8, 12]).filter(|_| !is_calm).unwrap_or_default();
         let (enabled, victims) = (rng.choose_multiple(ALL, kinds), rng.choose_multiple(nodes.clone(), 2));
         let (mean_gap, delay) =
             (Duration::from_millis(100 << rng.u8(..5)), Duration::from_millis(rng.u64(..4)));
@@ -402,6 +404,6 @@ fn links_to_cut(fault: Fault, node: NodeId, mut others: Vec<NodeId>, rng: &mut f
     }
 }
 
-fn between(one: &[NodeId], other: &[NodeId]) -> Vec<Link> {
+pub fn between(one: &[NodeId], other: &[NodeId]) -> Vec<Link> {
     one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)])).collect()
 }

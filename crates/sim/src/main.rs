@@ -6,6 +6,7 @@
 //! - `world` gives each `node` a runtime of its own, and steps them together.
 //! - `workload` runs clients against a `table` of registers, and records their `history`.
 //! - `faults` and `membership` break things; `run` then heals them and demands progress.
+//! - An `ordeal` is one lasting trouble instead, under which clients must still be served.
 //! - `check` judges the history, one promise to a file, and `clocks` the cluster's time.
 
 mod campaign;
@@ -16,6 +17,7 @@ mod faults;
 mod history;
 mod membership;
 mod node;
+mod ordeal;
 mod run;
 mod table;
 mod trace;
@@ -41,6 +43,9 @@ enum Command {
 #[derive(clap::Args)]
 struct Seed {
     seed: u64,
+    /// One lasting trouble in place of the mixed faults.
+    #[arg(long)]
+    ordeal: Option<ordeal::Ordeal>,
     /// Prints what happens, by a filter such as `info` or `info,lg_sim=debug`.
     #[arg(long, value_name = "FILTER")]
     log: Option<tracing_subscriber::filter::Targets>,
@@ -49,11 +54,12 @@ struct Seed {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Seed(options) => {
-            let Seed { seed, log } = *options;
+            let Seed { seed, ordeal, log } = *options;
             entropy::seed(seed);
             trace::install(log);
             // The standard library has already keyed this thread's hash maps.
-            let report = std::thread::spawn(move || run::run(seed)).join().expect("the simulator itself ran");
+            let report =
+                std::thread::spawn(move || run::run(seed, ordeal)).join().expect("the simulator itself ran");
             println!("{report}");
             report.violations.is_empty()
         }

@@ -13,6 +13,7 @@ use crate::check::{self, Conditions, Violation};
 use crate::faults::{Fault, Faults};
 use crate::history::{Op, OpId};
 use crate::node::Services;
+use crate::ordeal::Ordeal;
 use crate::table::Register;
 use crate::trace::{ALARMS, NOW};
 use crate::workload::{self, Temper, Workload};
@@ -45,9 +46,14 @@ struct Run {
     dead: Vec<NodeId>,
 }
 
-pub fn run(seed: u64) -> Report {
+pub fn run(seed: u64, ordeal: Option<Ordeal>) -> Report {
     let mut world = World::new(seed);
-    let mut run = Run { faults: Faults::draw(&mut world), world, clients: Vec::new(), dead: Vec::new() };
+    let mut run = Run {
+        faults: Faults::draw(&mut world, ordeal.is_some()),
+        world,
+        clients: Vec::new(),
+        dead: Vec::new(),
+    };
     tracing::info!(
         "{} nodes; faults {:?}; victims {:?}",
         run.world.sizes.nodes,
@@ -56,7 +62,11 @@ pub fn run(seed: u64) -> Report {
     );
     let (mut ops, mut last_read) = (Vec::new(), None);
     let progress = run.found().and_then(|workload| {
-        let outcome = run.load(&workload).and_then(|()| run.conclude(&workload, &mut last_read));
+        let loaded = match ordeal {
+            Some(ordeal) => ordeal.run(&mut run.world, &workload),
+            None => run.load(&workload),
+        };
+        let outcome = loaded.and_then(|()| run.conclude(&workload, &mut last_read));
         ops = workload.history.ops();
         outcome
     });
@@ -65,7 +75,7 @@ pub fn run(seed: u64) -> Report {
     }
     let wrong_time = run.faults.time.check(&mut run.world, run.faults.struck.len());
     let conditions = Conditions {
-        is_calm: run.faults.struck.is_empty(),
+        is_calm: run.faults.struck.is_empty() && ordeal.is_none(),
         clocks_keep_pace: run.faults.clocks_kept_pace(),
         handovers: &run.world.handovers,
     };

@@ -42,6 +42,17 @@ pub(super) enum Phase {
     Loopback,
 }
 
+impl Phase {
+    /// Whether its end is no failed dial. That of a detour's greeting may be the relay's doing.
+    fn breaks(&self) -> bool {
+        match self {
+            Phase::Dialling { .. } => false,
+            Phase::Greeting { connection, .. } => connection.via().is_some(),
+            Phase::Open { .. } | Phase::Loopback => true,
+        }
+    }
+}
+
 pub(super) enum Event {
     Ready(NodeId),
     Dialled { peer: NodeId, dial: u64, socket: io::Result<Socket> },
@@ -56,12 +67,22 @@ impl Wake for ReadyWaker {
     }
 }
 
+/// Waits for the greeting on an incoming connection.
+pub(super) fn greet(connecting: Connecting, events: mpsc::UnboundedSender<Event>) {
+    tokio::spawn(timeout(HANDSHAKE_TIMEOUT, async move {
+        let (mut socket, mut bytes) = (connecting.await?, [0; Hello::BYTES]);
+        socket.stream.read_exact(&mut bytes).await?;
+        let _ = events.send(Event::Greeted { socket, hello: Hello::decode(&bytes) });
+        io::Result::Ok(())
+    }));
+}
+
 impl Node {
     pub(super) fn dial(&mut self, peer: NodeId) -> Phase {
         self.counter += 1;
         let (dial, events) = (self.counter, self.events.clone());
         let not_before = self.failed_dials.get(&peer).map(|failed| *failed + REDIAL_PAUSE);
-        let connecting = self.wire.dial(peer, self.addresses.get(&peer).map(String::as_str));
+        let connecting = self.detours.clone().dial(peer);
         let task = tokio::spawn(async move {
             if let Some(time) = not_before {
                 sleep_until(time).await;
@@ -70,17 +91,6 @@ impl Node {
             let _ = events.send(Event::Dialled { peer, dial, socket });
         });
         Phase::Dialling { dial, _task: AbortOnDropHandle::new(task) }
-    }
-
-    /// Waits for the greeting on an incoming connection.
-    pub(super) fn greet(&self, connecting: Connecting) {
-        let events = self.events.clone();
-        tokio::spawn(timeout(HANDSHAKE_TIMEOUT, async move {
-            let (mut socket, mut bytes) = (connecting.await?, [0; Hello::BYTES]);
-            socket.stream.read_exact(&mut bytes).await?;
-            let _ = events.send(Event::Greeted { socket, hello: Hello::decode(&bytes) });
-            io::Result::Ok(())
-        }));
     }
 
     pub(super) fn event(&mut self, event: Event) {
@@ -187,6 +197,14 @@ impl Node {
     }
 
     fn connected(&mut self, id: NodeId) {
+        if let Phase::Open { connection, .. } = &self.peers[&id].phase
+            && let Some(relay) = connection.via()
+        {
+            tracing::warn!(
+                "node {id} cannot be reached directly, so the connection goes through node {relay}"
+            );
+            self.detours.survey();
+        }
         self.failed_dials.remove(&id);
         self.strangers.remove(&id);
         self.announce(id, PeerChange::Connected);
@@ -216,7 +234,7 @@ impl Node {
                 peer.phase = self.dial(id);
                 self.peers.insert(id, peer);
             }
-        } else if let Phase::Open { .. } | Phase::Loopback = peer.phase {
+        } else if peer.phase.breaks() {
             peer.link.fail(NetError::Broken, &mut self.shared);
             self.announce(id, PeerChange::Dropped);
             if id != self.id {

@@ -56,6 +56,8 @@ pub enum Temper {
     /// Hangs up on a slow operation, wherever that has got to.
     Impatient,
     Reader,
+    /// Holds nothing and never thinks, so that only the cluster can keep it waiting.
+    Steady,
 }
 
 pub struct Client {
@@ -63,6 +65,7 @@ pub struct Client {
     services: Services,
     session: Session,
     rng: fastrand::Rng,
+    thinks: bool,
 }
 
 impl Workload {
@@ -80,7 +83,11 @@ impl Workload {
 
     pub fn client(&self, services: Services, seed: u64) -> Client {
         let (session, rng) = (services.gateway.session(ROLE), fastrand::Rng::with_seed(seed));
-        Client { workload: self.clone(), services, session, rng }
+        Client { workload: self.clone(), services, session, rng, thinks: true }
+    }
+
+    pub fn table(&self) -> TableId {
+        self.table.id
     }
 
     /// Clients finish what they are doing, and start nothing new.
@@ -99,6 +106,7 @@ impl Workload {
 
 impl Client {
     pub async fn run(mut self, temper: Temper) {
+        self.thinks = !matches!(temper, Temper::Steady);
         while !self.workload.is_over() {
             self.session = self.services.gateway.session(ROLE);
             let (register, limit) = (self.register(), Duration::from_millis(self.rng.u64(200..1000)));
@@ -106,6 +114,8 @@ impl Client {
                 Temper::Patient => self.do_something().await,
                 Temper::Impatient => drop(timeout(limit, self.do_something()).await),
                 Temper::Reader => drop(timeout(limit / 4, self.read(register, None)).await),
+                Temper::Steady if self.rng.u8(..4) == 0 => drop(self.snapshot().await),
+                Temper::Steady => self.apply(register - i64::from(table::roams(register)), None).await,
             }
             let slack = if self.workload.shared.lock().is_slack { 10 } else { 1 };
             self.rest(self.workload.rest * slack).await;
@@ -163,6 +173,7 @@ impl Client {
     /// Usually no time at all, but now and then long enough for a fault to strike in between.
     async fn think(&mut self) {
         match self.rng.u8(..40) {
+            _ if !self.thinks => {}
             0 => self.rest(Duration::from_secs(1)).await,
             1..=8 => self.rest(Duration::from_millis(30)).await,
             _ => {}

@@ -27,7 +27,8 @@ pub const LINKS: &str = "node int4, peer int4, round_trip_ms float8, network_del
     lease_bytes_sent int8, lease_bytes_received int8, lease_bytes_queued int8, lease_delay_ms float8, lease_streams int8, lease_credit int8, \
     commit_bytes_sent int8, commit_bytes_received int8, commit_bytes_queued int8, commit_delay_ms float8, commit_streams int8, commit_credit int8, \
     exchange_bytes_sent int8, exchange_bytes_received int8, exchange_bytes_queued int8, exchange_delay_ms float8, exchange_streams int8, exchange_credit int8, \
-    background_bytes_sent int8, background_bytes_received int8, background_bytes_queued int8, background_delay_ms float8, background_streams int8, background_credit int8";
+    background_bytes_sent int8, background_bytes_received int8, background_bytes_queued int8, background_delay_ms float8, background_streams int8, background_credit int8, \
+    via int4";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Topic {
@@ -140,7 +141,8 @@ impl Gather {
                         int(lane.credit),
                     ]
                 });
-                whole.into_iter().chain(lanes).collect()
+                let via = link.via.map_or(Value::Null, |relay| int(relay.0));
+                whole.into_iter().chain(lanes).chain([via]).collect()
             })),
         }
     }

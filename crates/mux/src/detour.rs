@@ -1,0 +1,280 @@
+//! Connections through a third node, for two nodes that cannot reach each other.
+//!
+//! The relay joins two streams, and knows nothing of the bytes. Greetings, lanes and budgets run from end
+//! to end, so to every layer above, a partial partition is a connection that broke once.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures::future::{BoxFuture, WeakShared, select_ok};
+use futures::{FutureExt, TryFutureExt};
+use lg_types::{HashMap, NodeId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::link::TURN_BYTES;
+use crate::net::WeakNet;
+use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Dialler, Socket};
+use crate::{Call, Lane, LinkStats, Net, Open, Receiver, Sender};
+
+/// A dial looks for a relay once two of its attempts have had no answer.
+const LOOK_AFTER: Duration = CONNECT_RETRY.saturating_mul(2);
+/// How many peers one dial asks. The next dial draws others.
+const ASKED: usize = 12;
+/// How long a machine gets to answer a dial that only tests the way to it.
+const TEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// A relay that is silent for this many slices is left. A stall of this node counts as one slice at most.
+const SILENT_SLICES: u32 = 6;
+const SLICE: Duration = Duration::from_millis(250);
+/// Changing back to the direct way breaks the connection, so it waits this long for a moment without streams.
+const SPARE_STREAMS: Duration = Duration::from_secs(60);
+const SURVEY_EVERY: Duration = Duration::from_secs(5);
+
+/// Asks for a way to `to`. The node at the far end accepts with an empty message.
+#[derive(Serialize, Deserialize)]
+struct Tunnel {
+    from: NodeId,
+    to: NodeId,
+}
+
+impl Open for Tunnel {
+    const METHOD: u16 = 0x0f0;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Knock;
+
+impl Call for Knock {
+    const METHOD: u16 = 0x0f1;
+    type Reply = ();
+}
+
+pub(crate) struct Detours {
+    id: NodeId,
+    net: WeakNet,
+    dialler: Dialler,
+    state: Mutex<State>,
+}
+
+struct State {
+    addresses: HashMap<NodeId, String>,
+    /// The tests under way, which all who ask for the same node share.
+    tests: HashMap<NodeId, WeakShared<BoxFuture<'static, bool>>>,
+    surveyed: Option<Instant>,
+    rng: fastrand::Rng,
+}
+
+impl Detours {
+    /// `accept` gets the connections that relays bring to this node.
+    pub fn start(
+        net: &Net,
+        seed: u64,
+        dialler: Dialler,
+        accept: impl Fn(Socket) + Send + 'static,
+    ) -> Arc<Detours> {
+        let (addresses, tests, surveyed) = Default::default();
+        let state = Mutex::new(State { addresses, tests, surveyed, rng: fastrand::Rng::with_seed(seed) });
+        let detours = Arc::new(Detours { id: net.id(), net: net.downgrade(), dialler, state });
+        let this = detours.clone();
+        net.serve::<Knock>(|_, Knock, responder| responder.reply(&()));
+        net.accept::<Tunnel>(move |relay, tunnel, mut sender, receiver| {
+            if tunnel.to != this.id {
+                tokio::spawn(this.clone().relay(tunnel, sender, receiver));
+            } else if sender.send_now(Default::default()).is_ok() {
+                accept(this.socket(relay, (sender, receiver), std::future::pending()));
+            }
+        });
+        detours
+    }
+
+    pub fn set_address(&self, node: NodeId, address: String) {
+        self.state.lock().addresses.insert(node, address);
+    }
+
+    fn address(&self, node: NodeId) -> Option<String> {
+        self.state.lock().addresses.get(&node).cloned()
+    }
+
+    /// Dials directly, and through a relay if the peer's machine does not answer.
+    pub async fn dial(self: Arc<Self>, peer: NodeId) -> io::Result<Socket> {
+        let address = self.address(peer);
+        let mut direct = (self.dialler)(peer, address.clone());
+        let early = timeout(LOOK_AFTER, &mut direct).await;
+        let is_final =
+            |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused || address.is_none();
+        let answered = match early {
+            Ok(answered) => answered,
+            Err(_) if address.is_none() => direct.await,
+            Err(_) => tokio::select! {
+                biased;
+                answered = direct => return answered?.await,
+                Some(socket) = self.find(peer) => return Ok(socket),
+            },
+        };
+        match answered {
+            Ok(connecting) => connecting.await,
+            Err(error) if is_final(&error) => Err(error),
+            // As when there is no route to it.
+            Err(error) => timeout(CONNECT_TIMEOUT, self.find(peer)).await.ok().flatten().ok_or(error),
+        }
+    }
+
+    async fn links(&self) -> Vec<LinkStats> {
+        let Some(net) = self.net.upgrade() else { return Vec::new() };
+        net.links().await
+    }
+
+    async fn link(&self, peer: NodeId) -> Option<LinkStats> {
+        self.links().await.into_iter().find(|link| link.peer == peer)
+    }
+
+    async fn direct_peers(&self) -> Vec<NodeId> {
+        self.links().await.into_iter().filter(|link| link.via.is_none()).map(|link| link.peer).collect()
+    }
+
+    /// Takes the first relay that gets through.
+    async fn find(self: &Arc<Self>, peer: NodeId) -> Option<Socket> {
+        let others = self.direct_peers().await.into_iter().filter(|other| *other != peer);
+        let relays = self.state.lock().rng.choose_multiple(others, ASKED);
+        if relays.is_empty() {
+            return None;
+        }
+        let ask =
+            |relay| self.open(relay, Tunnel { from: self.id, to: peer }).map_ok(move |ends| (relay, ends));
+        let ((relay, ends), _) = select_ok(relays.into_iter().map(ask).map(Box::pin)).await.ok()?;
+        let this = self.clone();
+        let until = async move {
+            tokio::select! {
+                biased;
+                () = this.lose(relay) => {}
+                () = this.mend(peer) => tracing::info!("node {peer} can be reached directly again"),
+            }
+        };
+        Some(self.socket(relay, ends, until))
+    }
+
+    async fn open(&self, next: NodeId, tunnel: Tunnel) -> Result<(Sender, Receiver), ()> {
+        let (sender, mut receiver) = self.net.upgrade().ok_or(())?.open(next, Lane::Lease, &tunnel);
+        receiver.recv().await.ok().flatten().map(|_| (sender, receiver)).ok_or(())
+    }
+
+    /// A relay goes on only by a direct connection. Otherwise the search for a dead node would never end.
+    async fn relay(self: Arc<Self>, tunnel: Tunnel, mut sender: Sender, receiver: Receiver) -> Option<()> {
+        let (from, to) = (tunnel.from, tunnel.to);
+        let is_direct = match self.link(to).await {
+            Some(link) => link.via.is_none(),
+            None => self.test(to).await,
+        };
+        is_direct.then_some(())?;
+        let (onward, back) = timeout(CONNECT_TIMEOUT, self.open(to, tunnel)).await.ok()?.ok()?;
+        sender.send_now(Default::default()).ok()?;
+        tracing::debug!("offering to relay between nodes {from} and {to}");
+        tokio::select! {
+            biased;
+            passed = pass_on(receiver, onward) => passed,
+            passed = pass_on(back, sender) => passed,
+        }
+    }
+
+    /// Whether the node's machine answers a direct dial.
+    async fn test(&self, node: NodeId) -> bool {
+        let address = self.address(node);
+        let dial =
+            || timeout(TEST_TIMEOUT, (self.dialler)(node, address)).map(|end| matches!(end, Ok(Ok(_))));
+        let test = {
+            let tests = &mut self.state.lock().tests;
+            let test =
+                tests.get(&node).and_then(WeakShared::upgrade).unwrap_or_else(|| dial().boxed().shared());
+            tests.extend(test.downgrade().map(|test| (node, test)));
+            test
+        };
+        test.await
+    }
+
+    /// Returns when the relay falls silent. Its connections would take ten seconds to notice a pause.
+    async fn lose(&self, relay: NodeId) {
+        let knock = || self.net.upgrade().map(|net| net.call(relay, Lane::Lease, &Knock));
+        'knocks: while let Some(mut answer) = knock() {
+            for _ in 0..SILENT_SLICES {
+                if timeout(SLICE, &mut answer).await.is_ok() {
+                    sleep(SLICE).await;
+                    continue 'knocks;
+                }
+            }
+            return;
+        }
+    }
+
+    /// Returns when the direct way works again.
+    async fn mend(&self, peer: NodeId) {
+        let mut since = None;
+        loop {
+            sleep(TEST_TIMEOUT).await;
+            since = self.test(peer).await.then(|| since.unwrap_or_else(Instant::now));
+            let Some(since) = since else { continue };
+            let has_streams = |link: LinkStats| link.lanes.iter().any(|lane| lane.streams > 0);
+            if since.elapsed() >= SPARE_STREAMS || !self.link(peer).await.is_some_and(has_streams) {
+                return;
+            }
+        }
+    }
+
+    /// Where one link is cut, others may be. An idle one would find out only when a request needs it.
+    pub fn survey(self: &Arc<Self>) {
+        let surveyed = &mut self.state.lock().surveyed;
+        if surveyed.is_none_or(|at| at.elapsed() >= SURVEY_EVERY) {
+            *surveyed = Some(Instant::now());
+            let this = self.clone();
+            tokio::spawn(async move {
+                let (peers, net) = (this.direct_peers().await, this.net.upgrade()?);
+                peers.into_iter().for_each(|peer| net.notify(peer, Lane::Lease, &Knock));
+                Some(())
+            });
+        }
+    }
+
+    /// One end of a tunnel, which closes when `until` returns.
+    fn socket(
+        &self,
+        relay: NodeId,
+        (sender, receiver): (Sender, Receiver),
+        until: impl Future<Output = ()> + Send + 'static,
+    ) -> Socket {
+        let (near, far) = tokio::io::duplex(TURN_BYTES);
+        let (reader, writer) = tokio::io::split(far);
+        tokio::spawn(async {
+            tokio::select! {
+                biased;
+                _ = send_all(reader, sender) => {}
+                _ = receive_all(receiver, writer) => {}
+                () = until => {}
+            }
+        });
+        Socket { stream: Box::new(near), nearby: false, via: Some(relay), waited: Arc::default() }
+    }
+}
+
+async fn pass_on(mut from: Receiver, mut to: Sender) -> Option<()> {
+    loop {
+        to.send(from.recv().await.ok()??).await.ok()?;
+    }
+}
+
+async fn send_all(mut from: tokio::io::ReadHalf<DuplexStream>, mut to: Sender) -> Option<()> {
+    let mut buffer = BytesMut::new();
+    loop {
+        buffer.reserve(TURN_BYTES / 4);
+        from.read_buf(&mut buffer).await.ok().filter(|size| *size > 0)?;
+        to.send(buffer.split().freeze()).await.ok()?;
+    }
+}
+
+async fn receive_all(mut from: Receiver, mut to: tokio::io::WriteHalf<DuplexStream>) -> Option<()> {
+    loop {
+        to.write_all(&from.recv().await.ok()??).await.ok()?;
+    }
+}
