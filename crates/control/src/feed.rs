@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::delta::Delta;
 use crate::identity::Identity;
+use crate::lateness::Lateness;
 use crate::protocol::{Fetch, Reign, Spread, Update};
 use crate::time::Timekeeper;
 
@@ -26,8 +27,6 @@ const FAN_OUT: usize = 32;
 const HISTORY_EDITS: usize = 4096;
 /// A map of 100,000 tablets is about 15 MB.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-const PUNCTUAL: Duration = Duration::from_millis(5);
-const LATEST: Duration = Duration::from_millis(200);
 
 pub struct Feed {
     host: Arc<Host>,
@@ -41,8 +40,7 @@ pub struct Feed {
     pub doubts: Notify,
     /// When a neighbour or a voter last answered. `None` until the first neighbour has.
     heard: Mutex<Option<Instant>>,
-    /// How late this node has lately been for its beats, on average.
-    lateness: Mutex<Duration>,
+    lateness: Mutex<Lateness>,
     history: Mutex<History>,
     /// The peers being fetched from. There may be several, so that a paused one holds nothing up.
     fetching: Mutex<Vec<NodeId>>,
@@ -133,15 +131,13 @@ impl Feed {
         self.heard.lock().map_or(Duration::ZERO, |heard| heard.elapsed())
     }
 
-    /// One long pause says little of the machine, so it counts as a short one.
     pub fn woke_late(&self, by: Duration) {
-        let mut lateness = self.lateness.lock();
-        *lateness = (*lateness * 15 + by.saturating_sub(PUNCTUAL).min(LATEST)) / 16;
+        self.lateness.lock().woke(by, Instant::now());
     }
 
     /// How much longer to wait for others. A node that waits for a core itself expects that they do too.
     pub fn allowance(&self) -> Duration {
-        *self.lateness.lock() * 16
+        self.lateness.lock().allowance()
     }
 
     /// Sends a committed delta to every live node. An empty one only announces the leader.

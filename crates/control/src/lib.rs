@@ -10,7 +10,7 @@
 //! | `identity`, `join` | every node | Which cluster its disk belongs to, and joining that one |
 //! | `admin` | every node | Draining and removing nodes, and giving up what is lost |
 //! | `feed` | every node | The cached map, and passing changes on |
-//! | `witness` | every node | Watching three neighbours |
+//! | `witness`, `lateness` | every node | Watching three neighbours |
 //! | `report` | every node | Telling the leader of its tablets |
 //! | `time` | every node | The pace of the hybrid clock |
 //! | `vitals` | every node | What `status` says of clocks and journals |
@@ -23,6 +23,7 @@ mod delta;
 mod feed;
 mod identity;
 mod join;
+mod lateness;
 mod leader;
 mod local;
 mod placement;

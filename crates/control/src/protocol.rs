@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lg_types::cluster::{Command, Health, Member, NodeInfo, TabletReport, Wish};
@@ -34,6 +35,7 @@ calls! {
     0x205 Inspect => Inspected,
     0x206 Alarm => (),
     0x207 WhichCluster => Option<ClusterId>,
+    0x20e PingFor => Pong,
     0x20f Wished => (),
 }
 
@@ -134,7 +136,13 @@ pub struct Pong {
     pub boot: BootId,
     pub version: u64,
     pub reign: Option<Reign>,
+    /// How much longer to wait for it, since it has been running late.
+    pub allowance: Duration,
 }
+
+/// Asks a node to ping another for the leader. The call fails unless that one answers.
+#[derive(Serialize, Deserialize)]
+pub struct PingFor(pub NodeId);
 
 /// Tells the leader that a node does not answer. It is repeated for as long as that is so.
 #[derive(Serialize, Deserialize)]

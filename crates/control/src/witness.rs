@@ -22,9 +22,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
 use crate::feed::Feed;
 use crate::placement::Ring;
-use crate::protocol::{Accuse, Alarm, Ping, Pong};
+use crate::protocol::{Accuse, Alarm, Ping, PingFor, Pong};
 
-const WITNESSES: usize = 3;
+pub const WITNESSES: usize = 3;
 const BEAT: Duration = Duration::from_millis(125);
 /// The further witnesses ask for one beat in this many. After a second's wait, the transport would ping.
 const FAR_BEATS: u8 = 7;
@@ -46,21 +46,33 @@ const IGNORED: Duration = Duration::from_secs(3);
 /// Answers pings, from before the node has joined.
 pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
     let (boot, timed) = (host.boot, feed.clone());
-    let pong = move || Pong { boot, version: feed.version(), reign: feed.reign() };
+    let pong =
+        move || Pong { boot, version: feed.version(), reign: feed.reign(), allowance: feed.allowance() };
     let waiting = Arc::new(Mutex::new(Vec::<(u8, Responder<Pong>)>::new()));
     let (held, pong_now) = (waiting.clone(), pong.clone());
     net.serve::<Ping>(move |_, ping, responder| match ping.beats {
         0 => responder.reply(&pong_now()),
         beats => held.lock().push((beats, responder)),
     });
+    let relay = net.clone();
+    net.serve::<PingFor>(move |_, PingFor(node), responder| {
+        relay.call_then(node, Lane::Lease, &Ping { beats: 0 }, |pong| {
+            if let Ok(pong) = pong {
+                responder.reply(&pong);
+            }
+        });
+    });
     // Neighbours whose clocks agree beat together, so one waking serves them all.
     let late = host.wall.now().as_micros() % BEAT.as_micros();
     let mut beats = interval_at(Instant::now() + BEAT - Duration::from_micros(late as u64), BEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        timed.woke_late(beats.tick().await.elapsed());
-        let mut waiting = waiting.lock();
-        waiting.iter_mut().for_each(|(beats, _)| *beats -= 1);
+        let late = beats.tick().await.elapsed();
+        timed.woke_late(late);
+        // Beats that it slept through count too, or a far witness would wait for seven stalls.
+        let (mut waiting, passed) =
+            (waiting.lock(), 1 + late.div_duration_f32(BEAT).min(FAR_BEATS.into()) as u8);
+        waiting.iter_mut().for_each(|(beats, _)| *beats = beats.saturating_sub(passed));
         waiting.extract_if(.., |(beats, _)| *beats == 0).for_each(|(_, responder)| responder.reply(&pong()));
     }
 }
@@ -151,15 +163,16 @@ impl Witness {
             }
         };
         let repeat = || (REPEAT_ACCUSATION + feed.allowance()).min(SLOWEST_REPEAT);
-        let mut slices = 0;
+        let (mut slices, mut asked_for) = (0, Duration::ZERO);
         'calls: loop {
             let beats = if slices > 0 { 0 } else { self.beats_to_wait(member.node) };
             let mut reply = pin!(net.call(member.node, Lane::Lease, &Ping { beats }));
             let result = loop {
+                let slice = SLICE + feed.allowance().max(asked_for) / SILENT_SLICES;
                 let slice = match slices {
-                    0 => BEAT * (u32::from(beats) - 1) + SLICE + feed.allowance() / SILENT_SLICES,
+                    0 => BEAT * (u32::from(beats) - 1) + slice,
                     SILENT_SLICES => repeat(),
-                    _ => SLICE + feed.allowance() / SILENT_SLICES,
+                    _ => slice,
                 };
                 tokio::select! {
                     biased;
@@ -177,6 +190,7 @@ impl Witness {
                 }
             };
             if let Ok(pong) = &result {
+                asked_for = pong.allowance;
                 feed.hear_neighbour();
                 pong.reign.into_iter().for_each(|reign| feed.learn(reign));
                 feed.notice(member.node, pong.version);

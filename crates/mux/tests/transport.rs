@@ -341,3 +341,74 @@ fn a_seed_replays_exactly() {
     assert_eq!(run(8), run(8));
     assert_ne!(run(8), run(9));
 }
+
+/// Four nodes that are all connected, until the first two are cut off from each other.
+async fn cut_pair() -> (MemoryNetwork, Vec<Net>) {
+    let network = MemoryNetwork::new(9);
+    network.set_delay(ms(1), ms(3));
+    let nodes: Vec<_> = (1..=4).map(|id| echoing(network.start(NodeId(id)))).collect();
+    for (from, to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to.id()))) {
+        from.set_address(to, "known");
+        ping(from, to).await.unwrap();
+    }
+    network.block(TWO, ONE);
+    assert_eq!(ping(&nodes[0], TWO).await, Err(NetError::Broken));
+    (network, nodes)
+}
+
+async fn relay_to_two(one: &Net) -> Option<NodeId> {
+    ping(one, TWO).await.unwrap();
+    one.links().await.iter().find(|link| link.peer == TWO).unwrap().via
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_link_is_relayed_and_its_mending_spares_a_stream() {
+    let (network, nodes) = cut_pair().await;
+    let (accepted, mut streams) = mpsc::unbounded_channel();
+    nodes[1].accept::<Pipe>(move |from, _, _, receiver| accepted.send((from, receiver)).unwrap());
+    let (mut sender, _) = nodes[0].open(TWO, Lane::Exchange, &Pipe);
+    let (from, mut receiver) = streams.recv().await.unwrap();
+    assert_eq!(from, ONE);
+    network.heal();
+    for size in [1, 100_000, 5_000_000, 0] {
+        sender.send(noise(size)).await.unwrap();
+        assert_eq!(receiver.recv().await, Ok(Some(noise(size))));
+        sleep(ms(2000)).await;
+    }
+    assert!(relay_to_two(&nodes[0]).await.is_some());
+    drop((sender, receiver));
+    sleep(ms(1000)).await;
+    assert_eq!(relay_to_two(&nodes[0]).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_dies_or_pauses_is_replaced_and_the_peer_is_not_blamed() {
+    for fail in [MemoryNetwork::crash, MemoryNetwork::pause] {
+        let (network, nodes) = cut_pair().await;
+        let (first, mut events) = (relay_to_two(&nodes[0]).await.unwrap(), nodes[0].events());
+        fail(&network, first);
+        let failed = Instant::now();
+        while ping(&nodes[0], TWO).await.is_err() {}
+        assert!(failed.elapsed() < ms(2200));
+        assert_ne!(relay_to_two(&nodes[0]).await.unwrap(), first);
+        while let Ok(event) = events.try_recv() {
+            assert_ne!((event.peer, event.change), (TWO, PeerChange::Refused));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_search_for_a_lost_node_ends_and_an_idle_detour_closes() {
+    let (network, nodes) = cut_pair().await;
+    relay_to_two(&nodes[0]).await.unwrap();
+    let lost = NodeId(9);
+    network.partition(&[lost], &[1, 2, 3, 4].map(NodeId));
+    nodes.iter().for_each(|node| node.set_address(lost, "known"));
+    assert_eq!(ping(&nodes[0], lost).await, Err(NetError::Unreachable));
+    let mut events = nodes[2].events();
+    sleep(ms(140_000)).await;
+    assert!(events.try_recv().is_err());
+    for node in &nodes {
+        assert!(node.links().await.iter().all(|link| link.peer == node.id()));
+    }
+}

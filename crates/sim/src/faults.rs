@@ -389,7 +389,7 @@ fn merge(first: &TabletInfo, via: NodeId, world: &mut World) {
     });
 }
 
-fn set_stopped(world: &mut World, node: NodeId, is_stopped: bool) {
+pub fn set_stopped(world: &mut World, node: NodeId, is_stopped: bool) {
     world.process(node).into_iter().for_each(|process| process.is_stopped = is_stopped);
 }
 

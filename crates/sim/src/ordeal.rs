@@ -1,15 +1,13 @@
 //! One lasting trouble, under which the cluster must go on serving. Mixed faults check only that it recovers.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use futures::FutureExt;
 use lg_types::cluster::Wish;
 use lg_types::{NodeId, SqlState};
-use tokio::task::JoinHandle;
 
-use crate::faults::between;
-use crate::history::Op;
+use crate::faults::{between, set_stopped};
+use crate::history::Kind;
 use crate::table;
 use crate::trace::NOW;
 use crate::workload::{Temper, Workload};
@@ -22,29 +20,31 @@ const SETTLES_IN: Duration = Duration::from_secs(5);
 const LASTS: Duration = Duration::from_secs(12);
 const MENDS_IN: Duration = Duration::from_secs(3);
 const STALL: Duration = Duration::from_millis(500);
+/// Stalls last up to this at first, and double every two seconds.
+const FIRST_STALLS: Duration = Duration::from_millis(200);
+const LONGEST_STALL: Duration = Duration::from_millis(1500);
+const TAKEOVER: Duration = Duration::from_millis(900);
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Ordeal {
     /// Some nodes cannot reach some others, one way or both, and at least one node reaches all
     PartialPartition,
+    /// Some nodes, or all, get a core ever more seldom, until they stall for over a second at a time
+    Starvation,
 }
 
 impl Ordeal {
     pub fn run(self, world: &mut World, workload: &Workload) -> Result<(), String> {
         spread(world, workload);
-        let nodes = world.nodes();
-        let start = |node| {
+        for node in world.nodes() {
             let seed = world.rng.u64(..);
-            world.spawn(node, |services| workload.client(services, seed).run(Temper::Steady))
-        };
-        let clients: Vec<_> = nodes.into_iter().filter_map(start).collect();
+            world.spawn(node, |services| workload.client(services, seed).run(Temper::Steady));
+        }
         pass(world, Duration::from_secs(1));
         match self {
             Ordeal::PartialPartition => partial_partition(world, workload),
-        }?;
-        workload.end();
-        pass(world, STALL);
-        clients.iter().all(JoinHandle::is_finished).then_some(()).ok_or_else(|| "a client still waits".into())
+            Ordeal::Starvation => starvation(world, workload),
+        }
     }
 }
 
@@ -74,7 +74,7 @@ fn partial_partition(world: &mut World, workload: &Workload) -> Result<(), Strin
             return Err(format!("node {node} still takes a detour to node {}", link.peer));
         }
     }
-    is_prompt(&workload.history.ops(), settled..NOW.get() - STALL)
+    was_prompt(world, workload, settled)
 }
 
 fn draw_cut(world: &mut World) -> Vec<Link> {
@@ -96,6 +96,36 @@ fn draw_cut(world: &mut World) -> Vec<Link> {
         _ => true,
     });
     links
+}
+
+/// None may be taken for dead. Soon afterwards, one that stops must be, as quickly as ever.
+fn starvation(world: &mut World, workload: &Workload) -> Result<(), String> {
+    let nodes = world.nodes();
+    let count = world.rng.choice([1, 1, 2, 3, nodes.len()]).unwrap_or_default();
+    let mut turns: Vec<_> =
+        world.rng.choose_multiple(nodes, count).into_iter().map(|node| (node, NOW.get(), false)).collect();
+    let began = NOW.get();
+    while NOW.get() < began + LASTS {
+        let longest =
+            FIRST_STALLS.mul_f64((NOW.get() - began).as_secs_f64().exp2().sqrt()).min(LONGEST_STALL);
+        for (node, until, is_stopped) in turns.iter_mut().filter(|(_, until, _)| *until <= NOW.get()) {
+            *is_stopped ^= true;
+            let turn = if *is_stopped { longest } else { Duration::from_millis(30) };
+            *until = NOW.get() + turn.mul_f64(world.rng.f64());
+            set_stopped(world, *node, *is_stopped);
+        }
+        stays_whole(world, Duration::from_millis(1))?;
+    }
+    turns.iter().for_each(|(node, ..)| set_stopped(world, *node, false));
+    stays_whole(world, LASTS)?;
+    let (node, ..) = turns[0];
+    set_stopped(world, node, true);
+    pass(world, TAKEOVER);
+    set_stopped(world, node, false);
+    if world.map().state(node).is_live() {
+        return Err(format!("node {node} has stopped, and is still up at {:.1?}", NOW.get()));
+    }
+    was_prompt(world, workload, NOW.get() + STALL)
 }
 
 fn pass(world: &mut World, time: Duration) {
@@ -130,17 +160,18 @@ where
     answer.and_then(|answer| answer.now_or_never()?.ok()).ok_or_else(|| format!("node {node} is not running"))
 }
 
-/// No client waits long during `window`, whenever it asked, or is told that the cluster has failed it.
-fn is_prompt(ops: &[Op], window: Range<Duration>) -> Result<(), String> {
-    for op in ops.iter().filter(|op| op.invoked.time < window.end) {
-        let ended = op.ended.as_ref().map_or(Duration::MAX, |(at, _)| at.time);
-        let has_failed = op
-            .error()
-            .is_some_and(|error| [SqlState::SYSTEM_ERROR, SqlState::OUTCOME_UNKNOWN].contains(&error.state));
-        if ended > op.invoked.time.max(window.start) + STALL
-            || (has_failed && op.invoked.time >= window.start)
-        {
-            return Err(format!("op {}, begun at {:.1?}, ended as {:?}", op.id, op.invoked.time, op.ended));
+/// Ends the workload. No client may have waited long after `settled`, or been failed by the cluster since.
+fn was_prompt(world: &mut World, workload: &Workload, settled: Duration) -> Result<(), String> {
+    workload.end();
+    pass(world, SETTLES_IN);
+    for op in workload.history.ops() {
+        let (began, ended) = (op.invoked.time, op.ended.as_ref().map_or(Duration::MAX, |(at, _)| at.time));
+        // A snapshot takes hundreds of round trips, one after another.
+        let limit = if op.kind == Kind::Snapshot { SETTLES_IN } else { STALL };
+        let is_failure = |state| [SqlState::SYSTEM_ERROR, SqlState::OUTCOME_UNKNOWN].contains(&state);
+        let has_failed = began >= settled && op.error().is_some_and(|error| is_failure(error.state));
+        if has_failed || ended > began.max(settled) + limit {
+            return Err(format!("op {}, begun at {began:.1?}, ended as {:?}", op.id, op.ended));
         }
     }
     Ok(())

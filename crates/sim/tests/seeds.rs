@@ -27,6 +27,16 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn a_partial_partition_settles_and_mends() {
+    simulate(&["run", "--count", "8", "--ordeal", "partial-partition"]);
+}
+
+#[test]
+fn starved_nodes_are_not_taken_for_dead() {
+    simulate(&["run", "--count", "4", "--ordeal", "starvation"]);
+}
+
+#[test]
 fn a_seed_replays_exactly_whatever_it_logs() {
     let histories: Vec<String> = (0..12).map(|seed| simulate(&["seed", &seed.to_string()])).collect();
     for (seed, history) in histories.iter().enumerate() {

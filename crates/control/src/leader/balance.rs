@@ -40,6 +40,9 @@ const SETTLE: Duration = Duration::from_secs(2);
 /// out, which is no time to pause every tablet that it served.
 const AWAIT_RETURN: Duration = Duration::from_secs(10);
 const EVICT_AFTER: Duration = Duration::from_secs(1);
+/// With this many of a group's members stalled alike, it is the cluster that is slow, and takeovers would add to that.
+const STALLED_ALIKE: usize = 3;
+const EVICT_AMONG_STALLED_AFTER: Duration = Duration::from_secs(15);
 /// Moves under way from one owner, for balance and for fresh groups. Each pauses its tablet briefly.
 const MOVES_AT_ONCE: usize = 4;
 const REGROUPS_AT_ONCE: usize = 16;
@@ -103,11 +106,14 @@ impl Balancer {
         let (mut moves, mut homeless, mut regroups) = (Vec::new(), Vec::new(), Vec::new());
         self.shaper.plan(map, accounts, now, &mut moves);
         let mut placed_load = 0;
+        let has_stalled = |tablet: &&Arc<TabletInfo>| self.memory[&tablet.id].stalled_since.is_some();
+        let stalled: BTreeSet<_> =
+            map.tablets().filter(has_stalled).map(|tablet| tablet.owner.node).collect();
 
         for tablet in map.tablets() {
             let (owner, memory) =
                 (tablet.owner.node, self.memory.get_mut(&tablet.id).expect("just remembered"));
-            if memory.is_stranded(map, tablet, now) {
+            if memory.is_stranded(map, tablet, &stalled, now) {
                 (memory.evictions, memory.stalled_since) = (memory.evictions + 1, None);
                 moves.push(Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::Evict });
                 continue;
@@ -199,11 +205,21 @@ impl Balancer {
 
 impl Memory {
     /// Whether the owner is stuck although its stores are up. Evictions back off, in case it is the stores.
-    fn is_stranded(&self, map: &ClusterMap, tablet: &TabletInfo, now: Instant) -> bool {
+    fn is_stranded(
+        &self,
+        map: &ClusterMap,
+        tablet: &TabletInfo,
+        stalled: &BTreeSet<NodeId>,
+        now: Instant,
+    ) -> bool {
         let live = |node: &&NodeId| map.nodes[*node].state.is_live();
-        self.stalled_since
-            .is_some_and(|since| now - since >= EVICT_AFTER * (1 << (self.evictions / 2).min(5)))
-            && tablet.group.iter().filter(live).count() >= MIN_NODES
+        let patience = || match tablet.group.iter().filter(|node| stalled.contains(node)).count() {
+            ..STALLED_ALIKE => EVICT_AFTER,
+            _ => EVICT_AMONG_STALLED_AFTER,
+        };
+        self.stalled_since.is_some_and(|since| {
+            now - since >= patience().max(EVICT_AFTER * (1 << (self.evictions / 2).min(5)))
+        }) && tablet.group.iter().filter(live).count() >= MIN_NODES
     }
 }
 

@@ -1,7 +1,7 @@
 //! Whether an accused node is down, free of I/O.
 //!
 //! A wrong verdict costs only a takeover, but a loaded machine must not cause them. So the leader never
-//! takes a witness's word alone: it probes the accused itself.
+//! takes a witness's word alone: it probes the accused itself, also through voters and witnesses.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,8 +18,9 @@ const TESTIMONY_LASTS: Duration = Duration::from_millis(400);
 /// How long the leader's probe may go unanswered, with two accusers and with one.
 const WITH_TWO: Duration = Duration::from_millis(100);
 const WITH_ONE: Duration = Duration::from_millis(1000);
-/// How long two witnesses must insist if the accused does answer the leader.
-const PARTIAL_PARTITION: Duration = Duration::from_secs(2);
+/// How long two witnesses must insist if the accused does answer a probe. The transport nearly always
+/// finds them a detour sooner.
+const PARTIAL_PARTITION: Duration = Duration::from_secs(4);
 /// A node that is back this soon after its verdict was only slow.
 const FALSE_ALARM: Duration = Duration::from_secs(2);
 /// Several such nodes in this time mean that machines are overloaded, and takeovers would add to that.
@@ -102,7 +103,13 @@ impl Court {
 
     /// The next node to declare down, and why. The most accused goes first, since the word of a node
     /// that is down no longer counts: when two sides accuse each other, the smaller one loses.
-    pub fn verdict(&mut self, map: &ClusterMap, now: Instant) -> Option<(NodeId, String)> {
+    /// A leader that runs late itself waits longer by `allowance`.
+    pub fn verdict(
+        &mut self,
+        map: &ClusterMap,
+        allowance: Duration,
+        now: Instant,
+    ) -> Option<(NodeId, String)> {
         self.cases.retain(|_, case| {
             case.accusers.retain(|by, (at, _)| now - *at < TESTIMONY_LASTS && is_live(map, *by));
             let several = case.accusers.values().filter(|(_, silent)| *silent).count() >= 2;
@@ -110,7 +117,8 @@ impl Court {
             map.is_live(case.member) && !case.accusers.is_empty()
         });
         self.false_alarms.retain(|_, at| now - *at < WARY_FOR);
-        let grace = if self.false_alarms.len() >= WARY_FROM { WHILE_WARY } else { Duration::ZERO };
+        let grace =
+            allowance / 4 + if self.false_alarms.len() >= WARY_FROM { WHILE_WARY } else { Duration::ZERO };
         let can_spare_one = || map.nodes.values().filter(|node| node.state.is_live()).count() > MIN_NODES;
         let guilty = self.cases.values().filter_map(|case| {
             let unanswered = case.unanswered_since.map_or(Duration::ZERO, |since| now - since);
@@ -121,7 +129,9 @@ impl Court {
                 _ if unanswered.min(agreed) >= WITH_TWO + grace || unanswered >= WITH_ONE + grace => {
                     "it does not answer the leader"
                 }
-                _ if agreed >= PARTIAL_PARTITION + grace && can_spare_one() => "only the leader reaches it",
+                _ if agreed >= PARTIAL_PARTITION + grace && can_spare_one() => {
+                    "they have found no way round to it"
+                }
                 _ => return None,
             };
             Some((case, finding))

@@ -1,6 +1,6 @@
 //! The leader's main loop: requests in, one delta out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,9 @@ use super::departure::Finding;
 use super::{Event, Leader};
 use crate::MIN_NODES;
 use crate::planner::Planner;
-use crate::protocol::{Answer, Ask, Outcome, Ping, Request};
+use crate::protocol::{Answer, Ask, Outcome, Ping, PingFor, Request};
 use crate::raft::{Floor, voters_of};
+use crate::witness::WITNESSES;
 
 pub const RETRY: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(500);
@@ -299,7 +300,19 @@ impl Term {
         }
     }
 
-    fn probe(&self, member: Member) {
+    fn probe(&mut self, member: Member) {
+        // It may be the leader's own links that are cut.
+        let mut others: BTreeSet<_> = self.planner.ring().after(member.node).take(WITNESSES).collect();
+        others.extend(&self.planner.map().voters);
+        for other in others.into_iter().filter(|other| ![member.node, self.leader.host.node].contains(other))
+        {
+            let events = self.leader.events.clone();
+            self.leader.net.call_then(other, Lane::Lease, &PingFor(member.node), move |result| {
+                if result.is_ok_and(|pong| pong.boot == member.boot) {
+                    let _ = events.try_send(Event::Probed(member, Probe::Answered));
+                }
+            });
+        }
         let events = self.leader.events.clone();
         self.leader.net.call_then(member.node, Lane::Lease, &Ping { beats: 0 }, move |result| {
             let probe = match result {
@@ -313,7 +326,8 @@ impl Term {
     }
 
     fn pass_verdicts(&mut self) {
-        while let Some((node, reason)) = self.court.verdict(self.planner.map(), Instant::now()) {
+        let allowance = self.leader.feed.allowance();
+        while let Some((node, reason)) = self.court.verdict(self.planner.map(), allowance, Instant::now()) {
             let tablets = self.planner.owned_by(node);
             tracing::warn!("node {node} is down: {reason}; others take over its {tablets} tablets");
             self.planner.set_state(node, NodeState::Down);

@@ -132,16 +132,26 @@ async fn a_node_cut_off_from_the_leader_alone_goes_through_others() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_only_the_leader_reaches_loses_its_tablets_and_stays_down() {
-    let (cluster, leader) = victim(1, true).await;
-    let others: Vec<_> = (1..=8).filter(|node| ![leader, 6].contains(node)).collect();
-    cluster.network.partition(&ids(&[6]), &ids(&others));
-    assert!(cluster.until("takeover", served_without(6)).await < ms(3000));
+async fn a_node_that_only_the_leader_reaches_keeps_its_tablets_and_so_does_a_leader_that_few_reach() {
+    for is_leader in [false, true] {
+        let (cluster, leader) = victim(1, true).await;
+        let others = (1..=8).filter(|node| ![leader, 6].contains(node)).collect();
+        let (node, from) = if is_leader { (leader, vec![6, 7, 8]) } else { (6, others) };
+        let before = cluster.map();
+        cluster.network.partition(&ids(&[node]), &ids(&from));
+        sleep(ms(40_000)).await;
+        assert_eq!(cluster.map().version, before.version);
+        assert_eq!(cluster.plane(node).health().await.unwrap().problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_that_all_stall_alike_keep_their_tablets() {
+    let (cluster, _) = victim(1, false).await;
+    let before = cluster.map();
+    before.tablets().for_each(|tablet| cluster.reports.lock().entry(tablet.id).or_default().stalled = true);
     sleep(ms(10_000)).await;
-    let nodes = cluster.map().nodes.clone();
-    assert!(nodes.values().all(|node| (node.state == NodeState::Down) == (node.id.0 == 6)));
-    sleep(ms(30_000)).await;
-    assert_eq!(cluster.map().nodes, nodes);
+    assert_eq!(cluster.map().tables, before.tables);
 }
 
 #[tokio::test(start_paused = true)]
