@@ -4,6 +4,7 @@
 //!
 //! - `bind` resolves names and types, and makes a `plan`. The session hands each `part` that it does not run itself
 //!   to the `engine`.
+//! - `shortcut` plans a small job as lookups, which the session tries first.
 //! - `optimize` rewrites it, and decides which operators run on workers.
 //! - `statement` and `placement` find the data and choose the nodes, and `run` starts a `site` on each.
 //! - `operator` and `eval` do a worker's computing, and `exchange` moves rows between workers.
@@ -25,6 +26,7 @@ pub mod plan;
 mod run;
 mod sample;
 mod schedule;
+pub mod shortcut;
 mod site;
 mod statement;
 mod system;
@@ -41,6 +43,7 @@ use lg_value::{Context, Row, Type, Value};
 pub use bind::{Bound, Effort, Namespace, Yields, data_type};
 pub use bind::{Found, Notes, take_notes};
 pub use engine::{Engine, Rows};
+pub use operator::by_rows;
 pub use optimize::push as push_conditions;
 pub use part::{Common, Part, Results};
 pub use system::{Effect, System, SystemTable, misplaced_call};
@@ -86,6 +89,10 @@ pub struct Query {
 }
 
 impl Query {
+    pub fn is_of(&self, part: &Arc<Part>) -> bool {
+        Arc::ptr_eq(&self.part, part)
+    }
+
     /// Every key that it may read. Empty if it reads no stored table.
     pub fn reads(&self) -> &[(Arc<Table>, KeyRange)] {
         &self.reads

@@ -10,11 +10,14 @@ use tokio::sync::OnceCell;
 
 use crate::batch::Batch;
 use crate::plan::{Names, Plan, Rooted, Source};
+use crate::shortcut::Bypass;
 
 /// A whole query, or what is left of a statement below its session's operators. It is optimised for each run.
 pub struct Part {
     pub root: Rooted,
     pub common: Arc<Common>,
+    /// What the session should try first.
+    pub bypass: Option<Bypass>,
 }
 
 /// What the operators of one statement refer to by number.

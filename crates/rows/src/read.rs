@@ -88,6 +88,20 @@ impl Rows {
         Ok(Read::Ready(filling.page))
     }
 
+    /// The keys in `range` that were written after the snapshot `since`, in any order and perhaps more than once.
+    /// It may stop before a key, which it then returns too.
+    pub fn changed_since(&self, since: Timestamp, range: &KeyRange) -> Result<(Vec<Key>, Option<Key>)> {
+        let (mut changed, mut next) = (Vec::new(), None);
+        for generation in self.memtables_from(self.state_at(since)?.unflushed) {
+            let (keys, end) = (generation.memtable.keys.read(), next.clone().or(range.end.clone()));
+            let mut unread = keys.range(&KeyRange { start: range.start.clone(), end });
+            let newer = unread.by_ref().take(MAX_KEYS).filter(|(_, versions)| versions.latest().0 > since);
+            changed.extend(newer.map(|(key, _)| key.clone()));
+            next = unread.next().map(|(key, _)| key.clone()).or(next);
+        }
+        Ok((changed, next))
+    }
+
     fn view<'a>(&'a self, at: Option<Timestamp>, fetched: Option<&'a Fetched>) -> Result<View<'a>> {
         let at = at.unwrap_or(Timestamp::MAX);
         Ok(View {

@@ -58,6 +58,8 @@ pub struct Planning {
     pub columns: Arc<Columns>,
     /// It reads views or the catalog itself, where no tablet could refuse a stale plan.
     pub needs_fresh_catalog: bool,
+    /// See [`lg_query::Bound::param_for_position`].
+    param_for_position: bool,
 }
 
 /// What becomes of a plan's rows.
@@ -269,9 +271,10 @@ impl Session {
             Ok(command) => self.statement(&shape.text, command, &shape.types, &catalog).await.ok(),
             Err(_) => None,
         };
-        // Only the engine would take a parameter for a value where the literal was none, as in `ORDER BY 1`.
+        // The engine does better with the literals, whose types say more than a parameter's.
+        let needs_literals = |own: &Planning| own.param_for_position || own.program.uses_engine();
         let statement =
-            statement.filter(|own| !matches!(&own.kind, Kind::Planned(own) if own.program.uses_engine()));
+            statement.filter(|own| !matches!(&own.kind, Kind::Planned(own) if needs_literals(own)));
         self.cache(&catalog, &shape.text, &shape.types, true, statement.clone());
         statement
     }
@@ -375,6 +378,7 @@ impl Session {
             _ => None,
         };
         let planning = Planning {
+            param_for_position: bound.param_for_position,
             program: Program::new(bound, self.unreadable_indexes())?,
             purpose,
             catalog: catalog.clone(),

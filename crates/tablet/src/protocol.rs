@@ -114,6 +114,8 @@ ops! {
     0x41e Vouch => (),
     0x430 WaitsAmong => Vec<WaitsFor>,
     0x431 Untangle => (),
+    0x41d FreshRead => Page,
+    0x41c Changed => ChangedKeys,
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -187,6 +189,26 @@ pub struct Read {
     pub window: Window,
     /// Explicit leases that must be live.
     pub under: Vec<Hold>,
+}
+
+/// A [`Read`] at a snapshot that was taken without asking this owner. It also waits for later writes that may have
+/// been acknowledged. So if the page's `newest` is not above the snapshot, that has missed nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FreshRead(pub Read);
+
+/// Lists keys in `range` that were written after the snapshot `since`: at least all that were by the snapshot `until`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changed {
+    pub range: KeyRange,
+    pub since: Timestamp,
+    pub until: Timestamp,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ChangedKeys {
+    pub keys: Vec<Key>,
+    /// The list was cut short: ask again from this key.
+    pub next: Option<Key>,
 }
 
 /// Takes transaction leases, span by span, and returns the latest rows under them.

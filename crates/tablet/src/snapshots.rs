@@ -43,6 +43,13 @@ pub struct Carried {
     rows: Vec<Version>,
 }
 
+fn check_not_before(at: Timestamp, oldest: Timestamp) -> Result<()> {
+    if at < oldest {
+        return Err(error!(SNAPSHOT_TOO_OLD, "the snapshot is older than the last change of owner"));
+    }
+    Ok(())
+}
+
 impl Snapshots {
     pub fn inherit(oldest: Timestamp, carried: Vec<Carried>, open: impl Fn(Manifest) -> Rows) -> Snapshots {
         let pin = |Carried { at, manifest, rows: versions }| {
@@ -63,9 +70,13 @@ impl Snapshots {
     pub fn rows_at<'a>(&'a mut self, at: Timestamp, own: &'a mut Rows) -> Result<(&'a mut Rows, bool)> {
         match self.pins.get_mut(&at).and_then(|pin| pin.inherited.as_mut()) {
             Some(rows) => Ok((rows, false)),
-            None if at >= self.oldest => Ok((own, true)),
-            None => Err(error!(SNAPSHOT_TOO_OLD, "the snapshot is older than the last change of owner")),
+            None => check_not_before(at, self.oldest).map(|()| (own, true)),
         }
+    }
+
+    /// Fails unless the tablet's own rows can answer `at`.
+    pub fn check_own(&self, at: Timestamp) -> Result<()> {
+        check_not_before(at, self.oldest)
     }
 
     /// The oldest snapshot that anyone may still read, once the tablet has been open for a whole term.

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lg_tablet::protocol::{Hold, Page, Read, Window};
+use futures::future::try_join_all;
+use lg_tablet::protocol::{Changed, FreshRead, Hold, Page, Read, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
 use lg_value::Row;
 
@@ -50,23 +51,8 @@ impl Session {
         // A serializable read takes its place when it locks.
         let locks = self.isolation_for(table) == Isolation::Serializable;
         let _place = if locks { None } else { self.admit(table, spans.first().map(Span::start)).await? };
-        if !self.attached.unsettled.is_empty() {
-            Box::pin(self.settle(table.id)).await?;
-        }
         let spans = normalize(spans);
-        self.attached.check_not_lost(table.id, &spans)?;
-        let snapshot = match self.isolation_for(table) {
-            Isolation::ReadCommitted => reading.snapshot,
-            Isolation::RepeatableRead => {
-                let snapshot = self.transaction_snapshot().await?;
-                Box::pin(self.check_leased_keys(table, &spans, &snapshot)).await?;
-                Some(snapshot)
-            }
-            Isolation::Serializable => {
-                Box::pin(self.lock_spans(table, spans.clone(), Locking::without_rows(Mode::Shared))).await?;
-                None
-            }
-        };
+        let snapshot = self.prepare_to_read(table, &spans, reading.snapshot).await?;
         let mut scan = self.start_scan(table, spans, Reading { snapshot, ..reading })?;
         if scan.snapshot.is_none() {
             scan.read_at_once_or_take_snapshot().await?;
@@ -78,6 +64,83 @@ impl Session {
             Box::pin(self.vouch_for(scan.snapshot.as_ref().map_or(scan.newest, Snapshot::at))).await?;
         }
         Ok(scan)
+    }
+
+    /// A scan for each list of spans, none of which has read anything yet: see [`Session::next_pages`]. At READ
+    /// COMMITTED without a snapshot, each page shows the latest rows.
+    pub async fn scans(&mut self, table: Table, each: Vec<Vec<Span>>, reading: Reading) -> Result<Vec<Scan>> {
+        let snapshot = self.prepare_to_read(table, &normalize(each.concat()), reading.snapshot).await?;
+        let reading = Reading { snapshot, ..reading };
+        each.into_iter().map(|spans| self.start_scan(table, normalize(spans), reading.clone())).collect()
+    }
+
+    /// Advances scans of `table`, all at once. Only one that has finished gives no rows.
+    pub async fn next_pages(
+        &mut self,
+        table: Table,
+        scans: &mut [Scan],
+        max_rows: usize,
+    ) -> Result<Vec<Vec<(Key, Row)>>> {
+        let first = scans.iter().find_map(|scan| scan.spans.first()).map(Span::start);
+        let place = self.admit(table, first).await?;
+        let pages = match scans {
+            [only] => vec![only.next(max_rows).await?],
+            _ => try_join_all(scans.iter_mut().map(|scan| scan.next(max_rows))).await?,
+        };
+        drop(place);
+        scans.iter().for_each(|scan| self.acted_under(table, &scan.under));
+        if self.isolation_for(table) == Isolation::Serializable {
+            Box::pin(self.vouch_for(scans.iter().map(|scan| scan.newest).max().unwrap_or_default())).await?;
+        }
+        Ok(pages.into_iter().map(Option::unwrap_or_default).collect())
+    }
+
+    /// The rows of `keys`, in key order. It asks all their tablets at once, and is otherwise as [`Session::scans`].
+    pub async fn get_all(
+        &mut self,
+        table: Table,
+        keys: Vec<Key>,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Vec<(Key, Row)>> {
+        let (spans, mut each) = (normalize(keys.into_iter().map(Span::Key).collect()), Vec::new());
+        let mut rest = &spans[..];
+        while !rest.is_empty() {
+            let leg = self.gateway.leg(Route::reading(table), rest, &KeyRange::default());
+            each.extend(rest.split_off(..leg.map_or(rest.len(), |leg| leg.items.len())).map(<[_]>::to_vec));
+        }
+        let mut scans = self.scans(table, each, Reading { snapshot, ..Reading::default() }).await?;
+        let mut rows = Vec::with_capacity(spans.len());
+        while !scans.is_empty() {
+            rows.extend(self.next_pages(table, &mut scans, usize::MAX).await?.into_iter().flatten());
+            scans.retain(|scan| !scan.is_finished());
+        }
+        rows.sort_by(|a, b| a.0.cmp(&b.0));
+        Ok(rows)
+    }
+
+    /// Does what the isolation level and explicit leases ask before a read, and returns its snapshot.
+    async fn prepare_to_read(
+        &mut self,
+        table: Table,
+        spans: &[Span],
+        given: Option<Snapshot>,
+    ) -> Result<Option<Snapshot>> {
+        if !self.attached.unsettled.is_empty() {
+            Box::pin(self.settle(table.id)).await?;
+        }
+        self.attached.check_not_lost(table.id, spans)?;
+        Ok(match self.isolation_for(table) {
+            Isolation::ReadCommitted => given,
+            Isolation::RepeatableRead => {
+                let snapshot = self.transaction_snapshot().await?;
+                Box::pin(self.check_leased_keys(table, spans, &snapshot)).await?;
+                Some(snapshot)
+            }
+            Isolation::Serializable => {
+                Box::pin(self.lock_spans(table, spans.to_vec(), Locking::without_rows(Mode::Shared))).await?;
+                None
+            }
+        })
     }
 
     /// One snapshot for a statement that reads these ranges, by the rules of the isolation level.
@@ -187,7 +250,8 @@ impl Scan {
         Ok(rows)
     }
 
-    fn is_finished(&self) -> bool {
+    /// It has nothing more to ask for.
+    pub fn is_finished(&self) -> bool {
         self.rest.is_none() || self.rows_left == 0
     }
 
@@ -229,10 +293,18 @@ impl Scan {
                 .filter_map(|hold| clip(hold, &leg.covers))
                 .collect(),
         };
-        let Some((mut leg, mut page)) = self.gateway.step(self.route, &self.spans, within, read).await?
-        else {
-            return Ok(Page::default());
+        let guess = self.snapshot.as_ref().filter(|snapshot| snapshot.is_guess());
+        let answer = match guess {
+            None => self.gateway.step(self.route, &self.spans, within, read).await?,
+            Some(_) => {
+                Box::pin(self.gateway.step(self.route, &self.spans, within, |leg| FreshRead(read(leg))))
+                    .await?
+            }
         };
+        let Some((mut leg, mut page)) = answer else { return Ok(Page::default()) };
+        if guess.is_some_and(|guess| page.newest > guess.at()) {
+            return Err(error!(SNAPSHOT_TOO_OLD, "a row is newer than the snapshot that was guessed"));
+        }
         match page.rest.take().and_then(|rest| rest.intersect(&leg.covers)) {
             Some(rest) if reverse => leg.covers.start = rest.end.ok_or_else(no_progress)?,
             Some(rest) => leg.covers.end = Some(rest.start),
@@ -251,6 +323,40 @@ impl Scan {
         self.ready = overlay(page.rows, own_writes, self.route.reverse);
         self.ready.truncate(self.rows_left);
         self.rows_left -= self.ready.len();
+    }
+}
+
+impl Gateway {
+    /// In order, the keys of `range` that may differ between two snapshots of it.
+    pub async fn changed(
+        &self,
+        table: Table,
+        range: &KeyRange,
+        [since, until]: [&Snapshot; 2],
+    ) -> Result<Vec<Key>> {
+        let of_part = async |mut rest: KeyRange| {
+            let (spans, mut keys) = ([Span::Range(rest.clone())], Vec::new());
+            let ask =
+                |leg: &Leg<Span>| Changed { range: leg.covers.clone(), since: since.at(), until: until.at() };
+            while let Some((leg, found)) = self.step(Route::reading(table), &spans, &rest, ask).await? {
+                keys.extend(found.keys);
+                let Some(next) = found.next.or(leg.covers.end) else { break };
+                rest.start = next;
+            }
+            Ok::<_, Error>(keys)
+        };
+        // Cut by starts alone, the parts cover the range even if the map does not.
+        let map = self.control.map();
+        let cuts = map.tablets_in(table.id, range).skip(1).map(|tablet| tablet.range.start.clone());
+        let starts: Vec<_> = [range.start.clone()].into_iter().chain(cuts).collect();
+        let part = |at: usize| KeyRange {
+            start: starts[at].clone(),
+            end: starts.get(at + 1).or(range.end.as_ref()).cloned(),
+        };
+        let mut keys = try_join_all((0..starts.len()).map(|at| of_part(part(at)))).await?.concat();
+        keys.sort();
+        keys.dedup();
+        Ok(keys)
     }
 }
 

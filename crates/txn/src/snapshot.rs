@@ -18,9 +18,14 @@ pub struct Snapshot(Arc<Taken>);
 struct Taken {
     at: Timestamp,
     ranges: Vec<(TableId, KeyRange)>,
+    is_guess: bool,
 }
 
 impl Snapshot {
+    pub(crate) fn is_guess(&self) -> bool {
+        self.0.is_guess
+    }
+
     pub fn at(&self) -> Timestamp {
         self.0.at
     }
@@ -37,6 +42,12 @@ impl Snapshots {
 }
 
 impl Gateway {
+    /// A snapshot for a few quick scans, which costs no round trip. A scan that meets a later write cannot tell
+    /// whether that was acknowledged first, and fails with `SNAPSHOT_TOO_OLD`.
+    pub fn guess_snapshot(&self) -> Snapshot {
+        Snapshot(Arc::new(Taken { at: self.host.clock.now(), ranges: Vec::new(), is_guess: true }))
+    }
+
     pub(crate) async fn snapshot_of(&self, ranges: Vec<(TableId, KeyRange)>) -> Result<Snapshot> {
         let clocks = ranges.iter().map(|(table, range)| async {
             match self.ask_each(Table::system(*table), range, |_| Now).await {
@@ -48,7 +59,7 @@ impl Gateway {
         for clock in try_join_all(clocks).await?.into_iter().flatten() {
             self.host.clock.observe(clock);
         }
-        let taken = Arc::new(Taken { at: self.host.clock.now(), ranges });
+        let taken = Arc::new(Taken { at: self.host.clock.now(), ranges, is_guess: false });
         self.snapshots.0.lock().push((Arc::downgrade(&taken), Instant::now()));
         self.busy.notify_one();
         Ok(Snapshot(taken))

@@ -266,6 +266,7 @@ impl Binder<'_> {
             columns,
             filter: Vec::new(),
             lookup: None,
+            contested: None,
             ranges,
             slot: 0,
             sieves: Vec::new(),

@@ -116,6 +116,7 @@ impl Binder<'_> {
             }
             return Ok(Some(first));
         }
+        self.note_position(item);
         ordinal(item, "GROUP BY", outputs.len())
     }
 

@@ -30,6 +30,8 @@ pub struct Bound {
     pub relations: Vec<String>,
     /// What else its role must be allowed.
     pub privileges: Vec<(String, Privilege)>,
+    /// A parameter stands where a literal would not be a value, as in `ORDER BY 1`.
+    pub param_for_position: bool,
 }
 
 /// What names can mean.
@@ -77,7 +79,17 @@ impl<'a> Namespace<'a> {
 impl Binder<'_> {
     fn finish(mut self, relation: Relation, returns: bool) -> Result<Bound> {
         let (headings, mut root) = self.settle(relation)?;
-        let Binder { typer, names, tables, mut shared, firsts, relations, privileges, .. } = self;
+        let Binder {
+            typer,
+            names,
+            tables,
+            mut shared,
+            firsts,
+            relations,
+            privileges,
+            param_for_position,
+            ..
+        } = self;
         let params = typer.finish();
         for rooted in shared.iter_mut().chain([&mut root]).filter(|_| !firsts.is_empty()) {
             rooted.plan.each_expr(&mut |expr| {
@@ -90,6 +102,17 @@ impl Binder<'_> {
         }
         let types = root.columns.iter().map(|column| column.ty.clone());
         let columns = returns.then(|| headings.into_iter().zip(types).collect());
-        Ok(Bound { root, columns, params, shared, firsts, tables, names, relations, privileges })
+        Ok(Bound {
+            root,
+            columns,
+            params,
+            shared,
+            firsts,
+            tables,
+            names,
+            relations,
+            privileges,
+            param_for_position,
+        })
     }
 }

@@ -74,14 +74,14 @@ fn widen(input: &Batch, sources: &mut Vec<u32>, types: &[Type], rows: &mut Vec<V
     Ok(batch)
 }
 
-enum Set {
+pub(super) enum Set {
     /// Where its arguments are, and the sum of an item and the step.
     Series([usize; 3], Expr),
     Unnest(usize),
 }
 
 impl Set {
-    fn new(call: SetCall) -> Result<Set> {
+    pub fn new(call: SetCall) -> Result<Set> {
         Ok(match call {
             SetCall::Unnest(array) => Set::Unnest(at(&array)),
             SetCall::Series(args) => {
@@ -91,7 +91,7 @@ impl Set {
         })
     }
 
-    fn items<'a>(
+    pub fn items<'a>(
         &'a self,
         row: &'a [Value],
         eval: &'a Evaluator,

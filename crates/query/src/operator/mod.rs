@@ -2,6 +2,7 @@
 
 mod accumulator;
 mod aggregate;
+pub mod by_rows;
 mod expand;
 mod fold;
 mod frame;

@@ -20,6 +20,7 @@ use lg_value::{Expr, Inputs, Kind, Type, Value};
 
 pub use distribute::Width;
 pub use estimate::{Estimator, ScanFacts};
+pub use prune::prune;
 pub use pushdown::push;
 
 use crate::eval::Evaluator;

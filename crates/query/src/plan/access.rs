@@ -1,10 +1,8 @@
 //! How a scan reaches its rows: the keys, prefixes and ranges of a table or index that its conditions allow.
 
-use std::cmp::Reverse;
-
-use lg_catalog::{Index, Table};
+use lg_catalog::Table;
 use lg_types::{Key, KeyRange, Result, Span};
-use lg_value::{Comparison, Env, Expr, Kind, Value, key};
+use lg_value::{Comparison, Env, Expr, Kind, Type, Value, key};
 use smallvec::SmallVec;
 
 use super::{Ids, Scan, expr};
@@ -33,12 +31,22 @@ struct Path {
     whole: bool,
 }
 
-/// `column op value`, or `column = ANY (value)`.
-#[derive(Clone, Debug)]
-struct Test {
-    op: Comparison,
+/// What a condition asks of one column.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Test {
+    pub form: Form,
     value: Expr,
-    listed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Form {
+    Compare(Comparison),
+    /// `= ANY (value)`.
+    Listed,
+    Null,
+    NotNull,
+    /// Its range has all that start as the pattern does, and so perhaps too many.
+    Like,
 }
 
 /// How few rows a path is likely to reach, fewest first.
@@ -57,16 +65,6 @@ impl Reach {
     }
 }
 
-/// What the operators above a scan ask of it.
-#[derive(Clone, Default)]
-pub struct Demand {
-    /// Positions of the columns that the rows must be sorted by, all in one direction.
-    pub order: Vec<usize>,
-    pub descending: bool,
-    /// They stop after some number of rows.
-    pub limited: bool,
-}
-
 /// The keys of a table or of one of its indexes.
 #[derive(Clone, Copy)]
 struct Keys<'a> {
@@ -78,58 +76,100 @@ struct Keys<'a> {
 }
 
 impl Test {
-    /// How many values it allows, if that is known.
+    /// It allows one value.
+    pub fn fixes(&self) -> bool {
+        matches!(self.form, Form::Compare(Comparison::Eq) | Form::Null)
+    }
+
+    /// How many values an equality allows, if that is known.
     fn count(&self) -> Option<usize> {
         match &self.value.kind {
-            _ if !self.listed => Some(1),
+            _ if self.fixes() => Some(1),
             Kind::List => Some(self.value.args.len()),
             _ => Some(expr::as_constant(&self.value)?.as_array()?.len()),
         }
     }
+
+    /// The keys after `prefix` that a limit allows, given its value.
+    fn range(&self, prefix: &[&Value], value: &Value) -> Option<KeyRange> {
+        let with = |last| key::encode(prefix.iter().copied().chain([last]));
+        match self.form {
+            Form::Compare(op) => passing(prefix, op, value),
+            Form::Like => {
+                let start = Value::Text(value.as_str()?.split(WILDCARDS).next()?.into());
+                // Without the byte that ends a text.
+                Some(KeyRange::with_prefix(with(&start).split_last()?.1.into()))
+            }
+            _ => Some(KeyRange { start: Key::default(), end: Some(with(&Value::Null)) }),
+        }
+    }
 }
 
-fn alternatives(expr: &Expr) -> Vec<&Expr> {
+const WILDCARDS: [char; 3] = ['%', '_', '\\'];
+
+pub(super) fn alternatives(expr: &Expr) -> Vec<&Expr> {
     if expr.kind == Kind::Or { expr.args.iter().flat_map(alternatives).collect() } else { vec![expr] }
 }
 
-impl Keys<'_> {
-    fn test_of(&self, position: usize, condition: &Expr) -> Option<Test> {
-        let (column, _) = self.scan.columns.iter().find(|(_, own)| *own == position)?;
-        let [left, right] = &condition.args[..] else { return None };
-        let fits = |tested: &Expr, value: &Expr| {
-            expr::as_column(tested) == Some(column.id)
-                && !expr::reads(value, self.own)
-                && !expr::is_volatile(value)
+impl Scan {
+    /// What `condition` asks of the column at `position`. `own` has all of the scan's columns.
+    pub(super) fn test_of(&self, position: usize, condition: &Expr, own: &Ids) -> Option<Test> {
+        let (column, _) = self.columns.iter().find(|(_, own)| *own == position)?;
+        let is_tested = |tested: &Expr| expr::as_column(tested) == Some(column.id);
+        let fits = |tested, value| is_tested(tested) && !expr::reads(value, own) && !expr::is_volatile(value);
+        let is_null = |test: &Expr| test.kind == Kind::IsNull && is_tested(&test.args[0]);
+        let is_anchored = |pattern| {
+            !expr::as_constant(pattern)
+                .and_then(Value::as_str)
+                .is_some_and(|text| text.starts_with(WILDCARDS))
         };
-        let (op, value, listed) = match condition.kind {
-            Kind::Compare(op) if fits(left, right) => (op, right, false),
-            Kind::Compare(op) if fits(right, left) => (op.flip(), left, false),
-            Kind::Quantified { op: op @ Comparison::Eq, any: true } if fits(left, right) => (op, right, true),
+        let (equal, truth) = (Form::Compare(Comparison::Eq), |truth| Expr::constant(truth, Type::Bool));
+        let (form, value) = match (&condition.kind, &condition.args[..]) {
+            (Kind::Compare(Comparison::Ne), _) => return None,
+            (&Kind::Compare(op), [left, right]) if fits(left, right) => (Form::Compare(op), right.clone()),
+            (Kind::Compare(op), [left, right]) if fits(right, left) => {
+                (Form::Compare(op.flip()), left.clone())
+            }
+            (Kind::Quantified { op: Comparison::Eq, any: true }, [left, right]) if fits(left, right) => {
+                (Form::Listed, right.clone())
+            }
+            (Kind::Call(call), [left, right])
+                if call.name() == "~~" && fits(left, right) && is_anchored(right) =>
+            {
+                (Form::Like, right.clone())
+            }
+            _ if is_tested(condition) => (equal, truth(true)),
+            _ if is_null(condition) => (Form::Null, expr::null(column.ty.clone())),
+            (Kind::Not, [test]) if is_tested(test) => (equal, truth(false)),
+            (Kind::Not, [test]) if is_null(test) => (Form::NotNull, expr::null(column.ty.clone())),
             _ => return None,
         };
-        (op != Comparison::Ne).then(|| Test { op, value: value.clone(), listed })
+        Some(Test { form, value })
     }
+}
 
+impl Keys<'_> {
     /// Also says whether the path stands for all of `conditions`.
     fn path(&self, mut conditions: Vec<&Expr>) -> (Path, bool) {
         let mut take = |column, wanted: &dyn Fn(&Test) -> bool| {
-            let usable = |(at, condition)| Some((at, self.test_of(column, condition).filter(wanted)?));
+            let usable =
+                |(at, condition)| Some((at, self.scan.test_of(column, condition, self.own).filter(wanted)?));
             let (at, found) = conditions.iter().copied().enumerate().find_map(usable)?;
             conditions.swap_remove(at);
             Some(found)
         };
         let mut path = Path::default();
         for &column in self.columns {
-            let single = take(column, &|test| test.op == Comparison::Eq && !test.listed);
-            let Some(equal) = single.or_else(|| take(column, &|test| test.listed && path.has_room_for(test)))
-            else {
-                path.limits.extend(std::iter::from_fn(|| take(column, &|test| !test.listed)));
+            let fitting_list = |test: &Test| test.form == Form::Listed && path.has_room_for(test);
+            let Some(equal) = take(column, &Test::fixes).or_else(|| take(column, &fitting_list)) else {
+                path.limits.extend(std::iter::from_fn(|| take(column, &|test| test.form != Form::Listed)));
                 break;
             };
             path.equal.push(equal);
         }
-        path.whole = self.unique && path.equal.len() == self.columns.len();
-        (path, conditions.is_empty())
+        path.whole = self.unique && path.equal.len() == self.columns.len() && !path.has(&[Form::Null]);
+        let exact = conditions.is_empty() && !path.has(&[Form::Like]);
+        (path, exact)
     }
 
     /// One path, or one for each side of an `OR` if that reaches less.
@@ -158,13 +198,30 @@ impl Path {
                 .is_some_and(|keys| keys <= MAX_RANGES)
     }
 
-    fn has_limit(&self, ops: [Comparison; 2]) -> bool {
-        self.limits.iter().any(|limit| ops.contains(&limit.op))
+    fn has(&self, forms: &[Form]) -> bool {
+        self.equal.iter().chain(&self.limits).any(|test| forms.contains(&test.form))
+    }
+
+    /// A guess from its form alone.
+    fn likely_rows(&self) -> f64 {
+        let is_vague = |test: &Test| test.form == Form::Null || test.value.ty == Type::Bool;
+        let keys: f64 = self.equal.iter().map(|test| test.count().unwrap_or(5) as f64).product();
+        keys * match self.reach() {
+            Reach::Rows => 1.0,
+            Reach::Prefix => {
+                let first = if self.equal.iter().all(is_vague) { 400.0 } else { 20.0 };
+                first / (self.equal.len() + self.limits.len()) as f64
+            }
+            Reach::ClosedRange => 50.0,
+            Reach::OpenRange => 500.0,
+            Reach::Everything => 10_000.0,
+        }
     }
 
     fn reach(&self) -> Reach {
         use Comparison::*;
-        match (self.has_limit([Gt, Ge]), self.has_limit([Lt, Le])) {
+        let has_limit = |strict, weak| self.has(&[Form::Compare(strict), Form::Compare(weak), Form::Like]);
+        match (has_limit(Gt, Ge), has_limit(Lt, Le)) {
             _ if self.whole => Reach::Rows,
             _ if !self.equal.is_empty() => Reach::Prefix,
             (true, true) => Reach::ClosedRange,
@@ -175,7 +232,7 @@ impl Path {
 
     /// How many leading columns have one value.
     fn fixed(&self) -> usize {
-        self.equal.iter().take_while(|test| !test.listed).count()
+        self.equal.iter().take_while(|test| test.fixes()).count()
     }
 
     /// The key of a unique index's entry has `suffix` after its columns.
@@ -186,11 +243,11 @@ impl Path {
         let mut prefixes = vec![Vec::new()];
         for (test, value) in self.equal.iter().zip(&equal) {
             let choices =
-                if test.listed { value.as_array().unwrap_or_default() } else { std::slice::from_ref(value) };
+                if test.fixes() { std::slice::from_ref(value) } else { value.as_array().unwrap_or_default() };
             let longer = |prefix: Vec<_>| {
                 choices
                     .iter()
-                    .filter(|choice| !choice.is_null())
+                    .filter(|choice| !choice.is_null() || test.form == Form::Null)
                     .map(move |choice| [&prefix[..], &[choice]].concat())
             };
             prefixes = prefixes.into_iter().flat_map(longer).collect();
@@ -202,7 +259,7 @@ impl Path {
             }
             let mut range = KeyRange::with_prefix(with(None));
             for (limit, value) in self.limits.iter().zip(&limits) {
-                range = range.intersect(&passing(prefix, limit.op, value)?)?;
+                range = range.intersect(&limit.range(prefix, value)?)?;
             }
             Some(Span::Range(range))
         }));
@@ -228,45 +285,22 @@ pub fn passing(prefix: &[&Value], op: Comparison, value: &Value) -> Option<KeyRa
 }
 
 impl Scan {
-    fn ids(&self) -> Ids {
+    pub(super) fn ids(&self) -> Ids {
         self.columns.iter().map(|(column, _)| column.id).collect()
     }
 
     /// The way along the table's own key, which is the only one that workers can take.
     pub fn by_key(&self, table: &Table) -> Access {
-        Keys { scan: self, own: &self.ids(), columns: &table.key, unique: true }.access(None)
+        self.through(table, None)
     }
 
-    /// The best way to look its rows up, unless a parallel scan would do better.
-    pub fn best_lookup(
-        &self,
-        table: &Table,
-        demand: &Demand,
-        usable: impl Fn(&Index) -> bool,
-    ) -> Option<Access> {
-        let own = &self.ids();
-        let indexes = table.indexes.iter().enumerate().filter(|(_, index)| usable(index));
-        let indexes = indexes.map(|(position, index)| (Some(position), &index.columns, index.is_unique()));
-        let candidates =
-            [(None, &table.key, true)].into_iter().chain(indexes).filter_map(|(index, columns, unique)| {
-                let access = Keys { scan: self, own, columns, unique }.access(index);
-                let (reach, exact) = (access.reach(), access.exact);
-                let fixed = &columns[..if let [path] = &access.paths[..] { path.fixed() } else { 0 }];
-                let ties = if unique { &[] } else { &table.key[..] };
-                let given = columns.iter().chain(ties).filter(|column| !fixed.contains(column));
-                let mut wanted = demand.order.iter().filter(|column| !fixed.contains(column));
-                // A key that has run out leaves no ties, unless it is an index that may hold many NULLs.
-                let settles = index.is_none() || !unique || reach == Reach::Rows;
-                let ordered = given.zip(wanted.by_ref()).all(|(given, wanted)| given == wanted)
-                    && (settles || wanted.next().is_none());
-                let stops_early = demand.limited && (exact || !demand.order.is_empty());
-                let worthwhile = reach <= Reach::ClosedRange || stops_early || exact && index.is_none();
-                (ordered && worthwhile).then_some(Access { reverse: demand.descending, ..access })
-            });
-        candidates.min_by_key(|access| {
-            let prefix = if access.reach() == Reach::Prefix { access.paths[0].equal.len() } else { 0 };
-            (access.reach(), Reverse(prefix), access.index)
-        })
+    /// The way along the index at this position, or else along the table's key.
+    pub(super) fn through(&self, table: &Table, index: Option<usize>) -> Access {
+        let (columns, unique) = match index.map(|position| &table.indexes[position]) {
+            Some(index) => (&index.columns, index.is_unique()),
+            None => (&table.key, true),
+        };
+        Keys { scan: self, own: &self.ids(), columns, unique }.access(index)
     }
 }
 
@@ -275,10 +309,30 @@ impl Access {
         self.paths.iter().map(Path::reach).max().unwrap_or(Reach::Rows)
     }
 
+    pub fn likely_rows(&self) -> f64 {
+        self.paths.iter().map(Path::likely_rows).sum()
+    }
+
     /// It names one key of the table itself.
     pub fn is_one_row(&self) -> bool {
-        self.index.is_none()
-            && matches!(&self.paths[..], [path] if path.whole && path.fixed() == path.equal.len())
+        self.index.is_none() && self.is_one_key()
+    }
+
+    /// It names one key of the table or of a unique index.
+    pub fn is_one_key(&self) -> bool {
+        matches!(&self.paths[..], [path] if path.whole && path.fixed() == path.equal.len())
+    }
+
+    /// How many leading columns have one value within each of its spans.
+    pub(super) fn fixed_in_span(&self) -> usize {
+        if let [path] = &self.paths[..] { path.equal.len() } else { 0 }
+    }
+
+    /// Its tests, each with its column among `columns`, unless it has several paths.
+    pub(super) fn tests(&self, columns: &[usize]) -> Option<Vec<(usize, &Test)>> {
+        let [Path { equal, limits, .. }] = &self.paths[..] else { return None };
+        let limits = limits.iter().map(|limit| (columns[equal.len()], limit));
+        Some(columns.iter().copied().zip(equal).chain(limits).collect())
     }
 
     /// The key of an access that [`is_one_row`](Access::is_one_row), unless a part of it is NULL.

@@ -4,6 +4,7 @@
 //! operator without touching them. Numbers become positions only when a worker starts an operator.
 
 mod access;
+mod candidate;
 mod display;
 pub mod expr;
 mod op;
@@ -13,7 +14,8 @@ use lg_types::{HashMap, HashSet};
 use lg_value::{Expr, Kind, Type};
 use serde::{Deserialize, Serialize};
 
-pub use access::{Access, Demand, Reach, passing};
+pub use access::{Access, Reach, passing};
+pub use candidate::Candidate;
 pub use display::describe;
 pub use op::*;
 pub use write::*;

@@ -82,6 +82,9 @@ pub struct Scan {
     /// How the session looks its rows up. Without one, workers read `ranges` of the table.
     #[serde(skip)]
     pub lookup: Option<Access>,
+    /// The order that the lookup gives, if other ways to the same rows may be better.
+    #[serde(skip)]
+    pub contested: Option<Vec<SortKey>>,
     /// Sorted and disjoint. They hold every key that can pass the filter.
     pub ranges: Vec<KeyRange>,
     /// Among the scans whose parts this run has located.

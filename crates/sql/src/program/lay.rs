@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_query::plan::{Column, Id, Ids, Op, Plan, Rooted, expr};
+use lg_query::plan::{Column, Id, Ids, Op, Plan, Rooted, Scan, expr};
+use lg_query::shortcut::{Bypass, Shortcut};
 use lg_query::{Common, Effect, Part};
 use lg_types::{Error, Result, TableId};
 use lg_value::Expr;
@@ -109,16 +110,20 @@ impl Layer<'_> {
     pub fn lay(&self, mut plan: Plan, wanted: &[Column]) -> Result<Laid> {
         let of = |source, row| Laid { pipeline: Pipeline { source, steps: Vec::new() }, row };
         if !heads_chain(&plan) && !is_local(&plan) {
-            return Ok(of(Source::Query(self.part(plan, wanted)), wanted.to_vec()));
+            let mut part = self.part(plan, wanted);
+            part.bypass = Bypass::of(&part.root, &self.common, self.unreadable_indexes);
+            return Ok(of(Source::Query(Arc::new(part)), wanted.to_vec()));
         }
         Ok(match (plan.op, plan.inputs.pop()) {
             (Op::Values { columns, rows }, _) => of(Source::Values(rows), columns),
             (Op::Scan(scan), _) if let Some(access) = scan.lookup.clone() => {
                 let stored = Stored::new(&self.common.tables[scan.table]);
                 let row = whole_row(&stored.table, &scan.columns);
-                let filter =
-                    (!access.exact).then(|| expr::positioned(&expr::all(scan.filter), &row)).transpose()?;
-                of(Source::Lookup(Lookup { stored, access, filter }), row)
+                let filter = (!access.exact)
+                    .then(|| expr::positioned(&expr::all(scan.filter.clone()), &row))
+                    .transpose()?;
+                let rival = self.rival(scan, &row).map(Arc::new);
+                of(Source::Lookup(Lookup { stored, access, filter, rival }), row)
             }
             (Op::Filter(conditions), Some(input)) => {
                 let laid = self.lay(input, &with_read(wanted, &conditions))?;
@@ -134,8 +139,15 @@ impl Layer<'_> {
         })
     }
 
-    pub fn part(&self, plan: Plan, columns: &[Column]) -> Arc<Part> {
-        Arc::new(Part { root: Rooted { plan, columns: columns.to_vec() }, common: self.common.clone() })
+    pub fn part(&self, plan: Plan, columns: &[Column]) -> Part {
+        Part { root: Rooted { plan, columns: columns.to_vec() }, common: self.common.clone(), bypass: None }
+    }
+
+    /// Gives what the scan's lookup does, as whole rows.
+    fn rival(&self, mut scan: Scan, row: &[Column]) -> Option<Shortcut> {
+        let keys = scan.contested.take()?;
+        let plan = Plan::new(Op::Scan(scan), Vec::new()).then(Op::Sort { keys, keep: None });
+        Shortcut::of(&Rooted { plan, columns: row.to_vec() }, &self.common.tables, self.unreadable_indexes)
     }
 
     /// Calls that act are made whether or not their values are wanted, once each, and in the order written.

@@ -1,6 +1,6 @@
 //! Decides whether the scan at the foot of a chain is a lookup, which the session runs without the engine.
 
-use lg_query::plan::{Demand, Op, Plan, Reach, Scan, SortKey, expr};
+use lg_query::plan::{Candidate, Op, Plan, Reach, Scan, SortKey};
 
 use super::divide::is_link;
 use super::lay::Layer;
@@ -58,21 +58,28 @@ impl Layer<'_> {
         found
     }
 
+    /// A lookup runs to its end, however long that takes. So it must read only rows that are wanted, unless a
+    /// limit on leases needs its laziness. Anything else is tried as a shortcut, with the engine to fall back on.
     fn give_lookup(&self, scan: &mut Scan, asked: Asked) -> bool {
-        let table = &self.common.tables[scan.table];
-        let descending = asked.order.first().is_some_and(|key| key.descending);
-        let position = |key: &SortKey| {
-            let &(_, position) =
-                scan.columns.iter().find(|(column, _)| Some(column.id) == expr::as_column(&key.expr))?;
-            let moves_nulls = key.nulls_first != descending && !table.columns[position].not_null;
-            (key.descending == descending && !moves_nulls).then_some(position)
+        let all = scan.candidates(&self.common.tables[scan.table], asked.order, self.unreadable_indexes);
+        let is_sorted = |own: &&Candidate| own.sorted == asked.order.len() && !own.apart;
+        let wastes_nothing = |Candidate { access, .. }: &&Candidate| {
+            // A whole table is better read by the engine: at its stores, in parallel, and on a lower venue.
+            let any_order_to_the_end = !asked.leased && !asked.limited && asked.order.is_empty();
+            let is_export = any_order_to_the_end && access.reach() == Reach::Everything;
+            access.index.is_none() && (access.exact || access.reach() == Reach::Rows) && !is_export
         };
-        let Some(order) = asked.order.iter().map(position).collect() else { return false };
-        let demand = Demand { order, descending, limited: asked.limited };
-        // A whole table is better read by the engine: at its stores, in parallel, and on a lower venue.
-        let any_order_to_the_end = !asked.leased && !asked.limited && asked.order.is_empty();
-        let access = scan.best_lookup(table, &demand, |index| !self.unreadable_indexes.contains(&index.id));
-        scan.lookup = access.filter(|access| !(any_order_to_the_end && access.reach() == Reach::Everything));
+        let claims = |Candidate { access, directed, .. }: &&Candidate| {
+            let is_guided = access.exact || *directed || access.reach() <= Reach::ClosedRange;
+            asked.leased && asked.limited && is_guided && access.reach() != Reach::Rows
+        };
+        let sorted = || all.iter().filter(is_sorted);
+        let sure =
+            sorted().find(wastes_nothing).or_else(|| sorted().filter(claims).find(|own| own.access.exact));
+        let chosen = sure.or_else(|| sorted().find(claims));
+        let is_contested = sure.is_none() && chosen.is_some() && all.len() > 1;
+        scan.contested = is_contested.then(|| asked.order.to_vec());
+        scan.lookup = chosen.map(|own| own.access.clone());
         scan.lookup.is_some()
     }
 }

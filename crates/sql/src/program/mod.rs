@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use lg_catalog::Table;
 use lg_query::plan::{Access, JoinKind, OnConflict, Reach, RowLock};
+use lg_query::shortcut::{Bypass, Shortcut};
 use lg_query::{Bound, Common, Effect, Part, Yields};
 use lg_types::{Result, TableId};
 use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan};
@@ -100,6 +101,8 @@ pub struct Lookup {
     pub access: Access,
     /// `None` if `access` reaches no other rows than those wanted.
     pub filter: Option<Expr>,
+    /// Gives the same rows in the same order, and is tried first, as it may read far fewer.
+    pub rival: Option<Arc<Shortcut>>,
 }
 
 /// Leases the stored rows inside each row, and puts their latest values in place of those that were read.
@@ -202,8 +205,12 @@ impl Program {
         self.stages.iter().map(|stage| &stage.body).chain([&self.body])
     }
 
+    /// Whether the engine is likely to run some of it.
     pub fn uses_engine(&self) -> bool {
-        self.bodies().any(|body| matches!(body.source().source, Source::Query(_)))
+        self.bodies().any(|body| match &body.source().source {
+            Source::Query(part) => !matches!(&part.bypass, Some(Bypass::Whole(whole)) if whole.is_narrow()),
+            _ => false,
+        })
     }
 
     /// Whether [`Session::apply`](crate::session::Session::apply) can run it.

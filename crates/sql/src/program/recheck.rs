@@ -228,7 +228,7 @@ impl Layer<'_> {
                     expr::compare(Comparison::Eq, key.expr(), param(number, key))
                 };
                 let inner = inner.filter(keys.iter().zip(self.params + outer.len()..).map(same).collect());
-                let query = self.part(inner, if kind.shows()[1] { &outputs } else { &[] });
+                let query = Arc::new(self.part(inner, if kind.shows()[1] { &outputs } else { &[] }));
                 let (inputs, outputs) = (positions(&[outer, keys].concat())?, positions(&outputs)?);
                 Recheck::Ask(Ask { kind, query, inputs, outputs })
             }

@@ -2,12 +2,18 @@
 
 use std::time::Instant;
 
+use lg_query::shortcut::Bypass;
 use lg_types::Result;
 use lg_value::Value;
 
+use super::query::Route;
 use super::{Arguments, Count, Execution, Output};
 use crate::program::{Body, Lookup, Program, Source, StageResult};
 use crate::session::Session;
+
+fn timing(started: Instant, rows: u64) -> String {
+    format!("Execution Time: {:.3} ms, {rows} rows", started.elapsed().as_secs_f64() * 1e3)
+}
 
 impl Session {
     pub async fn explain(
@@ -37,10 +43,7 @@ impl Session {
             let mut output = self.run(program, arguments).await?;
             self.drain(&mut output).await?;
             let rows = if let Count::Affected(rows) = output.count { rows } else { output.rows.len() as u64 };
-            lines.push(format!(
-                "Execution Time: {:.3} ms, {rows} rows",
-                started.elapsed().as_secs_f64() * 1e3
-            ));
+            lines.push(timing(started, rows));
         }
         Ok(Output::rows(
             "EXPLAIN",
@@ -62,19 +65,30 @@ impl Session {
         });
         match &body.source().source {
             Source::Values(_) => lines.push("Result".into()),
-            Source::Lookup(Lookup { stored, access, filter }) => {
-                let table = &stored.table;
-                let through = access.index.map_or(table.key_name(), |index| &table.indexes[index].name);
-                let filtered = if filter.is_some() { ", then filter" } else { "" };
-                lines.push(format!(
-                    "Lookup on {} using {through}: {}{filtered}",
-                    table.name,
-                    access.reach().name()
-                ));
-            }
+            Source::Lookup(Lookup { stored, access, rival, .. }) => match rival {
+                Some(rival) if self.try_rival(rival, execution).await?.is_some() => {
+                    lines.extend(rival.describe())
+                }
+                _ => lines.push(access.describe(&stored.table)),
+            },
+            // Only trying a shortcut tells whether it would be taken.
             Source::Query(part) => {
-                let (query, seen) = self.plan_query(part, execution).await?;
-                lines.extend(self.node.engine.explain(query, seen, analyze).await?);
+                match (Instant::now(), self.route(part, execution, false).await?, &part.bypass) {
+                    (_, Route::Engine(query, seen), bypass) => {
+                        if let Some(Bypass::Pieces { pieces, rest }) = bypass
+                            && query.is_of(rest)
+                        {
+                            lines.extend(pieces.iter().flat_map(|(_, piece)| piece.describe()));
+                        }
+                        lines.extend(self.node.engine.explain(*query, seen, analyze).await?)
+                    }
+                    (started, Route::Found(rows, _), bypass) => {
+                        if let Some(Bypass::Whole(whole)) = bypass {
+                            lines.extend(whole.describe());
+                        }
+                        lines.extend(analyze.then(|| timing(started, rows.len() as u64)));
+                    }
+                }
             }
         }
         Ok(lines)

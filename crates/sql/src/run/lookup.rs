@@ -7,7 +7,7 @@ use lg_txn::{Reading, Scan};
 use lg_types::{Key, Result};
 use lg_value::Row;
 
-use super::index::IndexScan;
+use super::claim::Candidates;
 use super::{ALL, Arguments, Execution, Held, Values};
 use crate::program::Lookup;
 use crate::session::Session;
@@ -22,7 +22,7 @@ pub(super) struct Cursor {
 #[expect(clippy::large_enum_variant, reason = "a box would cost every lookup an allocation")]
 pub(super) enum Pages {
     Table(Scan),
-    Index(Box<IndexScan>),
+    Claim(Box<Candidates>),
 }
 
 impl Cursor {
@@ -34,9 +34,9 @@ impl Cursor {
         Cursor { read: Default::default(), rest: Some(pages) }
     }
 
-    /// An index's entries are fixed when the scan starts, but each page of rows is a new read.
+    /// A scan is fixed when it starts, but a claim starts more as it goes.
     pub fn sees_later_writes(&self) -> bool {
-        matches!(self.rest, Some(Pages::Index(_)))
+        matches!(self.rest, Some(Pages::Claim(_)))
     }
 }
 
@@ -46,14 +46,14 @@ pub(super) fn find<'a>(rows: &'a [(Key, Row)], key: &Key) -> Option<&'a Row> {
 }
 
 impl Session {
-    /// No more than `wanted` rows need pass the filter.
+    /// Along the table's key. No more than `wanted` rows need pass the filter.
     pub(super) async fn open(
         &mut self,
         lookup: &Lookup,
         wanted: usize,
         execution: &Execution,
     ) -> Result<Cursor> {
-        let Lookup { stored, access, filter } = lookup;
+        let Lookup { stored, access, filter, .. } = lookup;
         let spans = access.spans(&execution.arguments.over(&[]))?;
         self.venue.heavy_if_rows(spans.len()).await;
         let reading = Reading {
@@ -61,14 +61,7 @@ impl Session {
             limit: (wanted < ALL && filter.is_none()).then_some(wanted),
             snapshot: execution.seen.as_ref().map(|seen| seen.snapshot.clone()),
         };
-        match access.index {
-            None => {
-                self.txn.scan(stored.storage(), spans, reading).await.map(Pages::Table).map(Cursor::of_pages)
-            }
-            Some(index) => {
-                Box::pin(self.open_index(stored, &stored.table.indexes[index], spans, reading)).await
-            }
-        }
+        Ok(Cursor::of_pages(Pages::Table(self.txn.scan(stored.storage(), spans, reading).await?)))
     }
 
     /// Leases the lookup's keys and ranges, whose grants bring their latest rows.
@@ -123,7 +116,7 @@ impl Session {
     async fn next_page(&mut self, cursor: &mut Cursor) -> Result<Option<Vec<(Key, Row)>>> {
         let rows = match &mut cursor.rest {
             Some(Pages::Table(scan)) => scan.next(usize::MAX).await?,
-            Some(Pages::Index(scan)) => Box::pin(self.next_indexed(scan)).await?,
+            Some(Pages::Claim(candidates)) => Box::pin(self.next_candidates(candidates)).await?,
             None => None,
         };
         self.venue.heavy_if_page(rows.as_deref().unwrap_or_default()).await;

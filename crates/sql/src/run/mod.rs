@@ -1,5 +1,6 @@
 //! Runs programs inside a session's transaction.
 
+mod claim;
 mod eval;
 mod explain;
 pub mod index;
@@ -9,8 +10,11 @@ mod lookup;
 mod modify;
 mod point;
 mod query;
+mod shortcut;
 mod stages;
 mod stream;
+mod trial;
+mod walk;
 mod write;
 
 use std::collections::VecDeque;

@@ -1,8 +1,10 @@
 //! Hands a part of a statement to the engine, with a snapshot that follows the transaction's rules.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use lg_catalog::Table;
+use lg_query::shortcut::Bypass;
 use lg_query::{Part, Query, Request, Rows};
 use lg_rows::ScanPart;
 use lg_tablet::protocol::PlanScan;
@@ -10,7 +12,7 @@ use lg_txn::{Gateway, Isolation};
 use lg_types::{HashMap, Key, KeyRange, Result, TableId};
 use lg_value::Row;
 
-use super::{Execution, index};
+use super::{Execution, Values, index};
 use crate::program::{Body, Lookup, Source};
 use crate::session::Session;
 
@@ -46,7 +48,49 @@ fn reads_of(query: &Query) -> Reads {
     query.reads().iter().map(|(table, range)| (storage(table), range.clone())).collect()
 }
 
+/// How a part's rows are to be had.
+pub(super) enum Route {
+    Found(Vec<Values>, Option<Arc<Seen>>),
+    Engine(Box<Query>, Arc<Seen>),
+}
+
 impl Session {
+    /// Tries the part's shortcuts. With `keeps_view`, later queries must see what this one did.
+    pub(super) async fn route(
+        &mut self,
+        part: &Arc<Part>,
+        execution: &Execution,
+        keeps_view: bool,
+    ) -> Result<Route> {
+        let mut execution = Cow::Borrowed(execution);
+        // A lookup would see this statement's own writes.
+        let bypass = part.bypass.as_ref().filter(|_| !self.progress.wrote && self.settings.workers.is_none());
+        if bypass.is_some_and(|bypass| keeps_view || matches!(bypass, Bypass::Pieces { .. })) {
+            let (_, seen) = Box::pin(self.plan_query(part, &execution)).await?;
+            execution.to_mut().seen = Some(seen);
+        }
+        let mut part = part;
+        match bypass {
+            Some(Bypass::Whole(whole)) if let Some(rows) = self.try_shortcut(whole, &execution).await? => {
+                return Ok(Route::Found(rows, execution.seen.clone()));
+            }
+            Some(Bypass::Pieces { pieces, rest }) => {
+                let mut found = Vec::new();
+                for (index, piece) in pieces {
+                    let Some(rows) = self.try_shortcut(piece, &execution).await? else { break };
+                    found.push((*index, Arc::new(rows)));
+                }
+                if found.len() == pieces.len() {
+                    execution.to_mut().results.given.extend(found);
+                    part = rest;
+                }
+            }
+            _ => {}
+        }
+        let (query, seen) = Box::pin(self.plan_query(part, &execution)).await?;
+        Ok(Route::Engine(Box::new(query), seen))
+    }
+
     pub(super) async fn start_query(
         &mut self,
         part: &Arc<Part>,
@@ -56,11 +100,7 @@ impl Session {
         Ok((self.node.engine.run(query, seen.clone()), seen))
     }
 
-    pub(super) async fn plan_query(
-        &mut self,
-        part: &Arc<Part>,
-        execution: &Execution,
-    ) -> Result<(Query, Arc<Seen>)> {
+    async fn plan_query(&mut self, part: &Arc<Part>, execution: &Execution) -> Result<(Query, Arc<Seen>)> {
         let query = self.optimize(part, execution).await?;
         let seen = match &execution.seen {
             Some(seen) => seen.clone(),

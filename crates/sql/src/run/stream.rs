@@ -9,12 +9,13 @@ use std::vec;
 use lg_types::{Error, KeyRange, Result, error};
 use lg_value::{Expr, Value};
 
+use super::claim::Claim;
 use super::eval::acquires_together;
 use super::lookup::Cursor;
-use super::query::{Seen, Writes};
+use super::query::{Route, Seen, Writes};
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
 use crate::heavy::LIGHT_ROWS;
-use crate::program::{Pipeline, Source, Step, Target};
+use crate::program::{Pipeline, Recheck, Source, Step, Target};
 use crate::session::Session;
 
 /// A demand for every row.
@@ -46,6 +47,8 @@ enum Origin {
     Lookup(Cursor),
     /// With the rows that have arrived, and that no step has seen yet.
     Query(lg_query::Rows, vec::IntoIter<Values>),
+    /// All that a shortcut found.
+    Found(vec::IntoIter<Values>),
     Failed(Error),
     Finished,
 }
@@ -106,7 +109,8 @@ impl Session {
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
         let locks = pipeline.lock().is_some();
         // A short result is complete here, and so needs no stream. A query's first rows do not wait for more.
-        let suffices = |rows: usize| !locks && (rows > LIGHT_ROWS || rows > 0 && is_query);
+        let in_engine = matches!(progress.origin, Origin::Query(..));
+        let suffices = |rows: usize| !locks && (rows > LIGHT_ROWS || rows > 0 && in_engine);
         let rows = match self.collect(pipeline, execution, &mut progress, wanted, suffices).await {
             // A value that cannot be computed is for `FETCH` to report.
             Err(error) if is_cursor && error.state.as_str().starts_with("22") => {
@@ -178,14 +182,34 @@ impl Session {
                 let drops = |step: &Step| matches!(step, Step::Filter(_) | Step::Lock(_));
                 let certain = pipeline.steps.iter().position(drops).unwrap_or(pipeline.steps.len());
                 progress.leased = outright.is_some();
-                progress.origin = Origin::Lookup(match outright {
-                    Some((_, lock)) => self.lease_outright(lookup, lock, &execution.arguments).await?,
-                    None => self.open(lookup, progress.demand(0..certain, ALL), execution).await?,
-                });
+                progress.origin = match (outright, &lookup.rival) {
+                    (Some((_, lock)), _) => {
+                        Origin::Lookup(self.lease_outright(lookup, lock, &execution.arguments).await?)
+                    }
+                    (_, Some(rival))
+                        if let Some(rows) = Box::pin(self.try_rival(rival, execution)).await? =>
+                    {
+                        Origin::Found(rows.into_iter())
+                    }
+                    _ if let Some(claim) = Claim::of(pipeline, lookup, demand, execution) => {
+                        Origin::Lookup(Box::pin(self.open_claim(lookup, claim, execution)).await?)
+                    }
+                    _ => {
+                        Origin::Lookup(self.open(lookup, progress.demand(0..certain, ALL), execution).await?)
+                    }
+                };
             }
             Source::Query(part) => {
-                let (rows, seen) = Box::pin(self.start_query(part, execution)).await?;
-                (progress.origin, progress.seen) = (Origin::Query(rows, Default::default()), Some(seen));
+                let is_ask = |step: &Recheck| matches!(step, Recheck::Ask(_));
+                let asks_again = pipeline.lock().is_some_and(|lock| lock.recheck.iter().any(is_ask));
+                (progress.origin, progress.seen) =
+                    match Box::pin(self.route(part, execution, asks_again)).await? {
+                        Route::Found(rows, seen) => (Origin::Found(rows.into_iter()), seen),
+                        Route::Engine(query, seen) => (
+                            Origin::Query(self.node.engine.run(*query, seen.clone()), Default::default()),
+                            Some(seen),
+                        ),
+                    };
             }
         }
         Ok(progress)
@@ -274,7 +298,9 @@ impl Session {
             (Origin::Lookup(cursor), Source::Lookup(lookup)) => {
                 self.next_looked_up(lookup, cursor, most, arguments).await?
             }
-            (Origin::Query(_, arrived), _) if arrived.len() > 0 => Some(arrived.take(most).collect()),
+            (Origin::Query(_, arrived) | Origin::Found(arrived), _) if arrived.len() > 0 => {
+                Some(arrived.take(most).collect())
+            }
             (Origin::Query(rows, arrived), _) => rows.next().await?.map(|batch| {
                 *arrived = batch.into_iter();
                 arrived.take(most).collect()

@@ -6,7 +6,9 @@ use lg_types::{Key, NodeId, Span, Timestamp};
 
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
-use crate::protocol::{MAX_SPANS, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Window};
+use crate::protocol::{
+    Changed, ChangedKeys, FreshRead, MAX_SPANS, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Window,
+};
 use crate::tablet::Tablet;
 
 impl Tablet {
@@ -81,6 +83,37 @@ impl Serve for Read {
 
     fn key(&self) -> Option<&Key> {
         self.spans.first().map(Span::start)
+    }
+}
+
+impl Serve for FreshRead {
+    type Answer = Page;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Page, After)> {
+        check_count(self.0.spans.len(), MAX_SPANS)?;
+        let arrived = tablet.arrival(progress);
+        for span in &self.0.spans {
+            tablet.await_writes(span, |at, prepared| prepared && at <= arrived)?;
+        }
+        self.0.step(tablet, progress)
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.0.key()
+    }
+}
+
+impl Serve for Changed {
+    type Answer = ChangedKeys;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(ChangedKeys, After)> {
+        let spans = [Span::Range(self.range.clone())];
+        tablet.check_inside(spans.iter())?;
+        tablet.fix_snapshot(self.until, &spans)?;
+        // An earlier owner's rows know nothing of later writes, and this owner's nothing of those before it.
+        tablet.snapshots.check_own(self.since)?;
+        let (keys, next) = tablet.rows.changed_since(self.since, &self.range)?;
+        Ok((ChangedKeys { keys, next }, After::Confirmed))
     }
 }
 

@@ -77,6 +77,7 @@ impl Node {
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
         serve!(FindLeases Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
         serve!(WaitsAmong Untangle);
+        serve!(FreshRead Changed);
         let node = Arc::downgrade(self);
         self.control.on_wish(Box::new(move |wish| {
             let ids = match &wish {

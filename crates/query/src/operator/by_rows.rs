@@ -1,0 +1,48 @@
+//! The operators' own definitions, for a caller that has a few rows and no batches.
+
+use lg_types::Result;
+use lg_value::{Context, Expr, Type, Value};
+
+use super::accumulator;
+use super::expand::Set;
+pub use super::fold::compare;
+use crate::batch::Batch;
+use crate::eval::Evaluator;
+use crate::plan::{Call, SetCall};
+
+/// What a call reads of each row.
+pub fn inputs(call: &Call) -> impl Iterator<Item = &Expr> {
+    call.args.iter().chain(call.order.iter().map(|key| &key.expr))
+}
+
+/// A call's value for each of `count` groups. `rows` have its [`inputs`], and `groups` has each one's group.
+pub fn reduce(
+    call: &Call,
+    ty: &Type,
+    (groups, count): (&[usize], usize),
+    rows: &[Vec<Value>],
+    context: Context,
+) -> Result<Vec<Value>> {
+    let mut accumulator = accumulator::new(call, ty, &Evaluator { context, system: None })?;
+    accumulator.add(groups, count, &Batch::from_rows(inputs(call).map(|input| &input.ty), rows)?.columns)?;
+    lg_columns::to_values(ty, &accumulator.finish(count)?)
+}
+
+/// The first `most` items of a set, whose arguments `value` computes.
+pub fn items(
+    call: &SetCall,
+    value: impl Fn(&Expr) -> Result<Value>,
+    most: usize,
+    context: Context,
+) -> Result<Vec<Value>> {
+    let (mut call, mut row) = (call.clone(), Vec::new());
+    let args = match &mut call {
+        SetCall::Series(args) => &mut args[..],
+        SetCall::Unnest(array) => std::slice::from_mut(array),
+    };
+    for (position, arg) in args.iter_mut().enumerate() {
+        row.push(value(arg)?);
+        *arg = Expr::column(position, arg.ty.clone());
+    }
+    Ok(Set::new(call)?.items(&row, &Evaluator { context, system: None })?.take(most).collect())
+}

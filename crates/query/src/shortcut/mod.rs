@@ -1,0 +1,237 @@
+//! Plans a query as a series of lookups, which the session can run without the engine.
+//!
+//! Nothing here knows how many rows a lookup will find. Where several ways could be best the plan keeps them all,
+//! and the session tries them in turn with a growing allowance of rows. When that passes what a scan would cost, it
+//! gives up and starts the engine. `journal/lookups-by-trial.md` has the reasons.
+//!
+//! `block` takes joins and conditions apart, `order` puts them in sequence, and `relation` plans each thing joined.
+
+mod block;
+mod display;
+mod order;
+mod relation;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use lg_catalog::Table;
+use lg_types::{HashMap, TableId};
+use lg_value::{Expr, Kind, Layout};
+
+use self::order::{Demand, Planner};
+use crate::optimize::{prune, push};
+use crate::plan::{
+    self, Access, Column, Id, Ids, JoinKind, Names, Op, Plan, Reach, Rooted, SetCall, Source, expr,
+};
+use crate::{Common, Part};
+
+/// A larger plan takes longer to put in order than to run in the engine.
+const MAX_OPERATORS: usize = 100;
+
+/// A way around the engine, or around its scans.
+pub enum Bypass {
+    Whole(Shortcut),
+    /// The engine runs `rest`, which reads each piece as the shared query of that number.
+    Pieces {
+        pieces: Vec<(usize, Shortcut)>,
+        rest: Arc<Part>,
+    },
+}
+
+/// Its rows have a place for every column, by that column's number, which is NULL until a step fills it.
+pub struct Shortcut {
+    /// They begin with one row.
+    pub steps: Vec<Step>,
+    pub width: usize,
+    pub result: Vec<Expr>,
+    /// The tables and indexes that it may read.
+    pub storage: Vec<TableId>,
+    /// It reads one stretch of one table, as the engine would.
+    pub only_saves_the_start: bool,
+    pub may_be_slow: bool,
+}
+
+/// Each puts any number of rows in the place of each row that it is given.
+#[derive(Clone)]
+pub enum Step {
+    Filter(Expr),
+    Compute(Id, Expr),
+    Values {
+        columns: Vec<Column>,
+        rows: Vec<Vec<Expr>>,
+    },
+    /// With the columns' positions in the source's rows.
+    Held {
+        source: Source,
+        columns: Vec<(Column, usize)>,
+    },
+    Expand {
+        calls: Vec<(Column, SetCall)>,
+        ordinal: Option<Column>,
+    },
+    Walk(Box<Walk>),
+    /// Joins the row to those that `steps` make of it.
+    Join {
+        kind: JoinKind,
+        steps: Vec<Step>,
+    },
+    /// Aggregates, sorts or limits the rows that `steps` make of it.
+    Over {
+        op: Op,
+        steps: Vec<Step>,
+    },
+    Union(Vec<Vec<Step>>),
+    /// Runs `first`, and then `next` over the last round's rows until there are none.
+    Recursive {
+        table: usize,
+        columns: Vec<Column>,
+        distinct: bool,
+        first: Vec<Step>,
+        next: Vec<Step>,
+    },
+    /// All `ways` give the same rows. `best` finished first the last time.
+    Choice {
+        ways: Vec<Vec<Step>>,
+        best: Arc<AtomicUsize>,
+    },
+}
+
+/// A lookup, whose keys may depend on the row.
+#[derive(Clone)]
+pub struct Walk {
+    pub table: Arc<Table>,
+    pub layout: Arc<Layout>,
+    pub access: Access,
+    /// With their positions in the table.
+    pub columns: Vec<(Column, usize)>,
+    /// What it does with each page of rows.
+    pub then: Vec<Step>,
+    pub enough: Option<Enough>,
+    /// For a walk over a whole table, which pays only if that is tiny: whether it was found not to be.
+    pub too_large: Option<Arc<AtomicBool>>,
+}
+
+/// A walk may stop once it has given the rows that a limit reads, and those that tie with the last of them.
+#[derive(Clone)]
+pub struct Enough {
+    pub offset: Expr,
+    pub count: Expr,
+    /// What its rows come sorted by, if that is not all of the order that the limit is on.
+    pub ties: Vec<Expr>,
+    /// Each span must give that many.
+    pub apart: bool,
+}
+
+impl Step {
+    fn inner(&self) -> Vec<&[Step]> {
+        match self {
+            Step::Walk(walk) => vec![&walk.then],
+            Step::Join { steps, .. } | Step::Over { steps, .. } => vec![steps],
+            Step::Recursive { first, next, .. } => vec![first, next],
+            Step::Union(ways) | Step::Choice { ways, .. } => ways.iter().map(Vec::as_slice).collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn walks(steps: &[Step]) -> Vec<&Walk> {
+    let own = steps.iter().filter_map(|step| if let Step::Walk(walk) = step { Some(&**walk) } else { None });
+    own.chain(steps.iter().flat_map(Step::inner).flat_map(walks)).collect()
+}
+
+impl Shortcut {
+    /// `None` unless some lookup could spare a scan. It reads through none of the `unreadable` indexes.
+    pub fn of(rooted: &Rooted, tables: &[Arc<Table>], unreadable: &[TableId]) -> Option<Shortcut> {
+        let ops = rooted.plan.ops();
+        let scans = ops.iter().any(|op| matches!(op, Op::Scan(_)));
+        if !scans || ops.len() > MAX_OPERATORS || rooted.plan.any_expr(expr::is_volatile) {
+            return None;
+        }
+        let (Rooted { plan, columns }, names) = numbered_from_zero(rooted.clone());
+        let mut planner = Planner::new(tables, unreadable, names);
+        let may_be_slow = plan.any_expr(Expr::may_be_slow);
+        let steps = planner.plan(plan, &Ids::default(), &Demand::default())?.steps;
+        let walks = walks(&steps);
+        walks.iter().find(|walk| walk.too_large.is_none())?;
+        let index = |walk: &Walk| walk.access.index.map(|position| walk.table.indexes[position].id);
+        let mut storage: Vec<_> =
+            walks.iter().flat_map(|walk| index(walk).into_iter().chain([walk.table.id])).collect();
+        storage.sort();
+        storage.dedup();
+        let only_saves_the_start = matches!(walks[..], [Walk { access, enough: None, .. }]
+            if access.index.is_none() && access.reach() != Reach::Rows);
+        let (width, result) = (planner.names.count(), columns.iter().map(Column::expr).collect());
+        Some(Shortcut { steps, width, result, storage, only_saves_the_start, may_be_slow })
+    }
+
+    /// Whether it is meant for a few rows of any table, and not merely worth a try.
+    pub fn is_narrow(&self) -> bool {
+        walks(&self.steps)
+            .iter()
+            .any(|walk| walk.access.index.is_some() || walk.access.reach() <= Reach::ClosedRange)
+    }
+}
+
+/// Without the columns that nobody reads, so that rows are narrow.
+fn numbered_from_zero(Rooted { plan, mut columns }: Rooted) -> (Rooted, Names) {
+    fn prune_all(plan: &mut Plan, wanted: &[Column]) {
+        prune(plan, wanted);
+        plan.each_node(&mut |node| match &mut node.op {
+            Op::Apply { inner, .. } => prune_all(inner, &node.output),
+            Op::Recursive(own) => {
+                let read = expr::ids(&own.sources[1]);
+                let wanted: Vec<_> =
+                    own.step.columns().into_iter().filter(|own| read.contains(&own.id)).collect();
+                prune_all(&mut own.step, &wanted)
+            }
+            _ => {}
+        });
+    }
+    let (mut plan, mut names, mut fresh) = (push(plan, Vec::new()), Names::default(), HashMap::default());
+    prune_all(&mut plan, &columns);
+    let mut number = |id: &mut Id, ty: &lg_value::Type| {
+        *id = *fresh.entry(*id).or_insert_with(|| names.column("", ty.clone()).id);
+    };
+    plan.each_op(&mut |op| op.defined_mut().into_iter().for_each(|own| number(&mut own.id, &own.ty)));
+    columns.iter_mut().for_each(|own| number(&mut own.id, &own.ty));
+    plan.each_expr(&mut |expr| {
+        expr.rewrite(&mut |part| {
+            if let Kind::Column(id) = &mut part.kind {
+                number(id, &part.ty);
+            }
+        })
+    });
+    (Rooted { plan, columns }, names)
+}
+
+impl Bypass {
+    pub fn of(root: &Rooted, common: &Common, unreadable: &[TableId]) -> Option<Bypass> {
+        if let Some(whole) = Shortcut::of(root, &common.tables, unreadable) {
+            return Some(Bypass::Whole(whole));
+        }
+        let ops = root.plan.ops();
+        let has_index =
+            |op: &&Op| matches!(op, Op::Scan(scan) if !common.tables[scan.table].indexes.is_empty());
+        if ops.len() > MAX_OPERATORS || !ops.iter().any(has_index) {
+            return None;
+        }
+        let mut plan = push(root.plan.clone(), Vec::new());
+        let mut read = expr::ids(plan.ops().into_iter().flat_map(Op::exprs));
+        read.extend(root.columns.iter().map(|column| column.id));
+        let (mut shared, mut pieces) = (common.shared.clone(), Vec::new());
+        plan.each_node(&mut |node| {
+            let columns: Vec<_> = node.columns().into_iter().filter(|own| read.contains(&own.id)).collect();
+            let mut piece = Rooted { plan: node.clone(), columns };
+            let found = Shortcut::of(&piece, &common.tables, unreadable);
+            if let Some(shortcut) = found.filter(|own| !own.only_saves_the_start) {
+                *node = Plan::held(plan::Source::Shared(shared.len()), &piece.columns);
+                pieces.push((shared.len(), shortcut));
+                piece.take();
+                shared.push(piece);
+            }
+        });
+        let common = Arc::new(Common { shared, tables: common.tables.clone(), names: common.names.clone() });
+        let rest = Part { root: Rooted { plan, columns: root.columns.clone() }, common, bypass: None };
+        (!pieces.is_empty()).then(|| Bypass::Pieces { pieces, rest: Arc::new(rest) })
+    }
+}

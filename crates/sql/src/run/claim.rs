@@ -1,0 +1,160 @@
+//! Finds the candidates for a lock under a limit, as a queue's worker asks: in order, and a few at a time.
+
+use lg_syntax::ast::IfTaken;
+use lg_txn::{Isolation, Reading, Scan, Snapshot};
+use lg_types::{HashSet, Key, KeyRange, Result, Span};
+use lg_value::{Row, Value, key};
+
+use super::lookup::{Cursor, Pages, find};
+use super::{ALL, BATCH_ROWS, Execution, index};
+use crate::program::{Lookup, Pipeline, Stored};
+use crate::session::Session;
+
+/// Room in the first page for the rows that other workers hold.
+const LIKELY_TAKEN: usize = 31;
+
+pub(super) struct Claim {
+    length: usize,
+    /// It passes over rows that others hold, and ends with its statement.
+    skips: bool,
+    /// An entry has all that is read before the grant brings its row.
+    entries_suffice: bool,
+}
+
+pub(super) struct Candidates {
+    claim: Claim,
+    stored: Stored,
+    index: Option<usize>,
+    spans: Vec<Span>,
+    reading: Reading,
+    scan: Option<Scan>,
+    /// The rows of a first page that was read without a snapshot.
+    given: HashSet<Key>,
+}
+
+impl Claim {
+    /// `None` for a lookup that can be a plain scan. Its lock is sure to want `wanted` rows.
+    pub fn of(pipeline: &Pipeline, lookup: &Lookup, wanted: usize, execution: &Execution) -> Option<Claim> {
+        let (table, target) = (&lookup.stored.table, &pipeline.lock()?.targets[0]);
+        let skips =
+            target.lock.if_taken == IfTaken::Skip && execution.arguments.wanted.is_none() && wanted < ALL;
+        let index = lookup.access.index.map(|position| &table.indexes[position]);
+        let is_listed =
+            |column| table.key.contains(column) || index.is_some_and(|own| own.columns.contains(column));
+        let entries_suffice = pipeline.locked_lookup().is_some()
+            && lookup.filter.is_none()
+            && target.watched.iter().all(is_listed);
+        let length = wanted.saturating_add(LIKELY_TAKEN).min(BATCH_ROWS);
+        (skips || index.is_some()).then_some(Claim { length, skips, entries_suffice })
+    }
+}
+
+impl Candidates {
+    fn storage(&self) -> lg_txn::Table {
+        self.index
+            .map_or(self.stored.storage(), |position| index::storage(&self.stored.table.indexes[position]))
+    }
+}
+
+impl Session {
+    /// A worker that skips nearly always finds its rows in one page, which needs no snapshot to agree with itself.
+    pub(super) async fn open_claim(
+        &mut self,
+        lookup: &Lookup,
+        claim: Claim,
+        execution: &Execution,
+    ) -> Result<Cursor> {
+        let Lookup { stored, access, .. } = lookup;
+        let snapshot = execution.seen.as_ref().map(|seen| seen.snapshot.clone());
+        let mut candidates = Box::new(Candidates {
+            claim,
+            stored: stored.clone(),
+            index: access.index,
+            spans: access.spans(&execution.arguments.over(&[]))?,
+            reading: Reading { reverse: access.reverse, limit: None, snapshot },
+            scan: None,
+            given: HashSet::default(),
+        });
+        self.venue.heavy_if_rows(candidates.spans.len()).await;
+        if !candidates.claim.skips {
+            self.settle_snapshot(&mut candidates).await?;
+        }
+        Ok(Cursor::of_pages(Pages::Claim(candidates)))
+    }
+
+    fn lacks_snapshot(&self, candidates: &Candidates) -> bool {
+        candidates.reading.snapshot.is_none() && self.transaction.isolation() == Isolation::ReadCommitted
+    }
+
+    /// Starts from the first key again, at a snapshot, if it has had none.
+    async fn settle_snapshot(&mut self, candidates: &mut Candidates) -> Result<()> {
+        if self.lacks_snapshot(candidates) {
+            let mut ranges: Vec<_> =
+                candidates.spans.iter().map(|span| (candidates.storage(), span.to_range())).collect();
+            let reads_rows = candidates.index.is_some() && !candidates.claim.entries_suffice;
+            ranges.extend(reads_rows.then(|| (candidates.stored.storage(), KeyRange::default())));
+            (candidates.reading.snapshot, candidates.scan) = (Some(self.txn.snapshot(&ranges).await?), None);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn next_candidates(
+        &mut self,
+        candidates: &mut Candidates,
+    ) -> Result<Option<Vec<(Key, Row)>>> {
+        match &candidates.scan {
+            Some(scan) if scan.is_finished() => return Ok(None),
+            Some(_) => self.settle_snapshot(candidates).await?,
+            None => {}
+        }
+        let (storage, is_glance) = (candidates.storage(), self.lacks_snapshot(candidates));
+        let Candidates { claim, stored, index, spans, reading, scan, given } = candidates;
+        if scan.is_none() {
+            *scan = self.txn.scans(storage, vec![spans.clone()], reading.clone()).await?.pop();
+        }
+        let mut page = self.txn.next_pages(storage, scan.as_mut_slice(), claim.length).await?.concat();
+        claim.length = BATCH_ROWS.min(4 * claim.length);
+        match *index {
+            Some(position) if claim.entries_suffice => {
+                page = page.iter().map(|(_, entry)| sketch(stored, position, entry)).collect::<Result<_>>()?
+            }
+            Some(position) => page = self.rows_of(stored, position, page, reading.snapshot.clone()).await?,
+            None => {}
+        }
+        page.retain(|(key, _)| if is_glance { given.insert(key.clone()) } else { !given.contains(key) });
+        Ok(Some(page))
+    }
+
+    /// In the order of `entries`. Without a snapshot a row may have left its entry since, and is then left out.
+    async fn rows_of(
+        &mut self,
+        stored: &Stored,
+        position: usize,
+        entries: Vec<(Key, Row)>,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Vec<(Key, Row)>> {
+        let keys = entries.iter().map(|(_, entry)| index::row_key(entry)).collect::<Result<Vec<_>>>()?;
+        let (rows, mut found) =
+            (self.txn.get_all(stored.storage(), keys.clone(), snapshot).await?, Vec::new());
+        for (key, (entry, _)) in keys.into_iter().zip(entries) {
+            if let Some(row) = find(&rows, &key)
+                && index::entry(&stored.table.indexes[position], &stored.layout.decode(row)?, &key).0 == entry
+            {
+                found.push((key, row.clone()));
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// An entry's row, with only its key and its indexed values.
+fn sketch(Stored { table, .. }: &Stored, position: usize, entry: &Row) -> Result<(Key, Row)> {
+    let (key, mut values) = (index::row_key(entry)?, vec![Value::Null; table.columns.len()]);
+    let known = table
+        .key
+        .iter()
+        .zip(key::decode(&key)?)
+        .chain(table.indexes[position].columns.iter().zip(entry.decode()?));
+    known.for_each(|(&column, value)| values[column] = value);
+    Ok((key, Row::encode(&values)))
+}

@@ -1,0 +1,225 @@
+//! One lookup of a shortcut, made for many rows at once.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use lg_query::shortcut::{Enough, Walk};
+use lg_txn::Reading;
+use lg_types::{HashMap, Key, Result, Span};
+use lg_value::Row;
+
+use super::lookup::find;
+use super::shortcut::Tagged;
+use super::trial::{Stop, Trial, Tried};
+use super::{Values, index};
+
+/// The most rows of a table that is read whole.
+const TINY_TABLE: usize = 256;
+/// A row counts once more for each of these.
+const ROW_BYTES: usize = 1024;
+/// A request costs as much as this many rows.
+const REQUEST: usize = 2;
+const FEW_COLUMNS: usize = 4;
+const PAGE_GROWTH: usize = 4;
+
+type Page = Vec<(Key, Row)>;
+
+/// A scan on behalf of one row, which may stop early.
+struct Search {
+    /// The place of that row.
+    of: usize,
+    wanted: usize,
+    found: Vec<Values>,
+}
+
+impl Trial<'_> {
+    pub async fn walk(&mut self, walk: &Walk, rows: Vec<Tagged>) -> Tried<Vec<Tagged>> {
+        let (mut each, mut count) = (Vec::with_capacity(rows.len()), 0);
+        for (_, row) in &rows {
+            let mut spans = walk.access.spans(&self.session.env(self.execution.arguments.over(row)))?;
+            spans.sort_by(|a, b| a.start().cmp(b.start()));
+            spans.dedup();
+            count += spans.len();
+            (count < self.too_many()).then_some(()).ok_or(Stop::Spent)?;
+            each.push(spans);
+        }
+        if let Some(enough) = &walk.enough {
+            return self.search(walk, enough, each, rows).await;
+        }
+        let (pages, places) = match &walk.too_large {
+            None => self.read_whole(walk, each).await?,
+            Some(too_large) if too_large.load(Relaxed) => return Err(Stop::Hopeless),
+            Some(too_large) => {
+                let (allowed, tiny) = (self.allowed, self.spent + TINY_TABLE);
+                self.allowed = allowed.min(tiny);
+                let read = self.read_whole(walk, each).await;
+                self.allowed = allowed;
+                if matches!(read, Err(Stop::Spent)) && tiny <= allowed {
+                    too_large.store(true, Relaxed);
+                    return Err(Stop::Hopeless);
+                }
+                read?
+            }
+        };
+        // Rows that share a page multiply it.
+        let made: usize = places.iter().map(|&place| pages[place].len()).sum();
+        self.spend(made.saturating_sub(pages.iter().map(Vec::len).sum())).await?;
+        let (pages, mut joined) = (self.stored_rows(walk, pages).await?, Vec::with_capacity(made));
+        for ((tag, row), place) in rows.iter().zip(places) {
+            self.join_page(walk, &pages[place], (*tag, row), &mut joined)?;
+        }
+        self.run(&walk.then, joined).await
+    }
+
+    /// Every row or entry in each list of spans. Equal lists share a page, so it also says which page each has.
+    async fn read_whole(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<(Vec<Page>, Vec<usize>)> {
+        let storage = storage(walk);
+        if each.iter().flatten().all(|span| matches!(span, Span::Key(_))) {
+            let keys: Vec<_> = each.iter().flatten().map(|span| span.start().clone()).collect();
+            self.spend(keys.len()).await?;
+            let rows = self.session.txn.get_all(storage, keys, self.snapshot.clone()).await?;
+            let with_row = |span: &Span| Some((span.start().clone(), find(&rows, span.start())?.clone()));
+            let pages = each.iter().map(|spans| spans.iter().filter_map(with_row).collect()).collect();
+            return Ok((pages, (0..each.len()).collect()));
+        }
+        let (mut known, mut distinct) = (HashMap::default(), Vec::new());
+        let place = |spans: Vec<Span>| {
+            *known.entry(spans).or_insert_with_key(|spans| {
+                distinct.push(spans.clone());
+                distinct.len() - 1
+            })
+        };
+        let places = each.into_iter().map(place).collect();
+        let mut pages = vec![Page::new(); distinct.len()];
+        let mut scans = self.open(walk, distinct).await?;
+        while let open @ 1.. = scans.iter().filter(|scan| !scan.is_finished()).count() {
+            for (page, more) in
+                pages.iter_mut().zip(self.next_pages(walk, &mut scans, usize::MAX, open).await?)
+            {
+                page.extend(more);
+            }
+        }
+        Ok((pages, places))
+    }
+
+    /// Reads ever longer pages for each row, until enough has come of them.
+    async fn search(
+        &mut self,
+        walk: &Walk,
+        enough: &Enough,
+        each: Vec<Vec<Span>>,
+        rows: Vec<Tagged>,
+    ) -> Tried<Vec<Tagged>> {
+        let (mut open, mut lists, mut done) = (Vec::new(), Vec::new(), Vec::new());
+        for (of, spans) in each.into_iter().enumerate() {
+            let [skip, take] = self.window(&enough.offset, &enough.count, &rows[of].1)?;
+            for own in spans.chunks(if enough.apart { 1 } else { usize::MAX }).filter(|_| take > 0) {
+                open.push(Search { of, wanted: skip.saturating_add(take), found: Vec::new() });
+                lists.push(own.to_vec());
+            }
+        }
+        let mut scans = self.open(walk, lists).await?;
+        // One more shows that nothing ties with the last.
+        let most_wanted = open.iter().map(|search| search.wanted).max().unwrap_or_default();
+        let mut length = most_wanted.saturating_add(usize::from(!enough.ties.is_empty()));
+        while !open.is_empty() {
+            let pages = self.next_pages(walk, &mut scans, length, open.len()).await?;
+            let mut joined = Vec::new();
+            for (place, page) in self.stored_rows(walk, pages).await?.iter().enumerate() {
+                self.join_page(walk, page, (place, &rows[open[place].of].1), &mut joined)?;
+            }
+            self.run(&walk.then, joined)
+                .await?
+                .into_iter()
+                .for_each(|(place, row)| open[place].found.push(row));
+            for (search, scan) in std::mem::take(&mut open).into_iter().zip(std::mem::take(&mut scans)) {
+                if scan.is_finished() || self.has_enough(enough, &search)? {
+                    done.push(search);
+                } else {
+                    open.push(search);
+                    scans.push(scan);
+                }
+            }
+            length = length.max(4).saturating_mul(PAGE_GROWTH);
+        }
+        done.sort_by_key(|search| search.of);
+        let tagged = |Search { of, found, .. }| std::iter::repeat(rows[of].0).zip(found);
+        Ok(done.into_iter().flat_map(tagged).collect())
+    }
+
+    fn has_enough(
+        &self,
+        Enough { ties, .. }: &Enough,
+        Search { wanted, found, .. }: &Search,
+    ) -> Result<bool> {
+        let (Some(needed), Some(last)) = (found.get(wanted - 1), found.last()) else { return Ok(false) };
+        let (needed, last) = (self.values(ties, needed)?, self.values(ties, last)?);
+        Ok(ties.is_empty() || needed.iter().zip(&last).any(|(a, b)| a.compare(b).is_ne()))
+    }
+
+    async fn open(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<Vec<lg_txn::Scan>> {
+        self.spend(REQUEST * each.len()).await?;
+        let reading = Reading { reverse: walk.access.reverse, limit: None, snapshot: self.snapshot.clone() };
+        Ok(self.session.txn.scans(storage(walk), each, reading).await?)
+    }
+
+    /// The `open` scans share what is left of the allowance.
+    async fn next_pages(
+        &mut self,
+        walk: &Walk,
+        scans: &mut [lg_txn::Scan],
+        length: usize,
+        open: usize,
+    ) -> Tried<Vec<Page>> {
+        // An entry will cost its row as well.
+        let share = self.too_many().div_ceil(open * (1 + usize::from(walk.access.index.is_some())));
+        let pages = self.session.txn.next_pages(storage(walk), scans, length.min(share)).await?;
+        let read: usize = pages.iter().map(Vec::len).sum();
+        self.spend(read + walk.access.index.map_or(0, |_| read)).await?;
+        Ok(pages)
+    }
+
+    /// Puts each row in the place of its index entry.
+    async fn stored_rows(&mut self, walk: &Walk, mut pages: Vec<Page>) -> Tried<Vec<Page>> {
+        if walk.access.index.is_some() {
+            for (key, entry) in pages.iter_mut().flatten() {
+                *key = index::row_key(entry)?;
+            }
+            let keys = pages.iter().flatten().map(|(key, _)| key.clone()).collect();
+            let table = lg_txn::Table::new(walk.table.id, walk.table.version);
+            let rows = self.session.txn.get_all(table, keys, self.snapshot.clone()).await?;
+            for page in &mut pages {
+                page.retain_mut(|(key, entry)| find(&rows, key).map(|row| entry.clone_from(row)).is_some());
+            }
+        }
+        self.spend(pages.iter().flatten().map(|(_, row)| row.0.len() / ROW_BYTES).sum()).await?;
+        Ok(pages)
+    }
+
+    fn join_page(
+        &self,
+        walk: &Walk,
+        page: &Page,
+        (tag, given): (usize, &Values),
+        joined: &mut Vec<Tagged>,
+    ) -> Result<()> {
+        for (_, stored) in page {
+            let mut row = given.clone();
+            // Finding one column means passing all before it.
+            let mut whole =
+                (walk.columns.len() > FEW_COLUMNS).then(|| walk.layout.decode(stored)).transpose()?;
+            for (column, position) in &walk.columns {
+                row[column.id] = match &mut whole {
+                    Some(values) => std::mem::take(&mut values[*position]),
+                    None => walk.layout.get(stored, *position)?,
+                };
+            }
+            joined.push((tag, row));
+        }
+        Ok(())
+    }
+}
+
+/// What its spans lie in.
+fn storage(Walk { table, access, .. }: &Walk) -> lg_txn::Table {
+    access.index.map_or(lg_txn::Table::new(table.id, table.version), |at| index::storage(&table.indexes[at]))
+}
