@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_types::{Error, Mode, Result, SqlState, Token};
+use lg_types::{Error, Mode, Result, SqlState, TableId, Token};
 use parking_lot::Mutex;
 
 use crate::table::Register;
@@ -34,6 +34,8 @@ pub enum Kind {
     Release,
     Revoke,
     DropTable,
+    /// Inserts a prize, and does nothing else.
+    Insert,
     /// Writes a key that its client had leased in storage that has since been replaced.
     StaleWrite,
     /// Asks whether a write took effect, by the receipt that it would have left.
@@ -55,6 +57,8 @@ pub struct Op {
     pub seen: Vec<Register>,
     pub token: Option<Token>,
     pub found_receipt: bool,
+    /// A key that it inserts, and that others try to insert too.
+    pub prize: Option<(TableId, i64)>,
     /// `None` if its client hung up, or its node died.
     pub ended: Option<(Moment, Result<()>)>,
 }
@@ -92,9 +96,14 @@ impl History {
             seen: Vec::new(),
             token: None,
             found_receipt: false,
+            prize: None,
             ended: None,
         });
         id
+    }
+
+    pub fn races_for(&self, id: OpId, prize: (TableId, i64)) {
+        self.0.lock().1[id].prize = Some(prize);
     }
 
     pub fn saw(&self, id: OpId, rows: &[Register]) {

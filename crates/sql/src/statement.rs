@@ -240,7 +240,7 @@ impl Session {
         }
     }
 
-    fn cached(&self, text: &str, declared: &[Type], shape: bool) -> Option<Option<Arc<Statement>>> {
+    pub fn cached(&self, text: &str, declared: &[Type], shape: bool) -> Option<Option<Arc<Statement>>> {
         let known = self.node.store.known();
         let usable = text.len() <= MAX_CACHED_BYTES && self.plans_from(&known.catalog);
         usable.then(|| known.plans.get((text, declared, &self.role, shape)))?

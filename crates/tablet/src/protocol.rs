@@ -10,7 +10,8 @@ use lg_mux::Lane;
 use lg_rows::ScanPart;
 use lg_types::cluster::TabletInfo;
 use lg_types::{
-    Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, TableId, TabletId, Timestamp, Token, TxnId,
+    Epoch, Error, Key, KeyRange, Mode, NodeId, RequestId, Span, SqlState, TableId, TabletId, Timestamp,
+    Token, TxnId,
 };
 use lg_value::{Change, Layout, Row, Value};
 use serde::de::DeserializeOwned;
@@ -294,7 +295,7 @@ pub enum Untangle {
 /// One tablet's share of a transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Writes {
-    /// Every lease that the transaction relied on here. An exclusive one covers each written key.
+    /// Every lease that the transaction relied on here. An exclusive one covers each written key, but for `takes`.
     pub holds: Vec<Hold>,
     /// `None` deletes.
     pub rows: Vec<(Key, Option<Row>)>,
@@ -302,6 +303,13 @@ pub struct Writes {
     pub layout: Option<Layout>,
     /// The transaction changed the key of some row in this table.
     pub rekeys: bool,
+    /// The positions in `rows` whose leases it has yet to take, each with whether the key must have no row.
+    /// It waits only briefly, and only for writes that are being saved. Otherwise it fails as [`contended`].
+    pub takes: Vec<(u32, bool)>,
+}
+
+pub fn contended() -> Error {
+    Error::new(SqlState::CONTENDED, "could not serialize access due to a concurrent write of the same key")
 }
 
 /// Commits a transaction that involves only this tablet, and ends its transaction leases, on failure too.

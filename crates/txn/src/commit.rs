@@ -24,16 +24,19 @@ struct Committing<'a> {
     tables: SmallVec<[(TableId, &'a Footprint, Vec<Span>); 1]>,
 }
 
-fn route(table: TableId) -> Route {
-    // The leases keep the layout from changing, so it needs no check.
-    Route::saving(Table::system(table))
+fn route(table: TableId, footprint: &Footprint) -> Route {
+    // Leases that are held keep the layout from changing, so it needs no check.
+    Route::saving(footprint.owed.as_ref().map_or(Table::system(table), |owed| owed.table))
 }
 
 impl Transaction {
     pub(crate) async fn commit(&mut self, gateway: &Arc<Gateway>) -> Result<()> {
         self.holder(gateway);
         let holder = self.holder.take().expect("just made");
-        let tables = self.tables.iter().map(|(&id, footprint)| (id, footprint, footprint.extent())).collect();
+        let tables = self.tables.iter().map(|(&id, footprint)| (id, footprint, footprint.extent()));
+        // A savepoint may have undone all that was owed in a table.
+        let tables =
+            tables.filter(|(_, footprint, extent)| !extent.is_empty() || footprint.has_writes()).collect();
         let committing = Committing { gateway, identity: Identity::new(gateway), holder, tables };
         if !self.tables.values().any(Footprint::has_writes) {
             return Box::pin(committing.confirm()).await;
@@ -41,7 +44,10 @@ impl Transaction {
         // A tablet with too few stores holds a commit for as long as they stay away.
         let saved = timeout(2 * PATIENCE, committing.save()).await;
         match saved.unwrap_or_else(|_| Err(unknown("its shard stores did not answer"))) {
-            Err(error) if error.state == SqlState::STALE_PLAN => {
+            Err(error)
+                if error.state == SqlState::STALE_PLAN
+                    && self.tables.values().all(|own| own.owed.is_none()) =>
+            {
                 Err(error!(SERIALIZATION_FAILURE, "{}", error.message))
             }
             saved => saved.inspect(|()| gateway.host.meters.commits.add(1)),
@@ -57,7 +63,7 @@ impl Committing<'_> {
     /// Each lease is checked after the last was granted, so at that moment all were held together.
     async fn confirm(self) -> Result<()> {
         let checks = self.tables.iter().map(|(table, footprint, extent)| {
-            let route = Route { saves: false, ..route(*table) };
+            let route = Route { saves: false, ..route(*table, footprint) };
             self.gateway.each(route, extent, |leg| self.commit_at(footprint, &leg.tablet))
         });
         for (leg, _) in try_join_all(checks).await?.into_iter().flatten() {
@@ -67,7 +73,13 @@ impl Committing<'_> {
     }
 
     async fn save(self) -> Result<()> {
-        let mut retry = Retry::new(route(self.tables[0].0));
+        for (table, footprint, _) in &self.tables {
+            // No request has yet made sure that this node's map has the table.
+            if footprint.owed.is_some() && !self.gateway.atlas.has_table(*table) {
+                let _ = Box::pin(self.gateway.control.refresh()).await;
+            }
+        }
+        let mut retry = Retry::new(route(self.tables[0].0, self.tables[0].1));
         loop {
             // A lone tablet may split between attempts. Both halves then know what it had saved.
             let tablets = self.tablets().map_err(|error| retry.unless_saved(error))?;
@@ -94,7 +106,7 @@ impl Committing<'_> {
             }
             let mut rest = Some(KeyRange::default());
             while let Some(within) = rest
-                && let Some(leg) = self.gateway.leg(route(*table), extent, &within)
+                && let Some(leg) = self.gateway.leg(route(*table, footprint), extent, &within)
             {
                 rest = leg.rest(&within, false);
                 tablets.push(leg.tablet);
@@ -103,7 +115,7 @@ impl Committing<'_> {
             if !self.gateway.atlas.has_table(*table) {
                 return Err(match footprint.explicit.keys().next() {
                     Some(&token) => lost(&[token]),
-                    None => error!(SERIALIZATION_FAILURE, "the table was dropped"),
+                    None => error!(STALE_PLAN, "the table was dropped"),
                 });
             }
         }
@@ -121,7 +133,7 @@ impl Committing<'_> {
                 Prepare { once, txn, writes, participants: participants.clone() }
             };
             let spans = [Span::Range(range.clone())];
-            let votes = self.gateway.each(route(*table), &spans, prepare).await?;
+            let votes = self.gateway.each(route(*table, footprint), &spans, prepare).await?;
             let times = votes.into_iter().map(|(_, Vote::Prepared(at) | Vote::Committed(at))| at);
             Ok(times.max().unwrap_or_default())
         });
@@ -160,7 +172,7 @@ async fn decide(
 ) {
     let decision = Decide { id: identity.once.id, txn: holder.id, commit };
     let tell = |(table, range): &(TableId, KeyRange)| {
-        let (route, spans) = (route(*table), [Span::Range(range.clone())]);
+        let (route, spans) = (Route::saving(Table::system(*table)), [Span::Range(range.clone())]);
         let (gateway, holder, decision) = (&gateway, &holder, &decision);
         async move {
             for (leg, ()) in gateway.each(route, &spans, |_| decision.clone()).await.into_iter().flatten() {

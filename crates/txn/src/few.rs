@@ -93,6 +93,10 @@ impl<K: Ord, V> FewMap<K, V> {
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.iter().map(|(_, value)| value)
     }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.one.iter_mut().map(|(_, value)| value).chain(self.many.values_mut())
+    }
 }
 
 impl<K: Ord, V> Extend<(K, V)> for FewMap<K, V> {

@@ -7,6 +7,7 @@ use lg_types::{Key, KeyRange, Mode, Span, Token};
 use lg_value::{Layout, Row};
 
 use crate::Table;
+use crate::claim::Owed;
 use crate::few::FewMap;
 
 #[derive(Default)]
@@ -20,6 +21,7 @@ pub(crate) struct Footprint {
     pub writes: FewMap<Key, Option<Row>>,
     pub layout: Option<Box<Layout>>,
     pub rekeys: bool,
+    pub owed: Option<Box<Owed>>,
 }
 
 pub(crate) struct HeldKey {
@@ -69,9 +71,10 @@ impl Footprint {
         !self.writes.is_empty() || self.layout.is_some()
     }
 
-    /// Sorted spans that cover every lease and do not overlap.
+    /// Sorted spans that cover every lease, held or owed, and do not overlap.
     pub fn extent(&self) -> Vec<Span> {
-        let keys = self.keys.keys().cloned().map(Span::Key);
+        let owed = self.owed.iter().flat_map(|owed| owed.keys.keys());
+        let keys = self.keys.keys().chain(owed).cloned().map(Span::Key);
         let ranges = self.ranges.iter().map(|(range, ..)| Span::Range(range.clone()));
         normalize(keys.chain(ranges).chain(self.explicit.values().map(|hold| hold.span.clone())).collect())
     }
@@ -88,9 +91,13 @@ impl Footprint {
 
     /// What the tablet with these keys must check and save.
     pub fn share(&self, tablet: &KeyRange) -> Writes {
+        let rows: Vec<_> = self.writes.range(tablet).map(|(key, row)| (key.clone(), row.clone())).collect();
+        let owed = self.owed.iter().flat_map(|owed| owed.keys.range(tablet));
+        let position = |key: &Key| rows.binary_search_by(|(own, _)| own.cmp(key)).ok();
         Writes {
             holds: self.holds_in(tablet),
-            rows: self.writes.range(tablet).map(|(key, row)| (key.clone(), row.clone())).collect(),
+            takes: owed.filter_map(|(key, &vacant)| Some((position(key)? as u32, vacant))).collect(),
+            rows,
             layout: self.layout.as_deref().cloned(),
             rekeys: self.rekeys,
         }

@@ -12,6 +12,7 @@ mod admission;
 mod apply;
 mod atlas;
 mod attached;
+mod claim;
 mod commit;
 mod deadline;
 mod deadlock;
@@ -33,6 +34,7 @@ mod snapshot;
 mod vouch;
 
 pub use acquire::Terms;
+pub use claim::{Claims, Rivals};
 pub use explicit::LeaseName;
 pub use gateway::Gateway;
 pub use lg_tablet::protocol::{Applied, Wait};

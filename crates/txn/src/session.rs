@@ -155,6 +155,7 @@ impl Session {
         }
     }
 
+    /// No lease may be owed.
     pub fn savepoint(&mut self) -> Savepoint {
         Savepoint(self.txn.undo.get_or_insert_default().len())
     }
@@ -162,6 +163,7 @@ impl Session {
     /// Undoes the writes since `savepoint`. Leases stay until the transaction ends.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         let Transaction { undo: Some(undo), tables, .. } = &mut self.txn else { return };
+        tables.values_mut().for_each(|footprint| footprint.owed = None);
         for step in undo.drain(savepoint.0.min(undo.len())..).rev() {
             match step {
                 Undo::Write(table, key, Some(row)) => {
@@ -187,6 +189,12 @@ impl Session {
         let written = txn.tables.values().filter(|footprint| footprint.has_writes());
         let under: SmallVec<[Token; 2]> =
             written.flat_map(|footprint| footprint.explicit.keys().copied()).collect();
+        // One that owes all its leases is new work.
+        let owed = txn.tables.values().find_map(|own| own.owed.as_ref()).filter(|_| txn.holder.is_none());
+        let _place = match owed {
+            Some(owed) => Box::pin(self.admit(owed.table, owed.keys.keys().next())).await?,
+            None => None,
+        };
         let result = self.attached.guard(&under, pin!(txn.commit(&self.gateway))).await;
         drop(txn);
         self.release_deferred(releases).await;

@@ -111,6 +111,8 @@ states! {
 impl SqlState {
     /// A plan was made for an older table definition. The SQL layer plans again; clients never see it.
     pub const STALE_PLAN: SqlState = SqlState(*b"40L01");
+    /// A lease that was put off is not free, or its key is not. The SQL layer runs the statement again.
+    pub const CONTENDED: SqlState = SqlState(*b"40L02");
 
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).unwrap_or("XX000")

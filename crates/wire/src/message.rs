@@ -84,8 +84,14 @@ impl Frame {
     }
 
     pub fn parse(&self) -> Result<Message<'_>> {
-        let mut fields = Fields(&self.body);
-        let message = match self.tag {
+        Message::parse(self.tag, &self.body)
+    }
+}
+
+impl<'a> Message<'a> {
+    pub(crate) fn parse(tag: u8, body: &'a [u8]) -> Result<Message<'a>> {
+        let mut fields = Fields(body);
+        let message = match tag {
             b'Q' => Message::Query(fields.text()?),
             b'P' => Message::Parse {
                 name: fields.text()?,

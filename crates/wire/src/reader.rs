@@ -4,12 +4,13 @@ use bytes::{Buf, Bytes, BytesMut};
 use lg_types::{Result, error};
 
 use crate::message::Fields;
-use crate::{Bind, violation};
+use crate::{Bind, Message, violation};
 
 /// The longest statement, set of parameters or piece of COPY data.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 const DESCRIBE_UNNAMED_PORTAL: &[u8] = b"D\0\0\0\x06P\0";
+const EXECUTE_ALL: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
 const EXECUTE_ALL_AND_SYNC: &[u8] = b"E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
 
 pub struct Frame {
@@ -24,6 +25,39 @@ pub struct Execution<'a> {
     pub describe: bool,
     /// For [`Reader::skip`].
     pub length: usize,
+}
+
+/// One statement of a pipeline: perhaps Parse, then Bind, perhaps Describe, and Execute. All are unnamed, but for
+/// the statement that is bound.
+pub struct Step<'a> {
+    /// The text, and the OIDs of its parameters.
+    pub parse: Option<(&'a str, Vec<u32>)>,
+    pub bind: Bind<'a>,
+    pub describe: bool,
+    /// For [`Reader::skip`].
+    pub length: usize,
+}
+
+impl<'a> Step<'a> {
+    fn read(bytes: &'a [u8]) -> Option<Step<'a>> {
+        let mut rest = bytes;
+        let mut message = |tag: u8| {
+            let (_, length) = rest.first_chunk::<5>()?.split_first().filter(|(own, _)| **own == tag)?;
+            let frame = rest.split_off(..1 + u32::from_be_bytes(length.try_into().ok()?) as usize)?;
+            Message::parse(tag, frame.get(5..)?).ok()
+        };
+        let parse = match bytes.first()? {
+            b'P' => match message(b'P')? {
+                Message::Parse { name: "", text, types } => Some((text, types)),
+                _ => return None,
+            },
+            _ => None,
+        };
+        let Message::Bind(bind @ Bind { portal: "", .. }) = message(b'B')? else { return None };
+        let described = rest.strip_prefix(DESCRIBE_UNNAMED_PORTAL);
+        let rest = described.unwrap_or(rest).strip_prefix(EXECUTE_ALL)?;
+        Some(Step { parse, bind, describe: described.is_some(), length: bytes.len() - rest.len() })
+    }
 }
 
 /// Its memory follows the bytes that have arrived, never the length that a message claims. An empty one has none.
@@ -80,6 +114,12 @@ impl Reader {
         let mut fields = Fields(&frame[5..]);
         let bind = fields.bind().ok().filter(|bind| bind.portal.is_empty() && fields.0.is_empty())?;
         Some(Execution { bind, describe: described.is_some(), length: self.buffer.len() - rest.len() })
+    }
+
+    /// Looks at the steps that come next and have arrived whole.
+    pub fn steps(&self) -> impl Iterator<Item = Step<'_>> {
+        let mut rest = &self.buffer[..];
+        std::iter::from_fn(move || Step::read(rest).inspect(|step| rest = &rest[step.length..]))
     }
 
     pub(crate) fn take(&mut self, length: usize) -> Vec<u8> {

@@ -4,6 +4,8 @@ use std::process::{Command, Output};
 
 use crate::common::{Cluster, PROGRAM};
 
+const DUPLICATE: &str = "duplicate key value violates unique constraint \"t_pkey\"";
+
 fn bench(cluster: &Cluster, flags: &str) -> Output {
     let short = "--orders 2000 --clients 8 --workers 4 --seconds 1 --warmup 0";
     let mut bench = Command::new(PROGRAM);
@@ -22,4 +24,31 @@ async fn every_kind_of_work_passes_its_checks_until_a_row_is_spoilt() {
     let spoilt = bench(&cluster, "--reuse --work join");
     let complaint = String::from_utf8_lossy(&spoilt.stderr);
     assert!(!spoilt.status.success() && complaint.contains("shipments were"), "{complaint}");
+}
+
+/// Each client inserts the same rows at the same moments, alone or in a block.
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_inserts_of_one_row_have_one_winner_and_no_deadlock() {
+    const ROWS: i64 = 40;
+    let cluster = Cluster::start();
+    let tables =
+        "CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE, c int); CREATE INDEX ON t (c)";
+    cluster.connect(1).await.batch_execute(tables).await.unwrap();
+    let together = tokio::sync::Barrier::new(4);
+    let race = async |node: u16| {
+        let (client, mut wins) = (cluster.connect(node).await, 0);
+        for id in 0..ROWS {
+            let insert = format!("INSERT INTO t VALUES ({id}, {id}, {id}, 7)");
+            let script = if id % 3 < i64::from(node) - 1 { format!("{insert}; SELECT 1") } else { insert };
+            together.wait().await;
+            match client.batch_execute(&script).await {
+                Ok(()) => wins += 1,
+                Err(error) => assert_eq!(error.as_db_error().unwrap().message(), DUPLICATE),
+            }
+        }
+        wins
+    };
+    assert_eq!(futures::future::join_all((1..=4).map(race)).await.iter().sum::<i64>(), ROWS);
+    let indexed = cluster.connect(2).await.query("SELECT id FROM t WHERE c = 7", &[]).await.unwrap();
+    assert_eq!(indexed.len() as i64, ROWS);
 }

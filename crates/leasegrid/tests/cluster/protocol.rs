@@ -98,6 +98,57 @@ impl Raw {
     }
 }
 
+/// As drivers send each statement of a batch: unnamed, with parameters in text.
+fn step(sql: &str, params: &[&str]) -> Vec<u8> {
+    let value = |param: &&str| [&(param.len() as u32).to_be_bytes(), param.as_bytes()].concat();
+    let values: Vec<_> = params.iter().flat_map(value).collect();
+    let bind = message(b'B', &[&[0; 4], &(params.len() as u16).to_be_bytes(), &values, &[0; 2]]);
+    [message(b'P', &[b"\0", sql.as_bytes(), &[0; 3]]), bind, message(b'E', &[&[0; 5]])].concat()
+}
+
+#[test]
+fn inserts_that_run_together_answer_as_if_one_by_one() {
+    let cluster = Cluster::start();
+    let (mut client, mut other) = (Raw::log_in(&cluster, 1), Raw::log_in(&cluster, 2));
+    let table =
+        "CREATE TABLE t (id serial PRIMARY KEY, code text UNIQUE CHECK (code <> ''), n int DEFAULT 0)";
+    client.ask(&[query(table)]);
+    client.ask(&[query("CREATE INDEX ON t (n)")]);
+    let insert = |code| step("INSERT INTO t (code) VALUES ($1) RETURNING id", &[code]);
+    let done = |ids: &[u32]| ids.iter().map(|id| format!("{id} [INSERT 0 1] ")).collect::<String>();
+    assert_eq!(client.ask(&[insert("a"), insert("b"), insert("c"), sync()]), done(&[1, 2, 3]) + "ZI");
+    assert_eq!(other.ask(&[insert("d"), sync()]), done(&[4]) + "ZI");
+
+    // The first error wins, whether a row clashes with a saved one, with an earlier one, or with a constraint.
+    let (before, rows) = ("SELECT setval('t_id_seq', 10)", "SELECT count(*) FROM t WHERE n = 0");
+    for (codes, answer) in [
+        (["x", "y", "a", ""], done(&[11, 12]) + "23505"),
+        (["x", "x", "y", "z"], done(&[11]) + "23505"),
+        (["x", "y", "", "a"], done(&[11, 12]) + "23514"),
+        (["a", "x", "y", "z"], "23505".into()),
+    ] {
+        client.ask(&[query(before)]);
+        assert_eq!(client.ask(&[codes.map(insert).concat(), sync()]), answer.clone() + " ZI");
+        client.ask(&[query(&format!("BEGIN; INSERT INTO t VALUES (5, 'own'); {before}; SAVEPOINT s"))]);
+        assert_eq!(client.ask(&[codes.map(insert).concat(), sync()]), answer + " ZE");
+        assert_eq!(
+            client.ask(&[query(&format!("ROLLBACK TO s; {rows}; ROLLBACK"))]),
+            "[ROLLBACK] 5 [SELECT 1] [ROLLBACK] ZI"
+        );
+    }
+
+    // A later statement sees the rows, and they are leased once they have been answered.
+    client.ask(&[query(&format!("{before}; BEGIN"))]);
+    let replies = client.ask(&[insert("e"), insert("f"), step(rows, &[]), insert("g"), insert("h"), sync()]);
+    assert_eq!(replies, done(&[11, 12]) + "6 [SELECT 1] " + &done(&[13, 14]) + "ZT");
+    other.ask(&[query("SET lock_timeout = 100")]);
+    assert_eq!(other.ask(&[insert("h"), insert("i"), sync()]), "55P03 ZI");
+    assert_eq!(other.ask(&[insert("h"), sync()]), "55P03 ZI");
+    assert_eq!(client.ask(&[query("COMMIT")]), "[COMMIT] ZI");
+    assert_eq!(other.ask(&[insert("h"), sync()]), "23505 ZI");
+    assert_eq!(other.ask(&[query(rows)]), "8 [SELECT 1] ZI");
+}
+
 #[test]
 fn pipelines_portals_and_copy_follow_the_protocol() {
     let cluster = Cluster::start();

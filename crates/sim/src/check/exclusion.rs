@@ -33,7 +33,23 @@ pub(super) fn check(record: &Record) -> Verdict {
             );
         }
     }
+    check_prizes(record)?;
     record.order.keys().try_for_each(|&register| check_fresh(record, register))
+}
+
+/// No key is inserted twice.
+fn check_prizes(record: &Record) -> Verdict {
+    let mut winners = std::collections::BTreeMap::new();
+    let took_effect = |op: &&Op| {
+        op.succeeded().is_some()
+            || op.registers.iter().any(|&register| record.position(op, register).is_some())
+    };
+    for op in record.ops.iter().filter(took_effect) {
+        if let Some(earlier) = op.prize.and_then(|prize| winners.insert(prize, op.id)) {
+            return Err(format!("ops {earlier} and {} both inserted one key", op.id));
+        }
+    }
+    Ok(())
 }
 
 /// Once a release or a revocation is acknowledged, nothing succeeds under the lease.

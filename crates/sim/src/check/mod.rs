@@ -89,6 +89,9 @@ fn check_errors(record: &Record) -> Verdict {
     ];
     let failures = [S::OUTCOME_UNKNOWN, S::SYSTEM_ERROR, S::SNAPSHOT_TOO_OLD];
     for (op, error) in record.ops.iter().filter_map(|op| Some((op, op.error()?))) {
+        if error.state == S::CONTENDED && op.prize.is_some() {
+            continue;
+        }
         let is_failure = failures.contains(&error.state) || error.state.as_str().starts_with("53");
         // A commit cannot learn its fate from a table that is dropped under it.
         let meets = |other: &Op| {

@@ -124,7 +124,7 @@ impl Client {
 
     async fn do_something(&mut self) {
         let (one, fixed) = (self.register(), self.fixed_register());
-        match self.rng.u8(..23) {
+        match self.rng.u8(..25) {
             0..=5 => {
                 let several = self.with_others(one);
                 self.transfer(&several, None, None).await;
@@ -135,6 +135,7 @@ impl Client {
             16..=17 => self.borrow().await,
             18..=19 => self.ask_status().await,
             20..=21 => self.carry_on().await,
+            22..=23 => self.insert().await,
             _ if self.rng.u8(..4) == 0 => self.revoke(fixed).await,
             _ => self.replace_receipts().await,
         }

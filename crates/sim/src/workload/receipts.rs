@@ -3,7 +3,7 @@
 //! A receipt works as `pg_xact_status` does: a transaction leases and writes a key that is named after
 //! it, so whoever gets that lease next has the final word on whether it committed.
 
-use lg_txn::{Locking, Table, Wait};
+use lg_txn::{Claims, Locking, Rivals, Table, Wait};
 use lg_types::{Mode, Result, Span, TableId};
 
 use super::{Client, ROLE};
@@ -43,6 +43,26 @@ impl Client {
         self.workload.shared.lock().promised.push((write, receipts));
         let receipt = Register::new(write as i64, self.workload.shape);
         self.session.write(receipts, table::key(receipt.key), Some(receipt.row()))
+    }
+
+    /// Inserts a key that its neighbours in time insert too, and leaves its lease for the commit to take.
+    pub(super) async fn race_for_prize(&mut self, op: OpId) -> Result<()> {
+        let Some(receipts) = self.workload.shared.lock().receipts else { return Ok(()) };
+        let prize = Register::new(1_000_000 + op as i64 / 16, self.workload.shape);
+        self.workload.history.races_for(op, (receipts, prize.key));
+        let keys = vec![(table::key(prize.key), true)];
+        let claims = Claims { table: Table::system(receipts), rivals: Rivals::ForRows, keys };
+        let (wait, owes) = (Wait::For(self.patience()), self.rng.u8(..4) > 0);
+        if !self.session.claim(vec![claims], wait, |_| owes).await?.is_empty() {
+            return Err(lg_tablet::protocol::contended());
+        }
+        self.session.write(receipts, table::key(prize.key), Some(prize.row()))
+    }
+
+    pub(super) async fn insert(&mut self) {
+        let op = self.workload.history.begin(Kind::Insert, &[], None);
+        let result = self.race_for_prize(op).await;
+        self.finish(op, result).await;
     }
 
     pub(super) async fn ask_status(&mut self) {

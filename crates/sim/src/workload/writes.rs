@@ -66,6 +66,8 @@ impl Client {
         }
         if registers.len() < 4 && self.rng.u8(..3) == 0 {
             self.leave_receipt(op).await?;
+        } else if registers.len() < 4 && self.rng.u8(..6) == 0 {
+            self.race_for_prize(op).await?;
         }
         let (amount, others) = (self.rng.i64(1..100), rows.len() as i64 - 1);
         for (index, mut row) in rows.into_iter().enumerate() {

@@ -1,6 +1,7 @@
 //! One client's conversation: the simple protocol, and Parse, Bind, Describe, Execute and Sync.
 
 mod copy;
+mod pipeline;
 mod results;
 mod script;
 
@@ -36,6 +37,8 @@ pub struct Connection {
     reported: Option<Arc<Settings>>,
     /// After an error in the extended protocol, messages are dropped until a Sync.
     skipping: bool,
+    /// How many Executes are left of those that failed to run together.
+    one_by_one: usize,
 }
 
 /// What a connection may have to wait for.
@@ -59,6 +62,14 @@ macro_rules! watch {
 }
 use watch;
 
+fn declared_type(oid: u32) -> Result<Type> {
+    match oid {
+        0 => Ok(Type::Unknown),
+        _ => Type::from_oid(oid)
+            .ok_or_else(|| Error::unsupported(format_args!("a parameter of the type with OID {oid}"))),
+    }
+}
+
 impl Drop for Connection {
     fn drop(&mut self) {
         self.session.node.sessions.remove(self.activity.pid);
@@ -68,8 +79,8 @@ impl Drop for Connection {
 impl Connection {
     pub fn new(socket: Socket, writer: Writer, session: Session) -> Connection {
         let (activity, idle) = (session.activity.clone(), Box::pin(tokio::time::sleep(Duration::ZERO)));
-        let (deadline, reported, skipping) = Default::default();
-        Connection { socket, writer, session, activity, deadline, idle, reported, skipping }
+        let (deadline, reported, skipping, one_by_one) = Default::default();
+        Connection { socket, writer, session, activity, deadline, idle, reported, skipping, one_by_one }
     }
 
     /// What each of its statements touches, wherever that lies.
@@ -108,6 +119,13 @@ impl Connection {
             self.wait_until(Client::Sends, false).await?;
             let (result, ends_request) = match self.take_execution() {
                 Some((mut bound, formats)) => (self.execute_unnamed(&mut bound, formats).await, true),
+                None if !self.skipping
+                    && self.one_by_one == 0
+                    && self.socket.reader.steps().nth(1).is_some()
+                    && let Some(result) = Box::pin(self.run_inserts_ahead()).await =>
+                {
+                    (result, false)
+                }
                 None => match self.socket.reader.frame()?.expect("it has been waited for") {
                     Frame { tag: b'X', .. } => return Ok(()),
                     frame if !frame.is_known() => {
@@ -132,7 +150,7 @@ impl Connection {
                 Ok(()) => {}
             }
             if ends_request {
-                self.skipping = false;
+                (self.skipping, self.one_by_one) = (false, 0);
                 self.ready().await?;
             } else if self.writer.is_full() {
                 self.flush().await?;
@@ -191,6 +209,8 @@ impl Connection {
         {
             // Its reads take leases, so this is how it meets what PostgreSQL calls a serialization failure.
             error = error!(SERIALIZATION_FAILURE, "could not serialize access: {}", error.message);
+        } else if error.state == SqlState::CONTENDED {
+            error.state = SqlState::SERIALIZATION_FAILURE;
         } else if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(error = ?error.message, "a statement met an internal error");
         }
@@ -233,7 +253,9 @@ impl Connection {
     fn start_statement(&mut self, text: Arc<str>) {
         self.activity.start(text);
         self.session.venue.starts_statement();
-        self.session.sequences.forget_surplus();
+        if self.one_by_one == 0 {
+            self.session.sequences.forget_surplus();
+        }
         self.deadline = Deadline::after(self.session.settings.statement_timeout);
     }
 
@@ -276,12 +298,7 @@ impl Connection {
     }
 
     async fn parse(&mut self, name: &str, text: &str, oids: &[u32]) -> Result<()> {
-        let known = |&oid: &u32| match oid {
-            0 => Ok(Type::Unknown),
-            _ => Type::from_oid(oid)
-                .ok_or_else(|| Error::unsupported(format_args!("a parameter of the type with OID {oid}"))),
-        };
-        let declared = oids.iter().map(known).collect::<Result<Vec<_>>>()?;
+        let declared = oids.iter().copied().map(declared_type).collect::<Result<Vec<_>>>()?;
         self.start_statement(shown(text).into());
         if name.is_empty() {
             self.forget_unnamed().await;
@@ -381,6 +398,7 @@ impl Connection {
             }
         }
         self.session.portals.put_back(name, portal);
+        self.one_by_one = self.one_by_one.saturating_sub(1);
         Ok(())
     }
 }

@@ -41,6 +41,8 @@ pub struct Program {
     pub write_command: Option<&'static str>,
     /// It calls a function whose cost does not show in its text, so it must leave its session's thread.
     pub may_be_slow: bool,
+    /// It writes, and makes no call that a second try could not take back.
+    pub may_owe_leases: bool,
 }
 
 pub struct Stage {
@@ -147,6 +149,8 @@ pub struct Writing {
     pub returning: Option<Vec<Expr>>,
     /// The whole statement, in a form that one row's owner can run, if it has one.
     pub at_owner: Option<SharedPlan>,
+    /// It draws each new row's key, as from a sequence, so no other writer is likely to want it.
+    pub makes_keys: bool,
 }
 
 pub struct Insert {
@@ -189,8 +193,10 @@ impl Program {
         let locks = bodies().any(|body| body.source().lock().is_some());
         let write_command = bodies().find_map(Body::write_command).or(locks.then_some("SELECT FOR UPDATE"));
         let may_be_slow = bodies().flat_map(Body::exprs).any(Expr::may_be_slow);
+        let may_owe_leases = bodies().any(|body| body.writing().is_some())
+            && !bodies().flat_map(Body::exprs).any(call::needs_transaction);
         let point = stages.is_empty().then(|| Point::of(&body)).flatten();
-        Program { point, stages, body, added_params, write_command, may_be_slow }
+        Program { point, stages, body, added_params, write_command, may_be_slow, may_owe_leases }
     }
 
     /// Inserts the rows of this query, as `insert` would those of a `COPY`.

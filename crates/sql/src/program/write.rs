@@ -6,10 +6,10 @@ use lg_catalog::Table;
 use lg_query::Namespace;
 use lg_query::plan::{self, OnConflict, Plan, Write, expr};
 use lg_types::Result;
-use lg_value::{Action, ChangePlan, Conflict, Constraint, Expr, Update};
+use lg_value::{Action, ChangePlan, Conflict, Constraint, Expr, Kind, Update};
 
 use super::lay::{Laid, Layer, whole_row, with_read};
-use super::{Body, Columns, Insert, Modify, Pipeline, Stored, Writing, asks_session};
+use super::{Body, Columns, Insert, Modify, Pipeline, Program, Stored, Writing, asks_session};
 use crate::call;
 
 pub(super) fn exprs_of(update: &Update) -> impl Iterator<Item = &Expr> {
@@ -22,12 +22,34 @@ fn moves_keys(table: &Table, set: &[(usize, Expr)]) -> bool {
     keyed.any(|keyed| set.iter().any(|(column, _)| column == keyed))
 }
 
+fn makes_keys(table: &Table, rows: &[Vec<Expr>]) -> bool {
+    let is_drawn =
+        |value: &Expr| !value.is_stable() && !value.any(&mut |part| matches!(part.kind, Kind::Column(_)));
+    rows.iter().all(|row| table.key.iter().any(|&column| is_drawn(&row[column])))
+}
+
+impl Program {
+    /// Whether it is an `INSERT .. VALUES` that reads nothing, and so can run together with others.
+    pub fn inserts_values(&self) -> bool {
+        let is_plain = |insert: &Insert| insert.source.is_unit() && insert.on_conflict.is_none();
+        self.may_owe_leases
+            && self.stages.is_empty()
+            && matches!(&self.body, Body::Insert(insert) if is_plain(insert))
+    }
+}
+
 impl Layer<'_> {
     pub(super) fn write(&self, write: Write, input: Plan, returning: Option<Vec<Expr>>) -> Result<Body> {
         let Write { table, action, constraints } = write;
         let writing = |row: &[_]| -> Result<Writing> {
             let returning = returning.as_ref().map(|exprs| expr::all_positioned(exprs, row)).transpose()?;
-            Ok(Writing { stored: Stored::new(&table), constraints, returning, at_owner: None })
+            Ok(Writing {
+                stored: Stored::new(&table),
+                constraints,
+                returning,
+                at_owner: None,
+                makes_keys: false,
+            })
         };
         let mut set = match action {
             plan::Action::Update(set) => Some(set),
@@ -37,7 +59,11 @@ impl Layer<'_> {
                 for value in rows.iter_mut().flatten().filter(|_| !row.is_empty()) {
                     *value = expr::positioned(value, &row)?;
                 }
-                let (writing, source) = (writing(&whole_row(&table, &columns))?, Arc::new(pipeline));
+                let writing = Writing {
+                    makes_keys: makes_keys(&table, &rows),
+                    ..writing(&whole_row(&table, &columns))?
+                };
+                let source = Arc::new(pipeline);
                 return Ok(Body::Insert(Box::new(Insert { writing, source, rows, on_conflict })));
             }
         };
@@ -104,6 +130,7 @@ impl Writing {
             constraints: namespace.constraints(table)?,
             returning: None,
             at_owner: None,
+            makes_keys: false,
         })
     }
 

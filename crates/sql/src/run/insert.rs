@@ -9,7 +9,7 @@ use super::eval::is_whole_row;
 use super::modify::Written;
 use super::{ALL, Arguments, BATCH_ROWS, Edit, Execution, Output, Values, index};
 use crate::program::{Insert, Source, Stored, Writing};
-use crate::session::Session;
+use crate::session::{Later, Session};
 
 /// The key that `row` needs in the table or a unique index, if only one row may have it.
 fn claim(stored: &Stored, arbiter: Option<usize>, row: &[Value]) -> Option<(lg_txn::Table, Key)> {
@@ -83,7 +83,13 @@ impl Session {
                 rows.push(stable_values(template, arguments)?);
             }
             for (number, template) in (first..).zip(&insert.rows) {
-                self.complete(&mut rows[number], template, arguments.over(given), count - number).await?;
+                self.complete(
+                    &mut rows[number],
+                    template,
+                    arguments.over(given),
+                    count * (1 + self.progress.repeats) - number,
+                )
+                .await?;
             }
         }
         Ok(rows)
@@ -155,6 +161,7 @@ impl Session {
                 self.lease_keys(storage, keys.iter(), locking).await?;
             }
         }
+        self.progress.later = self.progress.later.max(Later::Entries);
         for proposed in rows {
             let (old, new) =
                 match (self.conflict(stored, &on_conflict.arbiters, &proposed).await?, &on_conflict.update) {
@@ -183,6 +190,10 @@ impl Session {
             touched.insert(stored.layout.key_of(&new));
             self.returning(writing, &new, arguments, written).await?;
             self.write(writing, &[Edit { old, new: Some(new) }], arguments).await?;
+        }
+        if self.progress.later != Later::All {
+            self.progress.later = Later::Nothing;
+            self.txn.take_owed(self.patience()).await?;
         }
         Ok(())
     }

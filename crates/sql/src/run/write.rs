@@ -1,16 +1,18 @@
 //! Buffers changes to rows together with their index entries, and keeps keys unique.
 
-use lg_txn::Locking;
-use lg_types::{Error, HashSet, Key, Mode, Result, error};
+use lg_txn::{Claims, Rivals};
+use lg_types::{Error, HashSet, Key, Result, error};
 use lg_value::{Row, Value};
 
-use super::lookup::find;
 use super::{Arguments, Values, index};
 use crate::program::Writing;
-use crate::session::Session;
+use crate::session::{Later, Progress, Session};
 
 /// Keys travel with every lease and beside every shard.
 const MAX_KEY_BYTES: usize = 4096;
+
+/// The most that a statement leaves for its commit to lease. A larger one would cost too much to run again.
+const MAX_OWED: usize = 1024;
 
 /// One row's change. The old row is leased already.
 pub struct Edit {
@@ -21,13 +23,37 @@ pub struct Edit {
 /// The keys that some edits free and fill, in a table or in one of its indexes.
 #[derive(Default)]
 struct Moves {
+    /// The position of the index, if they are an index's.
+    index: Option<usize>,
     freed: Vec<Key>,
     /// Each with the position of its edit.
     filled: Vec<(Key, Row, usize)>,
 }
 
+impl Moves {
+    fn is_empty(&self) -> bool {
+        self.freed.is_empty() && self.filled.is_empty()
+    }
+
+    /// Also returns the first edit that fills a key again. Keys are freed first, so that rows may trade places.
+    fn claims(&self, is_unique: bool) -> (Vec<(Key, bool)>, Option<usize>) {
+        let (mut vacated, mut filled, mut repeated) = (HashSet::default(), HashSet::default(), None);
+        if is_unique && self.freed.len() + self.filled.len() > 1 {
+            vacated.extend(&self.freed);
+            repeated = self.filled.iter().find(|(key, ..)| !filled.insert(key)).map(|&(.., edit)| edit);
+        }
+        let filled = self.filled.iter().map(|(key, ..)| (key.clone(), is_unique && !vacated.contains(key)));
+        (self.freed.iter().map(|key| (key.clone(), false)).chain(filled).collect(), repeated)
+    }
+}
+
 pub(super) fn check_size(key: &Key, row: &Row) -> Result<()> {
     check_key_size(key).and_then(|()| row.check_size())
+}
+
+/// Some values of other types are equal, but stored differently.
+fn is_identical(a: &Value, b: &Value) -> bool {
+    matches!(a, Value::Null | Value::Int(_) | Value::Text(_)) && a == b
 }
 
 pub fn check_key_size(key: &Key) -> Result<()> {
@@ -49,13 +75,17 @@ impl Writing {
         columns.iter().map(text).collect::<Vec<_>>().join(", ")
     }
 
-    fn duplicate(&self, constraint: &str, columns: &[usize], edit: &Edit, arguments: &Arguments) -> Error {
-        let row = edit.new.as_deref().unwrap_or_default();
-        lg_value::duplicate_key(
-            constraint,
-            &self.stored.table.names(columns),
-            &self.show(columns, row, arguments),
-        )
+    fn storage(&self, index: Option<usize>) -> lg_txn::Table {
+        index.map_or(self.stored.storage(), |position| index::storage(&self.stored.table.indexes[position]))
+    }
+
+    fn duplicate(&self, index: Option<usize>, edit: &Edit, arguments: &Arguments) -> Error {
+        let (table, row) = (&self.stored.table, edit.new.as_deref().unwrap_or_default());
+        let (constraint, columns) = match index.map(|position| &table.indexes[position]) {
+            Some(index) => (&*index.name, &index.columns),
+            None => (table.key_name(), &table.key),
+        };
+        lg_value::duplicate_key(constraint, &table.names(columns), &self.show(columns, row, arguments))
     }
 }
 
@@ -98,16 +128,11 @@ impl Session {
                 moves.filled.push((key, row, position));
             }
         }
-        if !moves.freed.is_empty() || !moves.filled.is_empty() {
-            let duplicate = |at: usize| {
-                writing.duplicate(stored.table.key_name(), &stored.table.key, &edits[at], arguments)
-            };
-            Box::pin(self.make_moves(stored.storage(), moves, true, duplicate)).await?;
-        }
+        let mut all = Vec::from_iter((!moves.is_empty()).then_some(moves));
         for position in 0..stored.table.indexes.len() {
-            Box::pin(self.write_index(writing, position, edits, arguments)).await?;
+            all.extend(Some(self.index_moves(writing, position, edits)?).filter(|moves| !moves.is_empty()));
         }
-        Ok(())
+        if all.is_empty() { Ok(()) } else { Box::pin(self.make_moves(writing, all, edits, arguments)).await }
     }
 
     pub async fn write_index(
@@ -117,8 +142,20 @@ impl Session {
         edits: &[Edit],
         arguments: &Arguments,
     ) -> Result<()> {
-        let (index, mut moves) = (&writing.stored.table.indexes[position], Moves::default());
+        let moves = self.index_moves(writing, position, edits)?;
+        self.make_moves(writing, vec![moves], edits, arguments).await
+    }
+
+    fn index_moves(&mut self, writing: &Writing, position: usize, edits: &[Edit]) -> Result<Moves> {
+        let index = &writing.stored.table.indexes[position];
+        let mut moves = Moves { index: Some(position), ..Moves::default() };
         for (at, Edit { old, new }) in edits.iter().enumerate() {
+            let mut keyed = index.columns.iter().chain(&writing.stored.table.key);
+            if let (Some((_, old)), Some(new)) = (old, new)
+                && keyed.all(|&column| is_identical(&old[column], &new[column]))
+            {
+                continue;
+            }
             let old = old.as_ref().map(|(key, values)| index::entry(index, values, key));
             let entry =
                 new.as_ref().map(|values| index::entry(index, values, &writing.stored.layout.key_of(values)));
@@ -130,41 +167,68 @@ impl Session {
                 }
             }
         }
-        let duplicate = |at: usize| writing.duplicate(&index.name, &index.columns, &edits[at], arguments);
-        self.make_moves(index::storage(index), moves, index.is_unique(), duplicate).await
+        Ok(moves)
     }
 
-    /// Frees keys before it fills any, so that rows may trade places.
+    /// `all` begins with the table's own, if it has any.
     async fn make_moves(
         &mut self,
-        storage: lg_txn::Table,
-        Moves { freed, filled }: Moves,
-        may_clash: bool,
-        duplicate: impl Fn(usize) -> Error,
+        writing: &Writing,
+        all: Vec<Moves>,
+        edits: &[Edit],
+        arguments: &Arguments,
     ) -> Result<()> {
-        if let Some(fill) = self.transaction.fills.iter_mut().find(|fill| fill.id == storage.id) {
-            self.progress.wrote = true;
-            let added = fill.add(filled.into_iter().map(|(key, row, _)| (key, row))).await;
-            self.progress.failed_row = fill.failed_row;
-            return added;
-        }
-        let locking = Locking {
-            fetch: may_clash,
-            to_fill: true,
-            any_order: true,
-            ..Locking::new(Mode::Exclusive, self.patience())
-        };
-        let keys: Vec<_> = freed.iter().chain(filled.iter().map(|(key, ..)| key)).collect();
-        let existing = self.lease_keys(storage, keys.into_iter(), locking).await?;
-        let (vacated, mut taken): (HashSet<_>, _) = (freed.iter().collect(), HashSet::default());
-        for &(ref key, _, position) in filled.iter().filter(|_| may_clash) {
-            if find(&existing, key).is_some() && !vacated.contains(key) || !taken.insert(key) {
-                self.blame(position);
-                return Err(duplicate(position));
+        let has_rivals = all[0].index.is_none() && !writing.makes_keys;
+        let (mut to_buffer, mut claims, mut clashes) = (Vec::new(), Vec::new(), Vec::new());
+        for moves in all {
+            let table = writing.storage(moves.index);
+            if let Some(fill) = self.transaction.fills.iter_mut().find(|fill| fill.id == table.id) {
+                self.progress.wrote = true;
+                let added = fill.add(moves.filled.into_iter().map(|(key, row, _)| (key, row))).await;
+                self.progress.failed_row = fill.failed_row;
+                added?;
+                continue;
             }
+            let is_unique = moves.index.is_none_or(|at| writing.stored.table.indexes[at].is_unique());
+            let rivals = match moves.index {
+                Some(_) if is_unique => Rivals::ForValues,
+                _ if !has_rivals => Rivals::None,
+                Some(_) => Rivals::BehindRows,
+                None => Rivals::ForRows,
+            };
+            let (keys, repeated) = moves.claims(is_unique);
+            clashes.extend(repeated.map(|edit| (edit, moves.index)));
+            claims.push(Claims { table, rivals, keys });
+            to_buffer.push((table, moves));
         }
-        freed.into_iter().try_for_each(|key| self.buffer(storage, key, None))?;
-        filled.into_iter().try_for_each(|(key, row, _)| self.buffer(storage, key, Some(row)))
+        let count: usize = claims.iter().map(|claims| claims.keys.len()).sum();
+        let (patience, Progress { alone, later, .. }) = (self.patience(), self.progress);
+        if alone && later == Later::All && self.transaction.rows_written + count > MAX_OWED {
+            self.progress.later = Later::Nothing;
+            self.txn.take_owed(patience).await?;
+        }
+        let owe = |claims: &Claims| match self.progress.later {
+            Later::Nothing => false,
+            Later::Entries => {
+                matches!(claims.rivals, Rivals::None | Rivals::BehindRows)
+                    && claims.table != writing.stored.storage()
+            }
+            Later::All => true,
+        };
+        let occupied: HashSet<_> = self.txn.claim(claims, patience, owe).await?.into_iter().collect();
+        for (table, moves) in to_buffer.iter().filter(|_| !occupied.is_empty()) {
+            let taken = moves.filled.iter().find(|(key, ..)| occupied.contains(&(table.id, key.clone())));
+            clashes.extend(taken.map(|&(.., edit)| (edit, moves.index)));
+        }
+        if let Some((edit, index)) = clashes.into_iter().min() {
+            self.blame(edit);
+            return Err(writing.duplicate(index, &edits[edit], arguments));
+        }
+        for (table, Moves { freed, filled, .. }) in to_buffer {
+            freed.into_iter().try_for_each(|key| self.buffer(table, key, None))?;
+            filled.into_iter().try_for_each(|(key, row, _)| self.buffer(table, key, Some(row)))?;
+        }
+        Ok(())
     }
 
     fn blame(&mut self, edit: usize) {

@@ -71,6 +71,19 @@ pub struct Progress {
     pub rows_before: u64,
     /// Which of its rows broke a constraint, from 0.
     pub failed_row: Option<u64>,
+    pub later: Later,
+    /// How many more runs of it follow in a pipeline, for which it takes values from sequences too.
+    pub repeats: usize,
+}
+
+/// Which leases a write may put off, for [`lg_txn::Session::take_owed`] or the commit to take.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Later {
+    #[default]
+    Nothing,
+    /// Those of index entries that cannot clash.
+    Entries,
+    All,
 }
 
 /// At the higher levels the same error may be a real conflict, which the client must hear of.
@@ -244,6 +257,11 @@ impl Session {
         self.start_transaction();
         let (first, level, mut tries) = (self.transaction.is_blank(), self.transaction.level, 0);
         let bookmark = self.bookmark();
+        if self.progress.alone
+            && matches!(&bound.statement.kind, Kind::Planned(planning) if planning.program.may_owe_leases)
+        {
+            self.progress.later = Later::All;
+        }
         loop {
             let error = match self.try_plan(bound, watch).await {
                 Ok(output) => return Ok(output),
@@ -256,12 +274,14 @@ impl Session {
             tries += 1;
             if acted || tries == MAX_TRIES {
                 return Err(error);
-            } else if (alone || first) && (outdated || lost_a_lease(&error, level)) {
+            } else if (alone || first)
+                && (outdated || lost_a_lease(&error, level) || error.state == SqlState::CONTENDED)
+            {
                 Box::pin(self.restart_transaction()).await;
             } else if !outdated || wrote || stale && self.transaction.catalog().is_some() {
                 return Err(error);
             }
-            self.progress.wrote = false;
+            (self.progress.wrote, self.progress.later) = (false, Later::Nothing);
             self.return_to(&bookmark);
             if stale {
                 watch.over(Box::pin(self.node.store.refresh())).await?;
@@ -269,7 +289,7 @@ impl Session {
         }
     }
 
-    async fn try_plan(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
+    pub async fn try_plan(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
         self.start_transaction();
         let first = !self.transaction.has_run;
         let pins_catalog = first

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use lg_lease::{Grant, Holder, Term};
 use lg_log::Fence;
-use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, Timestamp, Token, TxnId, error};
+use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, SqlState, Timestamp, Token, TxnId, error};
 
-use super::{lost_txn_lease, not_exclusive};
-use crate::job::{After, Need, Progress, Serve, Step};
+use super::{Want, check_count, lost_txn_lease, not_exclusive};
+use crate::job::{After, Need, Progress, Serve, Step, Stop};
 use crate::ledger::{Batch, Outcome, Prepared};
-use crate::protocol::{Commit, Decide, Hold, Inquire, Once, OpenPrepares, Prepare, Retire, Vote, Writes};
+use crate::protocol::{
+    Commit, Decide, Hold, Inquire, MAX_SPANS, Once, OpenPrepares, Prepare, Retire, Vote, Wait, Window,
+    Writes, contended,
+};
 use crate::record::Entry;
 use crate::saving::Effect;
 use crate::tablet::{SLICE, Tablet};
@@ -21,6 +24,9 @@ pub const GATEWAY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Six stores each check a record's fences in one step, at about half a microsecond apiece.
 const MAX_FENCES: usize = 16 * SLICE;
+
+/// The longest that a commit waits for a lease. Its other parts are prepared meanwhile, and hold up readers.
+const TAKING_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The least span that has the keys of `rows`, which are sorted.
 fn span_of<T>(rows: &[(Key, T)]) -> Span {
@@ -36,7 +42,7 @@ impl Writes {
     }
 
     fn first_key(&self) -> Option<&Key> {
-        self.holds.first().map(|hold| hold.span.start())
+        self.holds.first().map(|hold| hold.span.start()).or(self.rows.first().map(|(key, _)| key))
     }
 }
 
@@ -55,6 +61,9 @@ impl Tablet {
         let last_slice = writes.rows.len() - progress.cursor <= SLICE;
         if last_slice && !writes.is_empty() {
             self.await_room(progress)?;
+        }
+        if progress.cursor == 0 && !writes.takes.is_empty() {
+            self.take_owed(txn, writes, at, progress)?;
         }
         if progress.cursor == 0 || last_slice {
             for hold in &writes.holds {
@@ -85,6 +94,35 @@ impl Tablet {
             progress.fences = self.widen(holder, &writes.rows, Token(at.0));
         }
         Ok(Batch { at, rows: std::mem::take(&mut writes.rows), layout: writes.layout.take().map(Arc::new) })
+    }
+
+    fn take_owed(
+        &mut self,
+        txn: TxnId,
+        writes: &Writes,
+        fresh: Timestamp,
+        progress: &mut Progress,
+    ) -> Step<()> {
+        check_count(writes.takes.len(), MAX_SPANS)?;
+        let mut vacant = Vec::new();
+        for &(position, must_be_vacant) in &writes.takes {
+            let row =
+                writes.rows.get(position as usize).ok_or_else(|| Error::internal("a lease has no row"))?;
+            let span = Span::Key(row.0.clone());
+            self.check_inside(std::iter::once(&span))?;
+            let is_leaving = self.locks.pinned_in(&span).next().is_some();
+            let wait = Wait::For(if is_leaving { TAKING_PATIENCE } else { Duration::ZERO });
+            match self.take(Want { txn, mode: Mode::Exclusive, wait, fresh }, &span, progress) {
+                Err(Stop::Fail(error)) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
+                    return Err(contended().into());
+                }
+                taken => taken?,
+            };
+            vacant.extend(must_be_vacant.then_some(span));
+        }
+        let window = Window { max_rows: (!vacant.is_empty()).into(), reverse: false };
+        let page = self.page(&vacant, None, window, progress)?;
+        if page.rows.is_empty() && page.rest.is_none() { Ok(()) } else { Err(contended().into()) }
     }
 
     /// Gives `txn` a claim of its own inside an explicit lease, so that the keys stay locked until its writes

@@ -47,7 +47,8 @@ impl Noise {
 
     fn writes(&mut self) -> Writes {
         let rows = self.some(|noise| (key(noise.id()), noise.rng.bool().then(|| row(0, 0))));
-        Writes { holds: self.some(Noise::hold), rows, ..Writes::default() }
+        let takes = self.some(|noise| (noise.rng.u32(..3), noise.rng.bool()));
+        Writes { holds: self.some(Noise::hold), rows, takes, ..Writes::default() }
     }
 
     /// Returns whether it succeeded.

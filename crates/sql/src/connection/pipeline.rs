@@ -1,0 +1,138 @@
+//! Runs the inserts that a client has sent ahead as one: they share their rounds to sequences and to owners.
+//!
+//! No answer is written until all have their leases. If any fails, all are undone and run again one by one,
+//! so that the error comes from its own statement.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use lg_types::{HashMap, Result, SqlState};
+use lg_value::Type;
+use lg_wire::{Formats, Step};
+
+use super::{Connection, results, watch};
+use crate::activity::is_fatal;
+use crate::run::Output;
+use crate::session::{Later, Progress, State};
+use crate::statement::{Bound, Kind, Purpose, Statement};
+use crate::watch::{Deadline, Watch};
+
+/// One insert whose messages are still in the reader.
+struct Ahead {
+    bound: Bound<'static>,
+    formats: Formats,
+    parses: bool,
+    describes: bool,
+    length: usize,
+    /// How many more runs of its statement follow.
+    repeats: usize,
+}
+
+impl Connection {
+    /// `None` if the next messages are still to be handled.
+    pub(super) async fn run_inserts_ahead(&mut self) -> Option<Result<()>> {
+        if self.inserts_ahead(2).len() < 2 {
+            return None;
+        }
+        self.session.venue.heavy_if(self.socket.reader.unread_bytes() > crate::heavy::LIGHT_TEXT_BYTES).await;
+        // Whoever reads next finds out if the client has gone.
+        let _ = poll_fn(|context| Poll::Ready(self.socket.poll_closed(context))).await;
+        let mut inserts = self.inserts_ahead(usize::MAX);
+        self.start_statement(inserts.first()?.bound.statement.shown.clone());
+        self.session.node.store.mark_in_use();
+        let (bookmark, was_blank) = (self.session.bookmark(), self.session.transaction.is_blank());
+        let (savepoint, rows_written) = (self.session.txn.savepoint(), self.session.transaction.rows_written);
+        let error = match self.run_together(&mut inserts).await {
+            Ok(outputs) => return Some(self.answer_each(inserts, outputs).await),
+            Err(error) => error,
+        };
+        // These have cost a wait, and could have come to any of the statements.
+        let waits = [
+            SqlState::QUERY_CANCELED,
+            SqlState::LOCK_NOT_AVAILABLE,
+            SqlState::DEADLOCK,
+            SqlState::SYSTEM_ERROR,
+        ];
+        if is_fatal(&error) || waits.contains(&error.state) {
+            self.acknowledge(&inserts[0]);
+            return Some(Err(error));
+        } else if was_blank {
+            self.session.restart_transaction().await;
+        } else {
+            self.session.txn.rollback_to(savepoint);
+        }
+        self.session.transaction.rows_written = rows_written;
+        self.session.return_to(&bookmark);
+        self.one_by_one = inserts.len();
+        None
+    }
+
+    /// Up to the first step that is anything else, or unusual in any way.
+    fn inserts_ahead(&mut self, most: usize) -> Vec<Ahead> {
+        let (session, mut inserts) = (&mut self.session, Vec::new());
+        let mut unnamed = session.statements.get("").cloned();
+        let mut bind = |Step { parse, bind, describe, length }: Step| {
+            if let Some((text, oids)) = &parse {
+                let declared = oids.iter().map(|&oid| super::declared_type(oid).ok());
+                unnamed = session.cached(text, &declared.collect::<Option<Vec<Type>>>()?, false)?;
+            }
+            let statement = match bind.statement {
+                "" => unnamed.clone()?,
+                name => session.statements.get(name).filter(|_| parse.is_none())?.clone(),
+            };
+            let Kind::Planned(planning) = &statement.kind else { return None };
+            let is_usual = matches!(planning.purpose, Purpose::Send) && session.plans_from(&planning.catalog);
+            if !is_usual || !planning.program.inserts_values() {
+                return None;
+            }
+            statement.columns.iter().try_for_each(|own| bind.result_formats.check_count(own.len())).ok()?;
+            let (bound, formats) = (session.bind(statement, &bind).ok()?, bind.result_formats);
+            Some(Ahead { bound, formats, parses: parse.is_some(), describes: describe, length, repeats: 0 })
+        };
+        inserts.extend(self.socket.reader.steps().take(most).map_while(&mut bind));
+        let mut counts = HashMap::<*const Statement, usize>::default();
+        for insert in inserts.iter_mut().rev() {
+            let count = counts.entry(Arc::as_ptr(&insert.bound.statement)).or_default();
+            (insert.repeats, *count) = (*count, *count + 1);
+        }
+        inserts
+    }
+
+    async fn run_together(&mut self, inserts: &mut [Ahead]) -> Result<Vec<Output>> {
+        let (mut outputs, limit) =
+            (Vec::with_capacity(inserts.len()), self.session.settings.statement_timeout);
+        for insert in inserts {
+            self.session.progress =
+                Progress { later: Later::All, repeats: insert.repeats, ..Progress::default() };
+            outputs.push(self.session.try_plan(&mut insert.bound, &mut watch!(self)).await?);
+            self.deadline = Deadline::after(limit);
+            watch!(self).check()?;
+        }
+        let patience = self.session.patience();
+        watch!(self).over(self.session.txn.take_owed(patience)).await?;
+        Ok(outputs)
+    }
+
+    fn acknowledge(&mut self, insert: &Ahead) {
+        if insert.parses {
+            self.session.statements.insert("", insert.bound.statement.clone());
+            self.writer.parse_complete();
+        }
+        self.writer.bind_complete();
+        if insert.describes {
+            results::describe(&mut self.writer, insert.bound.statement.columns.as_deref(), &insert.formats);
+        }
+        self.socket.reader.skip(insert.length);
+    }
+
+    async fn answer_each(&mut self, inserts: Vec<Ahead>, outputs: Vec<Output>) -> Result<()> {
+        for (insert, mut output) in inserts.into_iter().zip(outputs) {
+            self.acknowledge(&insert);
+            let columns = insert.bound.statement.columns.clone();
+            self.finish(&mut output, columns.as_deref(), &insert.formats, None, false).await?;
+            self.session.portals.open("", State::Running(output), columns, insert.formats, false)?;
+        }
+        Ok(())
+    }
+}

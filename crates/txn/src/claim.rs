@@ -1,0 +1,204 @@
+//! Leases the keys that a write fills or frees, in a table and its indexes, in as few rounds as is safe.
+//!
+//! A caller that can start again may *owe* those leases instead. It then takes all that it owes together, or
+//! leaves that to its commit, which fails with `CONTENDED` unless every one is free (journal/write-rounds.md).
+
+use std::pin::pin;
+
+use futures::future::try_join_all;
+use lg_tablet::protocol::{Lock, Wait, Window, contended};
+use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
+
+use crate::deadline::Deadline;
+use crate::few::FewMap;
+use crate::route::{Leg, Route};
+use crate::{Isolation, Locking, Session, Table};
+
+/// Who else may want some keys. Two writers of the same row must meet at the same key first, or they deadlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rivals {
+    /// Their row is leased already, or has a key that was made for it.
+    None,
+    /// They are the keys of rows.
+    ForRows,
+    /// They are entries of a unique index.
+    ForValues,
+    /// Only those who want their row, which is still to be leased.
+    BehindRows,
+}
+
+/// Keys of one table or index.
+pub struct Claims {
+    pub table: Table,
+    pub rivals: Rivals,
+    /// Each with whether it must have no row.
+    pub keys: Vec<(Key, bool)>,
+}
+
+/// [`Claims`] that have been put off.
+pub(crate) struct Owed {
+    pub table: Table,
+    rivals: Rivals,
+    pub keys: FewMap<Key, bool>,
+}
+
+/// The keys that should have had no row.
+pub type Occupied = Vec<(TableId, Key)>;
+
+impl Session {
+    /// Takes exclusive leases, unless `owe` says to put off those that it can.
+    pub async fn claim(
+        &mut self,
+        all: Vec<Claims>,
+        wait: Wait,
+        owe: impl Fn(&Claims) -> bool,
+    ) -> Result<Occupied> {
+        let (mut now, mut later, mut occupied) = (Vec::new(), Vec::new(), Vec::new());
+        for mut claims in all {
+            claims.keys.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
+            claims.keys.dedup_by(|next, kept| next.0 == kept.0);
+            claims.table = self.as_saved(claims.table)?;
+            if self.is_attached_to(claims.table.id) {
+                Box::pin(self.claim_under_leases(&mut claims, wait, &mut occupied)).await?;
+            }
+            self.leave_out_known(&mut claims, &mut occupied);
+            claims.keys.iter().try_for_each(|(key, _)| self.txn.grow(key.len()))?;
+            if !claims.keys.is_empty() {
+                if owe(&claims) { later.push(claims) } else { now.push(claims) }
+            }
+        }
+        if let Some(first) = now.first() {
+            let _place = self.admit(first.table, Some(&first.keys[0].0)).await?;
+            occupied.extend(self.take_in_rounds(now, wait, false).await?);
+        }
+        for Claims { table, rivals, keys } in later {
+            let new = || Box::new(Owed { table, rivals, keys: FewMap::default() });
+            let owed = self.txn.footprint(table.id).owed.get_or_insert_with(new);
+            owed.rivals = owed.rivals.max(rivals);
+            owed.keys.extend(keys);
+        }
+        Ok(occupied)
+    }
+
+    /// Takes the leases that are owed. Fails with `CONTENDED` if a key has a row that should not.
+    pub async fn take_owed(&mut self, wait: Wait) -> Result<()> {
+        let owed = self.txn.tables.values_mut().filter_map(|footprint| footprint.owed.take());
+        let claims = |owed: Box<Owed>| Claims {
+            table: owed.table,
+            rivals: owed.rivals,
+            keys: owed.keys.iter().map(|(key, &vacant)| (key.clone(), vacant)).collect(),
+        };
+        let all = owed.map(claims).collect();
+        // Separate statements would have met at their first key, so these must too.
+        if self.take_in_rounds(all, wait, true).await?.is_empty() { Ok(()) } else { Err(contended()) }
+    }
+
+    /// Leaves only the keys that no explicit lease covers.
+    async fn claim_under_leases(
+        &mut self,
+        claims: &mut Claims,
+        wait: Wait,
+        occupied: &mut Occupied,
+    ) -> Result<()> {
+        let table = claims.table;
+        let spans =
+            |keys: &[(Key, bool)]| keys.iter().map(|(key, _)| Span::Key(key.clone())).collect::<Vec<_>>();
+        self.attached.check_not_lost(table.id, &spans(&claims.keys))?;
+        let leased: Vec<_> =
+            claims.keys.extract_if(.., |(key, _)| self.acts_under_lease(table.id, key)).collect();
+        if !leased.is_empty() {
+            let locking = Locking { to_fill: true, ..Locking::new(Mode::Exclusive, wait) };
+            let rows = self.lock(table, spans(&leased), locking).await?.rows;
+            occupied.extend(
+                rows.into_iter()
+                    .filter(|(key, _)| must_be_vacant(&leased, key))
+                    .map(|(key, _)| (table.id, key)),
+            );
+        }
+        Ok(())
+    }
+
+    /// Leaves only the keys that an owner must be asked about.
+    fn leave_out_known(&self, claims: &mut Claims, occupied: &mut Occupied) {
+        let Some(own) = self.txn.tables.get(&claims.table.id) else { return };
+        claims.keys.retain(|(key, vacant)| {
+            if !own.writes.contains_key(key) && !own.holds(&Span::Key(key.clone()), Mode::Exclusive) {
+                return true;
+            }
+            let known = own.known(key);
+            if *vacant && known.is_some_and(Option::is_some) {
+                occupied.push((claims.table.id, key.clone()));
+            }
+            *vacant && known.is_none()
+        });
+    }
+
+    /// No round asks for two tables in which there may be rivals.
+    async fn take_in_rounds(&mut self, mut all: Vec<Claims>, wait: Wait, in_order: bool) -> Result<Occupied> {
+        let (mut occupied, mut newest) = (Vec::new(), Timestamp::MIN);
+        while !all.is_empty() {
+            all.sort_unstable_by_key(|claims| (claims.rivals, claims.table.id));
+            let contested = all.iter().find(|claims| claims.rivals != Rivals::None);
+            let contested = contested.map(|claims| (claims.rivals, claims.table.id));
+            let round: Vec<_> = (all.extract_if(.., |claims| match claims.rivals {
+                Rivals::None => true,
+                Rivals::BehindRows => !matches!(contested, Some((Rivals::ForRows, _))),
+                rivals => contested == Some((rivals, claims.table.id)),
+            }))
+            .collect();
+            let spans = |claims: &Claims| claims.keys.iter().map(|(key, _)| Span::Key(key.clone())).collect();
+            let spans: Vec<Vec<_>> = round.iter().map(spans).collect();
+            let (gateway, holder) = (&self.gateway, self.txn.holder(&self.gateway));
+            let deadline = Deadline::start(wait);
+            let asks = round.iter().zip(&spans).map(|(claims, spans)| async move {
+                let max_rows = if claims.keys.iter().any(|(_, vacant)| *vacant) { u32::MAX } else { 0 };
+                let lock = |leg: &Leg<Span>| {
+                    holder.visit(&leg.tablet);
+                    let (mode, window) = (Mode::Exclusive, Window { max_rows, reverse: false });
+                    Lock {
+                        txn: holder.id,
+                        spans: leg.spans(),
+                        mode,
+                        wait: deadline.left(),
+                        max_spans: u32::MAX,
+                        window,
+                    }
+                };
+                let route = Route::reading(claims.table);
+                match claims.rivals {
+                    Rivals::ForRows | Rivals::ForValues if in_order => {
+                        gateway.in_order(route, spans, KeyRange::default(), &lock).await
+                    }
+                    _ => gateway.each(route, spans, lock).await,
+                }
+            });
+            let grants = holder.wait(self.number, deadline, pin!(try_join_all(asks))).await??;
+            for (Claims { table, keys, .. }, grants) in round.into_iter().zip(grants) {
+                for (leg, grant) in grants {
+                    let footprint = self.note_grant(table, &grant);
+                    for span in leg.items {
+                        if !footprint.holds(span, Mode::Exclusive) {
+                            footprint.granted(table, span.clone(), Mode::Exclusive, grant.token);
+                        }
+                    }
+                    newest = newest.max(grant.page.newest);
+                    let found = grant.page.rows.into_iter().map(|(key, _)| key);
+                    occupied
+                        .extend(found.filter(|key| must_be_vacant(&keys, key)).map(|key| (table.id, key)));
+                    if let Some(unread) = grant.page.rest.and_then(|rest| rest.intersect(&leg.covers)) {
+                        let keys = keys.iter().filter(|(key, _)| unread.contains(key)).cloned().collect();
+                        all.push(Claims { table, rivals: Rivals::None, keys });
+                    }
+                }
+            }
+        }
+        if self.txn.isolation == Isolation::Serializable {
+            Box::pin(self.vouch_for(newest)).await?;
+        }
+        Ok(occupied)
+    }
+}
+
+fn must_be_vacant(sorted: &[(Key, bool)], key: &Key) -> bool {
+    sorted.binary_search_by(|(own, _)| own.cmp(key)).is_ok_and(|position| sorted[position].1)
+}
