@@ -55,6 +55,7 @@ impl Binder<'_> {
         if self.depth == MAX_DEPTH {
             return Err(error!(STATEMENT_TOO_COMPLEX, "an expression is nested more than {MAX_DEPTH} deep"));
         }
+        lg_memory::check()?;
         if let Some(own) = self.scope.intercept(expr)? {
             return Ok(own);
         }

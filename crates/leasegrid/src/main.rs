@@ -16,12 +16,14 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use lg_memory::Counting;
 use lg_types::say;
+use tikv_jemallocator::Jemalloc;
 
 use crate::local::{ClusterDir, LocalCluster};
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Counting<Jemalloc> = Counting(Jemalloc);
 
 /// A database cluster with fenced leases and erasure-coded shards.
 #[derive(Parser)]

@@ -30,6 +30,7 @@ impl Batch {
     pub fn from_rows<'t>(types: impl IntoIterator<Item = &'t Type>, rows: &[Vec<Value>]) -> Result<Batch> {
         let column = |(index, ty)| {
             let mut builder = Builder::new(ty, rows.len());
+            lg_memory::check()?;
             for row in rows {
                 builder.push(row.get(index).ok_or_else(|| Error::internal("a row is too short"))?)?;
             }
@@ -44,7 +45,11 @@ impl Batch {
     pub fn to_rows<'t>(&self, types: impl IntoIterator<Item = &'t Type>) -> Result<Vec<Vec<Value>>> {
         let readers = types.into_iter().zip(&self.columns).map(|(ty, array)| Reader::new(ty, array));
         let readers = readers.collect::<Result<Vec<_>>>()?;
-        (0..self.rows).map(|row| readers.iter().map(|reader| reader.value(row)).collect()).collect()
+        let row = |row| {
+            lg_memory::check()?;
+            readers.iter().map(|reader| reader.value(row)?.checked()).collect()
+        };
+        (0..self.rows).map(row).collect()
     }
 
     pub fn to_record(&self, schema: &SchemaRef) -> Result<RecordBatch> {
@@ -58,6 +63,7 @@ impl Batch {
         let mut columns = Vec::new();
         for field in schema.fields().iter().rev() {
             let pieces: Vec<_> = batches.iter_mut().filter_map(|batch| batch.columns.pop()).collect();
+            lg_memory::check()?;
             let pieces: Vec<&dyn Array> = pieces.iter().map(AsRef::as_ref).collect();
             columns.push(match pieces[..] {
                 [] => new_empty_array(field.data_type()),
@@ -86,10 +92,8 @@ impl Batch {
     }
 
     pub fn take(&self, rows: &UInt32Array) -> Result<Batch> {
-        Ok(Batch {
-            columns: compute::take_arrays(&self.columns, rows, None).map_err(Error::internal)?,
-            rows: rows.len(),
-        })
+        let take = |column: &ArrayRef| lg_memory::check().and_then(|()| compute::take(column, rows, None).map_err(Error::internal));
+        Ok(Batch { columns: self.columns.iter().map(take).collect::<Result<_>>()?, rows: rows.len() })
     }
 
     /// The same rows, copied if they would otherwise keep much larger buffers alive.
@@ -107,7 +111,7 @@ impl Batch {
     pub fn filter(&self, mask: &BooleanArray) -> Result<Batch> {
         let builder = compute::FilterBuilder::new(mask);
         let filter = if self.columns.len() > 1 { builder.optimize() } else { builder }.build();
-        let columns = self.columns.iter().map(|column| filter.filter(column).map_err(Error::internal));
+        let columns = self.columns.iter().map(|column| lg_memory::check().and_then(|()| filter.filter(column).map_err(Error::internal)));
         Ok(Batch { columns: columns.collect::<Result<_>>()?, rows: filter.count() })
     }
 
@@ -117,6 +121,13 @@ impl Batch {
 
     pub fn row_bytes(&self) -> usize {
         (self.bytes() / self.rows.max(1)).max(1)
+    }
+
+    /// What to allow for each row that is taken from it, so that copies of the widest fill a few batches at most.
+    pub fn copied_row_bytes(&self) -> usize {
+        let widest = |(offsets, _): (&[i32], _)| offsets.windows(2).map(|ends| ends[1] - ends[0]).max();
+        let widths = self.columns.iter().filter_map(|column| strings(column).and_then(widest));
+        self.row_bytes().max(widths.map(|width| width as usize).sum::<usize>() / 8)
     }
 }
 

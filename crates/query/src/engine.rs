@@ -15,14 +15,13 @@ use lg_types::{Error, HashMap, Host, KeyRange, Result, error};
 use lg_value::Value;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio_util::sync::DropGuard;
 
 use crate::exchange::Channel;
 use crate::exchange::sieve::Publish;
 use crate::memory::Pool;
 use crate::plan::{Op, Plan};
 use crate::sample::{Draw, Samples};
-use crate::schedule::{Scheduler, Tasks};
+use crate::schedule::{Owned, Scheduler, Tasks};
 use crate::site::{self, Assign, Site, SiteId, guarded};
 use crate::statement::{Progress, Statement};
 use crate::{Config, MAX_WORKERS, Part, Query, Request, Running, Snapshot, batch, explain, optimize, run};
@@ -154,6 +153,7 @@ impl Engine {
                 &mut names,
                 &request.evaluator(),
             );
+            lg_memory::check()?;
             let mut reads = Vec::new();
             // Nested and shared plans have not been narrowed yet, so they count as reading whole tables.
             for op in common.with_shared(&root.plan).into_iter().flat_map(Plan::ops) {
@@ -281,7 +281,7 @@ async fn outcome<T: Send + 'static>(
 pub struct Rows {
     chunks: mpsc::Receiver<Result<Option<Vec<Vec<Value>>>>>,
     end: Option<Result<()>>,
-    _task: DropGuard,
+    _task: Owned,
 }
 
 impl Rows {

@@ -107,6 +107,10 @@ impl MemoryPool for Budget {
         let held =
             state.allowance + state.permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits) * UNIT;
         let missing = (state.used + bytes).saturating_sub(held).div_ceil(UNIT);
+        // Transactions and results may have taken the node's memory, and spilling needs some too.
+        if state.used + bytes > ALLOWANCE && !lg_memory::has_room(bytes + ALLOWANCE + state.used / 2) {
+            return Err(DataFusionError::ResourcesExhausted(String::new()));
+        }
         if missing > 0 {
             let more = u32::try_from(missing)
                 .ok()

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
+use lg_memory::Work;
 use lg_threads::times_run_and_queued;
 use lg_types::Host;
 use rustix::thread::gettid;
@@ -56,6 +57,20 @@ pub struct Tasks {
     scheduler: Arc<Scheduler>,
     spent_micros: AtomicU64,
     is_on_reserve: AtomicBool,
+    /// At the gateway it shares its session's account.
+    work: Work,
+}
+
+/// Dropping this stops a query's tasks, also in the middle of a step.
+pub struct Owned {
+    tasks: Arc<Tasks>,
+    _stop: DropGuard,
+}
+
+impl Drop for Owned {
+    fn drop(&mut self) {
+        self.tasks.cancel();
+    }
 }
 
 impl Scheduler {
@@ -69,7 +84,7 @@ impl Scheduler {
     }
 
     pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
-        Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into(), is_on_reserve: false.into() })
+        Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into(), is_on_reserve: false.into(), work: Work::default() })
     }
 
     /// Most of a starved thread's wait lies between its steps, where only the kernel can count it.
@@ -100,11 +115,15 @@ impl Tasks {
         self.clone().place(work.boxed());
     }
 
-    /// Dropping the result stops the work.
-    pub fn spawn_owned(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) -> DropGuard {
+    pub fn spawn_owned(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) -> Owned {
         let stop = CancellationToken::new();
         self.spawn(stop.clone().run_until_cancelled_owned(work).map(drop));
-        stop.drop_guard()
+        Owned { tasks: self.clone(), _stop: stop.drop_guard() }
+    }
+
+    /// Fails whatever they are computing.
+    pub fn cancel(&self) {
+        self.work.cancel();
     }
 
     fn place(self: Arc<Self>, work: BoxFuture<'static, ()>) {
@@ -123,7 +142,7 @@ impl Tasks {
                 self.clone().place(work);
             }
             let before = (tier == Tier::Prompt).then(thread_time);
-            let step = work.as_mut().map_or(Poll::Ready(()), |work| work.poll_unpin(cx));
+            let step = work.as_mut().map_or(Poll::Ready(()), |work| self.work.run(|| work.poll_unpin(cx)));
             if let Some(before) = before {
                 self.spent_micros.fetch_add((thread_time() - before).as_micros() as u64, Relaxed);
             }

@@ -155,6 +155,10 @@ impl Drop for OpenSite {
     fn drop(&mut self) {
         self.0.engine.sites.lock().remove(&self.0.id);
         self.0.ended.cancel();
+        // The gateway's tasks outlive each of their statement's runs.
+        if self.0.statement.is_none() {
+            self.0.tasks.cancel();
+        }
     }
 }
 

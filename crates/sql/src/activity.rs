@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use ring::rand::SystemRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::heavy::Venue;
 use crate::server::Node;
 use crate::session::{Session, micros_since_1970};
 
@@ -41,7 +42,7 @@ pub struct Activity {
     pub address: SocketAddr,
     pub connected: i64,
     doing: Mutex<Doing>,
-    cancelled: AtomicBool,
+    venue: Venue,
     terminated: AtomicBool,
     waker: AtomicWaker,
 }
@@ -93,16 +94,15 @@ impl Activity {
         self.doing().statement.clone()
     }
 
-    /// A cancel that came between statements was meant for the last one.
     pub fn start(&self, statement: Arc<str>) {
-        self.cancelled.store(false, Relaxed);
         let mut doing = self.doing();
         (doing.statement, doing.statement_started, doing.active) =
             (statement, Some(micros_since_1970()), true);
     }
 
     pub fn interrupt(&self, terminate: bool) {
-        if terminate { &self.terminated } else { &self.cancelled }.store(true, SeqCst);
+        self.terminated.fetch_or(terminate, SeqCst);
+        self.venue.work().cancel();
         self.waker.wake();
     }
 
@@ -110,8 +110,7 @@ impl Activity {
         if self.terminated.load(SeqCst) {
             return Some(error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
         }
-        (running && self.cancelled.load(SeqCst))
-            .then(|| error!(QUERY_CANCELED, "canceling statement due to user request"))
+        (running && self.venue.work().is_cancelled()).then(lg_memory::cancelled)
     }
 
     /// Only a `running` statement can be cancelled.
@@ -135,7 +134,7 @@ pub fn is_fatal(error: &Error) -> bool {
 pub struct Sessions(Mutex<(BTreeMap<u32, Arc<Activity>>, u32)>);
 
 impl Sessions {
-    pub fn add(&self, node: NodeId, role: &Role, limit: usize, address: SocketAddr) -> Result<Arc<Activity>> {
+    pub fn add(&self, node: NodeId, role: &Role, limit: usize, address: SocketAddr, venue: Venue) -> Result<Arc<Activity>> {
         let secret = ring::rand::generate(&SystemRandom::new())
             .map_err(|_| Error::internal("the system gave no randomness"))?;
         let (all, last) = &mut *self.0.lock();
@@ -149,7 +148,7 @@ impl Sessions {
                 break pid;
             }
         };
-        let (doing, cancelled, terminated, waker) = Default::default();
+        let (doing, terminated, waker) = Default::default();
         let (secret, connected) = (u32::from_be_bytes(secret.expose()), micros_since_1970());
         let activity = Arc::new(Activity {
             pid,
@@ -160,7 +159,7 @@ impl Sessions {
             address,
             connected,
             doing,
-            cancelled,
+            venue,
             terminated,
             waker,
         });

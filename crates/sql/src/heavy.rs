@@ -51,9 +51,15 @@ struct Flags {
     /// It waits for no turn.
     goes_first: AtomicBool,
     has_renewed: AtomicBool,
+    work: lg_memory::Work,
 }
 
 impl Venue {
+    /// Pays for all that the connection allocates, and stops its long computations.
+    pub fn work(&self) -> &lg_memory::Work {
+        &self.0.work
+    }
+
     /// The statement that it is running is a renewal.
     pub fn renews(&self) {
         self.0.has_renewed.store(true, Relaxed);
@@ -116,7 +122,7 @@ impl Venue {
         mut work: Work<T>,
         state: [Lines; N],
     ) -> Option<T> {
-        let own = [Lines::of(&*work), Lines::of(&*self.0)];
+        let own = [Lines::of(&*work), Lines::of(&*self.0), Lines::of(self.work().shared_state())];
         loop {
             if let Some(turns) =
                 turns.as_ref().filter(|turns| !turns.try_take() && !self.0.goes_first.load(Relaxed))
@@ -124,7 +130,7 @@ impl Venue {
                 turns.take().await;
             }
             own.iter().chain(&state).for_each(|lines| lines.prefetch());
-            if let Poll::Ready(done) = poll_fn(|context| Poll::Ready(poll_marked(&mut work, context))).await {
+            if let Poll::Ready(done) = poll_fn(|context| Poll::Ready(self.poll_marked(&mut work, context))).await {
                 return Some(done);
             } else if self.0.heavy.load(Relaxed) {
                 let away = self.clone().while_heavy(work, Handle::current());
@@ -142,19 +148,19 @@ impl Venue {
     async fn while_heavy<T>(self, mut work: Work<T>, home: Handle) -> ControlFlow<T, Work<T>> {
         let finished = poll_fn(|context| {
             let _home = home.enter();
-            match poll_marked(&mut work, context) {
+            match self.poll_marked(&mut work, context) {
                 Poll::Pending if !self.0.heavy.load(Relaxed) => Poll::Ready(None),
                 polled => polled.map(Some),
             }
         });
         finished.await.map_or(ControlFlow::Continue(work), ControlFlow::Break)
     }
-}
 
-fn poll_marked<T>(work: &mut Work<T>, context: &mut Context<'_>) -> Poll<T> {
+fn poll_marked<T>(&self, work: &mut Work<T>, context: &mut Context<'_>) -> Poll<T> {
     let _marked = Marked;
     IN_CONNECTION.set(true);
-    work.as_mut().poll(context)
+    self.work().run(|| work.as_mut().poll(context))
+}
 }
 
 type Work<T> = Pin<Box<dyn Future<Output = T> + Send>>;

@@ -261,7 +261,12 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     // Room stays for logins, if only to refuse them.
     let usual = MAX_CONNECTIONS.min(node.max_sockets.saturating_sub(2 * SPARE_CONNECTIONS));
     let limit = if role.superuser { usual + SPARE_CONNECTIONS } else { usual };
-    Ok(Session::new(node.clone(), venue, node.sessions.add(node.host.node, &role, limit, address)?, settings))
+    let memory = lg_memory::usage();
+    if memory.held > memory.budget && !role.superuser {
+        return Err(error!(OUT_OF_MEMORY, "this node's clients have used up its memory: connect to another"));
+    }
+    let activity = node.sessions.add(node.host.node, &role, limit, address, venue.clone())?;
+    Ok(Session::new(node.clone(), venue, activity, settings))
 }
 
 impl Node {

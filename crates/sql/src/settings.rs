@@ -209,6 +209,8 @@ impl Settings {
                 LIMIT_EXCEEDED,
                 "a session has at most {MAX_SETTINGS} settings of {MAX_VALUE_BYTES} bytes"
             ));
+        } else if name.contains('.') && !self.values.contains_key(&name) {
+            lg_memory::check_holdings()?;
         }
         let shown = match known(&name) {
             Some((_, _, Rule::Acts)) => self.act(&name, value)?,

@@ -21,8 +21,9 @@ use crate::session::Session;
 use crate::settings;
 use crate::syntax::{self, Command, CopyOption, Shape};
 
-/// The text of the cached statements. Their plans take some tens of times as much.
-const CACHE_BYTES: u64 = 1 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
+/// A plan takes at least this many times as much as its text.
+const PLAN_BYTES_PER_CHARACTER: usize = 32;
 
 /// Longer statements are seldom repeated.
 const MAX_CACHED_BYTES: usize = 32 << 10;
@@ -60,6 +61,8 @@ pub struct Planning {
     pub needs_fresh_catalog: bool,
     /// See [`lg_query::Bound::param_for_position`].
     param_for_position: bool,
+    /// About how much memory it took to bind. A short text may name a large view.
+    bytes: usize,
 }
 
 /// What becomes of a plan's rows.
@@ -102,20 +105,24 @@ struct Entry {
 }
 
 #[derive(Clone)]
-struct ByText;
+struct ByMemory;
 
-impl Weighter<u64, Arc<Entry>> for ByText {
+impl Weighter<u64, Arc<Entry>> for ByMemory {
     fn weight(&self, _: &u64, entry: &Arc<Entry>) -> u64 {
-        100 + entry.text.len() as u64
+        let measured = match entry.statement.as_ref().map(|statement| &statement.kind) {
+            Some(Kind::Planned(planning)) => planning.bytes,
+            _ => 0,
+        };
+        measured.max((100 + entry.text.len()) * PLAN_BYTES_PER_CHARACTER) as u64
     }
 }
 
 /// Keyed by a hash, so that a search needs no copy of the text.
-pub struct Plans(Cache<u64, Arc<Entry>, ByText>);
+pub struct Plans(Cache<u64, Arc<Entry>, ByMemory>);
 
 impl Default for Plans {
     fn default() -> Plans {
-        Plans(Cache::with_weighter(64, CACHE_BYTES, ByText))
+        Plans(Cache::with_weighter(64, CACHE_BYTES, ByMemory))
     }
 }
 
@@ -200,7 +207,7 @@ impl Session {
             let read = |bytes| {
                 Value::read(bytes, bind.parameter_formats.is_binary(position), ty, &arguments.context)
             };
-            arguments.params.push(bytes.map_or(Ok(Value::Null), read)?);
+            arguments.params.push(bytes.map_or(Ok(Value::Null), read)?.checked()?);
         }
         Ok(Bound { statement, arguments, simple: None })
     }
@@ -361,7 +368,7 @@ impl Session {
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };
-        let system = self.system();
+        let (system, held_before) = (self.system(), lg_memory::held());
         let bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
         let (params, own) = (bound.params.clone(), bound.columns.clone().map(Arc::new));
         let needs_fresh_catalog =
@@ -384,7 +391,9 @@ impl Session {
             catalog: catalog.clone(),
             columns: own.unwrap_or_default(),
             needs_fresh_catalog,
+            bytes: lg_memory::held().saturating_sub(held_before),
         };
+        lg_memory::reserve(0)?;
         Ok(Statement::new(text, params, columns, Kind::Planned(planning)))
     }
 }

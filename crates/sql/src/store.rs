@@ -302,7 +302,7 @@ fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
             _ => return Err(error!(DATA_CORRUPTED, "the catalog has a row that is no definition")),
         }
     }
-    format_1.map_or(Ok(()), |old| old.upgrade(&mut catalog))?;
+    format_1.map_or(Ok(()), |old| lg_memory::uncharged(|| old.upgrade(&mut catalog)))?;
     Ok(catalog)
 }
 

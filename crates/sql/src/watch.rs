@@ -1,10 +1,11 @@
-//! All that can end a running statement: a cancel, its timeout, and the client's going away.
+//! All that can end a running statement: a cancel, its timeout, its memory, and the client's going away.
 
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use lg_memory::timed_out;
 use lg_types::{Error, Result, SqlState, error};
 use lg_wire::Socket;
 use tokio::time::Sleep;
@@ -15,10 +16,6 @@ pub struct Watch<'a> {
     pub socket: &'a mut Socket,
     pub activity: &'a Activity,
     pub deadline: &'a mut Deadline,
-}
-
-fn timed_out() -> Error {
-    error!(QUERY_CANCELED, "canceling statement due to statement timeout")
 }
 
 /// When the running statement times out, if it does.
@@ -51,12 +48,19 @@ impl Deadline {
 }
 
 impl Watch<'_> {
-    /// A cancel or a timeout.
+    /// A cancel, a timeout or a lack of memory.
     pub fn poll_cancelled(&mut self, context: &mut Context) -> Poll<Error> {
+        if let Some(error) = self.lack_of_memory() {
+            return Poll::Ready(error);
+        }
         match (self.activity.poll_interrupted(context, !self.deadline.committed), &mut self.deadline.timer) {
             (Poll::Pending, Some(timer)) => timer.as_mut().poll(context).map(|()| timed_out()),
             (interrupted, _) => interrupted,
         }
+    }
+
+    fn lack_of_memory(&self) -> Option<Error> {
+        if self.deadline.committed { None } else { lg_memory::reserve(0).err() }
     }
 
     fn poll_tripped(&mut self, context: &mut Context) -> Poll<Error> {
@@ -84,6 +88,6 @@ impl Watch<'_> {
     pub fn check(&self) -> Result<()> {
         let is_late = |timer: &&Pin<Box<Sleep>>| timer.deadline() <= tokio::time::Instant::now();
         let late = || self.deadline.timer.as_ref().filter(is_late).map(|_| timed_out());
-        self.activity.interruption(!self.deadline.committed).or_else(late).map_or(Ok(()), Err)
+        self.activity.interruption(!self.deadline.committed).or_else(late).or_else(|| self.lack_of_memory()).map_or(Ok(()), Err)
     }
 }

@@ -21,6 +21,8 @@ use crate::{Session, Table};
 
 /// Bounds a connection's memory, and the size of its `lease_renew()`.
 const MAX_ATTACHED: usize = 1_000_000;
+/// These take too little memory to ask for.
+const FEW_ATTACHED: usize = 100;
 /// A round trip this short delays a term no more than any reply does.
 const PROMPT: Duration = Duration::from_millis(50);
 /// Far more than it takes to grant one lease of a batch, which is not time spent waiting.
@@ -52,6 +54,8 @@ impl Session {
         }
         if terms.attach && self.attached.len() + sorted.len() > MAX_ATTACHED {
             return Err(error!(LIMIT_EXCEEDED, "a connection may hold at most {MAX_ATTACHED} leases"));
+        } else if terms.attach && self.attached.len() > FEW_ATTACHED {
+            lg_memory::check_holdings()?;
         }
         let _place = self.admit(table, sorted.first().map(Span::start)).await?;
         let table = self.as_saved(table)?;

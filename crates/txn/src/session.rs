@@ -241,6 +241,7 @@ impl Transaction {
             let limit = MAX_TRANSACTION_BYTES >> 20;
             return Err(error!(LIMIT_EXCEEDED, "a transaction may write and lease at most {limit} MiB"));
         }
+        lg_memory::reserve(0)?;
         self.bytes += bytes + ENTRY_BYTES;
         Ok(())
     }

@@ -151,7 +151,7 @@ impl<'a> Input<'a> {
         };
         let item = |_| match self.i32()? {
             -1 => Ok(Value::Null),
-            length => read(self.take(length as usize)?, element, context),
+            length => read(self.take(length as usize)?, element, context)?.checked(),
         };
         (0..count).map(item).collect::<Result<_>>().map(Value::Array)
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::arithmetic::{float, integer};
 use crate::json::Json;
 use crate::time::{self, DAY};
-use crate::{Context, Interval, Type, Value, missing, numeric, text};
+use crate::{Context, Interval, Type, Value, missing, numeric, reserve_text, text};
 
 const NAME_BYTES: usize = 63;
 
@@ -94,7 +94,8 @@ impl Value {
             (Value::Null, _) => Value::Null,
             (Value::Int(n), Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid) => integer(Some(n), to)?,
             (Value::Array(items), Type::Array(to)) => {
-                let convert = |item: Value| item.convert(from.element().unwrap_or(from), to, context);
+                let from = from.element().unwrap_or(from);
+                let convert = |item: Value| lg_memory::check().and_then(|()| item.convert(from, to, context));
                 Value::Array(items.into_iter().map(convert).collect::<Result<_>>()?)
             }
             (Value::Array(fields), Type::Record(types)) => {
@@ -132,7 +133,10 @@ impl Value {
             (Value::Text(text), _) => text::parse(&text, to, context)?,
             (Value::Bool(b), Type::Int4) => Value::Int(b.into()),
             (Value::Bool(b), Type::Text | Type::Varchar(_) | Type::Char(_)) => b.to_string().into(),
-            (value, _) if to.is_string() => value.to_text(from, context).into(),
+            (value, _) if to.is_string() => {
+                reserve_text([(&value, from)])?;
+                value.to_text(from, context).into()
+            }
             (Value::Int(n), Type::Bool) => Value::Bool(n != 0),
             (Value::Int(n), Type::Float4) => Value::Float((n as f32).into()),
             (Value::Int(n), Type::Float8) => Value::Float(n as f64),
@@ -191,7 +195,7 @@ impl Value {
             (Value::Text(text), Type::Byte) => text.truncate(text.floor_char_boundary(1)),
             (Value::Array(items), Type::Array(element)) => {
                 for item in items {
-                    *item = std::mem::take(item).fit(element, how)?;
+                    *item = std::mem::take(item).fit(element, how)?.checked()?;
                 }
             }
             _ => {}

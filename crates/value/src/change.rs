@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Arithmetic, Context, Env, Expr, Kind, Layout, Row, RowWriter, SharedPlan, Type, Value};
 
+const UNCHARGED_BYTES: usize = 16 << 20;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
     pub plan: SharedPlan,
@@ -117,6 +119,19 @@ impl Change {
 
     /// What the statement does, given the key's latest row.
     pub fn run(&self, layout: &Layout, current: Option<&Row>) -> Result<Outcome> {
+        // Each byte of the plan might copy all of these, and the owner has no session to charge.
+        let rows = current.into_iter().chain(&self.proposed).map(|row| row.0.len());
+        let inputs: usize = rows.chain(self.params.iter().map(Value::bytes)).sum();
+        if self.plan.encoded_bytes() * inputs <= UNCHARGED_BYTES {
+            return self.outcome(layout, current);
+        }
+        lg_memory::Work::default().run(|| {
+            let outcome = self.outcome(layout, current)?;
+            lg_memory::check().map(|()| outcome)
+        })
+    }
+
+    fn outcome(&self, layout: &Layout, current: Option<&Row>) -> Result<Outcome> {
         let Change { plan, params, context, proposed } = self;
         let over = |row| Encoded { layout, row, excluded: proposed.as_ref(), params, context };
         match (&plan.action, proposed, current) {

@@ -221,7 +221,7 @@ impl Expr {
     }
 
     pub fn eval(&self, env: &dyn Env) -> Result<Value> {
-        Ok(match (&self.kind, &self.args[..]) {
+        match (&self.kind, &self.args[..]) {
             (Kind::Const(value), _) => value.clone(),
             (Kind::Column(position), _) => env.column(*position)?,
             (Kind::Param(index), _) => env.params().get(*index).cloned().ok_or_else(|| {
@@ -277,7 +277,8 @@ impl Expr {
                 function.call(self, &values, env.context())?
             }
             (kind, args) => return Err(Error::internal(format!("{kind:?} has {} arguments", args.len()))),
-        })
+        }
+        .checked()
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use bigdecimal::BigDecimal;
 use lg_types::{Error, Result, SqlState, error};
 
+use crate::function::within_limit;
 use crate::time::format;
 use crate::{Context, Type, Value, numeric};
 
@@ -201,11 +202,13 @@ struct Parser<'a> {
     text: &'a str,
     at: usize,
     depth: u32,
+    /// The digits that exponents have stood for, which the normal form spells out.
+    implied_digits: usize,
 }
 
 impl Parser<'_> {
     fn new(text: &str) -> Parser<'_> {
-        Parser { text, at: 0, depth: 0 }
+        Parser { text, at: 0, depth: 0, implied_digits: 0 }
     }
 
     fn unexpected(&self) -> Error {
@@ -270,6 +273,10 @@ impl Parser<'_> {
             let name =
                 (close == b'}').then(|| self.string().and_then(|name| self.expect(":").map(|()| name)));
             read(self, name.transpose()?)?;
+            // A short document is soon read.
+            if self.at > 4096 {
+                lg_memory::check()?;
+            }
         }
         (self.at, self.depth) = (self.at + 1, self.depth - 1);
         Ok(())
@@ -290,11 +297,18 @@ impl Parser<'_> {
         if self.eat(".") {
             self.digits()?;
         }
-        if self.eat("e") || self.eat("E") {
+        let has_exponent = self.eat("e") || self.eat("E");
+        if has_exponent {
             let _signed = self.eat("+") || self.eat("-");
             self.digits()?;
         }
-        numeric::parse(&self.text[start..self.at]).map(Json::Number)
+        let number = numeric::parse(&self.text[start..self.at])?;
+        if has_exponent {
+            let (digits, scale) = number.as_bigint_and_scale();
+            self.implied_digits += digits.bits() as usize / 3 + scale as usize;
+            within_limit(self.implied_digits)?;
+        }
+        Ok(Json::Number(number))
     }
 
     fn string(&mut self) -> Result<String> {

@@ -109,7 +109,7 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
         Type::Array(element) => parse_array(text, element, context)?,
         Type::Void => "".into(),
         Type::Vector => Value::Array(
-            text.split_ascii_whitespace().map(|n| parse(n, &Type::Int2, context)).collect::<Result<_>>()?,
+            text.split_ascii_whitespace().map(|n| lg_memory::check().and_then(|()| parse(n, &Type::Int2, context))).collect::<Result<_>>()?,
         ),
         Type::Record(_) | Type::Reference => {
             return Err(Error::unsupported(format!("input of the type {ty}")));
@@ -248,6 +248,7 @@ fn parse_array(text: &str, element: &Type, context: &Context) -> Result<Value> {
     while !rest.is_empty() {
         let (item, after) = array_item(rest).ok_or_else(malformed)?;
         items.push(item.map_or(Ok(Value::Null), |item| parse(&item, element, context))?);
+        lg_memory::check()?;
         rest = match after.strip_prefix(',').map(str::trim_ascii) {
             None if after.is_empty() => after,
             Some(next) if !next.is_empty() => next,

@@ -84,6 +84,9 @@ impl Frame {
     }
 
     pub fn parse(&self) -> Result<Message<'_>> {
+        if self.is_refused {
+            return Err(error!(OUT_OF_MEMORY, "out of memory: the node has no room for so long a message"));
+        }
         Message::parse(self.tag, &self.body)
     }
 }
@@ -207,7 +210,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_real_clients_bind_is_read_back(values: Vec<Option<Vec<u8>>>) {
-            let frame = Frame { tag: b'B', body: bind_body(&values).freeze() };
+            let frame = Frame { tag: b'B', body: bind_body(&values).freeze(), is_refused: false };
             let Ok(Message::Bind(bind)) = frame.parse() else { panic!("not a bind") };
             prop_assert!(bind.parameters().eq(values.iter().map(Option::as_deref)));
             prop_assert_eq!(bind.result_formats, Formats::Each(vec![false, true]));
@@ -219,7 +222,7 @@ mod tests {
         ) {
             let mut body = bind_body(&values);
             *at.get_mut(&mut body) = byte;
-            if let Ok(Message::Bind(bind)) = (Frame { tag, body: body.freeze() }).parse() {
+            if let Ok(Message::Bind(bind)) = (Frame { tag, body: body.freeze(), is_refused: false }).parse() {
                 prop_assert_eq!(bind.parameters().count(), bind.parameter_count);
             }
         }

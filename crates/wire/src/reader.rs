@@ -9,6 +9,9 @@ use crate::{Bind, Message, violation};
 /// The longest statement, set of parameters or piece of COPY data.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
+/// A message up to this long is read however short of memory the node is.
+const SMALL_MESSAGE_BYTES: usize = 64 << 10;
+
 const DESCRIBE_UNNAMED_PORTAL: &[u8] = b"D\0\0\0\x06P\0";
 const EXECUTE_ALL: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
 const EXECUTE_ALL_AND_SYNC: &[u8] = b"E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
@@ -16,6 +19,8 @@ const EXECUTE_ALL_AND_SYNC: &[u8] = b"E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
 pub struct Frame {
     pub tag: u8,
     pub body: Bytes,
+    /// There was no memory for its body, which has been passed over.
+    pub(crate) is_refused: bool,
 }
 
 /// The messages with which drivers run a prepared statement: Bind, perhaps Describe, Execute and Sync.
@@ -64,17 +69,37 @@ impl<'a> Step<'a> {
 pub struct Reader {
     buffer: BytesMut,
     pub(crate) max_bytes: usize,
+    /// How much of a refused message is still to come. An empty one stands for it at the start of the buffer.
+    refused: Option<u32>,
 }
 
 impl Default for Reader {
     fn default() -> Reader {
-        Reader { buffer: BytesMut::new(), max_bytes: MAX_MESSAGE_BYTES }
+        Reader { buffer: BytesMut::new(), max_bytes: MAX_MESSAGE_BYTES, refused: None }
     }
 }
 
 impl Reader {
-    pub fn feed(&mut self, bytes: &[u8]) {
+    pub fn feed(&mut self, mut bytes: &[u8]) {
+        if self.buffer.len() > SMALL_MESSAGE_BYTES && self.next_length() == Ok(None) {
+            self.refuse_unless_room();
+        }
+        if let Some(left) = &mut self.refused {
+            let passed = bytes.len().min(*left as usize);
+            (*left, bytes) = (*left - passed as u32, &bytes[passed..]);
+        }
         if self.buffer.is_empty() { self.buffer = bytes.into() } else { self.buffer.extend_from_slice(bytes) }
+    }
+
+    /// The buffer holds the start of one message, and may have to double.
+    #[cold]
+    fn refuse_unless_room(&mut self) {
+        let is_full = self.buffer.capacity() - self.buffer.len() < SMALL_MESSAGE_BYTES;
+        if !lg_memory::has_room(if is_full { self.buffer.len() } else { 0 }) {
+            let (tag, length) = (self.buffer.get_u8(), self.buffer.get_u32());
+            self.refused = Some(length - 4 - self.buffer.len() as u32);
+            self.buffer = [tag, 0, 0, 0, 4][..].into();
+        }
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -92,7 +117,7 @@ impl Reader {
                 "a message of {length} bytes is over the limit of {}", self.max_bytes
             ));
         }
-        Ok(Some(5 + length).filter(|&whole| whole <= self.buffer.len()))
+        Ok(Some(5 + length).filter(|&whole| whole <= self.buffer.len() && self.refused.is_none_or(|left| left == 0)))
     }
 
     /// The next frame, if all of it has arrived.
@@ -102,7 +127,7 @@ impl Reader {
         self.buffer.advance(5);
         let body = self.buffer.split_to(length - 5).freeze();
         self.skip(0);
-        Ok(Some(Frame { tag, body }))
+        Ok(Some(Frame { tag, body, is_refused: self.refused.take().is_some() }))
     }
 
     /// Looks at the next frames, if they have all arrived and are well formed.

@@ -149,7 +149,11 @@ impl Collector for Scrape {
         for (name, help, value) in &self.counters {
             metric(Counter, name, help, "", &[("", *value)])?;
         }
+        let memory = lg_memory::usage();
+        metric(Counter, "memory_refusals", "Times that work was refused memory.", "", &[("", memory.refusals)])?;
         for (name, help, value) in [
+            ("client_memory_bytes", "What clients make this node hold.", memory.held as u64),
+            ("client_memory_budget_bytes", "The most that they may.", memory.budget as u64),
             ("tablets", "Tablets that this node owns.", self.tablets_owned),
             ("tablets_opening", "Those of them that do not serve yet.", self.tablets_opening),
             ("links", "Open connections to other nodes.", reading.links),

@@ -58,10 +58,13 @@ pub struct NodeArgs {
     /// With under eight cores, wait up to 0.2 ms a turn to gather larger batches [default: true]
     #[arg(long, env = "LEASEGRID_NAPS")]
     naps: Option<bool>,
-    /// Memory for queries, in MiB. Past it they spill to disk or queue [default: 2048]
+    /// Memory for all that clients make the node hold, in MiB. Past it the largest statements fail [default: half of this node's share of the machine]
+    #[arg(long, env = "LEASEGRID_MEMORY_MIB", value_name = "MIB")]
+    memory_mib: Option<usize>,
+    /// The part of that for joins, groups and sorts, in MiB. Past it they spill to disk or queue [default: half, up to 2048]
     #[arg(long, env = "LEASEGRID_QUERY_MEMORY_MIB", value_name = "MIB")]
     query_memory_mib: Option<usize>,
-    /// Memory for caching rows, in MiB [default: 512]
+    /// Memory for caching rows, in MiB [default: a quarter of this node's share of the machine, up to 512]
     #[arg(long, env = "LEASEGRID_ROW_CACHE_MIB", value_name = "MIB")]
     row_cache_mib: Option<u32>,
     /// Tablets split at this size, times their table's tablets per node, in KiB [default: 32768]
@@ -81,6 +84,7 @@ pub struct Config {
     pub secrets: PathBuf,
     pub listen: Option<std::net::IpAddr>,
     pub threads: busy::Config,
+    pub memory_bytes: usize,
     pub query_memory_bytes: usize,
     pub services: lg_node::Config,
 }
@@ -122,8 +126,9 @@ impl NodeArgs {
         ensure!(local_nodes > 0, "--local-nodes must be 1 or more");
         let threads = self.threads.or(file.threads).unwrap_or(busy::default_threads(local_nodes));
         ensure!((1..=256).contains(&threads), "--threads must be from 1 to 256");
-        let query_memory_mib = self.query_memory_mib.or(file.query_memory_mib).unwrap_or(2048);
-        ensure!((16..=1 << 24).contains(&query_memory_mib), "--query-memory-mib must be from 16 to 16777216");
+        let share_mib = (lg_memory::machine_bytes() >> 20) / local_nodes;
+        let [memory_mib, query_memory_mib] =
+            budgets(share_mib, self.memory_mib.or(file.memory_mib), self.query_memory_mib.or(file.query_memory_mib))?;
 
         let machine = self.machine.or(file.machine).unwrap_or_else(host_name);
         ensure!((1..=255).contains(&machine.len()), "--machine must be from 1 to 255 bytes long");
@@ -131,10 +136,9 @@ impl NodeArgs {
             Duration::from_secs(self.remove_after_secs.or(file.remove_after_secs).unwrap_or(3600));
         let control = lg_control::Config { machine, peer_addr, sql_addr, http_addr, seeds, remove_after };
         let (mut rows, mut tablet) = (lg_rows::Config::default(), lg_tablet::Config::default());
-        if let Some(mib) = self.row_cache_mib.or(file.row_cache_mib) {
-            rows.row_cache_bytes = (u64::from(mib) << 20) / 4;
-            rows.segments.block_cache_bytes = 3 * rows.row_cache_bytes;
-        }
+        let cache_mib = self.row_cache_mib.or(file.row_cache_mib).unwrap_or((share_mib / 4).min(512) as u32);
+        rows.row_cache_bytes = (u64::from(cache_mib) << 20) / 4;
+        rows.segments.block_cache_bytes = 3 * rows.row_cache_bytes;
         if let Some(kib) = self.segment_kib.or(file.segment_kib) {
             ensure!((1..=1 << 18).contains(&kib), "--segment-kib must be from 1 to 262144");
             rows.segment_bytes = kib << 10;
@@ -155,10 +159,27 @@ impl NodeArgs {
                 seat: self.seat.or(file.seat).unwrap_or(true),
                 naps: self.naps.or(file.naps).unwrap_or(true),
             },
+            memory_bytes: memory_mib << 20,
             query_memory_bytes: query_memory_mib << 20,
             services: lg_node::Config { control, store: lg_shard::Config::default(), rows, tablet },
         })
     }
+}
+
+/// The memory for clients, and the part of it for queries. Either follows the other, if only that is given.
+fn budgets(share_mib: usize, clients: Option<usize>, queries: Option<usize>) -> Result<[usize; 2]> {
+    /// A large query's messages and scans take about half of this, besides what it has set aside.
+    const BESIDE_QUERIES: usize = 256;
+    const LEAST: usize = 128;
+    let is_within = |mib: Option<usize>, least| mib.is_none_or(|mib| (least..=1 << 24).contains(&mib));
+    ensure!(is_within(clients, LEAST), "--memory-mib must be from {LEAST} to 16777216");
+    ensure!(is_within(queries, 16), "--query-memory-mib must be from 16 to 16777216");
+    let by_machine = (share_mib / 2).max(LEAST);
+    let by_queries = |queries: usize| (queries + queries.max(BESIDE_QUERIES)).min(by_machine.max(queries));
+    let clients = clients.or(queries.map(by_queries)).unwrap_or(by_machine);
+    let queries = queries.unwrap_or((clients / 2).min(2048));
+    ensure!(queries <= clients, "--query-memory-mib is a part of --memory-mib, and cannot be more");
+    Ok([clients, queries])
 }
 
 pub fn host_name() -> String {
@@ -181,4 +202,19 @@ pub fn split_address(address: &str) -> Result<(&str, u16)> {
     parts
         .filter(|(host, port)| !host.is_empty() && *port != 0)
         .with_context(|| format!("{address:?} is not HOST:PORT"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_follows_the_machine_unless_it_is_given() {
+        assert_eq!(budgets(65536, None, None).unwrap(), [32768, 2048]);
+        assert_eq!(budgets(1024, None, None).unwrap(), [512, 256]);
+        assert_eq!(budgets(65536, Some(600), None).unwrap(), [600, 300]);
+        assert_eq!(budgets(65536, None, Some(1000)).unwrap(), [2000, 1000]);
+        assert_eq!(budgets(3000, None, Some(1000)).unwrap(), [1500, 1000]);
+        assert!(budgets(65536, Some(600), Some(700)).is_err());
+    }
 }

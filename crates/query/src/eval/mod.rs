@@ -22,8 +22,14 @@ use lg_types::{Error, Result};
 use lg_value::{Context, Env, Expr, Kind, Type, Value};
 
 use crate::System;
-use crate::batch::Batch;
+use crate::batch::{self, BATCH_BYTES, Batch};
+use crate::memory;
 use crate::plan::expr::{self, ONLY_ROW};
+
+/// The most that a column of some part of an expression may take. Past it, the whole is computed row by row.
+const MAX_PART_BYTES: usize = 8 * BATCH_BYTES;
+/// Arrow counts a column's bytes in 31 bits.
+const MAX_COLUMN_BYTES: usize = 1 << 30;
 
 #[derive(Clone)]
 pub struct Evaluator {
@@ -51,6 +57,7 @@ impl Vector {
         if !self.constant {
             return Ok(self.array);
         }
+        lg_memory::reserve(batch::bytes(&self.array) * rows)?;
         compute::take(&self.array, &UInt32Array::from_value(0, rows), None).map_err(Error::internal)
     }
 }
@@ -70,7 +77,12 @@ impl Evaluator {
     /// A column for each expression, in the Arrow type of its SQL type.
     pub fn project(&self, exprs: &[Expr], batch: &Batch) -> Result<Batch> {
         let columns = exprs.iter().map(|expr| conform(self.loose(expr, batch)?, &expr.ty));
-        Ok(Batch { columns: columns.collect::<Result<_>>()?, rows: batch.rows })
+        let result = Batch { columns: columns.collect::<Result<_>>()?, rows: batch.rows };
+        // Columns may share their bytes now, and whatever comes next copies each.
+        match result.bytes() {
+            ..=MAX_PART_BYTES => Ok(result),
+            bytes => lg_memory::reserve(bytes).map(|()| result),
+        }
     }
 
     /// One column that a [`Reader`] can read, though maybe not in its type's usual form.
@@ -85,7 +97,7 @@ impl Evaluator {
             expr::as_column(part).inspect(|&position| types[position] = Some(part.ty.clone()));
             false
         });
-        self.by_row(expr, &types, &batch.columns, batch.rows)
+        self.by_row(expr, &types, &batch.columns, batch.rows, MAX_COLUMN_BYTES)
     }
 
     /// Where the condition is true. It has no NULLs.
@@ -113,6 +125,7 @@ impl Evaluator {
     }
 
     fn vector(&self, expr: &Expr, batch: &Batch) -> Result<Vector> {
+        lg_memory::check()?;
         let array = match &expr.kind {
             Kind::Column(position) => batch.columns[*position].clone(),
             Kind::Const(value) => {
@@ -141,7 +154,7 @@ impl Evaluator {
         let top =
             Expr::new(expr.kind.clone(), expr.ty.clone(), expr.args.iter().enumerate().map(leaf).collect());
         let types: Vec<_> = top.args.iter().map(|arg| expr::as_column(arg).map(|_| arg.ty.clone())).collect();
-        self.by_row(&top, &types, &args.into_iter().map(|arg| arg.array).collect::<Vec<_>>(), rows)
+        self.by_row(&top, &types, &args.into_iter().map(|arg| arg.array).collect::<Vec<_>>(), rows, MAX_PART_BYTES)
     }
 
     /// `types` has those of the columns that `expr` reads.
@@ -151,6 +164,7 @@ impl Evaluator {
         types: &[Option<Type>],
         columns: &[ArrayRef],
         rows: usize,
+        most_bytes: usize,
     ) -> Result<ArrayRef> {
         let readers = types
             .iter()
@@ -162,10 +176,16 @@ impl Evaluator {
             readers[position].as_ref().map_or(Ok(Value::Null), |reader| reader.value(row.get()))
         };
         let env = Row { evaluator: self, column };
-        let mut builder = Builder::new(&expr.ty, rows);
+        let (mut builder, mut bytes) = (Builder::new(&expr.ty, rows), 0);
         for index in 0..rows {
+            lg_memory::check()?;
+            if bytes > most_bytes {
+                return Err(memory::exhausted("a column of results"));
+            }
             row.set(index);
-            builder.push(&expr.eval(&env)?)?;
+            let value = expr.eval(&env)?;
+            bytes += value.bytes();
+            builder.push(&value)?;
         }
         Ok(builder.finish())
     }

@@ -290,6 +290,7 @@ impl Accumulator for General {
             keys.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then)
         };
         for (state, mut rows) in self.states.iter_mut().zip(self.rows) {
+            lg_memory::check()?;
             if *distinct {
                 rows.sort_by(|a, b| by_args(a, b));
                 rows.dedup_by(|a, b| by_args(a, b).is_eq());

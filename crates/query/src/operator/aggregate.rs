@@ -17,7 +17,7 @@ use lg_value::Expr;
 use super::accumulator::{self, Accumulator};
 use super::repeats::{self, Repeats};
 use super::spill::{self, Gathered, Shape};
-use super::{Turn, Worker, at, flatten, map};
+use super::{Turn, Worker, at, flatten, paced};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::{Evaluator, conform};
 use crate::memory;
@@ -35,20 +35,20 @@ pub fn aggregate(worker: &Worker, plan: &Plan) -> Result<Batches> {
     };
     let (eval, input) = (worker.site.eval.clone(), worker.start(&plan.inputs[0])?);
     if aggregate.partial || aggregate.keys.is_empty() {
-        let compute = move |batch: Batch| {
+        let compute = move |exprs: &[Expr], batch: Batch| {
             Ok(Batch {
                 columns: exprs.iter().map(|expr| eval.loose(expr, &batch)).collect::<Result<_>>()?,
                 ..batch
             })
         };
-        return Ok(streaming(worker.clone(), aggregate, map(input, compute)));
+        return Ok(streaming(worker.clone(), aggregate, paced(input, exprs, compute)));
     }
     let keys = aggregate.keys.iter().map(|(_, key)| key.clone()).collect();
     let shape = Shape::new(exprs.iter().map(|expr| expr.ty.clone()).collect(), keys);
     Ok(complete(
         worker.clone(),
         Arc::new((aggregate, shape)),
-        map(input, move |batch| eval.project(&exprs, &batch)),
+        paced(input, exprs, move |exprs, batch| eval.project(exprs, &batch)),
         1,
     ))
 }
@@ -191,6 +191,7 @@ impl<'a> Groups<'a> {
             }
         }
         for ((_, call), accumulator) in self.aggregate.calls.iter().zip(&mut self.calls) {
+            lg_memory::check()?;
             let inputs = call.args.iter().chain(call.order.iter().map(|key| &key.expr));
             let args = batch.select(&inputs.map(at).collect::<Vec<_>>());
             match call.filter.as_ref().map(|filter| batch.columns[at(filter)].as_boolean()) {

@@ -42,11 +42,13 @@ pub fn expand(worker: &Worker, plan: &Plan) -> Result<Batches> {
         unreachable!("the caller saw an expansion")
     };
     let sets = calls.into_iter().map(|(_, call)| Set::new(call)).collect::<Result<Vec<_>>>()?;
-    let (eval, mut input) = (worker.site.eval.clone(), worker.start(&plan.inputs[0])?);
+    let (eval, arg_types): (_, Vec<_>) = (worker.site.eval.clone(), exprs.iter().map(|expr| expr.ty.clone()).collect());
+    let mut input = worker.start_with(exprs, &plan.inputs[0])?;
     Ok(Box::pin(try_stream! {
-        while let Some(batch) = input.try_next().await? {
-            let args = eval.project(&exprs, &batch)?.to_rows(exprs.iter().map(|expr| &expr.ty))?;
-            let limit = (BATCH_BYTES / batch.row_bytes()).clamp(1, BATCH_ROWS / 8);
+        while let Some(mut batch) = input.try_next().await? {
+            let args = batch.to_rows(&arg_types)?;
+            batch.columns.drain(..arg_types.len());
+            let limit = (BATCH_BYTES / batch.copied_row_bytes()).clamp(1, BATCH_ROWS / 8);
             let (mut sources, mut rows) = (Vec::new(), Vec::new());
             for (source, args) in args.iter().enumerate() {
                 let mut items = sets.iter().map(|set| set.items(args, &eval)).collect::<Result<Vec<_>>>()?;

@@ -146,7 +146,7 @@ impl Joiner {
                 let Some(left) = input.try_next().await? else { break };
                 let mut left_matched = vec![false; if wants_left { left.rows } else { 0 }];
                 let mut probe = table.probe(self.sides[0].keys_of(&left, eval)?);
-                let limit = (BATCH_BYTES / (left.row_bytes() + table.rows.row_bytes())).clamp(1, BATCH_ROWS);
+                let limit = (BATCH_BYTES / (left.copied_row_bytes() + table.row_bytes)).clamp(1, BATCH_ROWS);
                 while let Some(pairs) = probe.next(limit, !shows[1] && self.condition.is_none())? {
                     let pairs = self.passing([&left, &table.rows], pairs)?;
                     note(&mut left_matched, &pairs[0]);

@@ -8,8 +8,10 @@ mod fold;
 mod frame;
 pub mod join;
 mod nested;
+mod pace;
 mod repeats;
 mod scan;
+mod sliding;
 mod sort;
 pub mod spill;
 mod table;
@@ -25,6 +27,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lg_types::{Error, Result, error};
 use lg_value::{Expr, Value};
 
+use pace::paced;
 pub use scan::ScanWork;
 
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
@@ -55,9 +58,8 @@ impl Worker {
             Op::Filter(_) => {
                 let (conditions, kept) =
                     (positioned(plan.op.exprs())?, positions(&plan.output, &plan.inputs[0].output)?);
-                return Ok(
-                    self.finish(plan, map(input()?, move |batch| eval.filter(&conditions, &batch, &kept)))
-                );
+                let passing = paced(input()?, conditions, move |conditions, batch| eval.filter(conditions, &batch, &kept));
+                return Ok(self.finish(plan, passing));
             }
             Op::Held(held) => {
                 let kept: Vec<_> = held.columns.iter().map(|(_, position)| *position).collect();
@@ -78,9 +80,8 @@ impl Worker {
                 expand::series(column, [*start, *step], *count, [self.index, shares])
             }
             Op::Compute(_) => {
-                let exprs = positioned(plan.op.exprs())?;
-                map(input()?, move |mut batch| {
-                    batch.columns.extend(eval.project(&exprs, &batch)?.columns);
+                paced(input()?, positioned(plan.op.exprs())?, move |exprs, mut batch| {
+                    batch.columns.extend(eval.project(exprs, &batch)?.columns);
                     Ok(batch)
                 })
             }
@@ -122,11 +123,19 @@ impl Worker {
     /// Runs `plan`, and computes `exprs` from its rows.
     pub fn project(&self, exprs: &[Expr], plan: &Plan) -> Result<Batches> {
         let (eval, exprs) = (self.site.eval.clone(), expr::all_positioned(exprs, &plan.output)?);
-        Ok(map(self.start(plan)?, move |batch| eval.project(&exprs, &batch)))
+        Ok(paced(self.start(plan)?, exprs, move |exprs, batch| eval.project(exprs, &batch)))
+    }
+
+    /// Runs `plan`, and puts columns for `exprs`, which are positioned, before its own.
+    fn start_with(&self, exprs: Vec<Expr>, plan: &Plan) -> Result<Batches> {
+        let eval = self.site.eval.clone();
+        Ok(paced(self.start(plan)?, exprs, move |exprs, batch| {
+            Ok(Batch { columns: [eval.project(exprs, &batch)?.columns, batch.columns].concat(), ..batch })
+        }))
     }
 
     /// Counts an operator's rows, joins small batches that are ready together, and keeps it from holding
-    /// its thread, so that a cancelled query stops at once.
+    /// its thread, so that a query stops at once when it is cancelled or has too much memory.
     fn finish(&self, plan: &Plan, input: Batches) -> Batches {
         let (site, number, schema) =
             (self.site.clone(), plan.number, batch::schema(batch::types(&plan.output)));
@@ -142,6 +151,7 @@ impl Worker {
                 } else {
                     input.poll_next_unpin(cx)?
                 };
+                lg_memory::check()?;
                 // Resting only after a batch ensures progress, however many operators are stacked.
                 resting = next.is_ready() && turn.is_over();
                 match next {

@@ -12,7 +12,7 @@ use lg_types::{HashSet, Key, Result};
 use lg_value::{Expr, Value, key};
 
 use super::{Worker, positions};
-use crate::batch::{self, Batch, Batches};
+use crate::batch::{self, BATCH_BYTES, Batch, Batches};
 use crate::memory;
 use crate::plan::{Column, JoinKind, Op, Plan, Recursive, Rooted, Source, expr};
 
@@ -28,13 +28,14 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
     Ok(Box::pin(try_stream! {
         while let Some(batch) = input.try_next().await? {
             for (row, values) in batch.to_rows(batch::types(&outer))?.into_iter().enumerate() {
+                let row_bytes = batch.select(&kept).slice(row, 1).row_bytes();
                 let beside = |right: Batch| -> Result<Batch> {
                     let mut both = batch.select(&kept).take(&UInt32Array::from_value(row as u32, right.rows))?;
                     both.columns.extend(right.columns);
                     Ok(both)
                 };
                 let mut query = template.clone();
-                let value_of = |id| expr::position(id, &outer).ok().map(|at| Expr::constant(values[at].clone(), outer[at].ty.clone()));
+                let value_of = |id| expr::position(id, &outer).ok().map(|at| Expr::constant(values[at].clone(), outer[at].ty.clone())).filter(|_| lg_memory::check().is_ok());
                 query.plan.each_expr(&mut |expr| expr::substitute(expr, value_of));
                 let (mut rows, mut matched) = (statement.nested(query), false);
                 while let Some(right) = rows.try_next().await? {
@@ -42,7 +43,9 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
                     if !kind.shows()[1] {
                         break;
                     }
-                    yield beside(right)?;
+                    for right in right.chunks((BATCH_BYTES / row_bytes).max(1), BATCH_BYTES) {
+                        yield beside(right)?;
+                    }
                 }
                 let filler = match kind {
                     JoinKind::Mark(_) => Value::Bool(matched),

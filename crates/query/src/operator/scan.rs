@@ -18,7 +18,7 @@ use lg_types::{Error, KeyRange, Result};
 use lg_value::{Comparison, Expr};
 use serde::{Deserialize, Serialize};
 
-use super::{Worker, positions};
+use super::{Worker, paced, positions};
 use crate::batch::{Batch, Batches};
 use crate::exchange::sieve::Sifter;
 use crate::plan::{Column, Plan, Scan, expr, passing};
@@ -42,7 +42,8 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
     let (filter, kept) = (expr::all_positioned(&scan.filter, &columns)?, positions(&plan.output, &columns)?);
     let sieves = scan.sieves.iter().map(|(sieve, keys)| Ok((*sieve, expr::all_positioned(keys, &columns)?)));
     let (sieves, site, slot) = (sieves.collect::<Result<Vec<_>>>()?, worker.site.clone(), scan.slot);
-    Ok(Box::pin(try_stream! {
+    let eval = site.eval.clone();
+    let sifted = Box::pin(try_stream! {
         let work = &site.scans[slot];
         let (mut options, mut range, mut sifters) = (work.options.clone(), Some(KeyRange::default()), Vec::new());
         for (sieve, keys) in sieves.into_iter().filter(|_| !work.parts.is_empty()) {
@@ -55,11 +56,11 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
             .filter(|part| range.as_ref().is_some_and(|range| range.overlaps(&part.range)));
         while let Some(mut batches) = opener.next(&mut parts).await {
             while let Some(batch) = batches.try_next().await? {
-                let batch = sifters.iter_mut().try_fold(Batch::from(batch), |batch, sifter| sifter.sift(batch, &site.eval))?;
-                yield site.eval.filter(&filter, &batch, &kept)?;
+                yield sifters.iter_mut().try_fold(Batch::from(batch), |batch, sifter| sifter.sift(batch, &site.eval))?;
             }
         }
-    }))
+    });
+    Ok(paced(sifted, filter, move |filter, batch| eval.filter(filter, &batch, &kept)))
 }
 
 type Stored = BoxStream<'static, Result<RecordBatch>>;

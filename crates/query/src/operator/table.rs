@@ -20,6 +20,8 @@ const DIRECT_BUCKETS: usize = 1 << 14;
 pub struct Table {
     pub rows: Batch,
     pub keys: Keys,
+    /// As [`Batch::copied_row_bytes`].
+    pub row_bytes: usize,
     /// The first row of each chain.
     buckets: Vec<u32>,
     spread: Spread,
@@ -104,7 +106,7 @@ impl Table {
         if matches!(spread, Spread::Direct { .. }) && links.iter().all(|link| link.next == END) {
             links = Vec::new();
         }
-        Table { rows, keys, buckets, spread, links, _memory: memory }
+        Table { row_bytes: rows.copied_row_bytes(), rows, keys, buckets, spread, links, _memory: memory }
     }
 
     /// Leaves out each row whose key the next in its chain repeats.

@@ -3,14 +3,15 @@
 use std::collections::VecDeque;
 
 use async_stream::try_stream;
+use datafusion_execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 use lg_types::Result;
 use lg_value::{Type, Value};
 
-use super::fold::Fold;
+use super::sliding::Sliding;
 use super::frame::{self, Partition};
-use super::{Turn, Worker, at, flatten, map, sort};
-use crate::batch::{self, Batch, Batches};
+use super::{Turn, Worker, at, flatten, sort};
+use crate::batch::{self, BATCH_BYTES, Batch, Batches};
 use crate::memory;
 use crate::plan::{Op, Plan, SortKey, Window, WindowCall, WindowFunction};
 
@@ -24,88 +25,94 @@ pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
     }
     let (Op::Window(window), exprs) = flatten(plan, 0)? else { unreachable!("the caller saw a window") };
     let types: Vec<Type> = exprs.iter().map(|expr| expr.ty.clone()).collect();
-    let (site, eval) = (worker.site.clone(), worker.site.eval.clone());
-    // The window's own expressions go before the input's columns.
-    let input = map(worker.start(&plan.inputs[0])?, move |batch| {
-        Ok(Batch { columns: [eval.project(&exprs, &batch)?.columns, batch.columns].concat(), ..batch })
-    });
+    let (site, input) = (worker.site.clone(), worker.start_with(exprs, &plan.inputs[0])?);
     let keys = window.partition.iter().cloned().map(SortKey::ascending).chain(window.order.clone()).collect();
     let all_types = types.iter().chain(batch::types(&plan.inputs[0].output)).cloned().collect();
     let mut sorted = sort::sort(worker, input, all_types, keys, None)?;
     Ok(Box::pin(try_stream! {
-        let (mut waiting, mut partition, mut results) = (VecDeque::new(), Vec::<Vec<Value>>::new(), VecDeque::new());
+        let mut aggregates = Vec::new();
+        for (column, call) in &window.calls {
+            aggregates.push(match call.function {
+                WindowFunction::Reduce(reduce) => Some(Sliding::new(reduce, call, &column.ty, &site.eval)?),
+                _ => None,
+            });
+        }
+        let (mut output, mut held) = (Output::new(&window), Vec::<Vec<Value>>::new());
         let (mut ended, mut turn) = (false, Turn::new());
         while !ended {
-            let batch = sorted.try_next().await?;
-            ended = batch.is_none();
-            let rows = batch.as_ref().map(|batch| batch.to_rows(&types)).transpose()?.unwrap_or_default();
-            for row in rows.into_iter().map(Some).chain(ended.then_some(None)) {
-                let continues = |row: &Vec<Value>| window.partition.iter().all(|key| row[at(key)].is_same(&partition[0][at(key)], &key.ty));
-                if !partition.is_empty() && !row.as_ref().is_some_and(continues) {
-                    results.extend(Partition::new(&window.order, &partition, &site.eval).compute(&window, &mut turn).await?);
-                    partition.clear();
+            let mut rows = Vec::new();
+            match sorted.try_next().await? {
+                Some(mut batch) => {
+                    let memory = site.budget.reservation();
+                    let bytes = 2 * batch.bytes() + batch.rows * (types.len() + 2) * size_of::<Value>();
+                    memory.try_grow(bytes).map_err(|_| memory::exhausted("a window's partition"))?;
+                    rows = batch.to_rows(&types)?;
+                    batch.columns.drain(..types.len());
+                    output.waiting.extend((batch.rows > 0).then_some((batch, memory)));
                 }
-                partition.extend(row);
+                None => ended = true,
             }
-            if let Some(mut batch) = batch {
-                let memory = site.budget.reservation();
-                let bytes = 2 * batch.bytes() + batch.rows * (types.len() + window.calls.len() + 2) * size_of::<Value>();
-                memory.try_grow(bytes).map_err(|_| memory::exhausted("a window's partition"))?;
-                batch.columns.drain(..types.len());
-                waiting.push_back((batch, memory));
-            }
-            while let Some((mut batch, _)) = waiting.pop_front_if(|(batch, _)| batch.rows <= results.len()) {
-                let own: Vec<_> = results.drain(..batch.rows).collect();
-                batch.columns.extend(Batch::from_rows(window.calls.iter().map(|(column, _)| &column.ty), &own)?.columns);
-                yield batch;
+            for next in rows.into_iter().map(Some).chain(ended.then_some(None)) {
+                let continues = |row: &Vec<Value>| window.partition.iter().all(|key| row[at(key)].is_same(&held[0][at(key)], &key.ty));
+                if !held.is_empty() && !next.as_ref().is_some_and(continues) {
+                    let partition = Partition::new(&window.order, &held, &site.eval);
+                    let blanks: Vec<_> = window.calls.iter().map(|(_, call)| partition.blank_rows(call)).collect();
+                    aggregates.iter_mut().flatten().for_each(|aggregate| aggregate.start_at(0));
+                    for row in 0..held.len() {
+                        let calls = window.calls.iter().zip(&mut aggregates).zip(&blanks);
+                        let results = calls.map(|(((_, call), aggregate), &blank)| match aggregate {
+                            Some(aggregate) => aggregate.over(&held, partition.frame(&call.frame, row)?)?.checked(),
+                            None if row < blank => Ok(Value::Null),
+                            None => partition.position_function(call, row, blank)?.checked(),
+                        });
+                        if let Some(batch) = output.push(results.collect::<Result<_>>()?)? {
+                            yield batch;
+                        }
+                        turn.share().await;
+                    }
+                    held.clear();
+                }
+                held.extend(next);
             }
         }
     }))
 }
 
-impl Partition<'_> {
-    /// For each row, the result of each call.
-    async fn compute(&self, window: &Window, turn: &mut Turn) -> Result<Vec<Vec<Value>>> {
-        let mut results = vec![Vec::with_capacity(window.calls.len()); self.rows.len()];
-        for (column, call) in &window.calls {
-            let fold = match call.function {
-                WindowFunction::Reduce(reduce) => Some(Fold::new(reduce, &call.args, &column.ty, self.eval)?),
-                _ => None,
-            };
-            // `ntile` starts at the first row that says how many tiles there are.
-            let is_blank = |row: &&Vec<Value>| {
-                call.function == WindowFunction::Ntile && row[at(&call.args[0])].is_null()
-            };
-            let blank = self.rows.iter().take_while(is_blank).count();
-            // While a frame only grows at its end, the last row's state carries on.
-            let (mut state, mut folded) = (Value::Null, 0..0);
-            for (row, result) in results.iter_mut().enumerate() {
-                let Some(fold) = &fold else {
-                    result.push(if row < blank {
-                        Value::Null
-                    } else {
-                        self.position_function(call, row, blank)?
-                    });
-                    continue;
-                };
-                let frame = self.frame(&call.frame, row)?;
-                if frame.start != folded.start || frame.end < folded.end {
-                    (state, folded) = (Value::Null, frame.start..frame.start);
-                }
-                for values in &self.rows[folded.end..frame.end] {
-                    if call.filter.as_ref().is_none_or(|filter| values[at(filter)] == Value::Bool(true)) {
-                        fold.step(
-                            &mut state,
-                            &call.args.iter().map(|arg| values[at(arg)].clone()).collect::<Vec<_>>(),
-                        )?;
-                    }
-                }
-                folded = frame;
-                result.push(fold.finish(state.clone())?);
-                turn.share().await;
-            }
+/// Puts results beside their rows. They leave as they are made, since each may be as large as its partition.
+struct Output {
+    types: Vec<Type>,
+    waiting: VecDeque<(Batch, MemoryReservation)>,
+    results: Vec<Vec<Value>>,
+    bytes: usize,
+}
+
+impl Output {
+    fn new(window: &Window) -> Output {
+        let types = window.calls.iter().map(|(column, _)| column.ty.clone()).collect();
+        Output { types, waiting: VecDeque::new(), results: Vec::new(), bytes: 0 }
+    }
+
+    fn push(&mut self, results: Vec<Value>) -> Result<Option<Batch>> {
+        self.bytes += results.iter().map(Value::bytes).sum::<usize>();
+        self.results.push(results);
+        let (first, rows) = (&mut self.waiting[0].0, self.results.len());
+        if rows < first.rows && self.bytes < BATCH_BYTES {
+            return Ok(None);
         }
-        Ok(results)
+        let mut batch = first.slice(0, rows);
+        *first = first.slice(rows, first.rows - rows);
+        self.waiting.pop_front_if(|(first, _)| first.rows == 0);
+        batch.columns.extend(Batch::from_rows(&self.types, &std::mem::take(&mut self.results))?.columns);
+        self.bytes = 0;
+        Ok(Some(batch))
+    }
+}
+
+impl Partition<'_> {
+    /// `ntile` starts at the first row that says how many tiles there are.
+    fn blank_rows(&self, call: &WindowCall) -> usize {
+        let is_blank = |row: &&Vec<Value>| call.function == WindowFunction::Ntile && row[at(&call.args[0])].is_null();
+        self.rows.iter().take_while(is_blank).count()
     }
 
     fn position_function(&self, call: &WindowCall, row: usize, blank: usize) -> Result<Value> {

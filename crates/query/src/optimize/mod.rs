@@ -63,6 +63,7 @@ pub fn arrange(root: Rooted, estimator: &mut Estimator, width: Width, names: &mu
 /// Computes an expression whose arguments are constant. One that fails is left to fail if it is reached.
 pub fn fold(expr: &mut Expr, params: &[Value], eval: &Evaluator) {
     let value = match expr.kind {
+        _ if lg_memory::check().is_err() => None,
         Kind::Param(index) => params.get(index).cloned(),
         Kind::Const(_) | Kind::Column(_) => None,
         Kind::Call(function) if function.is_volatile() => None,

@@ -69,7 +69,7 @@ fn costly(columns: &[(Column, Expr)]) -> Ids {
     let is_costly = |expr: &Expr| {
         let (mut size, mut reads) = (0, 0);
         expr.any(&mut |part| {
-            size += 1;
+            size += 1 + expr::as_constant(part).map_or(0, |value| value.bytes() >> 10);
             reads += usize::from(expr::as_column(part).is_some());
             false
         });

@@ -152,6 +152,7 @@ pub fn position(id: Id, columns: &[Column]) -> Result<usize> {
 
 /// A copy that names columns by their positions in `columns`, ready to evaluate.
 pub fn positioned(expr: &Expr, columns: &[Column]) -> Result<Expr> {
+    lg_memory::check()?;
     let kind = match expr.kind {
         Kind::Column(id) => Kind::Column(position(id, columns)?),
         ref other => other.clone(),

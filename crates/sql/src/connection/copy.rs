@@ -74,6 +74,7 @@ impl Connection {
             }
             let chunk = data.split_to(data.len().min(CHUNK_BYTES));
             reader.feed(&chunk, &mut given)?;
+            lg_memory::check()?;
             given_bytes += chunk.len();
             if is_load.is_none() && (given_bytes >= LOAD_BYTES || given.len() >= LOAD_ROWS) {
                 let writing =
@@ -184,7 +185,7 @@ impl Connection {
                 encoder.row(row, out);
             });
         };
-        let count = self.send(&mut output, None, encode).await?;
+        let count = self.send(&mut output, &columns, None, encode).await?;
         if !trailer.is_empty() {
             framed(self.writer.buffer(), b'd', |out| out.extend(header.iter().chain(&trailer)));
         }

@@ -117,6 +117,7 @@ impl Connection {
             // A long pipeline of statements that never wait must not keep the thread.
             tokio::task::coop::consume_budget().await;
             self.wait_until(Client::Sends, false).await?;
+            self.start_message();
             let (result, ends_request) = match self.take_execution() {
                 Some((mut bound, formats)) => (self.execute_unnamed(&mut bound, formats).await, true),
                 None if !self.skipping
@@ -250,7 +251,17 @@ impl Connection {
         Ok(())
     }
 
+    /// A cancel that came between statements was meant for the last one. And whatever the session holds, it can
+    /// run a small transaction.
+    fn start_message(&self) {
+        self.session.venue.work().restart(None);
+        if !self.session.transaction.started {
+            self.session.venue.work().accept_holdings();
+        }
+    }
+
     fn start_statement(&mut self, text: Arc<str>) {
+        self.session.venue.work().restart(self.session.settings.statement_timeout);
         self.activity.start(text);
         self.session.venue.starts_statement();
         if self.one_by_one == 0 {

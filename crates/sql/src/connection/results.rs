@@ -107,7 +107,7 @@ impl Connection {
         let (context, mut sent) = (self.session.output_context(), 0);
         if let Some(columns) = columns {
             sent =
-                self.send(output, limit, |out, row| data_row(out, row, columns, formats, &context)).await?;
+                self.send(output, columns, limit, |out, row| data_row(out, row, columns, formats, &context)).await?;
         }
         if Some(sent) == limit && (!output.rows.is_empty() || output.more.is_some()) {
             self.writer.portal_suspended();
@@ -131,6 +131,7 @@ impl Connection {
     pub(super) async fn send(
         &mut self,
         output: &mut Output,
+        columns: &Columns,
         limit: Option<u64>,
         mut encode: impl FnMut(&mut Vec<u8>, &[Value]),
     ) -> Result<u64> {
@@ -143,6 +144,8 @@ impl Connection {
                 Box::pin(self.refill(output, limit.map_or(ALL, |limit| (limit - sent) as usize))).await?;
                 continue;
             };
+            lg_value::reserve_text(row.iter().zip(columns.iter().map(|(_, ty)| ty)))
+                .map_err(|cause| self.deadline.cut_short(cause))?;
             encode(self.writer.buffer(), &row);
             sent += 1;
             if self.writer.is_full() {
@@ -195,7 +198,7 @@ impl Connection {
                 data_row(out, row, columns, formats, &context);
             }
         };
-        let moved = self.send(output, count, encode).await?;
+        let moved = self.send(output, columns, count, encode).await?;
         self.session.portals.put_back(name, cursor);
         Ok(Output::rows(if skip { "MOVE" } else { "FETCH" }, Count::Affected(moved), Vec::new()))
     }

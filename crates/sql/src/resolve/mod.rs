@@ -87,7 +87,7 @@ impl Resolver<'_> {
 
     /// A condition that raises an error with `cause` and the text, or `cause` itself if there is a client to tell.
     fn failure(self, written: &str, cause: lg_types::Error) -> Result<String> {
-        if !self.is_stored() {
+        if !self.is_stored() || lg_memory::check().is_err() {
             return Err(cause);
         }
         tracing::warn!(definition = written, %cause, "a stored definition cannot be used until it is replaced");

@@ -147,7 +147,7 @@ impl Session {
         let mut values = Vec::with_capacity(exprs.len());
         for expr in exprs {
             values.push(match expr.kind {
-                Kind::Column(position) => inputs.column(position)?,
+                Kind::Column(_) => expr.eval(&inputs)?,
                 _ => self.evaluate(expr, inputs, rows_left).await?,
             });
         }

@@ -89,6 +89,7 @@ pub struct Held(usize);
 
 impl Held {
     pub fn add(&mut self, bytes: usize) -> Result<()> {
+        lg_memory::check()?;
         self.0 += bytes;
         if self.0 > MAX_HELD_BYTES {
             let limit = MAX_HELD_BYTES >> 20;
@@ -111,12 +112,7 @@ impl Held {
     }
 
     pub fn add_values(&mut self, values: &[Value]) -> Result<()> {
-        values.iter().try_for_each(|value| match value {
-            Value::Text(text) => self.add(size_of::<Value>() + text.len()),
-            Value::Bytes(bytes) => self.add(size_of::<Value>() + bytes.len()),
-            Value::Array(items) => self.add_values(items),
-            _ => self.add(size_of::<Value>()),
-        })
+        self.add(values.iter().map(Value::bytes).sum())
     }
 }
 

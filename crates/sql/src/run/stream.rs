@@ -341,7 +341,8 @@ impl Session {
                 }
             }
         }
-        Ok(rows)
+        // A comparison that ran out of memory had no way to say so.
+        lg_memory::reserve(0).map(|()| rows)
     }
 }
 

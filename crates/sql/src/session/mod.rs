@@ -201,6 +201,8 @@ impl Session {
                 LIMIT_EXCEEDED,
                 "a connection can have at most {MAX_NAMED} prepared statements"
             ));
+        } else if !name.is_empty() {
+            lg_memory::check_holdings()?;
         }
         self.statements.insert(name, statement);
         Ok(())

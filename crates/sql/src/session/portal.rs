@@ -49,6 +49,10 @@ impl Portals {
             return Err(error!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists"));
         } else if self.named.len() >= MAX_NAMED {
             return Err(error!(LIMIT_EXCEEDED, "a connection can have at most {MAX_NAMED} cursors"));
+        } else if hold {
+            lg_memory::check_holdings()?;
+        } else if !name.is_empty() {
+            lg_memory::reserve(0)?;
         }
         self.opened += 1;
         self.put_back(name, Portal { state, columns, formats, hold, number: self.opened });

@@ -262,6 +262,7 @@ impl Session {
 
     fn savepoint(&mut self, name: &str) -> Result<()> {
         self.check_in_block("SAVEPOINT")?;
+        lg_memory::reserve(0)?;
         let transaction = &mut self.transaction;
         if transaction.savepoints.len() >= MAX_SAVEPOINTS {
             return Err(error!(LIMIT_EXCEEDED, "a transaction can have at most {MAX_SAVEPOINTS} savepoints"));

@@ -68,6 +68,7 @@ fn tokens(folded: &str) -> Result<Vec<Token<'_>>> {
         |kind, start, end| Token { text: &folded[start..end], start, kind, past: 0, opens_query: false };
     let (mut tokens, mut open) = (Vec::with_capacity(64), Vec::new());
     for lexer::Token { kind, start, end } in lexer::tokens(folded) {
+        lg_memory::reserve(0)?;
         tokens.push(token(kind, start, end));
         match &folded[start..end] {
             "(" | "[" => open.push(tokens.len() - 1),
@@ -234,6 +235,7 @@ impl<'a> Parser<'a> {
 
     /// Counts the levels that a loop puts on top of what it has read.
     fn grow(&mut self, levels: usize) -> Result<()> {
+        lg_memory::reserve(0)?;
         self.height += levels;
         if self.depth > MAX_DEPTH || self.depth + self.height > MAX_HEIGHT { Err(too_deep()) } else { Ok(()) }
     }

@@ -2,7 +2,7 @@
 
 use lg_types::{Result, error};
 
-use super::{Call, Table, affordable, within_limit};
+use super::{Call, Table, within_limit};
 use crate::{Type, Value};
 
 /// The most items that a function may put in one array.
@@ -51,9 +51,9 @@ pub const TABLE: Table = &[
         };
         Ok(c.args[0].as_array().map(others).map(Value::Array).into())
     }),
-    ("@>(T[], T[]) bool", |c| Ok(found(c, 1, 0)?.all(|found| found).into())),
-    ("<@(T[], T[]) bool", |c| Ok(found(c, 0, 1)?.all(|found| found).into())),
-    ("&&(T[], T[]) bool", |c| Ok(found(c, 0, 1)?.any(|found| found).into())),
+    ("@>(T[], T[]) bool", |c| Ok(found(c, 1, 0).all(|found| found).into())),
+    ("<@(T[], T[]) bool", |c| Ok(found(c, 0, 1).all(|found| found).into())),
+    ("&&(T[], T[]) bool", |c| Ok(found(c, 0, 1).any(|found| found).into())),
     ("array_to_string(T[], text) text; array_to_string(T[], text, text) text lax", |c| {
         let (Some(items), Some(between)) = (c.args[0].as_array(), c.args[1].as_str()) else {
             return Ok(Value::Null);
@@ -74,7 +74,8 @@ pub const TABLE: Table = &[
             (Some(text), Some(between)) => text.split(between).take(MAX_ITEMS + 1).collect(),
             (Some(text), None) => text.split_inclusive(|_| true).take(MAX_ITEMS + 1).collect(),
         };
-        few_enough(parts.len()).map(|()| Value::Array(parts.into_iter().map(Value::from).collect()))
+        few_enough(parts.len())?;
+        lg_memory::reserve(2 * parts.len() * size_of::<Value>()).map(|()| Value::Array(parts.into_iter().map(Value::from).collect()))
     }),
 ];
 
@@ -93,11 +94,20 @@ fn length(call: &Call) -> Result<Option<i64>> {
 }
 
 /// For each item of one argument, whether another has it.
-fn found<'a>(call: &Call<'a>, wanted: usize, among: usize) -> Result<impl Iterator<Item = bool> + 'a> {
+fn found<'a>(call: &Call<'a>, wanted: usize, among: usize) -> impl Iterator<Item = bool> + 'a {
     let (wanted, among) = (items(call, wanted), items(call, among));
     let ty = call.ty(0).element().unwrap_or(call.ty(0));
-    affordable(wanted.len() * among.len())?;
-    Ok(wanted.iter().map(|item| !item.is_null() && among.iter().any(|other| other.is_same(item, ty))))
+    let mut among: Vec<_> = among.iter().map(|item| item.comparable(ty)).collect();
+    // A few items are found sooner without sorting.
+    let is_sorted = wanted.len() > 16;
+    if is_sorted {
+        among.sort_unstable_by(|a, b| a.compare(b));
+    }
+    wanted.iter().map(move |item| match item.comparable(ty) {
+        _ if item.is_null() => false,
+        item if is_sorted => among.binary_search_by(|other| other.compare(&item)).is_ok(),
+        item => among.iter().any(|other| other.compare(&item).is_eq()),
+    })
 }
 
 pub fn few_enough(items: usize) -> Result<()> {

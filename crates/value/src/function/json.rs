@@ -1,6 +1,6 @@
 //! Functions of `json` and `jsonb`.
 
-use lg_types::Result;
+use lg_types::{HashSet, Result};
 
 use super::{Call, Table, affordable, failure};
 use crate::json::{Json, as_text, from_value, members, quote};
@@ -25,10 +25,11 @@ pub const TABLE: Table = &[
     ("comparable(T) T", |c| Ok(c.args[0].comparable(c.ty(0)).into_owned())),
     ("@>(jsonb, jsonb) bool", |c| contains(c, 0, 1)),
     ("<@(jsonb, jsonb) bool", |c| contains(c, 1, 0)),
-    ("?(jsonb, text) bool; jsonb_exists(jsonb, text) bool", |c| Ok(has(&parsed(c, 0)?, c.text(1)?).into())),
+    ("?(jsonb, text) bool; jsonb_exists(jsonb, text) bool", |c| Ok(names(&parsed(c, 0)?).contains(c.text(1)?).into())),
     ("?|(jsonb, text[]) bool; ?&(jsonb, text[]) bool", |c| {
         let json = parsed(c, 0)?;
-        let mut found = c.array(1)?.iter().filter_map(Value::as_str).map(|name| has(&json, name));
+        let names = names(&json);
+        let mut found = c.array(1)?.iter().filter_map(Value::as_str).map(|name| names.contains(name));
         Ok(if c.name == "?|" { found.any(|found| found) } else { found.all(|found| found) }.into())
     }),
     ("||(jsonb, jsonb) jsonb", |c| {
@@ -154,18 +155,20 @@ fn contains(call: &Call, outer: usize, inner: usize) -> Result<Value> {
     }))
 }
 
-fn has(json: &Json, name: &str) -> bool {
-    let is_name = |item: &Json| matches!(item, Json::String(text) if text == name);
-    match json {
-        Json::Object(members) => members.contains_key(&name.to_string().into()),
-        Json::Array(items) => items.iter().any(is_name),
-        scalar => is_name(scalar),
-    }
+/// An object's keys, or the strings at the top of anything else.
+fn names(json: &Json) -> HashSet<&str> {
+    let items = match json {
+        Json::Object(members) => return members.keys().map(|name| name.1.as_str()).collect(),
+        Json::Array(items) => items,
+        scalar => std::slice::from_ref(scalar),
+    };
+    items.iter().filter_map(|item| if let Json::String(text) = item { Some(text.as_str()) } else { None }).collect()
 }
 
 fn remove(call: &Call) -> Result<Value> {
     let names = call.args[1].as_array().unwrap_or(&call.args[1..]);
-    let listed = |name: &str| names.iter().any(|listed| listed.as_str() == Some(name));
+    let names: HashSet<_> = names.iter().filter_map(Value::as_str).collect();
+    let listed = |name: &str| names.contains(name);
     let mut json = parsed(call, 0)?;
     match (&mut json, call.args[1].as_int()) {
         (Json::Object(members), None) => members.retain(|name, _| !listed(&name.1)),

@@ -26,8 +26,9 @@ use crate::{Coercion, Context, Expr, Interval, Type, Value, missing};
 
 /// The largest string that a function may build.
 const MAX_BYTES: usize = 64 << 20;
+const SMALL_BYTES: usize = 32 << 10;
 
-/// The most comparisons that one search may make. A call cannot be cancelled, so it must not run for long.
+/// The most comparisons that one search may make. Most cannot be cancelled, so they must not run for long.
 const MAX_STEPS: usize = 1 << 28;
 
 type Code = fn(&Call) -> Result<Value>;
@@ -47,6 +48,8 @@ struct Definition {
     result: Slot,
     lax: bool,
     volatile: bool,
+    /// It may make text of arguments of any type.
+    prints: bool,
     code: Code,
 }
 
@@ -107,6 +110,8 @@ impl Definition {
             result: slot(rest.split(' ').next()?)?,
             lax: rest.contains(" lax"),
             volatile: rest.contains(" volatile"),
+            prints: ["any", "scalar", "T[]"].iter().any(|slot| params.contains(slot))
+                && ["text", "json"].iter().any(|result| rest.starts_with(result)),
             code,
         })
     }
@@ -238,16 +243,26 @@ impl Function {
         if self.is_strict() && args.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
+        lg_memory::check()?;
+        if self.0.prints {
+            crate::reserve_text(args.iter().zip(expr.args.iter().map(|arg| &arg.ty)))?;
+        }
         let result = (self.0.code)(&Call { expr, args, context, name: self.0.name })?;
-        within_limit(result.as_str().map_or(0, str::len)).map(|()| result)
+        if result.as_str().is_some_and(|text| text.len() > MAX_BYTES) { Err(too_long()) } else { Ok(result) }
     }
 }
 
-fn within_limit(bytes: usize) -> Result<()> {
+/// Whether a result of this size may be built.
+pub(crate) fn within_limit(bytes: usize) -> Result<()> {
     match bytes {
-        ..=MAX_BYTES => Ok(()),
-        _ => Err(error!(LIMIT_EXCEEDED, "a function's result would pass {} MiB", MAX_BYTES >> 20)),
+        ..=SMALL_BYTES => Ok(()),
+        ..=MAX_BYTES => lg_memory::reserve(bytes),
+        _ => Err(too_long()),
     }
+}
+
+fn too_long() -> Error {
+    error!(LIMIT_EXCEEDED, "a function's result would pass {} MiB", MAX_BYTES >> 20)
 }
 
 pub(crate) fn affordable(steps: usize) -> Result<()> {

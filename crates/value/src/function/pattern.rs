@@ -13,8 +13,8 @@ pub const TABLE: Table = &[
     ("~~(text, text) bool; ~~*(text, text) bool", |c| {
         Ok(like(&subject(c)?, c.text(1)?, c.name.ends_with('*'))?.into())
     }),
-    ("~(text, text) bool", |c| Ok(compile(c, "")?.is_match(&subject(c)?).into())),
-    ("~*(text, text) bool", |c| Ok(compile(c, "i")?.is_match(&subject(c)?).into())),
+    ("~(text, text) bool", |c| Ok(compile(c, "")?.is_match(&subject(c)?)?.into())),
+    ("~*(text, text) bool", |c| Ok(compile(c, "i")?.is_match(&subject(c)?)?.into())),
     ("like_escape(text, text) text", |c| {
         let mut out = String::new();
         for (x, escaped) in escaped(c, 0)? {
@@ -24,7 +24,7 @@ pub const TABLE: Table = &[
     }),
     ("similar_to_escape(text) text; similar_to_escape(text, text) text", |c| similar(c, 0).map(Value::from)),
     ("regexp_like(text, text) bool; regexp_like(text, text, text) bool", |c| {
-        Ok(compile(c, c.text_or(2, ""))?.is_match(c.text(0)?).into())
+        Ok(compile(c, c.text_or(2, ""))?.is_match(c.text(0)?)?.into())
     }),
     ("substring(text, text) text", |c| first_group(&*compile(c, "")?, c.text(0)?)),
     ("substring(text, text, text) text", |c| {
@@ -168,8 +168,11 @@ fn replace(call: &Call) -> Result<Value> {
                 None | Some('\\') => out.push(c),
                 Some(other) => out.extend([c, other]),
             }
-            within_limit(out.len())?;
+            if c == '\\' {
+                within_limit(out.len())?;
+            }
         }
+        within_limit(out.len())?;
         if !flags.contains('g') {
             break;
         }

@@ -103,14 +103,14 @@ pub const TABLE: Table = &[
     }),
     ("reverse(text) text", |c| Ok(c.text(0)?.chars().rev().collect::<String>().into())),
     ("split_part(text, text, int4) text", |c| {
-        let parts: Vec<&str> =
-            if c.text(1)?.is_empty() { vec![c.text(0)?] } else { c.text(0)?.split(c.text(1)?).collect() };
+        // No text has a NUL, so an empty separator leaves it whole.
+        let mut parts = c.text(0)?.split(Some(c.text(1)?).filter(|between| !between.is_empty()).unwrap_or("\0"));
         let index = match c.int(2)? {
             0 => return failure(b"22023", "field position must not be zero"),
             n @ 1.. => n - 1,
-            n => parts.len() as i64 + n,
+            n => parts.clone().count() as i64 + n,
         };
-        Ok(usize::try_from(index).ok().and_then(|index| parts.get(index)).copied().unwrap_or("").into())
+        Ok(usize::try_from(index).ok().and_then(|index| parts.nth(index)).unwrap_or("").into())
     }),
     ("ascii(text) int4", |c| Ok(c.text(0)?.chars().next().map_or(0, u32::from).into())),
     ("chr(int4) text", |c| match c.int(0)? {

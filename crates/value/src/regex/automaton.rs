@@ -34,16 +34,17 @@ impl Automaton {
     }
 
     /// Reads `span` from one end, and visits each place where a match that began there can stop, nearest first.
-    /// Returns how many bytes it read.
+    /// Unless it is `anchored`, a match may begin anywhere on the way. Returns how many bytes it read.
     pub fn scan(
         &self,
         text: &str,
         span: Range<usize>,
+        anchored: Anchored,
         mut visit: impl FnMut(usize) -> ControlFlow<()>,
     ) -> Result<usize> {
         let (dfa, cache, backwards) =
             (&self.dfa, &mut *self.cache.borrow_mut(), self.dfa.get_nfa().is_reverse());
-        let input = Input::new(text).span(span.clone()).anchored(Anchored::Yes);
+        let input = Input::new(text).span(span.clone()).anchored(anchored);
         let start = if backwards {
             dfa.start_state_reverse(cache, &input)
         } else {
@@ -51,6 +52,9 @@ impl Automaton {
         };
         let mut state = start.map_err(Error::internal)?;
         for length in 0..=span.len() {
+            if length % 64 == 63 {
+                lg_memory::check()?;
+            }
             let place = if backwards { span.end - length } else { span.start + length };
             // A match shows only once the byte beyond it is known, as `$` and `\y` depend on that.
             let next = match text.as_bytes().get(place.wrapping_sub(backwards.into())) {

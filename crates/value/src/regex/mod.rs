@@ -12,7 +12,7 @@ use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 
 use lg_types::{Error, HashMap, Result, SqlState};
-use regex_automata::{Input, meta};
+use regex_automata::{Anchored, Input, meta};
 
 use automaton::Automaton;
 pub use parse::Flags;
@@ -22,6 +22,10 @@ use crate::function::affordable;
 
 /// Bounds each automaton, and also the sum of those that find a pattern's groups.
 const MAX_COMPILED_BYTES: usize = 10 << 20;
+const PARSED_BYTES_PER_CHARACTER: usize = 512;
+
+/// The library's search cannot be interrupted, and at worst takes a step for each byte of text and of automaton.
+const MAX_UNBROKEN_STEPS: usize = 1 << 30;
 
 fn invalid(cause: &str) -> Error {
     Error::new(SqlState(*b"2201B"), format!("invalid regular expression: {cause}"))
@@ -36,6 +40,7 @@ pub struct Regex {
     finder: meta::Regex,
     root: Node,
     groups: usize,
+    finder_bytes: usize,
     compiled_bytes: Cell<usize>,
 }
 
@@ -52,14 +57,19 @@ impl Regex {
             {
                 return Ok(regex.clone());
             }
+            lg_memory::reserve(pattern.len() * PARSED_BYTES_PER_CHARACTER)?;
             let (root, groups) = parse::parse(pattern, flags)?;
             let config = meta::Config::new().nfa_size_limit(Some(MAX_COMPILED_BYTES));
             let finder = meta::Builder::new()
                 .configure(config)
                 .build_from_hir(&root.hir)
                 .map_err(|_| too_complex())?;
-            let regex = Rc::new(Regex { flags, finder, root, groups, compiled_bytes: Cell::new(0) });
-            if compiled.len() == KEPT {
+            let finder_bytes = finder.memory_usage();
+            let regex = Rc::new(Regex { flags, finder, root, groups, finder_bytes, compiled_bytes: Cell::new(0) });
+            let bytes = |(pattern, kept): (&String, &Vec<Rc<Regex>>)| {
+                kept.iter().map(|regex| pattern.len() + regex.finder_bytes + regex.compiled_bytes.get()).sum::<usize>()
+            };
+            if compiled.len() == KEPT || compiled.iter().map(bytes).sum::<usize>() > MAX_COMPILED_BYTES {
                 compiled.clear();
             }
             compiled.entry(pattern.into()).or_default().push(regex.clone());
@@ -67,12 +77,16 @@ impl Regex {
         })
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.finder.is_match(text)
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        if self.is_brief(text) { Ok(self.finder.is_match(text)) } else { Ok(self.search(text).next_start()?.is_some()) }
+    }
+
+    fn is_brief(&self, text: &str) -> bool {
+        text.len() * self.finder_bytes <= MAX_UNBROKEN_STEPS
     }
 
     pub fn search<'a>(&'a self, text: &'a str) -> Search<'a> {
-        Search { regex: self, text, from: 0, steps: 0 }
+        Search { regex: self, text, from: 0, steps: 0, all_starts: Vec::new() }
     }
 }
 
@@ -82,19 +96,30 @@ pub struct Search<'a> {
     text: &'a str,
     from: usize,
     steps: usize,
+    /// For a search that is not brief: at each place, whether a match starts there.
+    all_starts: Vec<bool>,
 }
 
 impl<'a> Search<'a> {
     /// An empty match may follow right after one that is not empty.
     pub fn next_match(&mut self) -> Result<Option<Range<usize>>> {
-        let Some(first) = self.regex.finder.find(Input::new(self.text).range(self.from..)) else {
-            return Ok(None);
-        };
-        let end = self.best_end(&self.regex.root, first.start()..self.text.len(), |_| true)?;
-        self.steps += first.end().saturating_sub(end);
-        let empty = end == first.start();
+        let Some(start) = self.next_start()? else { return Ok(None) };
+        let end = self.best_end(&self.regex.root, start..self.text.len(), |_| true)?;
+        let empty = end == start;
         self.from = end + if empty { self.text[end..].chars().next().map_or(1, char::len_utf8) } else { 0 };
-        Ok(Some(first.start()..end))
+        Ok(Some(start..end))
+    }
+
+    fn next_start(&mut self) -> Result<Option<usize>> {
+        lg_memory::check()?;
+        let (regex, text) = (self.regex, self.text);
+        if regex.is_brief(text) {
+            return Ok(regex.finder.find(Input::new(text).range(self.from..)).map(|found| found.start()));
+        }
+        if self.all_starts.is_empty() {
+            self.all_starts = self.marked_starts(&regex.root, 0..text.len(), Anchored::No)?;
+        }
+        Ok((self.from..=text.len()).find(|&place| self.all_starts[place] && text.is_char_boundary(place)))
     }
 
     /// What each parenthesised group took of a match.
@@ -169,7 +194,7 @@ impl<'a> Search<'a> {
         possible: impl Fn(usize) -> bool,
     ) -> Result<usize> {
         let mut best = None;
-        self.scan(node, false, span, |end| {
+        self.scan(node, false, span, Anchored::Yes, |end| {
             best = Some(end).filter(|&end| possible(end)).or(best);
             let settled = best.is_some() && node.prefer == Some(Prefer::Shorter);
             if settled { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -179,12 +204,18 @@ impl<'a> Search<'a> {
 
     /// Tells from which places `node` matches the rest of `span`.
     fn starts(&mut self, node: &Node, span: Range<usize>) -> Result<impl Fn(usize) -> bool + use<>> {
+        let starts = self.marked_starts(node, span.clone(), Anchored::Yes)?;
+        Ok(move |place: usize| starts[place - span.start])
+    }
+
+    /// For each place in `span`, whether a match starts there. An `anchored` one ends where the span does.
+    fn marked_starts(&mut self, node: &Node, span: Range<usize>, anchored: Anchored) -> Result<Vec<bool>> {
         let mut starts = vec![false; span.len() + 1];
-        self.scan(node, true, span.clone(), |start| {
+        self.scan(node, true, span.clone(), anchored, |start| {
             starts[start - span.start] = true;
             ControlFlow::Continue(())
         })?;
-        Ok(move |place: usize| starts[place - span.start])
+        Ok(starts)
     }
 
     fn covers(&mut self, node: &Node, span: Range<usize>) -> Result<bool> {
@@ -196,6 +227,7 @@ impl<'a> Search<'a> {
         node: &Node,
         backwards: bool,
         span: Range<usize>,
+        anchored: Anchored,
         visit: impl FnMut(usize) -> ControlFlow<()>,
     ) -> Result<()> {
         let slot = &node.automata[usize::from(backwards)];
@@ -208,7 +240,7 @@ impl<'a> Search<'a> {
                 slot.get_or_init(|| automaton)
             }
         };
-        self.steps += automaton.scan(self.text, span, visit)?;
+        self.steps += automaton.scan(self.text, span, anchored, visit)?;
         affordable(self.steps)
     }
 }
