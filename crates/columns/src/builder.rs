@@ -67,6 +67,7 @@ impl Builder {
 
     #[inline]
     pub fn push(&mut self, value: &Value) -> Result<()> {
+        value.check()?;
         match (&mut self.0, value) {
             (column, Value::Null) => each!(column, builder => builder.append_null()),
             (Column::Bool(builder), Value::Bool(b)) => builder.append_value(*b),

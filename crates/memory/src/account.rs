@@ -20,11 +20,22 @@ const CLOSED: isize = isize::MIN;
 
 static BUDGET: AtomicIsize = AtomicIsize::new(isize::MAX);
 static TOTAL: AtomicIsize = AtomicIsize::new(0);
+static SPARE: AtomicIsize = AtomicIsize::new(isize::MAX);
 static REFUSALS: AtomicU64 = AtomicU64::new(0);
 
 /// Until this is called there is no limit.
 pub fn set_budget(bytes: usize) {
     BUDGET.store(bytes as isize, Relaxed);
+}
+
+/// How much more the whole process may take. Clients get no more than this, whatever is left of their budget.
+pub fn set_spare(bytes: isize) {
+    SPARE.store(bytes, Relaxed);
+}
+
+/// Whether the process has used up its memory, so that it should take on nothing large for another node either.
+pub fn is_short() -> bool {
+    SPARE.load(Relaxed) < 0
 }
 
 pub struct Usage {
@@ -86,8 +97,13 @@ impl Account {
     pub fn ask(&self, bytes: usize) -> bool {
         let wanted = self.held().saturating_add_unsigned(bytes);
         let budget = BUDGET.load(Relaxed);
-        let free = budget.saturating_sub(TOTAL.load(Relaxed)).saturating_sub_unsigned(bytes);
-        let fits = wanted <= STEP_BYTES || wanted <= SMALL_BYTES && free > -budget / 4 || wanted / SHARE_OF_FREE <= free;
+        let free = budget
+            .saturating_sub(TOTAL.load(Relaxed))
+            .min(SPARE.load(Relaxed))
+            .saturating_sub_unsigned(bytes);
+        let fits = wanted <= STEP_BYTES
+            || wanted <= SMALL_BYTES && free > -budget / 4
+            || wanted / SHARE_OF_FREE <= free;
         if fits {
             self.allowed.store(with_slack(self.held()), Relaxed);
         }
@@ -98,12 +114,13 @@ impl Account {
     pub fn refusal(&self, is_first: bool) -> Error {
         REFUSALS.fetch_add(is_first.into(), Relaxed);
         let Usage { budget, held, .. } = usage();
-        error!(OUT_OF_MEMORY, "out of memory: this needs more than its share of the node's budget").with_detail(format!(
-            "It holds {} MiB. All clients hold {} MiB of {} MiB, which --memory-mib sets.",
-            self.held() >> 20,
-            held >> 20,
-            budget >> 20
-        ))
+        error!(OUT_OF_MEMORY, "out of memory: this needs more than its share of the node's budget")
+            .with_detail(format!(
+                "It holds {} MiB. All clients hold {} MiB of {} MiB, which --memory-mib sets.",
+                self.held() >> 20,
+                held >> 20,
+                budget >> 20
+            ))
     }
 
     /// What its client has left behind, as in a cache, is the node's own.

@@ -9,7 +9,7 @@ mod allocator;
 mod machine;
 mod work;
 
-pub use account::{Usage, set_budget, usage};
+pub use account::{Usage, is_short, set_budget, set_spare, usage};
 pub use allocator::Counting;
 pub use machine::machine_bytes;
 pub use work::{Work, cancelled, check, check_holdings, has_room, held, reserve, timed_out, uncharged};

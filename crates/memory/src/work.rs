@@ -69,7 +69,8 @@ impl Work {
     pub fn restart(&self, timeout: Option<Duration>) {
         self.is_cancelled.store(false, Relaxed);
         self.is_refused.store(false, Relaxed);
-        self.deadline.store(timeout.map_or(NO_DEADLINE, |timeout| micros(EPOCH.elapsed() + timeout)), Relaxed);
+        self.deadline
+            .store(timeout.map_or(NO_DEADLINE, |timeout| micros(EPOCH.elapsed() + timeout)), Relaxed);
     }
 
     /// From now on, only what it adds to its holdings can be refused.
@@ -96,7 +97,11 @@ impl Work {
 
     #[inline]
     fn reserve(&self, bytes: usize) -> Result<()> {
-        if !self.is_refused.load(Relaxed) && self.account.may_grow(bytes) { Ok(()) } else { Err(self.refuse()) }
+        if !self.is_refused.load(Relaxed) && self.account.may_grow(bytes) {
+            Ok(())
+        } else {
+            Err(self.refuse())
+        }
     }
 
     #[cold]

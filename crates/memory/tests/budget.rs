@@ -13,7 +13,9 @@ const MIB: usize = 1 << 20;
 
 /// Allocates until it is refused.
 fn fill(work: &Work, size: usize) -> Vec<Vec<u8>> {
-    work.run(|| std::iter::from_fn(|| check().ok().map(|()| Vec::with_capacity(size))).take(1 << 20).collect())
+    work.run(|| {
+        std::iter::from_fn(|| check().ok().map(|()| Vec::with_capacity(size))).take(1 << 20).collect()
+    })
 }
 
 fn mib(blocks: &[Vec<u8>]) -> usize {

@@ -92,7 +92,9 @@ impl Batch {
     }
 
     pub fn take(&self, rows: &UInt32Array) -> Result<Batch> {
-        let take = |column: &ArrayRef| lg_memory::check().and_then(|()| compute::take(column, rows, None).map_err(Error::internal));
+        let take = |column: &ArrayRef| {
+            lg_memory::check().and_then(|()| compute::take(column, rows, None).map_err(Error::internal))
+        };
         Ok(Batch { columns: self.columns.iter().map(take).collect::<Result<_>>()?, rows: rows.len() })
     }
 
@@ -111,7 +113,10 @@ impl Batch {
     pub fn filter(&self, mask: &BooleanArray) -> Result<Batch> {
         let builder = compute::FilterBuilder::new(mask);
         let filter = if self.columns.len() > 1 { builder.optimize() } else { builder }.build();
-        let columns = self.columns.iter().map(|column| lg_memory::check().and_then(|()| filter.filter(column).map_err(Error::internal)));
+        let columns = self
+            .columns
+            .iter()
+            .map(|column| lg_memory::check().and_then(|()| filter.filter(column).map_err(Error::internal)));
         Ok(Batch { columns: columns.collect::<Result<_>>()?, rows: filter.count() })
     }
 

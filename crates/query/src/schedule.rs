@@ -84,7 +84,12 @@ impl Scheduler {
     }
 
     pub fn tasks(self: &Arc<Self>) -> Arc<Tasks> {
-        Arc::new(Tasks { scheduler: self.clone(), spent_micros: 0.into(), is_on_reserve: false.into(), work: Work::default() })
+        Arc::new(Tasks {
+            scheduler: self.clone(),
+            spent_micros: 0.into(),
+            is_on_reserve: false.into(),
+            work: Work::default(),
+        })
     }
 
     /// Most of a starved thread's wait lies between its steps, where only the kernel can count it.

@@ -134,7 +134,14 @@ pub fn is_fatal(error: &Error) -> bool {
 pub struct Sessions(Mutex<(BTreeMap<u32, Arc<Activity>>, u32)>);
 
 impl Sessions {
-    pub fn add(&self, node: NodeId, role: &Role, limit: usize, address: SocketAddr, venue: Venue) -> Result<Arc<Activity>> {
+    pub fn add(
+        &self,
+        node: NodeId,
+        role: &Role,
+        limit: usize,
+        address: SocketAddr,
+        venue: Venue,
+    ) -> Result<Arc<Activity>> {
         let secret = ring::rand::generate(&SystemRandom::new())
             .map_err(|_| Error::internal("the system gave no randomness"))?;
         let (all, last) = &mut *self.0.lock();

@@ -130,7 +130,9 @@ impl Venue {
                 turns.take().await;
             }
             own.iter().chain(&state).for_each(|lines| lines.prefetch());
-            if let Poll::Ready(done) = poll_fn(|context| Poll::Ready(self.poll_marked(&mut work, context))).await {
+            if let Poll::Ready(done) =
+                poll_fn(|context| Poll::Ready(self.poll_marked(&mut work, context))).await
+            {
                 return Some(done);
             } else if self.0.heavy.load(Relaxed) {
                 let away = self.clone().while_heavy(work, Handle::current());
@@ -156,11 +158,11 @@ impl Venue {
         finished.await.map_or(ControlFlow::Continue(work), ControlFlow::Break)
     }
 
-fn poll_marked<T>(&self, work: &mut Work<T>, context: &mut Context<'_>) -> Poll<T> {
-    let _marked = Marked;
-    IN_CONNECTION.set(true);
-    self.work().run(|| work.as_mut().poll(context))
-}
+    fn poll_marked<T>(&self, work: &mut Work<T>, context: &mut Context<'_>) -> Poll<T> {
+        let _marked = Marked;
+        IN_CONNECTION.set(true);
+        self.work().run(|| work.as_mut().poll(context))
+    }
 }
 
 type Work<T> = Pin<Box<dyn Future<Output = T> + Send>>;

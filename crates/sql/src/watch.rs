@@ -88,6 +88,10 @@ impl Watch<'_> {
     pub fn check(&self) -> Result<()> {
         let is_late = |timer: &&Pin<Box<Sleep>>| timer.deadline() <= tokio::time::Instant::now();
         let late = || self.deadline.timer.as_ref().filter(is_late).map(|_| timed_out());
-        self.activity.interruption(!self.deadline.committed).or_else(late).or_else(|| self.lack_of_memory()).map_or(Ok(()), Err)
+        self.activity
+            .interruption(!self.deadline.committed)
+            .or_else(late)
+            .or_else(|| self.lack_of_memory())
+            .map_or(Ok(()), Err)
     }
 }

@@ -139,13 +139,26 @@ impl Value {
 pub fn quote(text: &str) -> String {
     let mut out = String::from('"');
     for c in text.chars() {
-        match "\"\\\u{8}\u{c}\n\r\t".find(c) {
-            Some(escape) => out.extend(['\\', char::from(b"\"\\bfnrt"[escape])]),
-            None if c < ' ' => out.push_str(&format!("\\u{:04x}", u32::from(c))),
-            None => out.push(c),
+        if c >= ' ' && c != '"' && c != '\\' {
+            out.push(c);
+        } else if let Some(escape) = "\"\\\u{8}\u{c}\n\r\t".find(c) {
+            out.extend(['\\', char::from(b"\"\\bfnrt"[escape])]);
+        } else {
+            out.push_str(&format!("\\u{:04x}", u32::from(c)));
         }
     }
     out + "\""
+}
+
+/// At most how many bytes the escapes of control characters add to `to_json` of this value.
+pub(crate) fn escape_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => {
+            5 * text.bytes().filter(|byte| *byte < b' ' && !b"\n\r\t".contains(byte)).count()
+        }
+        Value::Array(items) => items.iter().map(escape_bytes).sum(),
+        _ => 0,
+    }
 }
 
 /// `to_json`

@@ -21,16 +21,21 @@ impl Value {
             }
     }
 
-    /// For a value that has just been made. If it is large, this fails once the statement must end.
     #[inline]
     pub fn checked(self) -> Result<Value> {
-        let is_large = match &self {
+        self.check().map(|()| self)
+    }
+
+    /// For a value that is being made or copied. If it is large, this fails once the statement must end.
+    #[inline]
+    pub fn check(&self) -> Result<()> {
+        let is_large = match self {
             Value::Text(text) => text.len() > LARGE_BYTES,
             Value::Bytes(bytes) => bytes.len() > LARGE_BYTES,
             Value::Numeric(_) | Value::Array(_) => true,
             _ => false,
         };
-        if is_large { lg_memory::check().map(|()| self) } else { Ok(self) }
+        if is_large { lg_memory::check() } else { Ok(()) }
     }
 
     /// About the length of its text form. Padding, leading zeros and the quotes of nested rows are not stored.
@@ -41,8 +46,12 @@ impl Value {
             (Value::Text(text), _) => text.len(),
             (Value::Bytes(bytes), _) => 2 * bytes.len(),
             (Value::Numeric(number), _) => 3 * self.bytes() + number.fractional_digit_count() as usize,
-            (Value::Array(fields), Type::Record(types)) => fields.iter().zip(types).fold(1, sum).saturating_mul(2),
-            (Value::Array(items), _) => items.iter().map(|item| (item, ty.element().unwrap_or(ty))).fold(0, sum),
+            (Value::Array(fields), Type::Record(types)) => {
+                fields.iter().zip(types).fold(1, sum).saturating_mul(2)
+            }
+            (Value::Array(items), _) => {
+                items.iter().map(|item| (item, ty.element().unwrap_or(ty))).fold(0, sum)
+            }
             _ => size_of::<Value>(),
         }
     }

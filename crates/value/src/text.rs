@@ -109,7 +109,9 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
         Type::Array(element) => parse_array(text, element, context)?,
         Type::Void => "".into(),
         Type::Vector => Value::Array(
-            text.split_ascii_whitespace().map(|n| lg_memory::check().and_then(|()| parse(n, &Type::Int2, context))).collect::<Result<_>>()?,
+            text.split_ascii_whitespace()
+                .map(|n| lg_memory::check().and_then(|()| parse(n, &Type::Int2, context)))
+                .collect::<Result<_>>()?,
         ),
         Type::Record(_) | Type::Reference => {
             return Err(Error::unsupported(format!("input of the type {ty}")));

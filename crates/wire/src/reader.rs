@@ -117,7 +117,8 @@ impl Reader {
                 "a message of {length} bytes is over the limit of {}", self.max_bytes
             ));
         }
-        Ok(Some(5 + length).filter(|&whole| whole <= self.buffer.len() && self.refused.is_none_or(|left| left == 0)))
+        Ok(Some(5 + length)
+            .filter(|&whole| whole <= self.buffer.len() && self.refused.is_none_or(|left| left == 0)))
     }
 
     /// The next frame, if all of it has arrived.

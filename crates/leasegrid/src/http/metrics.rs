@@ -150,7 +150,13 @@ impl Collector for Scrape {
             metric(Counter, name, help, "", &[("", *value)])?;
         }
         let memory = lg_memory::usage();
-        metric(Counter, "memory_refusals", "Times that work was refused memory.", "", &[("", memory.refusals)])?;
+        metric(
+            Counter,
+            "memory_refusals",
+            "Times that work was refused memory.",
+            "",
+            &[("", memory.refusals)],
+        )?;
         for (name, help, value) in [
             ("client_memory_bytes", "What clients make this node hold.", memory.held as u64),
             ("client_memory_budget_bytes", "The most that they may.", memory.budget as u64),

@@ -9,8 +9,12 @@ use lg_threads::busy;
 use lg_types::NodeId;
 use serde::Deserialize;
 
+use super::resident::Limits;
+
 const SQL_PORT: u16 = 5433;
 const HTTP_PORT: u16 = 5435;
+/// What a node may need for its tablets and stores, however small its share of the machine is.
+const LEAST_OWN_MIB: usize = 128;
 
 #[derive(clap::Args, Default, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
@@ -84,7 +88,7 @@ pub struct Config {
     pub secrets: PathBuf,
     pub listen: Option<std::net::IpAddr>,
     pub threads: busy::Config,
-    pub memory_bytes: usize,
+    pub memory: Limits,
     pub query_memory_bytes: usize,
     pub services: lg_node::Config,
 }
@@ -127,8 +131,11 @@ impl NodeArgs {
         let threads = self.threads.or(file.threads).unwrap_or(busy::default_threads(local_nodes));
         ensure!((1..=256).contains(&threads), "--threads must be from 1 to 256");
         let share_mib = (lg_memory::machine_bytes() >> 20) / local_nodes;
-        let [memory_mib, query_memory_mib] =
-            budgets(share_mib, self.memory_mib.or(file.memory_mib), self.query_memory_mib.or(file.query_memory_mib))?;
+        let [memory_mib, query_memory_mib] = budgets(
+            share_mib,
+            self.memory_mib.or(file.memory_mib),
+            self.query_memory_mib.or(file.query_memory_mib),
+        )?;
 
         let machine = self.machine.or(file.machine).unwrap_or_else(host_name);
         ensure!((1..=255).contains(&machine.len()), "--machine must be from 1 to 255 bytes long");
@@ -137,6 +144,7 @@ impl NodeArgs {
         let control = lg_control::Config { machine, peer_addr, sql_addr, http_addr, seeds, remove_after };
         let (mut rows, mut tablet) = (lg_rows::Config::default(), lg_tablet::Config::default());
         let cache_mib = self.row_cache_mib.or(file.row_cache_mib).unwrap_or((share_mib / 4).min(512) as u32);
+        let process_mib = (share_mib / 8 * 7).max(memory_mib + cache_mib as usize + LEAST_OWN_MIB);
         rows.row_cache_bytes = (u64::from(cache_mib) << 20) / 4;
         rows.segments.block_cache_bytes = 3 * rows.row_cache_bytes;
         if let Some(kib) = self.segment_kib.or(file.segment_kib) {
@@ -159,7 +167,7 @@ impl NodeArgs {
                 seat: self.seat.or(file.seat).unwrap_or(true),
                 naps: self.naps.or(file.naps).unwrap_or(true),
             },
-            memory_bytes: memory_mib << 20,
+            memory: Limits { clients: memory_mib << 20, process: process_mib << 20 },
             query_memory_bytes: query_memory_mib << 20,
             services: lg_node::Config { control, store: lg_shard::Config::default(), rows, tablet },
         })

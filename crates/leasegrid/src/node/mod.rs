@@ -6,6 +6,7 @@
 mod config;
 pub mod directory;
 mod memory;
+mod resident;
 
 use std::io::IsTerminal;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -45,7 +46,7 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
     abort_on_panic();
-    lg_memory::set_budget(config.memory_bytes);
+    resident::watch(config.memory)?;
 
     let host = Host::real(config.id);
     lg_threads::busy::run(config.threads, |homes| serve(config, host, homes))?

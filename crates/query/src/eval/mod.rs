@@ -154,7 +154,13 @@ impl Evaluator {
         let top =
             Expr::new(expr.kind.clone(), expr.ty.clone(), expr.args.iter().enumerate().map(leaf).collect());
         let types: Vec<_> = top.args.iter().map(|arg| expr::as_column(arg).map(|_| arg.ty.clone())).collect();
-        self.by_row(&top, &types, &args.into_iter().map(|arg| arg.array).collect::<Vec<_>>(), rows, MAX_PART_BYTES)
+        self.by_row(
+            &top,
+            &types,
+            &args.into_iter().map(|arg| arg.array).collect::<Vec<_>>(),
+            rows,
+            MAX_PART_BYTES,
+        )
     }
 
     /// `types` has those of the columns that `expr` reads.

@@ -42,7 +42,8 @@ pub fn expand(worker: &Worker, plan: &Plan) -> Result<Batches> {
         unreachable!("the caller saw an expansion")
     };
     let sets = calls.into_iter().map(|(_, call)| Set::new(call)).collect::<Result<Vec<_>>>()?;
-    let (eval, arg_types): (_, Vec<_>) = (worker.site.eval.clone(), exprs.iter().map(|expr| expr.ty.clone()).collect());
+    let (eval, arg_types): (_, Vec<_>) =
+        (worker.site.eval.clone(), exprs.iter().map(|expr| expr.ty.clone()).collect());
     let mut input = worker.start_with(exprs, &plan.inputs[0])?;
     Ok(Box::pin(try_stream! {
         while let Some(mut batch) = input.try_next().await? {

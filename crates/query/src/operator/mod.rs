@@ -58,7 +58,9 @@ impl Worker {
             Op::Filter(_) => {
                 let (conditions, kept) =
                     (positioned(plan.op.exprs())?, positions(&plan.output, &plan.inputs[0].output)?);
-                let passing = paced(input()?, conditions, move |conditions, batch| eval.filter(conditions, &batch, &kept));
+                let passing = paced(input()?, conditions, move |conditions, batch| {
+                    eval.filter(conditions, &batch, &kept)
+                });
                 return Ok(self.finish(plan, passing));
             }
             Op::Held(held) => {
@@ -79,12 +81,10 @@ impl Worker {
                 let shares = if plan.spread { self.site.roster.workers } else { 1 };
                 expand::series(column, [*start, *step], *count, [self.index, shares])
             }
-            Op::Compute(_) => {
-                paced(input()?, positioned(plan.op.exprs())?, move |exprs, mut batch| {
-                    batch.columns.extend(eval.project(exprs, &batch)?.columns);
-                    Ok(batch)
-                })
-            }
+            Op::Compute(_) => paced(input()?, positioned(plan.op.exprs())?, move |exprs, mut batch| {
+                batch.columns.extend(eval.project(exprs, &batch)?.columns);
+                Ok(batch)
+            }),
             Op::Union { sources, .. } => {
                 let branch = |(input, source): (&Plan, &Vec<Expr>)| self.project(source, input);
                 stream::iter(plan.inputs.iter().zip(sources).map(branch).collect::<Result<Vec<_>>>()?)

@@ -58,21 +58,29 @@ impl<'a> Sliding<'a> {
             self.start_at(frame.start);
         } else if frame.start > self.newer_rows.start {
             self.start_at(frame.start);
-            if frame.len() > self.refolded && let Some(merge) = &self.merge {
+            if frame.len() > self.refolded
+                && let Some(merge) = &self.merge
+            {
                 for row in rows[frame.clone()].iter().rev() {
                     let mut tail = Value::Null;
                     step(&self.fold, self.call, &mut tail, row)?;
-                    self.tails.last().map_or(Ok(()), |later| merge.step(&mut tail, std::slice::from_ref(later)))?;
+                    self.tails
+                        .last()
+                        .map_or(Ok(()), |later| merge.step(&mut tail, std::slice::from_ref(later)))?;
                     self.tails.push(tail);
                 }
                 self.newer_rows = frame.end..frame.end;
             }
         }
         self.tails.truncate(self.newer_rows.start - frame.start);
-        rows[self.newer_rows.end..frame.end].iter().try_for_each(|row| step(&self.fold, self.call, &mut self.newer, row))?;
+        rows[self.newer_rows.end..frame.end]
+            .iter()
+            .try_for_each(|row| step(&self.fold, self.call, &mut self.newer, row))?;
         self.newer_rows.end = frame.end;
         self.fold.finish(match self.tails.last().cloned().zip(self.merge.as_ref()) {
-            Some((mut all, merge)) => merge.step(&mut all, std::slice::from_ref(&self.newer)).map(|()| all)?,
+            Some((mut all, merge)) => {
+                merge.step(&mut all, std::slice::from_ref(&self.newer)).map(|()| all)?
+            }
             None => self.newer.clone(),
         })
     }

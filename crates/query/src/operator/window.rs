@@ -8,8 +8,8 @@ use futures::TryStreamExt;
 use lg_types::Result;
 use lg_value::{Type, Value};
 
-use super::sliding::Sliding;
 use super::frame::{self, Partition};
+use super::sliding::Sliding;
 use super::{Turn, Worker, at, flatten, sort};
 use crate::batch::{self, BATCH_BYTES, Batch, Batches};
 use crate::memory;
@@ -111,7 +111,8 @@ impl Output {
 impl Partition<'_> {
     /// `ntile` starts at the first row that says how many tiles there are.
     fn blank_rows(&self, call: &WindowCall) -> usize {
-        let is_blank = |row: &&Vec<Value>| call.function == WindowFunction::Ntile && row[at(&call.args[0])].is_null();
+        let is_blank =
+            |row: &&Vec<Value>| call.function == WindowFunction::Ntile && row[at(&call.args[0])].is_null();
         self.rows.iter().take_while(is_blank).count()
     }
 

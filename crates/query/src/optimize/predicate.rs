@@ -4,6 +4,9 @@ use lg_value::{Expr, Kind, Value};
 
 use crate::plan::{Ids, expr};
 
+/// Repeats are looked for only among this many conditions, or a long list would take quadratic time.
+const MAX_COMPARED: usize = 100;
+
 /// Conditions that together pass the same rows, and are as small as can be.
 pub fn split(conditions: Vec<Expr>) -> Vec<Expr> {
     let mut parts = Vec::new();
@@ -22,7 +25,7 @@ fn split_into(mut condition: Expr, parts: &mut Vec<Expr>) {
         (Kind::Or, _) if !expr::is_volatile(&condition) => {
             // (a AND b) OR (a AND c) is a AND (b OR c), and `a` may be a join key.
             let mut branches = branches(&condition);
-            let mut common = branches[0].clone();
+            let mut common = Vec::from_iter(branches[0].iter().take(MAX_COMPARED).cloned());
             common.retain(|part| branches.iter().all(|branch| branch.contains(part)));
             branches.iter_mut().for_each(|branch| branch.retain(|part| !common.contains(part)));
             if branches.iter().all(|branch| !branch.is_empty()) {
@@ -35,7 +38,7 @@ fn split_into(mut condition: Expr, parts: &mut Vec<Expr>) {
 }
 
 pub fn add(condition: Expr, parts: &mut Vec<Expr>) {
-    if !parts.contains(&condition) || expr::is_volatile(&condition) {
+    if !parts.iter().take(MAX_COMPARED).any(|part| *part == condition) || expr::is_volatile(&condition) {
         parts.push(condition);
     }
 }

@@ -8,6 +8,8 @@ use lg_value::{Arithmetic, Comparison, Expr, Kind, Value};
 
 use super::{Hot, JoinKind, Names, Op, Plan, Route, Source, expr};
 
+const LONGEST_SHOWN_BYTES: usize = 16 << 10;
+
 /// One line for each operator. `note` gives what to append to it.
 pub fn describe(
     plan: &Plan,
@@ -107,6 +109,7 @@ impl Writer<'_> {
         match &expr.kind {
             Kind::Const(Value::Null) => "NULL".into(),
             Kind::Const(value) if expr.ty.is_number() => value.to_string(),
+            Kind::Const(value) if value.bytes() > LONGEST_SHOWN_BYTES => format!("a {} constant", expr.ty),
             Kind::Const(value) => format!("'{}'", value.to_string().escape_debug()),
             Kind::Column(id) => self.names.name(*id).into(),
             Kind::Param(index) => format!("${}", index + 1),

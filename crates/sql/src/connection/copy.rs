@@ -2,6 +2,7 @@
 
 use lg_copy::{Direction, Format, Options};
 use lg_types::{Result, SqlState, error};
+use lg_value::Value;
 use lg_wire::{Frame, Message, framed};
 
 use super::{Client, Connection, watch};
@@ -109,6 +110,7 @@ impl Connection {
         if !first {
             return self.insert_rows(insert, rows, arguments).await.map(|()| count);
         }
+        lg_memory::reserve(rows.iter().flatten().map(Value::bytes).sum())?;
         loop {
             let stale = match self.insert_rows(insert, rows.clone(), arguments).await {
                 Err(error) if error.state == SqlState::STALE_PLAN && !self.session.progress.wrote => error,

@@ -106,8 +106,9 @@ impl Connection {
     ) -> Result<()> {
         let (context, mut sent) = (self.session.output_context(), 0);
         if let Some(columns) = columns {
-            sent =
-                self.send(output, columns, limit, |out, row| data_row(out, row, columns, formats, &context)).await?;
+            sent = self
+                .send(output, columns, limit, |out, row| data_row(out, row, columns, formats, &context))
+                .await?;
         }
         if Some(sent) == limit && (!output.rows.is_empty() || output.more.is_some()) {
             self.writer.portal_suspended();

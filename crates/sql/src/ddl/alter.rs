@@ -15,6 +15,10 @@ use crate::session::needs_lease;
 use crate::syntax::refuse;
 use crate::system::Vocabulary;
 
+/// A longer default is written into every row. Otherwise rows would be many times as large as they are stored, and
+/// so would the batches that scans and compactions make of them.
+const MAX_IMPLIED_BYTES: usize = 4 << 10;
+
 impl Editor<'_> {
     pub(super) async fn alter_table(&mut self, name: &str, changes: &[Change]) -> Result<()> {
         refuse([(self.catalog.access(name).is_none(), "ALTER TABLE on an index")])?;
@@ -99,9 +103,11 @@ impl Editor<'_> {
         let (old, position) = (table.clone(), table.columns.len());
         self.define_column(table, definition)?;
         let default = self.default_of(table, position)?;
-        if default.is_stable() {
+        let arguments = Arguments::new(Vec::new(), self.session.context());
+        let constant = default.is_stable().then(|| default.eval(&arguments.over(&[]))).transpose()?;
+        if let Some(value) = constant.filter(|value| value.bytes() <= MAX_IMPLIED_BYTES) {
             let column = &mut table.columns[position];
-            column.missing = default.eval(&Arguments::new(Vec::new(), self.session.context()).over(&[]))?;
+            column.missing = value;
             if column.not_null && column.missing.is_null() {
                 self.validate_not_null(table).await?;
             }

@@ -22,6 +22,8 @@ pub use commit::GATEWAY_PATIENCE;
 
 /// How long a write may wait for room in the log before it is refused.
 const MAX_THROTTLE: Duration = Duration::from_secs(10);
+/// A request for this many is served however short of memory the node is.
+const FEW_SPANS: usize = 16;
 
 impl Tablet {
     pub fn check_layout(&self, version: Option<u32>) -> Step<()> {
@@ -170,7 +172,11 @@ struct Want {
 }
 
 fn check_count(count: usize, limit: usize) -> Step<()> {
-    if count <= limit {
+    if count > FEW_SPANS && lg_memory::is_short() {
+        return Err(
+            error!(OUT_OF_MEMORY, "out of memory: a tablet's owner has no room for so many keys").into()
+        );
+    } else if count <= limit {
         return Ok(());
     }
     Err(error!(LIMIT_EXCEEDED, "one request may name at most {limit} keys or ranges of a tablet").into())

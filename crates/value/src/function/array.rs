@@ -75,7 +75,8 @@ pub const TABLE: Table = &[
             (Some(text), None) => text.split_inclusive(|_| true).take(MAX_ITEMS + 1).collect(),
         };
         few_enough(parts.len())?;
-        lg_memory::reserve(2 * parts.len() * size_of::<Value>()).map(|()| Value::Array(parts.into_iter().map(Value::from).collect()))
+        lg_memory::reserve(2 * parts.len() * size_of::<Value>())
+            .map(|()| Value::Array(parts.into_iter().map(Value::from).collect()))
     }),
 ];
 

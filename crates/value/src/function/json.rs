@@ -25,7 +25,9 @@ pub const TABLE: Table = &[
     ("comparable(T) T", |c| Ok(c.args[0].comparable(c.ty(0)).into_owned())),
     ("@>(jsonb, jsonb) bool", |c| contains(c, 0, 1)),
     ("<@(jsonb, jsonb) bool", |c| contains(c, 1, 0)),
-    ("?(jsonb, text) bool; jsonb_exists(jsonb, text) bool", |c| Ok(names(&parsed(c, 0)?).contains(c.text(1)?).into())),
+    ("?(jsonb, text) bool; jsonb_exists(jsonb, text) bool", |c| {
+        Ok(names(&parsed(c, 0)?).contains(c.text(1)?).into())
+    }),
     ("?|(jsonb, text[]) bool; ?&(jsonb, text[]) bool", |c| {
         let json = parsed(c, 0)?;
         let names = names(&json);
@@ -162,7 +164,10 @@ fn names(json: &Json) -> HashSet<&str> {
         Json::Array(items) => items,
         scalar => std::slice::from_ref(scalar),
     };
-    items.iter().filter_map(|item| if let Json::String(text) = item { Some(text.as_str()) } else { None }).collect()
+    items
+        .iter()
+        .filter_map(|item| if let Json::String(text) = item { Some(text.as_str()) } else { None })
+        .collect()
 }
 
 fn remove(call: &Call) -> Result<Value> {

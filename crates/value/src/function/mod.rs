@@ -246,6 +246,9 @@ impl Function {
         lg_memory::check()?;
         if self.0.prints {
             crate::reserve_text(args.iter().zip(expr.args.iter().map(|arg| &arg.ty)))?;
+            if matches!(expr.ty, Type::Json | Type::Jsonb) {
+                within_limit(args.iter().map(crate::json::escape_bytes).sum())?;
+            }
         }
         let result = (self.0.code)(&Call { expr, args, context, name: self.0.name })?;
         if result.as_str().is_some_and(|text| text.len() > MAX_BYTES) { Err(too_long()) } else { Ok(result) }

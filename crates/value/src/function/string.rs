@@ -104,7 +104,8 @@ pub const TABLE: Table = &[
     ("reverse(text) text", |c| Ok(c.text(0)?.chars().rev().collect::<String>().into())),
     ("split_part(text, text, int4) text", |c| {
         // No text has a NUL, so an empty separator leaves it whole.
-        let mut parts = c.text(0)?.split(Some(c.text(1)?).filter(|between| !between.is_empty()).unwrap_or("\0"));
+        let mut parts =
+            c.text(0)?.split(Some(c.text(1)?).filter(|between| !between.is_empty()).unwrap_or("\0"));
         let index = match c.int(2)? {
             0 => return failure(b"22023", "field position must not be zero"),
             n @ 1.. => n - 1,

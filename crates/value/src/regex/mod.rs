@@ -65,9 +65,12 @@ impl Regex {
                 .build_from_hir(&root.hir)
                 .map_err(|_| too_complex())?;
             let finder_bytes = finder.memory_usage();
-            let regex = Rc::new(Regex { flags, finder, root, groups, finder_bytes, compiled_bytes: Cell::new(0) });
+            let regex =
+                Rc::new(Regex { flags, finder, root, groups, finder_bytes, compiled_bytes: Cell::new(0) });
             let bytes = |(pattern, kept): (&String, &Vec<Rc<Regex>>)| {
-                kept.iter().map(|regex| pattern.len() + regex.finder_bytes + regex.compiled_bytes.get()).sum::<usize>()
+                kept.iter()
+                    .map(|regex| pattern.len() + regex.finder_bytes + regex.compiled_bytes.get())
+                    .sum::<usize>()
             };
             if compiled.len() == KEPT || compiled.iter().map(bytes).sum::<usize>() > MAX_COMPILED_BYTES {
                 compiled.clear();
@@ -78,7 +81,11 @@ impl Regex {
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
-        if self.is_brief(text) { Ok(self.finder.is_match(text)) } else { Ok(self.search(text).next_start()?.is_some()) }
+        if self.is_brief(text) {
+            Ok(self.finder.is_match(text))
+        } else {
+            Ok(self.search(text).next_start()?.is_some())
+        }
     }
 
     fn is_brief(&self, text: &str) -> bool {

@@ -42,6 +42,7 @@ fn field_at(text: &str) -> Option<&'static str> {
 fn pieces(mut pattern: &str) -> Result<Vec<Piece<'_>>> {
     let (mut pieces, mut quoted) = (Vec::new(), false);
     loop {
+        lg_memory::check()?;
         let prefix =
             ["FM", "fm", "TM", "tm"].into_iter().find(|prefix| !quoted && pattern.starts_with(prefix));
         pattern = &pattern[prefix.map_or(0, str::len)..];
@@ -82,6 +83,7 @@ pub fn write(local: i64, offset: i64, pattern: &str) -> Result<String> {
         (year_of_era(date.year), MONTHS[date.month as usize - 1], WEEKDAYS[weekday(days) as usize]);
     let mut out = String::new();
     for piece in pieces(pattern)? {
+        lg_memory::check()?;
         let (name, written, padded) = match piece {
             Piece::Field { name, written, padded } => (name, written, padded),
             Piece::Separator(c) | Piece::Text(c) => {
