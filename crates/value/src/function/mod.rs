@@ -258,7 +258,7 @@ impl Function {
 /// Whether a result of this size may be built.
 pub(crate) fn within_limit(bytes: usize) -> Result<()> {
     match bytes {
-        ..=SMALL_BYTES => Ok(()),
+        _ if bytes <= SMALL_BYTES => Ok(()),
         ..=MAX_BYTES => lg_memory::reserve(bytes),
         _ => Err(too_long()),
     }
