@@ -69,6 +69,11 @@ impl Work {
     pub fn restart(&self, timeout: Option<Duration>) {
         self.is_cancelled.store(false, Relaxed);
         self.is_refused.store(false, Relaxed);
+        self.set_timeout(timeout);
+    }
+
+    /// From now.
+    pub fn set_timeout(&self, timeout: Option<Duration>) {
         self.deadline
             .store(timeout.map_or(NO_DEADLINE, |timeout| micros(EPOCH.elapsed() + timeout)), Relaxed);
     }

@@ -107,6 +107,7 @@ impl Connection {
                 Progress { later: Later::All, repeats: insert.repeats, ..Progress::default() };
             outputs.push(self.session.try_plan(&mut insert.bound, &mut watch!(self)).await?);
             self.deadline = Deadline::after(limit);
+            self.session.venue.work().set_timeout(limit);
             watch!(self).check()?;
         }
         let patience = self.session.patience();
