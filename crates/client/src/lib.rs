@@ -10,6 +10,7 @@ mod row;
 use std::fmt::{Display, Write};
 
 use bytes::{Bytes, BytesMut};
+use lg_threads::crowd::{self, Stage};
 use lg_types::{Error, Result, SqlState, error};
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorResponseBody, Message};
@@ -142,6 +143,7 @@ impl Client {
     }
 
     async fn flush(&mut self) -> Result<()> {
+        crowd::reach(Stage::Send).await;
         self.socket.write_all_buf(&mut self.output).await.map_err(broken)?;
         self.socket.flush().await.map_err(broken)
     }
@@ -152,9 +154,11 @@ impl Client {
                 return Ok(message);
             }
             self.input.reserve(8 << 10);
+            crowd::resume_by_reading();
             if self.socket.read_buf(&mut self.input).await.map_err(broken)? == 0 {
                 return Err(broken("the server closed the connection"));
             }
+            crowd::reach(Stage::Run).await;
         }
     }
 }

@@ -13,12 +13,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
+use lg_threads::crowd::{self, Home};
+use lg_threads::prefetch::Lines;
 use lg_types::Key;
 use lg_value::Row;
 use tokio::runtime::Handle;
-
-use crate::prefetch::Lines;
-use crate::turns::Turns;
 
 /// Text or rows up to this size take well under 100 µs.
 pub const LIGHT_TEXT_BYTES: usize = 1000;
@@ -114,22 +113,16 @@ impl Venue {
         }
     }
 
-    /// Runs `work` to its end, on whichever thread it asks for. On this one it waits for its `turns`, and begins
-    /// each by prefetching itself and its `state`. `None` if it panicked on another.
-    pub async fn drive<T: Send + 'static, const N: usize>(
-        self,
-        turns: Option<Arc<Turns>>,
-        mut work: Work<T>,
-        state: [Lines; N],
-    ) -> Option<T> {
+    /// Runs `work` at `home`, or on another thread while it asks for that. Its `state` is prefetched with it.
+    pub fn start(self, home: &Home, work: impl Future<Output = ()> + Send + 'static, state: &[Lines]) {
+        let work = Box::pin(work);
         let own = [Lines::of(&*work), Lines::of(&*self.0), Lines::of(self.work().shared_state())];
+        home.spawn(self.drive(work), [&own, state].concat());
+    }
+
+    /// Runs `work` to its end, on whichever thread it asks for. `None` if it panicked on another.
+    pub async fn drive<T: Send + 'static>(self, mut work: Work<T>) -> Option<T> {
         loop {
-            if let Some(turns) =
-                turns.as_ref().filter(|turns| !turns.try_take() && !self.0.goes_first.load(Relaxed))
-            {
-                turns.take().await;
-            }
-            own.iter().chain(&state).for_each(|lines| lines.prefetch());
             if let Poll::Ready(done) =
                 poll_fn(|context| Poll::Ready(self.poll_marked(&mut work, context))).await
             {
@@ -141,6 +134,9 @@ impl Venue {
                     ControlFlow::Continue(unfinished) => work = unfinished,
                 }
             } else {
+                if self.0.goes_first.load(Relaxed) {
+                    crowd::resume_first();
+                }
                 futures::pending!();
             }
         }
@@ -171,6 +167,9 @@ type Work<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 mod tests {
     use std::thread::current;
 
+    use futures::FutureExt;
+    use tokio::sync::{mpsc, oneshot};
+
     use super::*;
 
     #[tokio::test]
@@ -183,28 +182,29 @@ mod tests {
             venue.light().await;
             report.send([away, spawned, current().id()].map(|thread| thread == home)).unwrap();
         };
-        venue.clone().drive(None, Box::pin(work(venue)), []).await;
+        venue.clone().start(&Home::start(&Handle::current()), work(venue), &[]);
         assert_eq!(threads.await.unwrap(), [false, true, true]);
     }
 
     #[tokio::test]
     async fn a_renewal_passes_a_crowd_of_other_connections() {
-        let (turns, order) =
-            (Turns::start(&Handle::current()), Arc::new(parking_lot::Mutex::new(Vec::new())));
-        let connect = |renews| {
-            let (venue, order) = (Venue::default(), order.clone());
-            if renews {
+        let (home, (ran, mut order)) = (Home::start(&Handle::current()), mpsc::unbounded_channel());
+        let wakers = Vec::from_iter((0..=2000).map(|nth| {
+            let (venue, ran, (waker, woken)) = (Venue::default(), ran.clone(), oneshot::channel::<()>());
+            if nth == 2000 {
                 venue.renews();
                 venue.starts_statement();
                 venue.awaits_statement();
             }
-            tokio::spawn(venue.drive(
-                Some(turns.clone()),
-                Box::pin(async move { order.lock().push(renews) }),
-                [],
-            ))
-        };
-        futures::future::try_join_all((0..=2000).map(|nth| connect(nth == 2000))).await.unwrap();
-        assert!(order.lock().iter().position(|&renews| renews).unwrap() < 200);
+            venue.start(&home, woken.map(move |_| ran.send(nth).unwrap()), &[]);
+            waker
+        }));
+        home.wait_in_line().await;
+        drop(wakers);
+        let mut first = Vec::new();
+        while first.len() < 200 {
+            first.push(order.recv().await.unwrap());
+        }
+        assert!(first.contains(&2000));
     }
 }

@@ -12,7 +12,6 @@ mod call;
 mod connection;
 mod ddl;
 mod heavy;
-mod prefetch;
 mod program;
 mod resolve;
 mod run;
@@ -23,7 +22,6 @@ mod statement;
 mod store;
 mod syntax;
 mod system;
-mod turns;
 mod watch;
 
 pub use heavy::in_connection;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use lg_catalog::DATABASE;
 use lg_mux::Net;
 use lg_query::Engine;
+use lg_threads::crowd::Home;
 use lg_txn::Gateway;
 use lg_types::cluster::Control;
 use lg_types::{Error, Host, Result, error};
@@ -26,7 +27,6 @@ use crate::heavy::Venue;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::store::Store;
-use crate::turns::Turns;
 
 /// Sessions on one node. A superuser may use the spare ones beyond that.
 const MAX_CONNECTIONS: usize = 20_000;
@@ -137,21 +137,22 @@ impl Server {
 }
 
 async fn accept(node: Arc<Node>, listener: TcpListener, homes: Vec<Handle>) {
-    let homes: Vec<_> = homes.iter().map(|home| (home, Turns::start(home))).collect();
-    for (arrival, (home, turns)) in (0..).zip(homes.iter().cycle()) {
+    let homes: Vec<_> = homes.iter().map(|runtime| (runtime, Home::start(runtime))).collect();
+    for (arrival, (runtime, home)) in (0..).zip(homes.iter().cycle()) {
         let move_home = |(socket, address): (TcpStream, _)| {
-            let _home = home.enter();
+            let _home = runtime.enter();
             Ok((TcpStream::from_std(socket.into_std()?)?, address))
         };
         match listener.accept().await.and_then(move_home) {
             Ok((socket, address)) => {
-                let (venue, turns) = (Venue::default(), Some(turns.clone()));
-                let login = Box::pin(receive(node.clone(), venue.clone(), socket, address, arrival));
-                home.spawn(async move {
-                    let connection = venue.clone().drive(turns.clone(), login, []).await??;
+                let (venue, at) = (Venue::default(), home.clone());
+                let (login, own) =
+                    (receive(node.clone(), venue.clone(), socket, address, arrival), venue.clone());
+                let serve = |connection: Box<Connection>| {
                     let state = connection.state();
-                    venue.drive(turns, Box::pin(connection.serve()), state).await
-                });
+                    own.start(&{ at }, connection.serve(), &state);
+                };
+                venue.start(home, async { login.await.map_or((), serve) }, &[]);
                 // So that it is counted, and another dropped for it, before the next takes a descriptor.
                 if arrival % 16 == 0 {
                     tokio::task::yield_now().await;

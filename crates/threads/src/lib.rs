@@ -4,7 +4,9 @@
 
 pub mod busy;
 mod cores;
+pub mod crowd;
 pub mod pools;
+pub mod prefetch;
 mod seat;
 
 pub use cores::{local_nodes, own_cores, times_run_and_queued};

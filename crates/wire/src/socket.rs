@@ -40,6 +40,7 @@ impl Socket {
     /// Waits until the reader has a whole frame.
     pub fn poll_frame(&mut self, context: &mut Context) -> Poll<Result<()>> {
         while self.reader.next_length()?.is_none() {
+            ready!(lg_threads::crowd::poll_step(context));
             ready!(self.poll_more(context))?;
         }
         Poll::Ready(Ok(()))

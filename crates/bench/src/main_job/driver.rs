@@ -16,10 +16,12 @@ use fastrand::Rng;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lg_client::Client;
+use lg_threads::crowd::Crowd;
 use lg_types::SqlState;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, oneshot};
+use tokio::task::coop::unconstrained;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -192,13 +194,20 @@ impl Pool {
     }
 
     async fn run(self: Rc<Self>, clients: Vec<(usize, Client)>, pace: Pace) -> Result<Outcomes> {
-        let serve = |(node, client)| spawn_local(self.clone().serve(node, client, pace));
-        let connections: Vec<_> = clients.into_iter().map(serve).collect();
+        let (mut crowd, connections) = (Crowd::default(), clients.len());
+        for (node, client) in clients {
+            crowd.add(Box::pin(self.clone().serve(node, client, pace)), Vec::new());
+        }
+        let serving = spawn_local(unconstrained(async move {
+            while !crowd.is_empty() {
+                crowd.pass().await;
+            }
+        }));
         if let Pace::Open(updates) = pace {
             self.offer(updates * REQUESTS_PER_UPDATE).await;
-            self.queued.add_permits(connections.len());
+            self.queued.add_permits(connections);
         }
-        try_join_all(connections).await?;
+        serving.await?;
         Ok(self.outcomes.take())
     }
 

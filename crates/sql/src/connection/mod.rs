@@ -11,6 +11,8 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use lg_threads::crowd::{self, Stage};
+use lg_threads::prefetch::Lines;
 use lg_types::{Error, Result, SqlState, error};
 use lg_value::Type;
 use lg_wire::{Bind, Execution, Formats, Frame, Message, Severity, Socket, Target, Writer};
@@ -18,7 +20,6 @@ use tokio::time::{Instant, Sleep};
 
 use crate::activity::{self, Activity, is_fatal, shown};
 use crate::heavy::LIGHT_BYTES;
-use crate::prefetch::Lines;
 use crate::session::{Block, Session, State};
 use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement};
@@ -114,9 +115,10 @@ impl Connection {
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
         loop {
-            // A long pipeline of statements that never wait must not keep the thread.
-            tokio::task::coop::consume_budget().await;
             self.wait_until(Client::Sends, false).await?;
+            crowd::reach(Stage::Run).await;
+            // A long pipeline of statements that never wait must not keep the thread.
+            crowd::take_step().await;
             self.start_message();
             let (result, ends_request) = match self.take_execution() {
                 Some((mut bound, formats)) => (self.execute_unnamed(&mut bound, formats).await, true),
@@ -178,6 +180,7 @@ impl Connection {
             if done.is_ready() {
                 return done;
             }
+            crowd::resume_by_reading();
             let limited = *limited.get_or_insert_with(|| {
                 self.session
                     .idle_limit()
@@ -245,6 +248,7 @@ impl Connection {
         }
         self.writer.ready(transaction.status());
         self.session.sequences.end_request();
+        crowd::reach(Stage::Send).await;
         self.flush().await?;
         self.session.venue.light().await;
         self.session.venue.awaits_statement();

@@ -149,14 +149,10 @@ impl Fill {
         self.wait_until_at_most(IN_FLIGHT - 1).await?;
         let (gateway, id, checks) = (self.node.gateway.clone(), self.id, !appends && self.unique.is_some());
         let venue = Venue::default();
-        let work = venue.clone().drive(
-            None,
-            Box::pin(async move {
-                venue.heavy().await;
-                save(&gateway, id, &rows, appends, checks).await
-            }),
-            [],
-        );
+        let work = venue.clone().drive(Box::pin(async move {
+            venue.heavy().await;
+            save(&gateway, id, &rows, appends, checks).await
+        }));
         self.saving
             .spawn(async { work.await.ok_or_else(|| Error::internal("saving a batch of rows panicked"))? });
         Ok(())

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use lg_threads::prefetch::Lines;
 use smallvec::SmallVec;
 
-use crate::prefetch::Lines;
 use crate::statement::Statement;
 
 /// How much of the list is prefetched: two dozen statements.
