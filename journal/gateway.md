@@ -21,16 +21,10 @@ they keep about as many outcomes as there are requests in flight.
 
 ## Timers
 
-A timer for each transaction's renewal and another for its deadlock search would be paid by every
-millisecond-long transaction, to serve the rare long one. One tick per node (250 ms) scans the live
-transactions instead, and stops when there are none. The price is that a deadlock is found after 125 to
-375 ms. PostgreSQL waits 1 s by default.
+A timer for each transaction's renewal would be paid by every millisecond-long transaction, to serve the rare
+long one. One tick per node (250 ms) scans the live transactions instead, and stops when there are none.
 
-## Who searches for deadlocks
-
-If every waiter searched, 10,000 waiters for a frozen holder's keys would be a stampede of their own. A
-cycle always includes a transaction that holds something, so only those search. A search does not pass
-through a younger searcher, so exactly the youngest one on a cycle finds it, and aborts.
+That tick also began the searches for deadlocks, and the mark above was all that owners heard. [waiting.md](waiting.md) says how both failed.
 
 ## `pg_xact_status`
 

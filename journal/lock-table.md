@@ -2,6 +2,7 @@
 
 The common case is one row held for a millisecond. The cases that hurt are a million rows in one transaction,
 10,000 waiters on one row, and 10,000 leases that expire together. The options here were argued, not built.
+The first section no longer stands: see [waiting.md](waiting.md).
 
 ## Finding conflicts
 
