@@ -37,6 +37,15 @@ pub enum Term {
     Pinned { at: Timestamp, prepared: bool },
 }
 
+/// How a request stands in line.
+#[derive(Clone, Copy, Debug)]
+pub struct Turn {
+    /// It is served before those that arrived later. A request for several spans arrives once, since each time that
+    /// it went to the back, it would hold up the lines of its earlier spans for that long.
+    pub arrived: Timestamp,
+    pub queues: bool,
+}
+
 /// A claim that is held.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant {

@@ -13,11 +13,11 @@ const EFFORT: usize = 64;
 
 /// Orders a line: the lowest is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place(pub i64);
+pub struct Place(pub i128);
 
 impl Place {
-    pub const FRONT: Place = Place(i64::MIN);
-    pub const BACK: Place = Place(i64::MAX);
+    pub const FRONT: Place = Place(i128::MIN);
+    pub const BACK: Place = Place(i128::MAX);
 }
 
 /// A claim's place, and its number in the table.
@@ -69,7 +69,7 @@ impl Node {
     /// Scattered by SplitMix64's last steps, and the same in every run.
     fn priority(&self) -> u64 {
         let mix = |bits: u64, factor| (bits ^ bits >> 30).wrapping_mul(factor);
-        mix(mix(self.slot.0.0 as u64, 0xbf58_476d_1ce4_e5b9), 0x94d0_49bb_1331_11eb)
+        mix(mix(self.slot.1 as u64, 0xbf58_476d_1ce4_e5b9), 0x94d0_49bb_1331_11eb)
     }
 
     fn order(&self, start: &Key, slot: Slot) -> Ordering {

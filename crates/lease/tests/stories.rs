@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lg_lease::{Grant, Holder, LockTable, Term};
+use lg_lease::{Grant, Holder, LockTable, Term, Turn};
 use lg_types::Mode::{self, Exclusive, Shared};
 use lg_types::{Key, KeyRange, Span, Timestamp, Token, TxnId};
 
@@ -34,15 +34,25 @@ fn range(start: u64, end: u64) -> Span {
 }
 
 impl Story {
-    /// Each request also renews its holder for three seconds.
     fn lock(&mut self, n: u64, span: Span, mode: Mode) -> bool {
+        self.lock_since(self.tokens + 1, n, span, mode)
+    }
+
+    /// Each request also renews its holder for three seconds.
+    fn lock_since(&mut self, arrived: u64, n: u64, span: Span, mode: Mode) -> bool {
         self.tokens += 1;
         let term = Term::Until(self.now + Duration::from_secs(3));
         match self.table.status(txn(n)) {
             Some(_) => self.table.set_term(txn(n), term),
             None => self.table.begin(txn(n), Token(self.tokens), term),
         }
-        self.table.lock(txn(n), &span, mode, Token(self.tokens), true)
+        self.table.lock(
+            txn(n),
+            &span,
+            mode,
+            Token(self.tokens),
+            Turn { arrived: Timestamp(arrived), queues: true },
+        )
     }
 
     /// Who goes next once `n` ends.
@@ -317,7 +327,7 @@ fn random_histories_go_as_a_brute_force_model_says() {
 fn a_token_that_falls_stops_the_node() {
     let mut s = Story::default();
     assert!(s.lock(1, row(1), Exclusive) && s.lock(2, row(2), Exclusive));
-    s.table.lock(txn(1), &row(3), Exclusive, Token(1), true);
+    s.table.lock(txn(1), &row(3), Exclusive, Token(1), Turn { arrived: Timestamp(1), queues: true });
 }
 
 #[test]

@@ -224,6 +224,8 @@ pub struct Lock {
     /// With [`Wait::Skip`], stop after taking this many spans; the rest count as skipped.
     pub max_spans: u32,
     pub window: Window,
+    /// It continues a request to another tablet, and takes its place in line as of the time when that began.
+    pub began: Option<Timestamp>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -223,7 +223,15 @@ impl<'a> Acquiring<'a> {
         let lock = |leg: &Leg<Span>| {
             holder.visit(&leg.tablet);
             let (mode, wait) = (self.terms.mode, deadline.left());
-            Lock { txn: holder.id, spans: leg.spans(), mode, wait, max_spans: u32::MAX, window: NO_ROWS }
+            Lock {
+                txn: holder.id,
+                spans: leg.spans(),
+                mode,
+                wait,
+                max_spans: u32::MAX,
+                window: NO_ROWS,
+                began: leg.continues(spans).then_some(holder.id.0),
+            }
         };
         let (route, number) = (Route::reading(self.table), self.session.number);
         // The caller keeps the time, with an allowance for the size of the batch.

@@ -162,6 +162,7 @@ impl Session {
                         wait: deadline.left(),
                         max_spans: u32::MAX,
                         window,
+                        began: None,
                     }
                 };
                 let route = Route::reading(claims.table);

@@ -155,6 +155,7 @@ impl Session {
         let (gateway, route) = (&self.gateway, Route::reading(table));
         let holder = self.txn.holder(gateway);
         let window = Window { max_rows: if locking.fetch { u32::MAX } else { 0 }, reverse: false };
+        let began = gateway.host.clock.now();
         let request = |leg: &Leg<Span>, max_spans: usize, deadline: Deadline| {
             holder.visit(&leg.tablet);
             let max_spans = max_spans.min(u32::MAX as usize) as u32;
@@ -165,6 +166,7 @@ impl Session {
                 wait: deadline.left(),
                 max_spans,
                 window,
+                began: leg.continues(spans).then_some(began),
             }
         };
         let mut grants = Vec::new();

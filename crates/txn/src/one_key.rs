@@ -82,7 +82,15 @@ impl Session {
         let lock = |tablet: &_| {
             holder.visit(tablet);
             let spans = vec![span.clone()];
-            Lock { txn: holder.id, spans, mode, wait: deadline.left(), max_spans: u32::MAX, window: ALL_ROWS }
+            Lock {
+                txn: holder.id,
+                spans,
+                mode,
+                wait: deadline.left(),
+                max_spans: u32::MAX,
+                window: ALL_ROWS,
+                began: None,
+            }
         };
         let route = Route::reading(table);
         let (_, grant) =

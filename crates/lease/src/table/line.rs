@@ -13,10 +13,10 @@ use crate::Holder;
 use crate::index::Trees;
 use crate::tree::{Place, Slot};
 
-/// Arrivals count up from here, and those that go first count down.
+/// A place is the time of its arrival, which is negated for those that go first.
 pub const FIRST_ARRIVAL: Place = Place(0);
 /// Places below this wait for holders alone.
-pub const PASSING: Place = Place(i64::MIN / 2);
+pub const PASSING: Place = Place(i128::MIN / 2);
 
 #[derive(Default)]
 pub struct Line {

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use self::line::{Line, Loose};
 use crate::index::Held;
 use crate::tree::{Place, Slot};
-use crate::{ClaimView, Grant, Holder, Term};
+use crate::{ClaimView, Grant, Holder, Term, Turn};
 
 /// Expiry is one pass over the holders, so granting and renewing touch no timer. Passes are at least this
 /// far apart, which bounds both their cost and how late a lease ends.
@@ -31,7 +31,6 @@ pub struct LockTable {
     holdings: Slab<Holding>,
     live: HashMap<Holder, usize>,
     ended: Vec<usize>,
-    arrivals: i64,
     next_sweep: Option<Duration>,
     last_sweep: Duration,
     granted: Vec<Holder>,
@@ -90,11 +89,11 @@ impl LockTable {
         self.watch(term);
     }
 
-    /// Whether a live holder now holds `span`. If not, and `queue` is set, it waits in line, shows up in
+    /// Whether a live holder now holds `span`. If not, and it `queues`, it waits in line, shows up in
     /// [`Self::take_granted`] when its turn comes, and then calls again.
     ///
     /// `token` must be fresh. A new grant takes it, so an upgrade gets a higher one than it had.
-    pub fn lock(&mut self, holder: Holder, span: &Span, mode: Mode, token: Token, queue: bool) -> bool {
+    pub fn lock(&mut self, holder: Holder, span: &Span, mode: Mode, token: Token, turn: Turn) -> bool {
         invariant!(token >= self.highest, "token {token} was offered after {}", self.highest);
         self.highest = token;
         let holding = self.live[&holder];
@@ -106,22 +105,20 @@ impl LockTable {
         if self.holdings[holding].waiting.iter().any(same) {
             return false;
         }
-        self.arrivals += 1;
-        let (mut place, is_other) = (Place(self.arrivals), |other| other != holding);
+        let (mut place, is_other) = (Place(turn.arrived.0.into()), |other| other != holding);
         let mut blocker = self.in_the_way(span, mode, place, is_other);
-        let goes_first = blocker.is_some() && self.goes_first(holding, span);
-        if goes_first {
-            place = Place(-self.arrivals);
+        if blocker.is_some() && self.goes_first(holding, span) {
+            place = Place(-i128::from(token.0));
             blocker = self.in_the_way(span, mode, place, is_other);
         }
         let Some(follows) = blocker else {
             let claim = self.hold(holding, Grant { span: span.clone(), mode, token });
-            if goes_first {
+            if place.0 < token.0.into() && !self.line.claims.is_empty() {
                 self.note_change(claim);
             }
             return true;
         };
-        if queue {
+        if turn.queues {
             let waiting = Some(Waiting { follows, name: token });
             let claim =
                 self.claims.insert(Claim { holding, span: span.clone(), mode, place, token: None, waiting });
@@ -140,7 +137,6 @@ impl LockTable {
             invariant!(rival.is_none(), "{holder:?} was granted keys of {rival:?}");
         }
         self.highest = self.highest.max(grant.token);
-        self.arrivals += 1;
         self.hold(self.live[&holder], grant);
     }
 
@@ -298,7 +294,7 @@ impl LockTable {
     }
 
     fn hold(&mut self, holding: usize, Grant { span, mode, token }: Grant) -> usize {
-        let (id, place) = (self.claims.vacant_key(), Place(self.arrivals));
+        let (id, place) = (self.claims.vacant_key(), Place(token.0.into()));
         self.held.insert(&span, mode, (place, id));
         self.holdings[holding].held.push(id);
         self.claims.insert(Claim { holding, span, mode, place, token: Some(token), waiting: None })

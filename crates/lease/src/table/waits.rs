@@ -92,8 +92,7 @@ impl LockTable {
     pub fn let_pass(&mut self, txn: TxnId, wait: Token) {
         let Some(id) = self.named_wait(txn, wait) else { return };
         self.leave_line(id, self.claims[id].waiting.expect("it waits"));
-        self.arrivals += 1;
-        let place = Place(Place::FRONT.0 + self.arrivals);
+        let place = Place(Place::FRONT.0 + i128::from(wait.0));
         self.claims[id].place = place;
         self.enter_line(id);
         self.advance(Loose::from_iter([(place, id)]));

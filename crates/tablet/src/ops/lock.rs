@@ -19,6 +19,7 @@ impl Serve for Lock {
         check_count(self.spans.len(), MAX_SPANS)?;
         if progress.since.is_none() {
             tablet.check_inside(self.spans.iter())?;
+            progress.arrived = self.began;
         }
         let fresh = tablet.issue()?;
         tablet.enter(self.txn, progress, fresh)?;

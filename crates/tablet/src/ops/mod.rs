@@ -9,7 +9,7 @@ mod read;
 
 use std::time::Duration;
 
-use lg_lease::{Holder, Term};
+use lg_lease::{Holder, Term, Turn};
 use lg_types::{Error, Mode, Span, Timestamp, Token, TxnId, error};
 
 use crate::job::{Need, Progress, Step};
@@ -80,7 +80,8 @@ impl Tablet {
             Wait::For(limit) => progress.deadline.map_or(!limit.is_zero(), |deadline| now < deadline),
             Wait::Skip => false,
         };
-        if self.locks.lock(Holder::Txn(want.txn), span, want.mode, Token(want.fresh.0), queue) {
+        let turn = Turn { arrived: *progress.arrived.get_or_insert(want.fresh), queues: queue };
+        if self.locks.lock(Holder::Txn(want.txn), span, want.mode, Token(want.fresh.0), turn) {
             return Ok(true);
         }
         match want.wait {

@@ -259,6 +259,7 @@ pub fn lock(txn: TxnId, id: i64) -> Lock {
         mode: Mode::Exclusive,
         wait: Wait::Forever,
         max_spans: 1,
+        began: None,
         window: ONE_PAGE,
     }
 }

@@ -1,12 +1,13 @@
 //! Long lines, long waits and deadlocks.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::join_all;
 use lg_tablet::protocol::{Once, Wait};
 use lg_txn::{Locking, Session, Table, Terms};
 use lg_types::Mode::{self, Exclusive, Shared};
+use lg_types::cluster::Wish;
 use lg_types::{NodeId, RequestId, Result, Span, SqlState, TableId};
 use lg_value::Change;
 use tokio::time::{Instant, sleep};
@@ -96,6 +97,35 @@ async fn of_a_crowd_that_upgrades_one_row_the_first_succeeds() {
     let ends =
         join_all(readers.into_iter().map(|it| then(it, Duration::ZERO, TABLE, at(1), Exclusive))).await;
     assert!(ends[0].is_ok() && ends.into_iter().skip(1).all(|end| state(end) == SqlState::DEADLOCK));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_keys_of_several_tablets_queues_only_once() {
+    let c = Cluster::start().await;
+    c.load(0..10, 0).await;
+    c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, vec![key(5)]));
+    sleep(SECOND).await;
+    assert_eq!(c.tablets().len(), 2);
+    let mut holders = Vec::new();
+    for id in [1, 3, 7] {
+        holders.push(holding(&c, TABLE, at(id), Exclusive).await);
+    }
+    let served = RefCell::new(Vec::new());
+    let client = async |(number, spans): (u32, Vec<Span>)| {
+        sleep(20 * number * MILLI).await;
+        let mut session = c.gateway.session("test");
+        session.lock(Table::system(TABLE), spans, Locking::without_rows(Exclusive)).await.unwrap();
+        served.borrow_mut().push(number);
+    };
+    let release = async {
+        for holder in holders {
+            sleep(SECOND / 4).await;
+            drop(holder);
+        }
+    };
+    let wishes = [vec![at(1), between(3, 9)], vec![at(3)], vec![at(7)]];
+    tokio::join!(join_all((0..).zip(wishes).map(client)), release);
+    assert_eq!(served.take()[0], 0);
 }
 
 /// Forty clients each take three leases at a time, while a tablet keeps moving. Returns how often one deadlocked.
