@@ -1,18 +1,11 @@
 //! Runs `UPDATE` and `DELETE`.
 
-use lg_types::{HashSet, Key, Result};
-use lg_value::{Expr, Row, Value};
+use lg_types::{HashSet, Result};
+use lg_value::{Expr, Value};
 
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Held, Output, Values};
 use crate::program::{Modify, Source, Writing};
 use crate::session::Session;
-
-/// A leased row, in its smaller stored form, and what else its source computed.
-struct Found {
-    key: Key,
-    row: Row,
-    extra: Values,
-}
 
 /// Counts a write's rows, and collects what it returns.
 #[derive(Default)]
@@ -30,44 +23,44 @@ impl Written {
 
 impl Session {
     /// Finds every row before it changes any, so that it never meets its own writes.
-    async fn rows_to_modify(&mut self, modify: &Modify, execution: &Execution) -> Result<Vec<Found>> {
-        let (layout, source) = (&modify.writing.stored.layout, &modify.source);
-        let (mut found, mut held, mut reached) = (Vec::new(), Held::default(), HashSet::default());
-        let mut progress = self.start(source, execution, ALL).await?;
-        while let Some(rows) = self.advance(source, execution, &mut progress, ALL).await? {
-            for mut values in rows {
-                let (extra, key) = (values.split_off(layout.columns.len()), layout.key_of(&values));
-                // A join can reach a row more than once, and it is written only the first time.
-                if matches!(source.source, Source::Lookup(_)) || reached.insert(key.clone()) {
-                    let row = Row::encode(&values);
-                    held.add(size_of::<Found>() + row.0.len()).and_then(|()| held.add_values(&extra))?;
-                    found.push(Found { key, row, extra });
-                }
-            }
-        }
-        Ok(found)
-    }
-
     pub(super) async fn modify(&mut self, modify: &Modify, execution: &Execution) -> Result<Output> {
-        let (stored, arguments) = (&modify.writing.stored, &execution.arguments);
-        let mut found = self.rows_to_modify(modify, execution).await?;
-        let (mut written, mut rows_left) = (Written::default(), found.len());
-        for batch in found.chunks_mut(BATCH_ROWS) {
-            let mut edits = Vec::with_capacity(batch.len());
-            for found in batch {
-                let mut old = stored.layout.decode(&found.row)?;
-                old.append(&mut found.extra);
-                let mut new = match &modify.set {
+        let (Modify { writing, source, set }, arguments) = (modify, &execution.arguments);
+        let (mut batches, mut held, mut reached) = (Vec::new(), Held::default(), HashSet::default());
+        let (mut written, mut edits) = (Written::default(), Vec::new());
+        let mut progress = self.start(source, execution, ALL).await?;
+        loop {
+            let rows = self.advance(source, execution, &mut progress, ALL).await?;
+            let (is_last, rows) = (rows.is_none(), rows.unwrap_or_default());
+            for (rows_left, mut old) in (1..=rows.len()).rev().zip(rows) {
+                let key = writing.stored.layout.key_of(&old);
+                // A join can reach a row more than once, and it is written only the first time.
+                if !matches!(source.source, Source::Lookup(_)) && !reached.insert(key.clone()) {
+                    continue;
+                }
+                let mut new = match set {
                     Some(set) => Some(self.updated(set, &old, arguments, rows_left).await?),
                     None => None,
                 };
-                self.returning(&modify.writing, new.as_ref().unwrap_or(&old), arguments, &mut written)
-                    .await?;
-                new.iter_mut().chain([&mut old]).for_each(|row| row.truncate(stored.table.columns.len()));
-                edits.push(Edit { old: Some((std::mem::take(&mut found.key), old)), new });
-                rows_left -= 1;
+                self.returning(writing, new.as_ref().unwrap_or(&old), arguments, &mut written).await?;
+                new.iter_mut()
+                    .chain([&mut old])
+                    .for_each(|row| row.truncate(writing.stored.table.columns.len()));
+                edits.push(Edit { old: Some((key, old)), new });
             }
-            self.write(&modify.writing, &edits, arguments).await?;
+            // Rows may trade keys only within a batch, so it must not depend on how they were found.
+            while edits.len() >= BATCH_ROWS || is_last && !edits.is_empty() {
+                let count = edits.len().min(BATCH_ROWS);
+                let changes = self.changes(writing, &edits[..count], arguments)?;
+                held.add(changes.bytes())?;
+                batches.push(changes);
+                edits.drain(..count);
+            }
+            if is_last {
+                break;
+            }
+        }
+        for changes in batches {
+            self.make_changes(writing, changes, arguments).await?;
             self.venue.pause().await;
         }
         Ok(written.output(modify.command()))

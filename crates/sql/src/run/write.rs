@@ -20,6 +20,23 @@ pub struct Edit {
     pub new: Option<Values>,
 }
 
+/// Some edits, checked and encoded, that are still to be leased and buffered.
+pub(super) struct Changes {
+    /// The rows that keep their keys.
+    in_place: Vec<(Key, Row)>,
+    /// The table's own come first. None is empty.
+    moves: Vec<Moves>,
+}
+
+impl Changes {
+    pub fn bytes(&self) -> usize {
+        let bytes = |key: &Key, row: &Row| size_of::<(Key, Row)>() + key.len() + row.0.len();
+        let freed = self.moves.iter().flat_map(|moves| &moves.freed).map(|key| size_of::<Key>() + key.len());
+        let filled = self.moves.iter().flat_map(|moves| &moves.filled).map(|(key, row, _)| bytes(key, row));
+        self.in_place.iter().map(|(key, row)| bytes(key, row)).chain(freed).chain(filled).sum()
+    }
+}
+
 /// The keys that some edits free and fill, in a table or in one of its indexes.
 #[derive(Default)]
 struct Moves {
@@ -35,12 +52,12 @@ impl Moves {
         self.freed.is_empty() && self.filled.is_empty()
     }
 
-    /// Also returns the first edit that fills a key again. Keys are freed first, so that rows may trade places.
+    /// Also returns the position of the first to fill a key again. Keys are freed first, so that rows may trade places.
     fn claims(&self, is_unique: bool) -> (Vec<(Key, bool)>, Option<usize>) {
         let (mut vacated, mut filled, mut repeated) = (HashSet::default(), HashSet::default(), None);
         if is_unique && self.freed.len() + self.filled.len() > 1 {
             vacated.extend(&self.freed);
-            repeated = self.filled.iter().find(|(key, ..)| !filled.insert(key)).map(|&(.., edit)| edit);
+            repeated = self.filled.iter().position(|(key, ..)| !filled.insert(key));
         }
         let filled = self.filled.iter().map(|(key, ..)| (key.clone(), is_unique && !vacated.contains(key)));
         (self.freed.iter().map(|key| (key.clone(), false)).chain(filled).collect(), repeated)
@@ -79,13 +96,18 @@ impl Writing {
         index.map_or(self.stored.storage(), |position| index::storage(&self.stored.table.indexes[position]))
     }
 
-    fn duplicate(&self, index: Option<usize>, edit: &Edit, arguments: &Arguments) -> Error {
-        let (table, row) = (&self.stored.table, edit.new.as_deref().unwrap_or_default());
+    /// `stored` is a row of the table, or an entry of that index.
+    fn duplicate(&self, index: Option<usize>, stored: &Row, arguments: &Arguments) -> Result<Error> {
+        let (table, mut row) = (&self.stored.table, stored.decode()?);
         let (constraint, columns) = match index.map(|position| &table.indexes[position]) {
-            Some(index) => (&*index.name, &index.columns),
+            Some(index) => {
+                let entry = std::mem::replace(&mut row, vec![Value::Null; table.columns.len()]);
+                index.columns.iter().zip(entry).for_each(|(&column, value)| row[column] = value);
+                (&*index.name, &index.columns)
+            }
             None => (table.key_name(), &table.key),
         };
-        lg_value::duplicate_key(constraint, &table.names(columns), &self.show(columns, row, arguments))
+        Ok(lg_value::duplicate_key(constraint, &table.names(columns), &self.show(columns, &row, arguments)))
     }
 }
 
@@ -106,7 +128,17 @@ impl Session {
     }
 
     pub async fn write(&mut self, writing: &Writing, edits: &[Edit], arguments: &Arguments) -> Result<()> {
-        let (stored, mut moves) = (&writing.stored, Moves::default());
+        let changes = self.changes(writing, edits, arguments)?;
+        self.make_changes(writing, changes, arguments).await
+    }
+
+    pub(super) fn changes(
+        &mut self,
+        writing: &Writing,
+        edits: &[Edit],
+        arguments: &Arguments,
+    ) -> Result<Changes> {
+        let (stored, mut moves, mut in_place) = (&writing.stored, Moves::default(), Vec::new());
         for (position, Edit { old, new }) in edits.iter().enumerate() {
             let old = old.as_ref().map(|(key, _)| key);
             old.map_or(Ok(()), |key| self.check_write(&stored.table, key))?;
@@ -119,7 +151,7 @@ impl Session {
             check_size(&key, &row).inspect_err(|_| self.blame(position))?;
             self.check_write(&stored.table, &key).inspect_err(|_| self.blame(position))?;
             if old == Some(&key) {
-                self.buffer(stored.storage(), key, Some(row))?;
+                in_place.push((key, row));
             } else {
                 if old.is_some() {
                     self.txn.note_key_change(stored.table.id);
@@ -132,7 +164,18 @@ impl Session {
         for position in 0..stored.table.indexes.len() {
             all.extend(Some(self.index_moves(writing, position, edits)?).filter(|moves| !moves.is_empty()));
         }
-        if all.is_empty() { Ok(()) } else { Box::pin(self.make_moves(writing, all, edits, arguments)).await }
+        Ok(Changes { in_place, moves: all })
+    }
+
+    pub(super) async fn make_changes(
+        &mut self,
+        writing: &Writing,
+        changes: Changes,
+        arguments: &Arguments,
+    ) -> Result<()> {
+        let (Changes { in_place, moves }, table) = (changes, writing.stored.storage());
+        in_place.into_iter().try_for_each(|(key, row)| self.buffer(table, key, Some(row)))?;
+        if moves.is_empty() { Ok(()) } else { Box::pin(self.make_moves(writing, moves, arguments)).await }
     }
 
     pub async fn write_index(
@@ -143,7 +186,7 @@ impl Session {
         arguments: &Arguments,
     ) -> Result<()> {
         let moves = self.index_moves(writing, position, edits)?;
-        self.make_moves(writing, vec![moves], edits, arguments).await
+        self.make_moves(writing, vec![moves], arguments).await
     }
 
     fn index_moves(&mut self, writing: &Writing, position: usize, edits: &[Edit]) -> Result<Moves> {
@@ -170,14 +213,7 @@ impl Session {
         Ok(moves)
     }
 
-    /// `all` begins with the table's own, if it has any.
-    async fn make_moves(
-        &mut self,
-        writing: &Writing,
-        all: Vec<Moves>,
-        edits: &[Edit],
-        arguments: &Arguments,
-    ) -> Result<()> {
+    async fn make_moves(&mut self, writing: &Writing, all: Vec<Moves>, arguments: &Arguments) -> Result<()> {
         let has_rivals = all[0].index.is_none() && !writing.makes_keys;
         let (mut to_buffer, mut claims, mut clashes) = (Vec::new(), Vec::new(), Vec::new());
         for moves in all {
@@ -197,7 +233,7 @@ impl Session {
                 None => Rivals::ForRows,
             };
             let (keys, repeated) = moves.claims(is_unique);
-            clashes.extend(repeated.map(|edit| (edit, moves.index)));
+            clashes.extend(repeated.map(|position| (to_buffer.len(), position)));
             claims.push(Claims { table, rivals, keys });
             to_buffer.push((table, moves));
         }
@@ -216,13 +252,16 @@ impl Session {
             Later::All => true,
         };
         let occupied: HashSet<_> = self.txn.claim(claims, patience, owe).await?.into_iter().collect();
-        for (table, moves) in to_buffer.iter().filter(|_| !occupied.is_empty()) {
-            let taken = moves.filled.iter().find(|(key, ..)| occupied.contains(&(table.id, key.clone())));
-            clashes.extend(taken.map(|&(.., edit)| (edit, moves.index)));
+        for (place, (table, moves)) in to_buffer.iter().enumerate().filter(|_| !occupied.is_empty()) {
+            let taken = moves.filled.iter().position(|(key, ..)| occupied.contains(&(table.id, key.clone())));
+            clashes.extend(taken.map(|position| (place, position)));
         }
-        if let Some((edit, index)) = clashes.into_iter().min() {
-            self.blame(edit);
-            return Err(writing.duplicate(index, &edits[edit], arguments));
+        let clashes = clashes
+            .into_iter()
+            .map(|(place, position)| (to_buffer[place].1.index, &to_buffer[place].1.filled[position]));
+        if let Some((index, (_, row, edit))) = clashes.min_by_key(|&(index, (.., edit))| (*edit, index)) {
+            self.blame(*edit);
+            return Err(writing.duplicate(index, row, arguments)?);
         }
         for (table, Moves { freed, filled, .. }) in to_buffer {
             freed.into_iter().try_for_each(|key| self.buffer(table, key, None))?;
