@@ -7,6 +7,7 @@ import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 from conftest import ROOT
 
 ORDERS = 60
@@ -44,3 +45,17 @@ def check(address, cluster):
             assert sorted(status for status, _ in replies) == [200, 200, 200, 409], replies
             assert request(f"/orders/{order}")[1]["history"] == ["placed", "packed", "shipped", "delivered"]
     assert request("/orders/999")[0] == 404 and request("/orders", {"id": "x"})[0] == 400
+
+
+def test_the_direct_client_goes_to_the_owner_and_loses_no_update(cluster):
+    def scan(_):
+        command = [sys.executable, ROOT / "examples/orders/direct.py", "7", *cluster.urls]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout.split()
+
+    first = scan(0)
+    with psycopg.connect(cluster.urls[0]) as db:
+        owners = db.execute("SELECT sql_addr FROM leasegrid.tablets WHERE table_name = 'parcels'").fetchall()
+        assert first == ["1", "at", owners[0][0]]
+        with ThreadPoolExecutor(4) as clients:
+            assert sorted(count for count, *_ in clients.map(scan, range(4))) == ["2", "3", "4", "5"]
+        db.execute("DROP TABLE parcels")

@@ -15,8 +15,8 @@ use quick_cache::sync::Cache;
 
 use crate::activity::shown;
 use crate::heavy::LIGHT_TEXT_BYTES;
-use crate::program::{Columns, Insert, Program};
-use crate::run::Arguments;
+use crate::program::{Columns, Insert, Point, Program};
+use crate::run::{Arguments, count_calls};
 use crate::session::Session;
 use crate::settings;
 use crate::syntax::{self, Command, CopyOption, Shape};
@@ -39,6 +39,13 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// Whether it makes one call that acts, such as an acquire, and does nothing else.
+    pub fn is_one_call(&self) -> bool {
+        let Kind::Planned(Planning { program, .. }) = &self.kind else { return false };
+        let Some(Point::Compute(output)) = &program.point else { return false };
+        count_calls(output) == 1
+    }
+
     fn new(text: &str, params: Vec<Type>, columns: Option<Arc<Columns>>, kind: Kind) -> Arc<Statement> {
         Arc::new(Statement { text: text.into(), shown: shown(text).into(), params, columns, kind })
     }

@@ -113,6 +113,8 @@ ops! {
     0x414 Retire => (),
     0x415 FindLeases => Vec<(Token, Span)>,
     0x41e Vouch => (),
+    0x440 Count => Option<i64>,
+    0x441 AcquireRow => (Vec<Token>, Option<Option<Row>>),
     0x430 WaitsAmong => Vec<WaitsFor>,
     0x431 Untangle => (),
     0x41d FreshRead => Page,
@@ -371,6 +373,21 @@ pub struct Applied {
     pub returned: Vec<Value>,
 }
 
+/// Adds `step` to a row's bigint, and answers with the sum. `None` if it has no row, or is stopped. A request that
+/// is sent again, and a change of owner, may add more. Other reads of the row may find it ahead of the sum.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Count {
+    /// It waits as this transaction, which is new for each copy.
+    pub txn: TxnId,
+    pub key: Key,
+    pub column: usize,
+    /// Unless this column is NULL, only a `step` of 0 is answered.
+    pub stopped_by: usize,
+    pub step: i64,
+    /// It goes ahead only by multiples of this. If this and `step` are 0, it saves the true sum.
+    pub unit: i64,
+}
+
 /// Takes explicit leases, all or none, and answers with their tokens once they are saved.
 /// `once.id` becomes their user.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -390,6 +407,10 @@ pub struct Acquire {
     /// and returned, and `once.id` becomes its user.
     pub name: Option<String>,
 }
+
+/// An [`Acquire`] of one key, which also answers with its row or its absence, if that is at hand.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcquireRow(pub Acquire);
 
 /// A lease's role is a name, and after a NUL perhaps a number that tells it from its namesakes.
 pub fn role_name(role: &str) -> &str {

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::job::{Need, Parked, Step};
 use crate::ledger::{Batch, Ledger, Prepared};
 use crate::load::Load;
-use crate::ops::{GATEWAY_PATIENCE, Ride};
+use crate::ops::{Counter, GATEWAY_PATIENCE, Ride};
 use crate::protocol::TRANSACTION_TERM;
 use crate::record::{Entry, Terms, TxnLeases};
 use crate::saving::{Effect, Saving};
@@ -55,6 +55,7 @@ pub struct Tablet {
     pub load: Load,
     /// The hot key whose queued statements are being run as one.
     pub ride: Option<Ride>,
+    pub counters: BTreeMap<Key, Counter>,
     /// The writer whose rows are only partly visible.
     pub applying: Option<Holder>,
     /// [`Saving::appended`] as of the last checkpoint whose rows are flushed.
@@ -118,6 +119,7 @@ impl Tablet {
             snapshots: from.snapshots,
             load: Load::new(from.requests_per_second),
             ride: None,
+            counters: BTreeMap::new(),
             applying: None,
             flushed_bytes: 0,
             flush_after,
@@ -209,6 +211,9 @@ impl Tablet {
         (self.last_tick, self.urgent) = (now, false);
         self.parked.wake_on_change();
         self.load.tick(now);
+        if self.serving {
+            self.rest_counters(now);
+        }
         for ((gateway, role), count) in std::mem::take(&mut self.expired) {
             let whose = role.map_or("transactions".into(), |role| {
                 format!("leases of role {:?}", crate::protocol::role_name(&role))

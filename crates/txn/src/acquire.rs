@@ -5,8 +5,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use lg_tablet::protocol::{Acquire, Lock, Wait};
+use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Wait};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, Token, TxnId, error};
+use lg_value::Row;
 use tokio::time::{Instant, timeout_at};
 
 use crate::attached::Lease;
@@ -44,7 +45,23 @@ pub struct Terms {
 
 impl Session {
     /// Acquires all of `spans` or none, and returns their tokens in the order given.
-    pub async fn acquire(&mut self, table: Table, spans: Vec<Span>, terms: &Terms) -> Result<Vec<Token>> {
+    pub fn acquire(
+        &mut self,
+        table: Table,
+        spans: Vec<Span>,
+        terms: &Terms,
+    ) -> impl Future<Output = Result<Vec<Token>>> {
+        self.acquire_with_row(table, spans, terms, None)
+    }
+
+    /// The same. If there is one key and its grant can bring its row, or the absence of one, that is put in `row`.
+    pub async fn acquire_with_row(
+        &mut self,
+        table: Table,
+        spans: Vec<Span>,
+        terms: &Terms,
+        row: Option<&mut Option<Option<Row>>>,
+    ) -> Result<Vec<Token>> {
         let sorted = normalize(spans.clone());
         if sorted.len() != spans.len() {
             return Err(error!(
@@ -62,7 +79,14 @@ impl Session {
         let (identity, deadline) = (Identity::new(&self.gateway), Deadline::start(Wait::For(terms.wait)));
         let mut request = Acquiring { session: self, table, terms, deadline, identity, unanswered: None };
         let tokens = match (&sorted[..], deadline.overdue_at()) {
-            ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => request.one_key(key).await?,
+            ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => match row {
+                None => request.one_key(key, |acquire| acquire).await?,
+                Some(row) => {
+                    let tokens;
+                    (tokens, *row) = Box::pin(request.one_key(key, AcquireRow)).await?;
+                    tokens
+                }
+            },
             (_, None) => return Err(error!(INVALID_PARAMETER_VALUE, "the wait is too long")),
             (_, Some(overdue)) => {
                 let overdue = overdue + PER_LEASE * sorted.len() as u32;
@@ -186,7 +210,7 @@ impl<'a> Acquiring<'a> {
     async fn in_steps(&mut self, spans: &'a [Span]) -> Result<Vec<Token>> {
         match (self.session.refuse_own_leases(self.table.id, spans).await, spans) {
             (Err(refusal), _) => self.find_named(spans).await?.ok_or(refusal),
-            (Ok(()), [key @ Span::Key(_)]) => self.one_key(key).await,
+            (Ok(()), [key @ Span::Key(_)]) => self.one_key(key, |acquire| acquire).await,
             (Ok(()), _) => match self.find_named(spans).await? {
                 Some(tokens) => Ok(tokens),
                 None => {
@@ -198,12 +222,12 @@ impl<'a> Acquiring<'a> {
         }
     }
 
-    async fn one_key(&mut self, span: &'a Span) -> Result<Vec<Token>> {
+    async fn one_key<O: Op>(&mut self, span: &'a Span, op: impl Fn(Acquire) -> O) -> Result<O::Output> {
         let (holder, deadline) = (self.holder(), self.deadline);
         self.unanswered = Some(Unanswered::Key(holder.id, span));
         let acquire = |tablet: &_| {
             holder.visit(tablet);
-            self.request(holder.id, vec![(span.clone(), None)], deadline.left())
+            op(self.request(holder.id, vec![(span.clone(), None)], deadline.left()))
         };
         let (gateway, number) = (&self.session.gateway, self.session.number);
         let answer =

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use lg_tablet::protocol::{Applied, Apply, Hold, Wait};
-use lg_types::{Error, Key, Mode, Result, Span, SqlState, TxnId};
+use lg_tablet::protocol::{Applied, Apply, Count, Hold, Wait};
+use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Token, TxnId};
 use lg_value::Change;
 
 use crate::deadline::{Deadline, Overdue};
@@ -54,7 +54,18 @@ impl Session {
         let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
         let asking = Asking { session: self.number, under, wait };
         let apply = pin!(self.gateway.apply(table, key, change, asking, cancel));
-        self.attached.guard(token.as_slice(), apply).await
+        let applied = self.attached.guard(token.as_slice(), apply).await?;
+        if let Some(token) = token.filter(|_| change.plan.releases && applied.affected) {
+            self.attached.forget(token);
+        }
+        Ok(applied)
+    }
+
+    /// Whether releasing `token`, or else all attached leases, would end just a lease of this one key.
+    pub fn would_release_only(&self, table: TableId, key: &Key, token: Option<Token>) -> bool {
+        let is_named = |own| token.map_or(self.attached.len() == 1, |token| token == own);
+        let lease = self.attached.at(table, key).filter(|_| self.attached.lost.is_empty());
+        lease.is_some_and(|lease| matches!(lease.span, Span::Key(_)) && is_named(lease.token))
     }
 }
 
@@ -66,6 +77,12 @@ struct Asking {
 }
 
 impl Gateway {
+    /// Sends `count`, as a transaction of its own.
+    pub async fn count(&self, table: Table, count: Count) -> Result<Option<i64>> {
+        let copy = |_: &_| Count { txn: TxnId(self.host.clock.now()), ..count.clone() };
+        Ok(self.ask(Route::reading(table), &count.key, copy).await?.1)
+    }
+
     async fn apply(
         self: &Arc<Self>,
         table: Table,

@@ -158,6 +158,12 @@ impl Session {
         self.attached.at(table, key).is_some()
     }
 
+    /// Notes a read of `key` that was answered from its lease's grant.
+    pub fn read_from_grant(&mut self, table: Table, key: &Key) {
+        let under = self.attached.at(table.id, key).map(Lease::hold);
+        self.acted_under(table, under.as_slice());
+    }
+
     /// Call when other storage has taken the place of `table`, which has ended every lease there. The
     /// connection then refuses the keys of its attached leases in each of `heirs`.
     pub fn pass_leases_on(&mut self, table: TableId, heirs: &[Heir]) {

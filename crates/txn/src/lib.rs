@@ -37,7 +37,7 @@ pub use acquire::Terms;
 pub use claim::{Claims, Rivals};
 pub use explicit::LeaseName;
 pub use gateway::Gateway;
-pub use lg_tablet::protocol::{Applied, Wait};
+pub use lg_tablet::protocol::{Applied, Count, Wait};
 pub use lock::{Locked, Locking};
 pub use lost::Heir;
 pub use read::{Reading, Scan};

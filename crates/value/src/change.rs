@@ -28,6 +28,8 @@ pub struct ChangePlan {
     pub constraints: Vec<Constraint>,
     /// Over the new row, or the deleted one.
     pub returning: Vec<Expr>,
+    /// If it writes, the explicit lease that it acts under ends with that.
+    pub releases: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,7 +115,9 @@ impl Change {
 
     /// A statement without parameters or constraints.
     pub fn new(action: Action, returning: Vec<Expr>) -> Change {
-        let plan = ChangePlan { table: String::new(), action, constraints: Vec::new(), returning }.into();
+        let plan =
+            ChangePlan { table: String::new(), action, constraints: Vec::new(), returning, releases: false }
+                .into();
         Change { plan, params: Vec::new(), context: Context::default(), proposed: None }
     }
 

@@ -3,6 +3,7 @@
 //! Each kind of work runs by itself, in a closed loop. The first wrong answer ends the run.
 
 mod data;
+mod owners;
 mod work;
 
 use std::fmt;
@@ -16,9 +17,11 @@ use futures::future::try_join_all;
 use hdrhistogram::Histogram;
 use lg_client::{Client, Url};
 use lg_types::say;
+use tokio::sync::watch;
 
 use crate::main_job::saved_nothing;
 use data::Shop;
+use owners::Owners;
 use work::{Clerk, Work};
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -26,7 +29,7 @@ pub struct Options {
     /// The nodes to connect to.
     #[arg(long, required = true, value_delimiter = ',', env = "LEASEGRID_URL", hide_env_values = true)]
     url: Vec<Url>,
-    /// The kinds of work to measure. All by default.
+    /// The kinds of work to measure. By default, all that PostgreSQL can do too.
     #[arg(long, value_delimiter = ',')]
     work: Vec<Work>,
     /// Each kind is measured with each of these numbers of connections, but for the queue and the batch.
@@ -106,7 +109,9 @@ async fn measure_all(options: Options) -> Result<()> {
         shop
     };
     let recent = Arc::new(work::recent_orders(shop));
-    for &work in if options.work.is_empty() { Work::value_variants() } else { &options.work } {
+    let portable: Vec<_> = Work::value_variants().iter().copied().filter(|work| !work.is_leased()).collect();
+    let owners = watch::Sender::default();
+    for &work in if options.work.is_empty() { &portable } else { &options.work } {
         let counts = match work {
             Work::Queue => vec![options.workers],
             Work::Batch => vec![options.batchers],
@@ -114,14 +119,21 @@ async fn measure_all(options: Options) -> Result<()> {
         };
         for clients in counts {
             let connect = |url: &Url| {
-                let (url, recent) = (url.clone(), recent.clone());
-                let connected = tokio::spawn(async move { Client::connect(&url).await });
-                async move {
-                    anyhow::Ok(Clerk { client: connected.await??, rng: Rng::new(), shop, recent, last_id: 0 })
-                }
+                let (url, recent, owners) = (url.clone(), recent.clone(), owners.subscribe());
+                let nodes = if work == Work::LeaseDirect { options.url.clone() } else { Vec::new() };
+                let connected = tokio::spawn(async move {
+                    let to_nodes = try_join_all(nodes.iter().map(Client::connect)).await?;
+                    let client = Client::connect(&url).await?;
+                    anyhow::Ok(Clerk { client, to_nodes, owners, rng: Rng::new(), shop, recent, last_id: 0 })
+                });
+                async { connected.await? }
             };
             let connects: Vec<_> = options.url.iter().cycle().take(clients as usize).map(connect).collect();
-            let measured = measure(&options, &mut client, work, try_join_all(connects).await?).await;
+            let clerks = try_join_all(connects).await?;
+            let measured = tokio::select! {
+                measured = measure(&options, &mut client, work, clerks) => measured,
+                Err(error) = follow_owners(&options.url, &owners), if work == Work::LeaseDirect => Err(error),
+            };
             let measured = measured.with_context(|| format!("{work:?} with {clients} clients"))?;
             say(if options.json { serde_json::to_string(&measured)? } else { measured.to_string() })?;
         }
@@ -172,6 +184,14 @@ async fn measure(
     })
 }
 
+async fn follow_owners(urls: &[Url], owners: &watch::Sender<Owners>) -> Result<()> {
+    let mut client = Client::connect(&urls[0]).await?;
+    loop {
+        owners.send_replace(Owners::read(&mut client, urls).await?);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
 async fn tally(client: &mut Client, work: Work, shop: Shop) -> Result<i128> {
     let Some(sum) = work.tally(shop) else { return Ok(0) };
     Ok(client.run(&format!("SELECT coalesce(({sum}), 0)")).await?.only_row()?.get(0)?)
@@ -190,7 +210,9 @@ async fn work_shift(mut clerk: Clerk, work: Work, start: Instant, end: Instant) 
                 true
             }
             Err(error) if error.downcast_ref().is_some_and(saved_nothing) => {
-                clerk.client.run("ROLLBACK").await?;
+                for client in clerk.to_nodes.iter_mut().chain([&mut clerk.client]) {
+                    client.run(if work.is_leased() { "SELECT lease_release()" } else { "ROLLBACK" }).await?;
+                }
                 shift.refused += 1;
                 false
             }

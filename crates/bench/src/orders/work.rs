@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use fastrand::Rng;
 use lg_client::{Answer, Client, Param};
+use tokio::sync::watch;
 
 use super::data::{OPEN_STATUSES, Shop};
+use super::owners::Owners;
 
 const BATCH_ROWS: usize = 1000;
 const RECENT_ORDERS: usize = 20;
+
+const ACQUIRE: &str = "SELECT lease_acquire('shop_orders', $1)";
+const READ_VERSION: &str = "SELECT version, status FROM shop_orders WHERE id = $1";
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -30,14 +35,26 @@ pub enum Work {
     Queue,
     /// A pipeline of 1,000 inserts with a serial key
     Batch,
+    /// Leasegrid only: acquire, read, write and release, in four round trips
+    Lease,
+    /// Leasegrid only: the same in two
+    LeaseShort,
+    /// Leasegrid only: those two, sent straight to the key's owner
+    LeaseDirect,
 }
 
 impl Work {
+    pub fn is_leased(self) -> bool {
+        matches!(self, Work::Lease | Work::LeaseShort | Work::LeaseDirect)
+    }
+
     /// A sum that each acknowledged request raises by what [`Clerk::serve`] returned for it.
     pub fn tally(self, shop: Shop) -> Option<String> {
         Some(match self {
             Work::Unique | Work::Recent | Work::Join => return None,
-            Work::Status => "SELECT sum(version) FROM shop_orders".into(),
+            Work::Status | Work::Lease | Work::LeaseShort | Work::LeaseDirect => {
+                "SELECT sum(version) FROM shop_orders".into()
+            }
             Work::NewOrder => format!(
                 "SELECT sum(o.total_cents + i.price_cents + s.grams) FROM shop_orders o
                  JOIN shop_items i ON i.order_id = o.id JOIN shop_shipments s ON s.order_id = o.id
@@ -55,7 +72,7 @@ impl Work {
             Work::Status | Work::NewOrder => Some(("shop_orders", "status = 'placed'".into())),
             Work::Event | Work::Batch => Some(("shop_events", format!("order_id = {}", shop.orders))),
             Work::Queue => Some(("shop_jobs", "state = 'done'".into())),
-            Work::Unique | Work::Recent | Work::Join => None,
+            _ => None,
         }
     }
 }
@@ -73,6 +90,9 @@ pub fn recent_orders(shop: Shop) -> Vec<Vec<u64>> {
 /// One connection's worth of an order service.
 pub struct Clerk {
     pub client: Client,
+    /// A connection to each node, for [`Work::LeaseDirect`].
+    pub to_nodes: Vec<Client>,
+    pub owners: watch::Receiver<Owners>,
     pub rng: Rng,
     pub shop: Shop,
     pub recent: Arc<Vec<Vec<u64>>>,
@@ -93,6 +113,12 @@ impl Clerk {
             Work::Event => self.add_event(order).await.map(|()| Some(order)),
             Work::Queue => self.finish_job().await,
             Work::Batch => self.add_events().await.map(Some),
+            Work::Lease => self.update_in_four(order).await.map(|()| Some(1)),
+            Work::LeaseShort => update_in_two(&mut self.client, order).await.map(|()| Some(1)),
+            Work::LeaseDirect => {
+                let owner = self.owners.borrow().of(order);
+                update_in_two(&mut self.to_nodes[owner], order).await.map(|()| Some(1))
+            }
         }
     }
 
@@ -175,6 +201,14 @@ impl Clerk {
         Ok(orders.iter().sum())
     }
 
+    async fn update_in_four(&mut self, order: u64) -> Result<()> {
+        let token: u64 = self.client.query(ACQUIRE, &[&order]).await?.only_row()?.get(0)?;
+        let version: u64 = self.client.query(READ_VERSION, &[&order]).await?.only_row()?.get(0)?;
+        self.write_one("UPDATE shop_orders SET version = $2 WHERE id = $1", &[&order, &(version + 1)])
+            .await?;
+        check_released(&self.client.query("SELECT lease_release($1)", &[&token]).await?)
+    }
+
     async fn write_one(&mut self, sql: &'static str, params: &[Param<'_>]) -> Result<()> {
         let written = self.client.query(sql, params).await?.affected();
         ensure!(written == 1, "{written} rows were written by {sql}");
@@ -187,6 +221,20 @@ impl Clerk {
         self.last_id = id;
         Ok(id)
     }
+}
+
+async fn update_in_two(client: &mut Client, order: u64) -> Result<()> {
+    let key = [&order as Param];
+    let answer = client.pipeline([(ACQUIRE, &key[..]), (READ_VERSION, &key[..])]).await?;
+    let [token, version] = &answer.rows[..] else { bail!("an acquire and a read gave {:?}", answer.rows) };
+    let (token, version) = (token.get::<u64>(0)?, version.get::<u64>(0)?);
+    let sql = "UPDATE shop_orders SET version = $2 WHERE id = $1 RETURNING lease_release($3)";
+    check_released(&client.query(sql, &[&order, &(version + 1), &token]).await?)
+}
+
+fn check_released(answer: &Answer) -> Result<()> {
+    ensure!(answer.only_row()?.text(0) == Some("t"), "a lease had ended before its release");
+    Ok(())
 }
 
 /// The first two columns.

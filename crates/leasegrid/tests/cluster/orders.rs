@@ -16,8 +16,10 @@ fn bench(cluster: &Cluster, flags: &str) -> Output {
 #[tokio::test]
 async fn every_kind_of_work_passes_its_checks_until_a_row_is_spoilt() {
     let cluster = Cluster::start();
-    let sound = bench(&cluster, "--json");
-    assert!(sound.status.success(), "{}", String::from_utf8_lossy(&sound.stderr));
+    for flags in ["--json", "--reuse --work lease,lease-short,lease-direct"] {
+        let sound = bench(&cluster, flags);
+        assert!(sound.status.success(), "{}", String::from_utf8_lossy(&sound.stderr));
+    }
 
     let spoil = "UPDATE shop_shipments SET grams = 0 WHERE order_id > 1900";
     cluster.connect(1).await.batch_execute(spoil).await.unwrap();

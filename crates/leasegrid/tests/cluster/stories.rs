@@ -195,4 +195,4 @@ macro_rules! stories {
 
 stories!(anomalies, row_leases, explicit_leases, sessions, writes, definitions, roles);
 stories!(rechecks, locking_reads, calls);
-stories!(stale_holders, savepoints, sequences, lost_rights);
+stories!(stale_holders, savepoints, sequences, lost_rights, short_updates);

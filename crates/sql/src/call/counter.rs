@@ -1,14 +1,14 @@
 //! A sequence's counter: a row of the catalog's table with the next value to give out (journal/sequences.md).
 //!
-//! It is advanced apart from the caller's transaction, so concurrent callers share an fsync and never wait for
-//! each other's commits. A restart moves the sequence to a new counter. It leases the old one's *gate* and then
+//! It is advanced apart from the caller's transaction, so callers never wait for each other's
+//! commits. A restart moves the sequence to a new counter. It leases the old one's *gate* and then
 //! *freezes* it, so that callers wait until they know which counter counts.
 
 use std::time::Duration;
 
 use lg_catalog::{Catalog, Sequence};
-use lg_txn::{Locking, Wait};
-use lg_types::{Error, Key, Mode, Result, Span, SqlState, error};
+use lg_txn::{Count, Locking, Wait};
+use lg_types::{Error, Key, Mode, Result, Span, SqlState, Timestamp, TxnId, error};
 use lg_value::{Action, Change, Expr, Kind, Row, Type, Update, Value};
 
 use crate::session::Session;
@@ -16,6 +16,11 @@ use crate::store::{self, Section};
 
 fn row(sequence: &Sequence, next: i64) -> (Key, Row) {
     store::numbered_row(Section::Counters, sequence.counter, next)
+}
+
+fn counting(sequence: &Sequence, step: i64) -> Count {
+    let (txn, key, unit) = (TxnId(Timestamp::MIN), row(sequence, 0).0, sequence.increment);
+    Count { txn, key, column: store::NUMBER, stopped_by: store::DEFINITION, step, unit }
 }
 
 /// A key that never has a row.
@@ -40,12 +45,25 @@ impl Session {
 
     /// `None` if the counter has never been used.
     pub(super) async fn read_counter(&self, sequence: &Sequence) -> Result<Option<i64>> {
-        store::number_in(self.apart().get(store::TABLE, row(sequence, 0).0).await?.as_ref())
+        self.count(sequence, 0).await
     }
 
-    /// Sets the counter to `next`, and returns that. After `None`, look the sequence up and try again.
-    pub(super) async fn set_counter(&mut self, sequence: &Sequence, next: Expr) -> Result<Option<i64>> {
-        let next = self.update_counter(sequence, store::NUMBER, next).await?;
+    /// Adds `step` to the counter, and returns the sum. After `None`, look the sequence up and try again.
+    pub(super) async fn advance_counter(&mut self, sequence: &Sequence, step: i64) -> Result<Option<i64>> {
+        let next = self.count(sequence, step).await?;
+        if next.is_none() {
+            Box::pin(self.open_counter(sequence)).await?;
+        }
+        Ok(next)
+    }
+
+    async fn count(&self, sequence: &Sequence, step: i64) -> Result<Option<i64>> {
+        self.node.gateway.count(store::TABLE, counting(sequence, step)).await
+    }
+
+    /// Sets the counter to `next`, and returns that. `None` is as above.
+    pub(super) async fn set_counter(&mut self, sequence: &Sequence, next: i64) -> Result<Option<i64>> {
+        let next = self.update_counter(sequence, store::NUMBER, Expr::constant(next, Type::Int8)).await?;
         if next.is_none() {
             Box::pin(self.open_counter(sequence)).await?;
         }
@@ -98,6 +116,9 @@ impl Session {
             {
                 let locking = Locking { wait: self.patience(), ..Locking::without_rows(Mode::Exclusive) };
                 self.txn.lock(store::TABLE, gate(old), locking).await?;
+                // Any other write would leave its row ahead, and skip values if the restart is undone.
+                let exact = Count { unit: 0, ..counting(old, 0) };
+                self.node.gateway.count(store::TABLE, exact).await?;
                 let frozen = Expr::constant(Value::Bytes(Vec::new()), Type::Bytea);
                 self.update_counter(old, store::DEFINITION, frozen).await?;
             }

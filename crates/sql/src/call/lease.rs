@@ -206,8 +206,13 @@ impl Session {
         for request in requests {
             spans.push(request.span(&table)?);
         }
+        let (table, terms, mut row) = (lg_txn::Table::new(table.id, table.version), first.terms()?, None);
+        let key = self.granted.is_followed.then(|| spans[0].start().clone());
         let tokens =
-            self.txn.acquire(lg_txn::Table::new(table.id, table.version), spans, &first.terms()?).await?;
+            self.txn.acquire_with_row(table, spans, &terms, key.is_some().then_some(&mut row)).await?;
+        if let Some((key, row)) = key.zip(row) {
+            self.granted.keep(table, key, row);
+        }
         self.progress.acted = true;
         Ok(tokens.into_iter().map(|token| Value::Int(token.0 as i64)).collect())
     }

@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use lg_catalog::{Catalog, Oid, Privilege, Sequence, Table};
 use lg_types::{Error, Result, SqlState, error};
-use lg_value::{Arithmetic, Expr, Kind, Type, Value};
+use lg_value::Value;
 use smallvec::SmallVec;
 
 use crate::session::Session;
-use crate::store;
 use crate::syntax::relation_in_text;
 
 /// A session's dealings with sequences.
@@ -149,9 +148,7 @@ impl Session {
             }
             let left = sequence.cache.max(rows_left as i64);
             let step = left.checked_mul(sequence.increment).ok_or_else(|| exhausted(&sequence))?;
-            let operands = vec![store::number(), Expr::constant(step, Type::Int8)];
-            let advanced = Expr::new(Kind::Arithmetic(Arithmetic::Add), Type::Int8, operands);
-            let end = match self.set_counter(&sequence, advanced).await {
+            let end = match self.advance_counter(&sequence, step).await {
                 Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => {
                     return Err(exhausted(&sequence));
                 }
@@ -208,7 +205,7 @@ impl Session {
             })?;
             // A second try would take back values that others have been given since the first.
             self.progress.acted = true;
-            if self.set_counter(&sequence, Expr::constant(next, Type::Int8)).await?.is_some() {
+            if self.set_counter(&sequence, next).await?.is_some() {
                 self.sequences.forget(&sequence);
                 self.sequences.spare.clear();
                 if called {

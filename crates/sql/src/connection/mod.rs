@@ -218,6 +218,7 @@ impl Connection {
         } else if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(error = ?error.message, "a statement met an internal error");
         }
+        self.session.granted = Default::default();
         self.session.fail().await;
         self.send_notices();
         self.writer.report(Severity::Error, &error);

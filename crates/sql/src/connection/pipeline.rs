@@ -41,6 +41,7 @@ impl Connection {
         let mut inserts = self.inserts_ahead(usize::MAX);
         self.start_statement(inserts.first()?.bound.statement.shown.clone());
         self.session.node.store.mark_in_use();
+        self.session.granted = Default::default();
         let (bookmark, was_blank) = (self.session.bookmark(), self.session.transaction.is_blank());
         let (savepoint, rows_written) = (self.session.txn.savepoint(), self.session.transaction.rows_written);
         let error = match self.run_together(&mut inserts).await {

@@ -41,6 +41,10 @@ impl Connection {
         mut last: bool,
     ) -> Result<Output> {
         let (statement, describes) = (bound.statement.clone(), bound.simple.is_some());
+        // Anything more in an acquire's own statement could take time, or write.
+        let is_followed =
+            !last && statement.is_one_call() && (describes || self.socket.reader.steps().next().is_some());
+        self.session.granted.advance(is_followed);
         let mut output = match &statement.kind {
             Kind::Utility(Command::Empty) => {
                 self.writer.empty_query();

@@ -12,6 +12,7 @@ mod lay;
 mod lookup;
 mod point;
 mod recheck;
+mod release;
 mod write;
 
 use std::sync::Arc;
@@ -26,12 +27,14 @@ use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan};
 pub use divide::changes_anything;
 pub use lg_query::Columns;
 pub use point::Point;
+use release::Releasing;
 
 use crate::call;
 
 pub struct Program {
     /// A shorter way to run the whole program, if it has one.
     pub point: Option<Point>,
+    pub releasing: Option<Box<Releasing>>,
     /// These run first, in order.
     pub stages: Vec<Stage>,
     pub body: Body,
@@ -196,7 +199,8 @@ impl Program {
         let may_owe_leases = bodies().any(|body| body.writing().is_some())
             && !bodies().flat_map(Body::exprs).any(call::needs_transaction);
         let point = stages.is_empty().then(|| Point::of(&body)).flatten();
-        Program { point, stages, body, added_params, write_command, may_be_slow, may_owe_leases }
+        let releasing = stages.is_empty().then(|| Releasing::of(&body)).flatten().map(Box::new);
+        Program { point, releasing, stages, body, added_params, write_command, may_be_slow, may_owe_leases }
     }
 
     /// Inserts the rows of this query, as `insert` would those of a `COPY`.

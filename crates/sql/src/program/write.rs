@@ -100,7 +100,7 @@ impl Insert {
 }
 
 impl Modify {
-    fn action_at_owner(&self) -> Option<Action> {
+    pub(super) fn action_at_owner(&self) -> Option<Action> {
         let (lookup, _) = self.source.locked_lookup().filter(|(lookup, _)| lookup.access.is_one_row())?;
         let (table, filter) = (&lookup.stored.table, lookup.filter.clone());
         match &self.set {
@@ -135,26 +135,37 @@ impl Writing {
     }
 
     pub(super) fn exprs(&self) -> impl Iterator<Item = &Expr> {
-        let checks = self.constraints.iter().filter_map(|constraint| match constraint {
-            Constraint::Check { condition, .. } => Some(condition),
-            Constraint::NotNull { .. } => None,
-        });
-        checks.chain(self.returning.iter().flatten())
+        self.checks().chain(self.returning.iter().flatten())
     }
 
-    /// Lets the row's owner run `action`, unless one of its expressions needs the session, or could hold
-    /// up the owner's thread.
+    fn checks(&self) -> impl Iterator<Item = &Expr> {
+        self.constraints.iter().filter_map(|constraint| match constraint {
+            Constraint::Check { condition, .. } => Some(condition),
+            Constraint::NotNull { .. } => None,
+        })
+    }
+
     fn offer(&mut self, action: Option<Action>) {
-        let Some(action) = action else { return };
+        let plan = |action| self.plan_at_owner(action, self.returning.clone().unwrap_or_default());
+        self.at_owner = action.and_then(plan).map(Into::into);
+    }
+
+    /// `None` if one of its expressions needs the session, or could hold up the owner's thread.
+    pub(super) fn plan_at_owner(&self, action: Action, returning: Vec<Expr>) -> Option<ChangePlan> {
         let own: Vec<_> = match &action {
             Action::Update(update) | Action::Insert(Conflict::Update(update)) => exprs_of(update).collect(),
             Action::Delete { filter } => filter.iter().collect(),
             Action::Insert(_) => Vec::new(),
         };
-        if !own.into_iter().chain(self.exprs()).any(|expr| expr.may_be_slow() || asks_session(expr)) {
-            let returning = self.returning.clone().unwrap_or_default();
-            let (table, constraints) = (self.stored.table.name.clone(), self.constraints.clone());
-            self.at_owner = Some(ChangePlan { table, action, constraints, returning }.into());
+        if own
+            .into_iter()
+            .chain(self.checks())
+            .chain(&returning)
+            .any(|expr| expr.may_be_slow() || asks_session(expr))
+        {
+            return None;
         }
+        let (table, constraints) = (self.stored.table.name.clone(), self.constraints.clone());
+        Some(ChangePlan { table, action, constraints, returning, releases: false })
     }
 }

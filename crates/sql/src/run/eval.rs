@@ -60,7 +60,7 @@ impl Env for Attempt<'_> {
     }
 }
 
-fn count_calls(exprs: &[Expr]) -> usize {
+pub fn count_calls(exprs: &[Expr]) -> usize {
     exprs
         .iter()
         .map(|expr| {

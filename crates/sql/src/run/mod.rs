@@ -22,6 +22,7 @@ use std::collections::VecDeque;
 use lg_types::{Result, error};
 use lg_value::{Context, Inputs, Value};
 
+pub use eval::count_calls;
 use stages::Execution;
 pub use stream::{ALL, Stream};
 pub use write::{Edit, check_key_size};

@@ -1,8 +1,8 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
 use lg_query::plan::RowLock;
-use lg_types::{Error, Key, Result};
-use lg_value::{Change, Encoded, Outcome, Row, Write};
+use lg_types::{Error, Key, Result, Token};
+use lg_value::{Change, Encoded, Outcome, Row, Value, Write};
 
 use super::insert::stable_values;
 use super::{Arguments, Count, Output, Values, write};
@@ -36,6 +36,7 @@ impl Session {
             return self.use_row(point, None, arguments);
         };
         let row = match lock {
+            None if let Some(row) = self.row_from_grant(lookup.stored.storage(), &key) => row,
             None => self.txn.get(lookup.stored.storage(), key.clone()).await?,
             Some(lock) => self.txn.lock_key(lookup.stored.storage(), &key, self.locking(lock)).await?,
         };
@@ -71,6 +72,23 @@ impl Session {
         }
     }
 
+    /// Whether it is a write that releases its own row's lease and no other, which [`Session::apply`] can run too.
+    pub fn releases_at_owner(&self, program: &Program, arguments: &Arguments) -> Result<bool> {
+        let Some(releasing) = &program.releasing else { return Ok(false) };
+        let (Point::Change { lookup, .. }, inputs) = (&releasing.point, arguments.over(&[])) else {
+            return Ok(false);
+        };
+        let token = match releasing.token.as_ref().map(|token| token.eval(&inputs)) {
+            None => None,
+            Some(Ok(Value::Int(token))) => Some(Token(token as u64)),
+            Some(_) => return Ok(false),
+        };
+        Ok(lookup
+            .access
+            .key(&inputs)?
+            .is_some_and(|key| self.txn.would_release_only(lookup.stored.table.id, &key, token)))
+    }
+
     /// Runs a one-row write as a transaction of its own, in one request. `interrupt` ends its wait.
     pub async fn apply(
         &mut self,
@@ -79,8 +97,11 @@ impl Session {
         interrupt: impl Future<Output = Error>,
     ) -> Result<Output> {
         let mut interrupt = std::pin::pin!(interrupt);
-        let (stored, plan, command, returns, key, proposed) = match (&program.point, &program.body) {
-            (&Some(Point::Change { ref lookup, ref plan, command, returns }), _) => {
+        let (stored, plan, command, returns, key, proposed) = match (
+            program.releasing.as_ref().map(|own| &own.point).or(program.point.as_ref()),
+            &program.body,
+        ) {
+            (Some(&Point::Change { ref lookup, ref plan, command, returns }), _) => {
                 let Some(key) = lookup.access.key(&arguments.over(&[]))? else {
                     return Ok(written(command, returns, None));
                 };

@@ -2,6 +2,7 @@
 //! it is tried again.
 
 mod bookmark;
+mod granted;
 mod leased;
 mod portal;
 mod prepared;
@@ -50,6 +51,7 @@ pub struct Session {
     /// What `RESET` goes back to.
     initial: Arc<Settings>,
     pub sequences: Sequences,
+    pub granted: granted::Granted,
     /// The catalog that its role and `leased` were last checked against.
     followed: Weak<Catalog>,
     leased: Vec<leased::LeasedTable>,
@@ -108,6 +110,7 @@ impl Session {
             initial: settings.clone(),
             settings,
             sequences: Sequences::default(),
+            granted: Default::default(),
             followed: Weak::new(),
             leased: Vec::new(),
             statements: Default::default(),
@@ -335,7 +338,10 @@ impl Session {
             Purpose::Explain { analyze } => {
                 watch.over(Box::pin(self.explain(program, analyze, arguments))).await?
             }
-            Purpose::Send if self.progress.alone && program.runs_at_owner() => {
+            Purpose::Send
+                if self.progress.alone
+                    && (program.runs_at_owner() || self.releases_at_owner(program, arguments)?) =>
+            {
                 self.apply(program, arguments, watch.tripped()).await?
             }
             _ => watch.over(std::pin::pin!(self.run(program, arguments))).await?,

@@ -107,6 +107,9 @@ impl Serve for Apply {
             );
             // The riders are answered only once the row is visible.
             tablet.saving.hoist();
+            if let Some(hold) = self.under.as_ref().filter(|_| self.change.plan.releases) {
+                tablet.end_lease(hold.token);
+            }
         } else {
             tablet.free(holder, false);
         }

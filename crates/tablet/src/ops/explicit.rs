@@ -6,12 +6,15 @@ use std::sync::Arc;
 use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_log::Fence;
 use lg_types::{Error, HashMap, Key, Mode, Span, Timestamp, Token, TxnId, error};
+use lg_value::Row;
 
+use super::read::ready;
 use super::{Want, check_count, lost_lease, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::ledger::{Lease, Outcome};
 use crate::protocol::{
-    Acquire, FindLeases, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke, Use, Used, Wait, role_name,
+    Acquire, AcquireRow, FindLeases, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke, Use, Used, Wait,
+    role_name,
 };
 use crate::record::Entry;
 use crate::saving::Effect;
@@ -231,6 +234,38 @@ impl Serve for Acquire {
 
     fn key(&self) -> Option<&Key> {
         self.spans.first().map(|(span, _)| span.start())
+    }
+}
+
+impl Serve for AcquireRow {
+    type Answer = (Vec<Token>, Option<Option<Row>>);
+    const ENDS_TXN: bool = true;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Self::Answer, After)> {
+        let Some(key) = self.0.key().filter(|key| tablet.range.contains(key)).cloned() else {
+            return Err(Error::internal("a lease was sent to the wrong tablet").into());
+        };
+        let row = ready(tablet.rows.get(&key, None, progress.fetched.as_ref())?)?.row;
+        // An earlier user of a lease that is found by its name may still be writing.
+        let is_settled = tablet.locks.pinned_in(&Span::Key(key)).next().is_none();
+        let (tokens, after) = self.0.step(tablet, progress)?;
+        Ok(((tokens, is_settled.then_some(row)), after))
+    }
+
+    fn once(&self) -> Option<Once> {
+        self.0.once()
+    }
+
+    fn recall(&self, outcome: Outcome) -> Option<Self::Answer> {
+        Some((self.0.recall(outcome)?, None))
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        self.0.txn()
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.0.key()
     }
 }
 

@@ -3,6 +3,7 @@
 mod adopt;
 mod apply;
 mod commit;
+mod count;
 mod explicit;
 mod lock;
 mod read;
@@ -19,6 +20,7 @@ use crate::tablet::Tablet;
 
 pub use apply::Ride;
 pub use commit::GATEWAY_PATIENCE;
+pub use count::Counter;
 
 /// How long a write may wait for room in the log before it is refused.
 const MAX_THROTTLE: Duration = Duration::from_secs(10);

@@ -1,0 +1,144 @@
+//! Counters, for sequences. A busy one saves a number ahead of those given out, and then counts in memory.
+//!
+//! So it costs a confirmation instead of an fsync, and a successor can only skip numbers. What it has in memory
+//! stands only while its row is the version that it wrote (journal/sequences.md).
+
+use std::time::Duration;
+
+use lg_lease::{Holder, Term};
+use lg_log::Fence;
+use lg_types::{Key, Mode, Span, Timestamp, TxnId, error};
+use lg_value::{Row, Value};
+use tokio::time::Instant;
+
+use super::read::ready;
+use super::{Want, no_layout};
+use crate::job::{self, After, Progress, Serve, Step};
+use crate::ledger::Batch;
+use crate::protocol::{Count, Wait};
+use crate::record::Entry;
+use crate::tablet::Tablet;
+
+/// A counter that is unused for this long saves the true number, so that a restart skips nothing.
+const IDLE: Duration = Duration::from_millis(200);
+/// After this many requests without a break, it goes ahead by a unit for each further one, up to the next limit.
+const BUSY_FROM: u64 = 16;
+const MOST_AHEAD: u64 = 4096;
+
+pub struct Counter {
+    /// The last request that wrote its row.
+    request: Count,
+    written: Timestamp,
+    now: i64,
+    saved: i64,
+    requests: u64,
+    used: Instant,
+}
+
+impl Count {
+    /// Answers from memory, if that stays within what is saved.
+    fn take_from(&self, counter: &mut Counter) -> Option<i64> {
+        let next = counter.now.checked_add(self.step)?;
+        let (least, most) = (counter.now.min(counter.saved), counter.now.max(counter.saved));
+        (least..=most).contains(&next).then_some(())?;
+        counter.now = next;
+        Some(next)
+    }
+
+    /// Writes its row, ahead of the sum if earlier `requests` came without a break.
+    fn save(
+        &self,
+        tablet: &mut Tablet,
+        mut values: Vec<Value>,
+        from: i64,
+        requests: u64,
+        at: Timestamp,
+    ) -> Step<i64> {
+        let now =
+            from.checked_add(self.step).ok_or_else(|| error!(NUMERIC_OUT_OF_RANGE, "bigint out of range"))?;
+        let ahead = self.unit.checked_mul(requests.saturating_sub(BUSY_FROM).min(MOST_AHEAD) as i64);
+        let saved = ahead.and_then(|ahead| now.checked_add(ahead)).unwrap_or(now);
+        values[self.column] = Value::Int(saved);
+        let (holder, span) = (Holder::Txn(self.txn), Span::Key(self.key.clone()));
+        let (_, token) = tablet.locks.claim_on(holder, &span, Mode::Exclusive).expect("it has taken the key");
+        tablet.locks.set_term(holder, Term::Pinned { at, prepared: false });
+        tablet.fence(Fence { span, token });
+        let rows = vec![(self.key.clone(), Some(Row::encode(&values)))];
+        tablet.write(holder, Entry::Write(Batch { at, rows, layout: None }));
+        let used = tablet.uptime.instant();
+        let counter =
+            Counter { request: self.clone(), written: at, now, saved, requests: requests + 1, used };
+        tablet.counters.insert(self.key.clone(), counter);
+        Ok(now)
+    }
+}
+
+impl Serve for Count {
+    type Answer = Option<i64>;
+    const ENDS_TXN: bool = true;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Option<i64>, After)> {
+        let span = Span::Key(self.key.clone());
+        tablet.check_inside(std::iter::once(&span))?;
+        let version = ready(tablet.rows.get(&self.key, None, progress.fetched.as_ref())?)?;
+        let mut known =
+            tablet.counters.get_mut(&self.key).filter(|counter| counter.written == version.newest);
+        let gives_back = self.step == 0 && self.unit == 0;
+        if let Some(counter) = known.as_mut().filter(|_| !gives_back)
+            && let Some(number) = self.take_from(counter)
+        {
+            (counter.requests, counter.used) = (counter.requests + 1, tablet.uptime.instant());
+            tablet.end_unless_pinned(self.txn);
+            return Ok((Some(number), After::Confirmed));
+        }
+        let known = known.map(|counter| (counter.now, counter.requests));
+        let at = tablet.issue()?;
+        tablet.enter(self.txn, progress, at)?;
+        tablet.take(
+            Want { txn: self.txn, mode: Mode::Exclusive, wait: Wait::Forever, fresh: at },
+            &span,
+            progress,
+        )?;
+        let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
+        let values = version.row.map(|row| layout.decode(&row)).transpose()?.unwrap_or_default();
+        let is_open = self.step == 0 || values.get(self.stopped_by).is_some_and(Value::is_null);
+        let stored = values.get(self.column).and_then(Value::as_int).filter(|_| is_open);
+        let Some((from, requests)) = known.or(stored.filter(|_| self.step != 0).map(|stored| (stored, 0)))
+        else {
+            tablet.end_unless_pinned(self.txn);
+            return Ok((stored, After::Confirmed));
+        };
+        tablet.await_room(progress)?;
+        tablet.check_writable(false, true)?;
+        Ok((Some(self.save(tablet, values, from, requests, at)?), After::Saved))
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        Some(self.txn)
+    }
+
+    fn key(&self) -> Option<&Key> {
+        Some(&self.key)
+    }
+}
+
+impl Tablet {
+    /// Forgets the counters that are idle, once their rows have their true numbers.
+    pub fn rest_counters(&mut self, now: Instant) {
+        let mut ahead = Vec::new();
+        self.counters.retain(|_, counter| {
+            let is_idle = now - counter.used >= IDLE;
+            // It is tried once, since the row may have been written by another.
+            let gives_back = is_idle && counter.now != counter.saved && counter.request.unit != 0;
+            if gives_back {
+                counter.request.unit = 0;
+                ahead.push(counter.request.clone());
+            }
+            !is_idle || gives_back
+        });
+        for request in ahead {
+            let give_back = Count { txn: TxnId(self.host.clock.now()), step: 0, ..request };
+            self.submit(job::new(give_back, None, drop));
+        }
+    }
+}
