@@ -6,6 +6,7 @@
 //!
 //! [`Rows`] only decides: whatever needs I/O, it hands back as a [`Fetch`], a [`Job`] or a [`ScanPart`].
 
+mod cache;
 mod compaction;
 mod fetch;
 mod job;

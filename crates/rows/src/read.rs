@@ -117,8 +117,7 @@ impl View<'_> {
     /// `None` if only a segment can tell.
     fn get(&self, key: &Key) -> Option<Version> {
         let Rows { storage, lineage, memtables, .. } = self.rows;
-        let slot = (*lineage, key.clone());
-        if let Some(cached) = storage.rows.get(&slot).filter(|cached| cached.newest <= self.at) {
+        if let Some(cached) = storage.rows.lock().get(*lineage, key).filter(|cached| cached.newest <= self.at) {
             return Some(cached);
         }
         let mut newest = None;
@@ -140,10 +139,11 @@ impl View<'_> {
             },
         };
         // The cache holds latest versions, and a snapshot from before a load may lack one.
+        let version = version(row);
         if newest.is_none() && self.at >= self.rows.adopted_at {
-            storage.rows.insert(slot, version(row.clone()));
+            storage.rows.lock().put(*lineage, key, version.newest, version.row.as_ref());
         }
-        Some(version(row))
+        Some(version)
     }
 
     /// The key's entry in the newest run that has one, if bounds, filters and cached blocks can tell.

@@ -13,7 +13,7 @@ use crate::job::Claim;
 use crate::manifest::Source;
 use crate::memtable::{self, Memtable, Written, too_old};
 use crate::redundancy::Redundancy;
-use crate::{Manifest, Storage, Version};
+use crate::{Manifest, Storage};
 
 /// How long a tablet's memtables outlive it, for the scans that it planned before it split or moved.
 const SCAN_GRACE: Duration = Duration::from_secs(60);
@@ -119,9 +119,9 @@ impl Rows {
         active.has_deletions |= row.is_none();
         self.streak = (at, if self.streak.0 == at { self.streak.1 + 1 } else { 1 });
         if self.streak.1 <= CACHED_PER_COMMIT {
-            self.storage.rows.insert((self.lineage, key.clone()), Version { row: row.clone(), newest: at });
+            self.storage.rows.lock().put(self.lineage, &key, at, row.as_ref());
         } else {
-            self.storage.rows.remove(&(self.lineage, key.clone()));
+            self.storage.rows.lock().remove(self.lineage, &key);
         }
         active.memtable.put(key, at, row);
         self.quiet_since = None;

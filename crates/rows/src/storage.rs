@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::Net;
-use lg_segment::{Cache, Filter, Segments, ShardRef, Weighed};
+use lg_segment::{Cache, Filter, Segments, ShardRef};
 use lg_shard::Disk;
 use lg_types::cluster::Control;
-use lg_types::{Host, Key, NodeId, Result, TableId};
+use lg_types::{Host, NodeId, Result, TableId};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::Version;
+use crate::cache::RowCache;
 use crate::memtable::Memtables;
 
 #[derive(Clone, Debug)]
@@ -76,7 +77,7 @@ pub struct Storage {
     pub(crate) core: Handle,
     pub(crate) segments: Arc<Segments>,
     /// Each key's latest version, by its tablet's lineage. Every write goes through it.
-    pub(crate) rows: Cache<(u64, Key), Version>,
+    pub(crate) rows: Mutex<RowCache>,
     pub(crate) filters: Cache<ShardRef, Filter>,
     pub(crate) memtables: Arc<Memtables>,
     // Each kind of job has turns of its own, so that none waits behind a less urgent kind.
@@ -100,7 +101,7 @@ impl Storage {
         Ok(Arc::new(Storage {
             segments: segments.await?,
             core: Handle::current(),
-            rows: lg_segment::cache(config.row_cache_bytes, 64),
+            rows: Mutex::new(RowCache::new(config.row_cache_bytes as usize)),
             filters: lg_segment::cache(config.filter_cache_bytes, 1),
             memtables,
             flushes: Semaphore::new(4),
@@ -135,11 +136,5 @@ impl Storage {
             tokio::time::sleep(after).await;
             host.upkeep_runtime().spawn(async { drop(garbage) });
         });
-    }
-}
-
-impl Weighed for Version {
-    fn bytes(&self) -> usize {
-        160 + self.row.as_ref().map_or(0, |row| row.0.len())
     }
 }
