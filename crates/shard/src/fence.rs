@@ -6,13 +6,17 @@
 //! Only a higher token can refuse a write, and tokens rise with time. So a check looks back over the few keys
 //! written since its lease began, and keys go into a search tree only when old leases make that pay.
 
+mod recent;
+
 use std::collections::BTreeMap;
 
 use lg_types::{Key, KeyRange, Span, Token};
 use serde::{Deserialize, Serialize};
 
-/// Putting a key into a tree that is not cached costs about as much as looking back over this many.
-const INDEX_COST: usize = if cfg!(test) { 1 } else { 64 };
+use self::recent::Recent;
+
+/// The most that a packed fence takes besides its keys.
+const FENCE_BYTES: usize = 16;
 
 /// A write's claim on a key or range. A store refuses it if it has seen a higher token there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,24 +38,13 @@ pub struct Floor {
 pub(crate) struct Fences {
     /// Its exceptions are sorted by token, then by first key.
     floor: Floor,
-    /// In order of arrival.
-    recent: Vec<Recent>,
-    /// How many of those checks have looked at, in all.
-    looked_at: usize,
+    recent: Recent,
     keys: BTreeMap<Key, Token>,
     /// Ranges, flattened: each token holds from its key up to the next entry's.
     steps: BTreeMap<Key, Token>,
     /// The highest token in `keys` and `steps`.
     indexed: Token,
     bytes: usize,
-}
-
-#[derive(Debug)]
-struct Recent {
-    key: Key,
-    token: Token,
-    /// Of this one and all before it.
-    highest: Token,
 }
 
 impl Fences {
@@ -66,7 +59,7 @@ impl Fences {
 
     /// Every fence that the floor does not imply.
     pub fn raised(&self) -> impl Iterator<Item = Fence> {
-        let keys = self.keys.iter().chain(self.recent.iter().map(|seen| (&seen.key, &seen.token)));
+        let keys = self.keys.iter().chain(self.recent.iter());
         let keys = keys.map(|(key, &token)| Fence { span: Span::Key(key.clone()), token });
         let ends = self.steps.keys().skip(1).cloned().map(Some).chain([None]);
         let ranges = self.steps.iter().zip(ends).map(|((start, &token), end)| Fence {
@@ -84,15 +77,10 @@ impl Fences {
     }
 
     fn is_outranked(&mut self, Fence { span, token }: &Fence) -> bool {
-        if self.looked_at > INDEX_COST * (self.recent.len() + INDEX_COST) {
+        if self.recent.is_worth_indexing() {
             self.index_recent();
         }
-        let later = self.recent.iter().rev().take_while(|seen| seen.highest > *token);
-        let mut later = later.inspect(|_| self.looked_at += 1);
-        if later.any(|seen| seen.token > *token && span.contains(&seen.key)) {
-            return true;
-        }
-        self.indexed > *token && self.highest_indexed(span) > *token
+        self.recent.outranks(span, *token) || self.indexed > *token && self.highest_indexed(span) > *token
     }
 
     fn highest_indexed(&self, span: &Span) -> Token {
@@ -106,8 +94,7 @@ impl Fences {
     }
 
     fn index_recent(&mut self) {
-        self.looked_at = 0;
-        for Recent { key, token, .. } in self.recent.drain(..) {
+        for (key, token) in self.recent.drain() {
             self.indexed = self.indexed.max(token);
             let seen = self.keys.entry(key).or_default();
             *seen = token.max(*seen);
@@ -118,8 +105,7 @@ impl Fences {
         let (token, size) = (fence.token, packed_size(&fence.span));
         match fence.span {
             Span::Key(key) => {
-                let highest = self.recent.last().map_or(token, |last| last.highest.max(token));
-                self.recent.push(Recent { key, token, highest });
+                self.recent.push(key, token);
                 self.bytes += size;
             }
             Span::Range(range) if range.is_empty() => {}
@@ -146,14 +132,11 @@ impl Fences {
             return;
         }
         floor.except.sort_by(|a, b| (a.token, a.span.start()).cmp(&(b.token, b.span.start())));
-        let room = 2 * self.recent.len();
-        self.recent.retain(|seen| seen.token >= floor.below);
-        let kept: Vec<Fence> = self.raised().filter(|fence| fence.token >= floor.below).collect();
-        let bytes = floor.except.iter().map(|fence| packed_size(&fence.span)).sum();
-        // The list would only grow to the same size again, in fresh pages.
         let mut recent = std::mem::take(&mut self.recent);
-        recent.clear();
-        recent.shrink_to(room);
+        recent.forget_below(floor.below);
+        let kept: Vec<Fence> = self.raised().filter(|fence| fence.token >= floor.below).collect();
+        let young = recent.iter().map(|(key, _)| FENCE_BYTES + key.len());
+        let bytes = floor.except.iter().map(|fence| packed_size(&fence.span)).chain(young).sum();
         *self = Fences { floor, bytes, recent, ..Fences::default() };
         kept.into_iter().for_each(|fence| self.raise(fence));
     }
@@ -172,7 +155,7 @@ impl Fences {
 }
 
 fn packed_size(span: &Span) -> usize {
-    16 + match span {
+    FENCE_BYTES + match span {
         Span::Key(key) => key.len(),
         Span::Range(range) => range.start.len() + range.end.as_ref().map_or(0, |end| end.len()),
     }

@@ -117,7 +117,7 @@ impl Queue {
 
     fn open(&mut self) -> &mut Draft {
         if self.drafts.back().is_none_or(|draft| draft.bytes.len() >= self.frame_bytes) {
-            let mut bytes = Vec::with_capacity(BLOCK);
+            let mut bytes = Vec::with_capacity(3 * BLOCK);
             bytes.resize(HEADER_BYTES, 0);
             self.drafts.push_back(Draft { oldest: self.oldest, bytes });
             self.last += 1;

@@ -8,6 +8,7 @@
 use lg_types::cluster::ClusterMap;
 use lg_types::{BootId, Epoch, HashMap, TabletId, invariant};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::fence::Fences;
 use crate::journal::{Frame, Queue};
@@ -51,7 +52,7 @@ struct Tablet {
     origin: Origin,
     fences: Fences,
     fences_frame: u64,
-    logs: Vec<Log>,
+    logs: SmallVec<[Log; 1]>,
 }
 
 struct Log {
@@ -205,7 +206,7 @@ impl Shelf {
 
 impl Tablet {
     fn new(origin: Origin) -> Tablet {
-        Tablet { origin, fences: Fences::default(), fences_frame: u64::MAX, logs: Vec::new() }
+        Tablet { origin, fences: Fences::default(), fences_frame: u64::MAX, logs: SmallVec::new() }
     }
 
     fn bytes(&self) -> usize {

@@ -3,7 +3,7 @@
 //! They stay in memory, since tails are short and a takeover wants them at once. They are packed into
 //! chunks, so that an append seldom allocates, and so that trimming and copying take few steps.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use crate::protocol::{Shard, pack, unpack};
 
@@ -11,7 +11,9 @@ const CHUNK_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct Tail {
-    chunks: VecDeque<Chunk>,
+    full: Vec<Chunk>,
+    /// Apart from the others, which spares each append a wait for memory.
+    open: Option<Chunk>,
     bytes: usize,
 }
 
@@ -28,13 +30,17 @@ impl Tail {
     }
 
     pub fn chunks_mut(&mut self) -> impl Iterator<Item = &mut Chunk> {
-        self.chunks.iter_mut()
+        self.full.iter_mut().chain(&mut self.open)
+    }
+
+    fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.full.iter().chain(&self.open)
     }
 
     /// Takes packed shards, of which the highest is of `last_record`.
     pub fn add(&mut self, shards: &[u8], last_record: u64, frame: u64) {
         self.bytes += shards.len();
-        match self.chunks.back_mut() {
+        match &mut self.open {
             Some(chunk) if chunk.shards.len() + shards.len() <= CHUNK_BYTES => {
                 chunk.shards.extend_from_slice(shards);
                 chunk.last_record = chunk.last_record.max(last_record);
@@ -44,26 +50,27 @@ impl Tail {
                 // A log that has filled one chunk will fill the next.
                 let mut chunk = Vec::with_capacity(if last.is_some() { CHUNK_BYTES } else { 0 });
                 chunk.extend_from_slice(shards);
-                self.chunks.push_back(Chunk { frame, shards: chunk, last_record });
+                self.full.extend(last.replace(Chunk { frame, shards: chunk, last_record }));
             }
         }
     }
 
     pub fn trim(&mut self, through: u64) {
-        self.chunks.retain(|chunk| chunk.last_record > through);
-        if let Some(first) = self.chunks.front_mut() {
+        self.full.retain(|chunk| chunk.last_record > through);
+        self.open.take_if(|chunk| chunk.last_record <= through);
+        if let Some(first) = self.chunks_mut().next() {
             let all = std::mem::take(&mut first.shards);
             let kept = unpack::<Shard>(&all).flatten().filter(|shard| shard.record > through);
             kept.for_each(|shard| pack(&shard, &mut first.shards));
         }
-        self.bytes = self.chunks.iter().map(|chunk| chunk.shards.len()).sum();
+        self.bytes = self.chunks().map(|chunk| chunk.shards.len()).sum();
     }
 
     /// Keeps the newest copy of each shard after `trimmed`. The journal may hold several.
     pub fn tidy(&mut self, trimmed: u64) {
-        let chunks = std::mem::take(self).chunks;
+        let old = std::mem::take(self);
         let mut newest = BTreeMap::new();
-        for chunk in &chunks {
+        for chunk in old.chunks() {
             for shard in unpack::<Shard>(&chunk.shards).flatten().filter(|shard| shard.record > trimmed) {
                 newest.insert((shard.record, shard.position), (shard, chunk.frame));
             }
@@ -79,7 +86,7 @@ impl Tail {
     /// About `bytes` of shards from chunk `first` on, and the chunk to go on from.
     pub fn page(&self, first: usize, bytes: usize) -> (Vec<u8>, Option<usize>) {
         let mut page = Vec::new();
-        for (index, chunk) in self.chunks.iter().enumerate().skip(first) {
+        for (index, chunk) in self.chunks().enumerate().skip(first) {
             if page.len() >= bytes {
                 return (page, Some(index));
             }
