@@ -1,4 +1,7 @@
 //! Joins the shelf to the network and the disk. Whatever arrives during one write shares the next.
+//!
+//! The core thread only queues appends. The journal's thread checks them in order, just before it writes them.
+//! A seal does not wait for that queue: whatever it overtakes is refused, and so was never acknowledged.
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,7 +13,7 @@ use lg_types::cluster::ClusterMap;
 use lg_types::{BootId, Host, TabletId, invariant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::Disk;
 use crate::journal::Queue;
@@ -57,7 +60,8 @@ struct Shared {
     spares: watch::Receiver<Spares>,
     opened: Mutex<Option<Opened>>,
     state: Mutex<State>,
-    /// Appends have come while nothing was being written.
+    inbox: Mutex<Vec<(Appends, Responder<Verdict>)>>,
+    /// The inbox is no longer empty.
     arrivals: Notify,
     work: Notify,
     failure: watch::Sender<Option<String>>,
@@ -110,9 +114,9 @@ impl Store {
             writing_since: None,
             waiting: VecDeque::new(),
         });
-        let (arrivals, work, failure) = Default::default();
+        let (inbox, arrivals, work, failure) = Default::default();
         let (spares, opened) = (ring.spares(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
-        Ok(Store(Arc::new(Shared { boot, config, map, spares, opened, state, arrivals, work, failure })))
+        Ok(Store(Arc::new(Shared { boot, config, map, spares, opened, state, inbox, arrivals, work, failure })))
     }
 
     /// Starts writing and answering. Call it once, before the cluster hears of this run.
@@ -129,7 +133,7 @@ impl Store {
         }
 
         let store = shared.clone();
-        net.serve::<Appends>(move |_, request, responder| store.append(&request, responder));
+        net.serve::<Appends>(move |_, request, responder| store.receive(request, responder));
         let store = shared.clone();
         net.serve::<Confirm>(move |_, request, responder| responder.reply(&store.confirm(&request)));
         let store = shared.clone();
@@ -142,7 +146,7 @@ impl Store {
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
         tokio::spawn(shared.clone().wake_after_turns());
-        let commit = Box::pin(shared.clone().commit(ring));
+        let commit = Box::pin(shared.clone().commit(disk.clone(), ring));
         tokio::spawn(shared.clone().stop_after(async move { disk.host(commit).await }));
         Ok(())
     }
@@ -180,22 +184,42 @@ impl Store {
 
 /// How long after the start of a write of `bytes` the next may start.
 fn gathering(bytes: usize) -> Duration {
+    match mode() {
+        0 => return Duration::ZERO,
+        3 if bytes < AMPLE_BYTES => return (Duration::from_secs(bytes as u64) / (3 << 20)).min(Duration::from_micros(2000)),
+        _ => {}
+    }
     let at_busy_rate = || Duration::from_secs(bytes as u64) / BUSY_RATE;
     if bytes < AMPLE_BYTES { at_busy_rate().min(LONGEST_GATHER) } else { Duration::ZERO }
 }
 
+fn mode() -> u64 {
+    static MODE: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| std::env::var("LG_GATHER").map_or(Some(2), |mode| mode.parse().ok()));
+    MODE.unwrap_or_else(|| std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % 4)
+}
+
 impl Shared {
+    fn receive(&self, request: Appends, responder: Responder<Verdict>) {
+        // Refused here, since the journal's thread may be waiting for room on the disk, or have stopped.
+        if let Err(unable) = self.check_boot(request.boot).and_then(|()| self.check_disk()) {
+            return responder.reply(&Err(unable));
+        }
+        let mut inbox = self.inbox.lock();
+        inbox.push((request, responder));
+        if inbox.len() == 1 {
+            self.arrivals.notify_one();
+        }
+    }
+
     fn append(&self, request: &Appends, responder: Responder<Verdict>) {
-        let state = &mut *self.state.lock();
-        let verdict = self.judge(request, state);
+        let mut state = self.state.lock();
+        let verdict = self.judge(request, &mut state);
         let frame = state.shelf.queue.last();
         if verdict.is_err() || frame == state.durable_frame {
+            drop(state);
             responder.reply(&verdict);
         } else {
             state.waiting.push_back((frame, verdict, responder));
-        }
-        if state.writing_since.is_none() {
-            self.arrivals.notify_one();
         }
     }
 
@@ -208,9 +232,8 @@ impl Shared {
     }
 
     fn judge(&self, request: &Appends, state: &mut State) -> Verdict {
-        self.check_boot(request.boot)?;
         self.check_disk()?;
-        let (map, mut refused) = (self.map.borrow(), Vec::new());
+        let (map, mut refused) = (self.map.borrow().clone(), Vec::new());
         for (index, append) in (0..).zip(unpack::<Append>(&request.appends)) {
             let append = append?;
             if !append.shards.is_empty() {
@@ -247,8 +270,11 @@ impl Shared {
     }
 
     /// On a real disk this has a thread of its own, and goes from write to write without the core thread.
-    async fn commit(self: Arc<Self>, mut ring: Ring) -> io::Result<()> {
+    async fn commit(self: Arc<Self>, disk: Arc<dyn Disk>, mut ring: Ring) -> io::Result<()> {
+        let mut arrived = Vec::new();
         loop {
+            std::mem::swap(&mut arrived, &mut self.inbox.lock());
+            arrived.drain(..).for_each(|(request, responder)| self.append(&request, responder));
             let frame = {
                 let State { shelf, writing_since, damaged_through, .. } = &mut *self.state.lock();
                 ring.suspect_through = *damaged_through;
@@ -269,19 +295,20 @@ impl Shared {
             ring.write(frame).await?;
             self.acknowledge(number, oldest);
             if Instant::now() < next_write {
-                sleep_until(next_write).await;
+                if mode() == 1 { tokio::time::sleep_until(next_write).await } else { disk.pause_until(next_write).await }
             }
         }
     }
 
     fn acknowledge(&self, number: u64, oldest: u64) {
-        let state = &mut *self.state.lock();
+        let mut state = self.state.lock();
         invariant!(number == state.durable_frame + 1, "frame {number} was written out of turn");
         (state.durable_frame, state.oldest_frame) = (number, oldest);
-        // Under the lock, so that no later reply can overtake them.
-        while let Some((_, verdict, responder)) = state.waiting.pop_front_if(|(frame, ..)| *frame <= number) {
-            responder.reply(&verdict);
-        }
+        let count = state.waiting.partition_point(|(frame, ..)| *frame <= number);
+        let durable: Vec<_> = state.waiting.drain(..count).collect();
+        // A reply wakes the core thread, which may want the lock for a confirmation.
+        drop(state);
+        durable.into_iter().for_each(|(_, verdict, responder)| responder.reply(&verdict));
     }
 
     /// A gap that was found at the start is closed too, or the next run would also count as lost.
@@ -324,7 +351,9 @@ impl Shared {
         tracing::error!("the shard store has stopped: {error}");
         let state = &mut *self.state.lock();
         self.failure.send_replace(Some(error.to_string()));
-        state.waiting.drain(..).for_each(|(_, _, responder)| responder.reply(&Err(Unable::Stopped)));
+        let unjudged = std::mem::take(&mut *self.inbox.lock()).into_iter().map(|(_, responder)| responder);
+        let responders = state.waiting.drain(..).map(|(_, _, responder)| responder).chain(unjudged);
+        responders.for_each(|responder| responder.reply(&Err(Unable::Stopped)));
     }
 
     async fn sweep(self: Arc<Self>) {

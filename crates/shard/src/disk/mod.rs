@@ -13,6 +13,7 @@ use std::pin::Pin;
 use bytes::Bytes;
 pub use memory::{Image, MemoryDisk};
 pub use real::RealDisk;
+use tokio::time::{Instant, sleep_until};
 
 /// The unit of [`Disk::overwrite`].
 pub const BLOCK: usize = 4096;
@@ -58,6 +59,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Runs `writer` where it can wait for the device itself, so that its writes cost no hand-off.
     async fn host(&self, writer: Writer) -> io::Result<()> {
         writer.await
+    }
+
+    /// A hosted writer's sleep.
+    async fn pause_until(&self, time: Instant) {
+        sleep_until(time).await;
     }
 
     /// Atomic and durable. Both names are in one directory.

@@ -5,16 +5,18 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
 use lg_types::directory;
+use parking_lot::Mutex;
 use rustix::io::{ReadWriteFlags, preadv2};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::{Disk, FileInfo, Writer};
 
@@ -32,6 +34,8 @@ pub struct RealDisk(Arc<Root>);
 struct Root {
     dir: PathBuf,
     stopped: AtomicBool,
+    /// The last file to be overwritten. Opening it again would be a fifth of a commit's work.
+    overwritten: Mutex<Option<(PathBuf, File)>>,
 }
 
 impl RealDisk {
@@ -39,7 +43,7 @@ impl RealDisk {
     pub fn open(dir: impl Into<PathBuf>) -> io::Result<Arc<RealDisk>> {
         let dir = std::path::absolute(dir.into())?;
         directory::create(&dir)?;
-        Ok(Arc::new(RealDisk(Arc::new(Root { dir, stopped: AtomicBool::new(false) }))))
+        Ok(Arc::new(RealDisk(Arc::new(Root { dir, stopped: AtomicBool::new(false), overwritten: Mutex::default() }))))
     }
 
     async fn run<T: Send + 'static>(
@@ -142,12 +146,22 @@ impl Disk for RealDisk {
 
     async fn overwrite(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         self.change(name, move |root, path| {
-            let file = File::options().write(true).custom_flags(libc::O_DSYNC).open(path)?;
+            let kept = root.overwritten.lock().take().filter(|(kept, _)| kept == path && offset > 0);
+            let (path, file) = match kept {
+                Some(kept) => kept,
+                None => (path.into(), File::options().write(true).custom_flags(libc::O_DSYNC).open(path)?),
+            };
             // Filling the file left it cached in huge pages, and each commit would walk all of one.
             if offset == 0 {
                 uncache(&file)?;
             }
-            root.stop_unless(file.write_all_at(&data, offset))
+            root.stop_unless(file.write_all_at(&data, offset))?;
+            // A file that was deleted while it was open takes writes, and loses them.
+            if file.metadata()?.nlink() == 0 {
+                return Err(ErrorKind::NotFound.into());
+            }
+            *root.overwritten.lock() = Some((path, file));
+            Ok(())
         })
         .await
     }
@@ -169,6 +183,11 @@ impl Disk for RealDisk {
             result
         };
         tokio::task::spawn_blocking(run).await?
+    }
+
+    /// The runtime's timers round up to a millisecond, and then wait for the core thread's turn.
+    async fn pause_until(&self, time: Instant) {
+        std::thread::sleep(time - Instant::now());
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
