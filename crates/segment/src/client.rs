@@ -139,7 +139,7 @@ impl Segments {
                 Some(index) => index,
                 None => {
                     let bytes = self.rebuild(access, &[lookup.index]).await?;
-                    let index: Arc<Index> = self.host.blocking(move || from_section(&bytes)).await?;
+                    let index = self.host.blocking(move || Index::decode(&bytes)).await?;
                     self.store.indexes.insert(lookup.shard, index.clone());
                     index
                 }

@@ -12,7 +12,7 @@ use lg_types::{Error, Key, KeyRange, Result, Span};
 use lg_value::Row;
 
 use crate::descriptor::Extent;
-use crate::format::{Block, Index, Search, from_section};
+use crate::format::{Block, Index, Search};
 use crate::{Entry, Found, Limit, Segment, Segments, Weighed};
 
 /// A file enters the cache once for this many of its bytes' worth of lookups. While there is room, that is
@@ -23,16 +23,16 @@ const MAX_COPIES: usize = 4;
 const CACHE_LINE: usize = 64;
 
 pub(crate) struct Mirror {
-    index: Index,
-    /// Each block's pages lie together here, where the file has them column by column.
-    pages: Bytes,
-    /// Where each page starts, and where the last one ends. The index would cost a cache miss for each.
+    index: Arc<Index>,
+    /// Each block's pieces lie together here, where the file has them band by band.
+    pieces: Bytes,
+    /// Where each block starts, and where the last one ends.
     starts: Vec<u32>,
 }
 
 impl Weighed for Arc<Mirror> {
     fn bytes(&self) -> usize {
-        self.pages.len() + size_of_val(&self.starts[..])
+        self.pieces.len() + size_of_val(&self.starts[..])
     }
 }
 
@@ -44,32 +44,26 @@ impl Mirror {
             let bytes = start.and_then(|start| body.get(start..start + extent.len as usize));
             bytes.ok_or_else(|| Error::internal("a page lies outside its file"))
         };
-        let index: Index = from_section(part(index)?)?;
+        let index = Index::decode(part(index)?)?;
         let columns: Vec<usize> = (0..index.columns()).collect();
-        let (mut pages, mut starts) = (Vec::with_capacity(body.len()), vec![0]);
+        let (mut pieces, mut starts) = (Vec::with_capacity(body.len()), vec![0]);
         for block in 0..index.blocks() {
             for extent in index.extents(&[block], &columns) {
-                pages.extend_from_slice(part(extent)?);
-                starts.push(pages.len() as u32);
+                pieces.extend_from_slice(part(extent)?);
             }
+            starts.push(pieces.len() as u32);
         }
-        Ok(Mirror { index, pages: pages.into(), starts })
-    }
-
-    /// Where each of a block's pages starts, and where the last one ends.
-    fn edges(&self, block: usize) -> &[u32] {
-        &self.starts[block * self.index.columns()..][..=self.index.columns()]
+        Ok(Mirror { index, pieces: pieces.into(), starts })
     }
 
     fn bytes_of(&self, block: usize) -> &[u8] {
-        let edges = self.edges(block);
-        &self.pages[edges[0] as usize..edges[edges.len() - 1] as usize]
+        &self.pieces[self.starts[block] as usize..self.starts[block + 1] as usize]
     }
 
     fn block(&self, block: usize) -> impl Block<'_> {
         // Touching it all now overlaps the waits for memory, which the decoder would meet one by one.
         std::hint::black_box(self.bytes_of(block).iter().step_by(CACHE_LINE).fold(0, |all, byte| all | byte));
-        self.edges(block).windows(2).map(|page| &self.pages[page[0] as usize..page[1] as usize])
+        self.index.pages(block, self.bytes_of(block))
     }
 }
 
@@ -104,7 +98,7 @@ impl Segments {
         };
         let (index, search) = (&mirror.index, Search::new(&mirror.index, spans, limit));
         let block = search.first_block().filter(|_| search.is_quick(index))?;
-        Some(search.finish(index, &mirror.pages.slice_ref(mirror.bytes_of(block))))
+        Some(search.finish(index, &mirror.pieces.slice_ref(mirror.bytes_of(block))))
     }
 
     /// Makes room for other files.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::descriptor::Extent;
 use crate::protocol::{Read, Suspect};
 use crate::store::checksum_error;
-use crate::{Segment, Segments};
+use crate::{Segment, Segments, ShardRef};
 
 /// Bulk reads queue behind shuffles, and a rebuild moves four times their bytes. So they hedge when
 /// the map says that the store is down, and on time alone only very late.
@@ -39,6 +39,12 @@ pub(crate) struct Access<'a> {
 impl Segment {
     pub(crate) fn access(&self, position: usize, lane: Lane) -> Access<'_> {
         Access { segment: self, position, lane }
+    }
+}
+
+impl Access<'_> {
+    pub fn shard(&self) -> ShardRef {
+        self.segment.shard(self.position)
     }
 }
 

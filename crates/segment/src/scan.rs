@@ -9,10 +9,10 @@ use bytes::Bytes;
 use lg_mux::Lane;
 use lg_types::{KeyRange, Result};
 use lg_value::Layout;
-use serde::de::DeserializeOwned;
 
 use crate::descriptor::Extent;
-use crate::format::{Bounds, DELETED, FIRST_VALUE, Index, KEY, Pages, from_section};
+use crate::format::{DELETED, FIRST_VALUE, Index, KEY, Pages, from_section};
+use crate::rebuild::Access;
 use crate::{Batch, Cache, ColumnBounds, Segment, Segments, ShardRef, Weighed};
 
 /// What a scan wants of a file.
@@ -34,8 +34,9 @@ pub struct Scan<'a> {
     index: Arc<Index>,
     blocks: Vec<usize>,
     decoded_blocks: usize,
-    /// Among the file's, and where in `bytes` the next page of each begins.
+    /// Among the file's.
     columns: Vec<usize>,
+    /// Where in `bytes` the next piece of each band begins.
     cursors: Vec<usize>,
     bytes: Bytes,
 }
@@ -63,11 +64,11 @@ impl Segments {
         lane: Lane,
     ) -> Result<Scan<'a>> {
         let file = &segment.files[position];
-        let index: Arc<Index> = self.section(&self.scan_indexes, segment, position, file.index, lane).await?;
+        let access = segment.access(position, lane);
+        let index = self.section(&self.scan_indexes, access, file.index, Index::decode).await?;
         let mut blocks: Vec<usize> = index.blocks_in(range).collect();
         if !wanted.bounds.is_empty() {
-            let bounds: Arc<Bounds> =
-                self.section(&self.scan_bounds, segment, position, file.bounds, lane).await?;
+            let bounds = self.section(&self.scan_bounds, access, file.bounds, from_section).await?;
             blocks.retain(|&block| bounds.admit(block, wanted.bounds));
         }
 
@@ -81,7 +82,7 @@ impl Segments {
         let extents = index.extents(&blocks, &columns);
         let bytes = match extents.is_empty() {
             true => Bytes::new(),
-            false => self.read(segment.access(position, lane), &extents).await?,
+            false => self.read(access, &extents).await?,
         };
         let start = |end: &mut usize, pages: &[Extent]| {
             Some(std::mem::replace(end, *end + pages.iter().map(|page| page.len as usize).sum::<usize>()))
@@ -90,19 +91,18 @@ impl Segments {
         Ok(Scan { wanted, range, index, blocks, decoded_blocks: 0, columns, cursors, bytes })
     }
 
-    async fn section<T: Weighed + Clone + DeserializeOwned>(
+    async fn section<T: Weighed + Clone>(
         &self,
         cache: &Cache<ShardRef, T>,
-        segment: &Segment,
-        position: usize,
+        access: Access<'_>,
         extent: Extent,
-        lane: Lane,
+        decode: fn(&[u8]) -> Result<T>,
     ) -> Result<T> {
-        if let Some(section) = cache.get(&segment.shard(position)) {
+        if let Some(section) = cache.get(&access.shard()) {
             return Ok(section);
         }
-        let section: T = from_section(&self.read(segment.access(position, lane), &[extent]).await?)?;
-        cache.insert(segment.shard(position), section.clone());
+        let section = decode(&self.read(access, &[extent]).await?)?;
+        cache.insert(access.shard(), section.clone());
         Ok(section)
     }
 }

@@ -19,7 +19,7 @@ use lg_types::{Error, Host, KeyRange, Result, TableId, error};
 use tokio::sync::mpsc;
 
 use crate::descriptor::Extent;
-use crate::format::{Index, QUICK_BYTES, Search, from_section};
+use crate::format::{Index, QUICK_BYTES, Search};
 use crate::protocol::{Lookup, Probe, Put, Read, Released, Suspect};
 use crate::{Cache, Config, Found, SegmentId, ShardRef};
 
@@ -214,7 +214,7 @@ impl Store {
     /// Blocks.
     fn look_up(&self, lookup: &Lookup) -> Result<Found> {
         let index = self.indexes.get_or_insert_with(&lookup.shard, || {
-            from_section(&self.read_checked(lookup.shard, &[lookup.index])?).map(Arc::new)
+            Index::decode(&self.read_checked(lookup.shard, &[lookup.index])?)
         })?;
         let search = Search::new(&index, &lookup.spans, lookup.limit);
         let bytes = self.read_checked(lookup.shard, &search.extents(&index))?;

@@ -12,7 +12,7 @@ use lg_value::Layout;
 use super::footer::{self, Chunk};
 use super::index::{Bounds, Index, stored_types};
 use super::page::{Kind, Source, Summary};
-use super::{Filter, KEY, Label, to_section};
+use super::{Filter, KEY, Label, band, to_section};
 use crate::batch::partition_point;
 use crate::descriptor::Extent;
 use crate::{Batch, File};
@@ -163,28 +163,46 @@ impl Builder {
         let blocks = &self.blocks[numbers.clone()];
         let (first, last) = (&blocks[0], &blocks[blocks.len() - 1]);
         let rows = first.rows.start..last.rows.end;
+        let page = |column: usize, block: usize| {
+            let Column { bytes, pages, .. } = &self.columns[column];
+            &bytes[pages[block].0.clone()]
+        };
+        let stored = |column| numbers.clone().map(|block| page(column, block).len()).sum();
+        let stored: Vec<usize> = (0..self.columns.len()).map(stored).collect();
         let mut index = Index {
             layout: self.layout.clone(),
             first_keys: blocks.iter().map(|block| block.first.clone()).collect(),
             rows: blocks.iter().map(|block| block.rows.len() as u16).collect(),
             offsets: Vec::new(),
             crcs: Vec::new(),
+            bands: band::choose(&stored, rows.len()),
         };
-        let (mut chunks, mut bounds) = (Vec::new(), Bounds(Vec::new()));
+        // From the start of each column's first page to the end of its last.
+        let mut spans = vec![0..0; self.columns.len()];
         let mut body = Vec::with_capacity(self.stored_bytes() / 3 + 2 * rows.len());
-        for column in &self.columns {
-            let (pages, offset) = (&column.pages[numbers.clone()], Label::BYTES + body.len());
-            for (page, _) in pages {
-                let page = append(&mut body, &column.bytes[page.clone()]);
-                index.offsets.push(page.offset);
-                index.crcs.push(page.crc);
+        for band in &index.bands {
+            let piece = |block| band.iter().map(|&column| page(column, block)).collect::<Vec<_>>();
+            let mut pieces = numbers.clone().map(piece).peekable();
+            while let Some(pages) = pieces.next() {
+                let start = body.len();
+                band::write(&pages, pieces.peek().map_or(&[], Vec::as_slice), &mut body);
+                let mut offset = Label::BYTES + start;
+                index.offsets.push(offset as u32);
+                index.crcs.push(crc32fast::hash(&body[start..]));
+                for (&column, page) in band.iter().zip(pages) {
+                    let first = if spans[column].is_empty() { offset } else { spans[column].start };
+                    spans[column] = first..offset + page.len();
+                    offset += page.len() + band::bridge_bytes(band.len());
+                }
             }
-            let summaries = pages.iter().map(|(_, summary)| summary);
+        }
+        let (mut chunks, mut bounds) = (Vec::new(), Bounds(Vec::new()));
+        for (column, span) in self.columns.iter().zip(spans) {
+            let summaries = column.pages[numbers.clone()].iter().map(|(_, summary)| summary);
             let is_integer = Kind::of(&column.ty) == Kind::Integer;
             bounds.0.push(is_integer.then(|| summaries.clone().map(|summary| summary.bounds).collect()));
             let uncompressed_bytes = summaries.map(|summary| summary.uncompressed_bytes).sum();
-            let stored_bytes = Label::BYTES + body.len() - offset;
-            chunks.push(Chunk { ty: &column.ty, offset, stored_bytes, uncompressed_bytes });
+            chunks.push(Chunk { ty: &column.ty, offset: span.start, stored_bytes: span.len(), uncompressed_bytes });
         }
         index.offsets.push((Label::BYTES + body.len()) as u32);
 
@@ -195,7 +213,7 @@ impl Builder {
             rows: rows.len() as u32,
             deletions: blocks.iter().map(|block| block.deletions as u32).sum(),
             bytes: blocks.iter().map(|block| block.bytes as u32).sum(),
-            index: append(&mut body, &to_section(&index)),
+            index: append(&mut body, &index.encode()),
             filter: append(&mut body, &to_section(&filter)),
             bounds: append(&mut body, &to_section(&bounds)),
         };

@@ -10,10 +10,13 @@ use lg_types::{Key, KeyRange, Result};
 use lg_value::Layout;
 use serde::{Deserialize, Serialize};
 
+use super::band::{self, Band};
 use super::page::{Decoder, Scratch};
-use super::{FIRST_VALUE, KEY};
+use super::{FIRST_VALUE, KEY, decode_section, from_section};
 use crate::descriptor::Extent;
 use crate::{Batch, Weighed};
+
+const BANDED_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Index {
@@ -22,9 +25,12 @@ pub(crate) struct Index {
     /// For each block.
     pub(super) first_keys: Vec<Key>,
     pub(super) rows: Vec<u16>,
-    /// For each page, column by column; then where the last one ends.
+    /// For each piece, band by band; then where the last one ends.
     pub(super) offsets: Vec<u32>,
     pub(super) crcs: Vec<u32>,
+    /// Stored after the rest, since version 1 has none.
+    #[serde(skip)]
+    pub(super) bands: Vec<Band>,
 }
 
 /// For each integer column, each block's least and greatest value.
@@ -45,6 +51,23 @@ pub(super) fn stored_types(layout: &Layout) -> impl Iterator<Item = DataType> + 
 }
 
 impl Index {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(&(self, &self.bands), vec![BANDED_VERSION]).expect("a vector takes any section")
+    }
+
+    /// In version 1, each column is a band.
+    pub fn decode(bytes: &[u8]) -> Result<Arc<Index>> {
+        let (index, bands): (Index, Vec<Band>) = match bytes {
+            [BANDED_VERSION, rest @ ..] => decode_section(rest)?,
+            _ => {
+                let index: Index = from_section(bytes)?;
+                let bands = (0..index.columns()).map(|column| vec![column]).collect();
+                (index, bands)
+            }
+        };
+        Ok(Arc::new(Index { bands, ..index }))
+    }
+
     pub fn columns(&self) -> usize {
         FIRST_VALUE + self.layout.columns.len()
     }
@@ -67,22 +90,27 @@ impl Index {
 
     /// As stored.
     pub(super) fn block_bytes(&self, block: usize) -> usize {
-        self.page_lengths(block).sum()
+        (0..self.bands.len()).map(|band| self.piece_bytes(band, block)).sum()
     }
 
-    pub(super) fn page_lengths(&self, block: usize) -> impl Iterator<Item = usize> + Clone {
-        let pages = (block..self.crcs.len()).step_by(self.rows.len());
-        pages.map(|page| (self.offsets[page + 1] - self.offsets[page]) as usize)
+    pub(super) fn piece_bytes(&self, band: usize, block: usize) -> usize {
+        let piece = band * self.rows.len() + block;
+        (self.offsets[piece + 1] - self.offsets[piece]) as usize
     }
 
-    /// The pages of these blocks in these columns. Both ascend, so the extents do too.
+    /// The bands that have any of these columns, which ascend.
+    fn bands_with(&self, columns: &[usize]) -> impl Iterator<Item = (usize, &Band)> {
+        let is_wanted = |column: &usize| columns.binary_search(column).is_ok();
+        self.bands.iter().enumerate().filter(move |(_, band)| band.iter().any(is_wanted))
+    }
+
+    /// The pieces that have these blocks of these columns, band by band. Both ascend, so the extents do too.
     pub fn extents(&self, blocks: &[usize], columns: &[usize]) -> Vec<Extent> {
-        let mut extents = Vec::with_capacity(blocks.len() * columns.len());
-        for column in columns {
-            extents.extend(blocks.iter().map(|block| {
-                let page = column * self.rows.len() + block;
-                let offset = self.offsets[page];
-                Extent { offset, len: self.offsets[page + 1] - offset, crc: self.crcs[page] }
+        let mut extents = Vec::with_capacity(blocks.len() * self.bands.len().min(columns.len()));
+        for (band, _) in self.bands_with(columns) {
+            extents.extend(blocks.iter().map(|&block| {
+                let (piece, len) = (band * self.rows.len() + block, self.piece_bytes(band, block) as u32);
+                Extent { offset: self.offsets[piece], len, crc: self.crcs[piece] }
             }));
         }
         extents
@@ -129,19 +157,23 @@ impl<'a> Pages<'a> {
         Pages::with(index, blocks, columns, |_, len| rest.split_off(..len).unwrap_or_default())
     }
 
-    /// `next_page` is given a position in `columns`, and the length of that column's next page.
+    /// `next_piece` is given a position among the bands that were read, and the length of that band's next piece.
     pub fn with(
         index: &'a Index,
         blocks: &'a [usize],
         columns: &'a [usize],
-        mut next_page: impl FnMut(usize, usize) -> &'a [u8],
+        mut next_piece: impl FnMut(usize, usize) -> &'a [u8],
     ) -> Pages<'a> {
-        let mut pages = Vec::with_capacity(blocks.len() * columns.len());
-        for (nth, column) in columns.iter().enumerate() {
-            let offsets = &index.offsets[column * index.rows.len()..];
-            pages.extend(
-                blocks.iter().map(|&block| next_page(nth, (offsets[block + 1] - offsets[block]) as usize)),
-            );
+        let mut pages = vec![&[][..]; blocks.len() * columns.len()];
+        for (nth_band, (number, band)) in index.bands_with(columns).enumerate() {
+            let places: Vec<_> = band.iter().map(|column| columns.binary_search(column).ok()).collect();
+            let needed = places.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+            for (nth_block, &block) in blocks.iter().enumerate() {
+                let piece = next_piece(nth_band, index.piece_bytes(number, block));
+                for (place, (_, page)) in places[..needed].iter().zip(band::split(band, piece)) {
+                    if let Some(place) = place { pages[place * blocks.len() + nth_block] = page; }
+                }
+            }
         }
         let every_row = |&block: &usize| std::iter::once(0..index.rows[block].into()).collect();
         let wanted = blocks.iter().map(every_row).collect();

@@ -2,8 +2,9 @@
 //!
 //! The data files are Parquet, but only a small part of it, written and read here: a general reader
 //! spends more time setting up than a lookup may take in all. Rows are cut into small *blocks*, and each
-//! block has one page in every column, so a lookup decodes one block and a scan reads whole columns.
+//! block has one page in every column, so a lookup decodes one block and a scan decodes whole columns.
 
+mod band;
 mod builder;
 mod delta;
 mod filter;
@@ -47,12 +48,13 @@ fn to_section(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn from_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((VERSION, rest)) => postcard::from_bytes(rest),
-        Ok((version, _)) => {
-            return Err(error!(DATA_CORRUPTED, "segment format version {version} is unknown"));
-        }
-        Err(error) => Err(error),
+    match bytes {
+        [VERSION, rest @ ..] => decode_section(rest),
+        [version, ..] => Err(error!(DATA_CORRUPTED, "segment format version {version} is unknown")),
+        [] => Err(error!(DATA_CORRUPTED, "a segment has an empty section")),
     }
-    .map_err(|cause| error!(DATA_CORRUPTED, "a segment cannot be decoded: {cause}"))
+}
+
+fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|cause| error!(DATA_CORRUPTED, "a segment cannot be decoded: {cause}"))
 }

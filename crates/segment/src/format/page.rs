@@ -325,6 +325,12 @@ impl Decoder {
     }
 }
 
+/// The length of the page that `bytes` start with.
+pub fn len(bytes: &[u8]) -> usize {
+    let (header, _, rest) = Header::split(bytes);
+    bytes.len() - rest.len() + header.stored_bytes
+}
+
 /// The values of a page of keys, which has no nulls and is never compressed.
 pub fn keys<'a>(page: &'a [u8], Scratch { numbers, .. }: &'a mut Scratch) -> impl Iterator<Item = &'a [u8]> {
     let (header, _, values) = Header::split(page);
@@ -373,6 +379,7 @@ struct Header {
     present: usize,
     /// Uncompressed.
     values_bytes: usize,
+    stored_bytes: usize,
     compressed: bool,
 }
 
@@ -391,12 +398,13 @@ impl Header {
     #[inline]
     fn split(mut page: &[u8]) -> (Header, &[u8], &[u8]) {
         let mut next = || thrift::take_number(&mut page);
-        let [_, uncompressed, _] = [next(), next(), next()];
+        let [_, uncompressed, stored] = [next(), next(), next()];
         page = &page[1..];
         let mut next = || thrift::take_number(&mut page);
         let [rows, nulls, _, _, levels, _] = [next(), next(), next(), next(), next(), next()];
         let compressed = thrift::take_flag(&mut page);
-        let header = Header { rows, present: rows - nulls, values_bytes: uncompressed - levels, compressed };
+        let (values_bytes, stored_bytes) = (uncompressed - levels, stored - levels);
+        let header = Header { rows, present: rows - nulls, values_bytes, stored_bytes, compressed };
         // Two structs end here.
         let (levels, values) = page[2..].split_at(levels);
         (header, levels, values)

@@ -2,7 +2,9 @@
 
 use lg_types::{Error, Key, KeyRange, Result};
 use lg_value::{Row, RowWriter, Type, Value, ValueRef};
+use smallvec::{SmallVec, smallvec};
 
+use super::band;
 use super::index::Index;
 use super::page::{self, Decoder, Kind, Scratch};
 use crate::Entry;
@@ -47,9 +49,14 @@ impl Index {
         })
     }
 
-    /// `bytes` are the block's pages, end to end.
+    /// `bytes` are the block's pieces, end to end.
     pub fn pages<'a>(&self, block: usize, mut bytes: &'a [u8]) -> impl Block<'a> {
-        self.page_lengths(block).map(move |len| bytes.split_off(..len).unwrap_or_default())
+        let mut pages: SmallVec<[&[u8]; 16]> = smallvec![&[][..]; self.columns()];
+        for (number, band) in self.bands.iter().enumerate() {
+            let piece = bytes.split_off(..self.piece_bytes(number, block)).unwrap_or_default();
+            band::split(band, piece).for_each(|(column, page)| pages[column] = page);
+        }
+        pages.into_iter()
     }
 
     /// `pages` are those after the keys'. `None` is a deletion.

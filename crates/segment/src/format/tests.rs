@@ -124,7 +124,7 @@ fn lookups_page_through_exactly_the_rows_of_their_spans() {
 
         let mut found = BTreeMap::new();
         for (descriptor, file) in encoded.files.iter().zip(&files) {
-            let index: Index = from_section(&read(file, &[descriptor.index])).unwrap();
+            let index = Index::decode(&read(file, &[descriptor.index])).unwrap();
             let mut rest = Some(KeyRange::default());
             while let Some(range) = rest {
                 let spans: Vec<_> = spans.iter().filter_map(|span| span.clip(&range)).collect();
@@ -147,7 +147,7 @@ fn each_key_is_found_alone_with_its_row() {
         let entries = random_entries(seed);
         let (encoded, files) = files(&entries);
         for (file, bytes) in encoded.files.iter().zip(&files) {
-            let index: Index = from_section(&read(bytes, &[file.index])).unwrap();
+            let index = Index::decode(&read(bytes, &[file.index])).unwrap();
             let columns = Vec::from_iter(0..index.columns());
             for (key, row) in entries.iter().filter(|(key, _)| (&file.first..=&file.last).contains(&key)) {
                 let block = index.block_of(key);
@@ -164,7 +164,7 @@ fn a_narrow_range_is_found_whole_or_not_at_all() {
     let (entries, mut answered) = (random_entries(3), [0; 2]);
     let (encoded, files) = files(&entries);
     for (file, bytes) in encoded.files.iter().zip(&files) {
-        let index: Index = from_section(&read(bytes, &[file.index])).unwrap();
+        let index = Index::decode(&read(bytes, &[file.index])).unwrap();
         for start in 0..2 * entries.len() as u32 {
             let range = KeyRange { start: key(start), end: Some(key(start + start % 13)) };
             let own = |(key, _): &&Entry| range.contains(key) && (&file.first..=&file.last).contains(&key);
