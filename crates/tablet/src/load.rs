@@ -9,14 +9,16 @@ use lg_types::{Key, KeyRange};
 use tokio::time::Instant;
 
 const WINDOW: Duration = Duration::from_millis(250);
-const SAMPLES: usize = 64;
+/// Enough to cut 32 pieces within about a third of each other.
+const SAMPLES: usize = 256;
+const LEAST_SAMPLES: usize = 32;
 /// One request in this many is sampled.
 const STRIDE: usize = 3;
 
 pub struct Load {
     pub per_second: f32,
-    /// In each of the last few windows.
-    rates: [f32; 3],
+    /// In each of the last two windows.
+    rates: [f32; 2],
     /// A key that divided the last two windows' requests.
     cut: Option<Key>,
     candidate: Option<Key>,
@@ -32,7 +34,7 @@ impl Load {
     pub fn new(per_second: f32) -> Load {
         Load {
             per_second,
-            rates: [0.0; 3],
+            rates: [0.0; 2],
             last_samples: Vec::new(),
             cut: None,
             candidate: None,
@@ -42,7 +44,14 @@ impl Load {
         }
     }
 
-    pub fn count(&mut self, key: &Key) {
+    pub fn is_idle(&self) -> bool {
+        self.requests == 0 && self.per_second == 0.0
+    }
+
+    pub fn count(&mut self, key: &Key, now: Instant) {
+        if self.is_idle() {
+            self.since = now;
+        }
         if self.requests.is_multiple_of(STRIDE) {
             match self.samples.get_mut(self.requests / STRIDE % SAMPLES) {
                 Some(oldest) => oldest.clone_from(key),
@@ -61,7 +70,7 @@ impl Load {
         // Smoothed over about a second, so that control does not chase noise; but starts and stops are sharp.
         let is_sharp = self.per_second == 0.0 || self.per_second + rate < 1.0;
         self.per_second = if is_sharp { rate } else { 0.75 * self.per_second + 0.25 * rate };
-        self.rates = [self.rates[1], self.rates[2], rate];
+        self.rates = [self.rates[1], rate];
         self.since = now;
         let mut samples = std::mem::take(&mut self.samples);
         samples.sort_unstable();
@@ -69,7 +78,7 @@ impl Load {
             let below = samples.partition_point(|key| key < cut);
             below.min(samples.len() - below)
         };
-        let enough = samples.len() >= SAMPLES / 2;
+        let enough = samples.len() >= LEAST_SAMPLES;
         self.cut = self.candidate.take().filter(|cut| enough && 4 * smaller_side(cut) >= samples.len());
         self.candidate = samples.iter().max_by_key(|cut| smaller_side(cut)).cloned();
         self.last_samples = samples;
@@ -80,9 +89,14 @@ impl Load {
         self.rates.into_iter().fold(f32::MAX, f32::min)
     }
 
+    /// In the last window.
+    pub fn latest(&self) -> f32 {
+        self.rates[1]
+    }
+
     pub fn per_second_in(&self, range: &KeyRange) -> f32 {
         let inside = self.last_samples.iter().filter(|key| range.contains(key)).count();
-        self.per_second * inside as f32 / self.last_samples.len().max(1) as f32
+        self.per_second.max(self.sustained()) * inside as f32 / self.last_samples.len().max(1) as f32
     }
 
     /// Keys that would share the requests among this many tablets, if any would. Some may repeat.
@@ -101,7 +115,7 @@ mod tests {
         let mut load = Load::new(0.0);
         let start = load.since;
         for n in 1..=3000 {
-            load.count(&key(n).to_be_bytes()[..].into());
+            load.count(&key(n).to_be_bytes()[..].into(), start);
             if n % 1000 == 0 {
                 load.tick(start + WINDOW * (n / 1000));
             }

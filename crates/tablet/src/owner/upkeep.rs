@@ -29,7 +29,7 @@ const LAST_GROWTH: u64 = 2 << 20;
 
 /// Bounds how many tablets load may cut a table into, for each node, and one tablet into at once.
 const MAX_LOAD_SPLITS: usize = 512;
-const MAX_PIECES: usize = 8;
+const MAX_PIECES: usize = 32;
 
 /// How often a merge looks for a moment when no transaction holds a lease, and for how many looks.
 const LULL_POLL: Duration = Duration::from_millis(2);
@@ -192,13 +192,16 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
     if tablet.locks.claim_count() > recut::MAX_LEASES || tablet.ledger.retired {
         return None;
     }
-    let rate = tablet.load.sustained();
+    let (rate, node_rate) = (tablet.load.sustained(), node.requests_per_second.load(Relaxed) as f32);
     // Pieces of half or less let control even out the nodes.
     let busy = !matches!(wish, Some(Wish::Keep(_)))
         && rate > node.config.split_rate
-        && 2.0 * rate > node.requests_per_second.load(Relaxed) as f32
+        && 2.0 * rate > node_rate
         && map.tables[&info.table].len() < MAX_LOAD_SPLITS * nodes_up(&map);
-    let pieces = ((rate / node.config.split_rate / 2.0) as usize).min(MAX_PIECES);
+    // Each round of cuts and moves takes most of a second, so one round should do. The node's other load tells
+    // what any node can take.
+    let piece_rate = ((node_rate - tablet.load.per_second) / 2.0).max(node.config.split_rate / 2.0);
+    let pieces = ((tablet.load.latest() / piece_rate) as usize).min(MAX_PIECES).min(3 * nodes_up(&map));
     let large = tablet.rows.own_bytes() > node.split_bytes(&map, &info);
     let mut cuts = match wish {
         Some(Wish::Cut(_, cuts)) => cuts.clone(),
