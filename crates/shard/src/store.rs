@@ -27,11 +27,10 @@ const STALLED: Duration = Duration::from_secs(2);
 /// The map can change hundreds of times a second, and a sweep visits every log.
 const SWEEP_PAUSE: Duration = Duration::from_millis(200);
 /// A write costs as much as dozens of updates' shards, so a store that takes more than this many bytes a second
-/// lets them gather, and goes on down to about half of it. One with fewer clients, whose delay would show, does
-/// not wait. See journal/a-record-a-turn.md.
-const BUSY_RATE: u32 = 8 << 20;
-/// The longest from the start of one write to that of the next, before the timer rounds it up.
-const LONGEST_GATHER: Duration = Duration::from_micros(1500);
+/// lets them gather. One with fewer clients, whose delay would show, does not wait. See journal/the-owner.md.
+const BUSY_RATE: u32 = 4 << 20;
+/// The longest from the start of one write to that of the next.
+const LONGEST_GATHER: Duration = Duration::from_millis(2);
 /// A frame of this size is worth its write.
 const AMPLE_BYTES: usize = 64 << 10;
 
@@ -184,18 +183,8 @@ impl Store {
 
 /// How long after the start of a write of `bytes` the next may start.
 fn gathering(bytes: usize) -> Duration {
-    match mode() {
-        0 => return Duration::ZERO,
-        3 if bytes < AMPLE_BYTES => return (Duration::from_secs(bytes as u64) / (3 << 20)).min(Duration::from_micros(2000)),
-        _ => {}
-    }
     let at_busy_rate = || Duration::from_secs(bytes as u64) / BUSY_RATE;
     if bytes < AMPLE_BYTES { at_busy_rate().min(LONGEST_GATHER) } else { Duration::ZERO }
-}
-
-fn mode() -> u64 {
-    static MODE: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| std::env::var("LG_GATHER").map_or(Some(2), |mode| mode.parse().ok()));
-    MODE.unwrap_or_else(|| std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % 4)
 }
 
 impl Shared {
@@ -295,7 +284,7 @@ impl Shared {
             ring.write(frame).await?;
             self.acknowledge(number, oldest);
             if Instant::now() < next_write {
-                if mode() == 1 { tokio::time::sleep_until(next_write).await } else { disk.pause_until(next_write).await }
+                disk.pause_until(next_write).await;
             }
         }
     }

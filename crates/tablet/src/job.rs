@@ -330,7 +330,7 @@ impl Parked {
 impl Tablet {
     pub fn submit(&mut self, mut job: Box<dyn Job>) {
         if let Some(key) = job.op().key {
-            self.load.count(key);
+            self.load.count(key, self.uptime.instant());
             // Renewals and releases have no key, and are what lets a long line shorten.
             if self.parked.jobs.len() + self.parked.backlog.len() >= MAX_PARKED {
                 let error =

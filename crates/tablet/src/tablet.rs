@@ -408,7 +408,7 @@ impl Tablet {
         if self.ledger.retired && self.is_participant() {
             return self.last_tick + BUSY_TICK / 25;
         }
-        let busy = !self.locks.is_empty() || self.load.per_second > 0.0;
+        let busy = !self.locks.is_empty() || !self.load.is_idle();
         self.last_tick + if busy { BUSY_TICK } else { IDLE_TICK }
     }
 
