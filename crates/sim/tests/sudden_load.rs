@@ -72,16 +72,12 @@ async fn busiest_share(nodes: u16, clients: usize, split_rate: f32) -> f64 {
             session.apply(table, key, &add, Wait::Forever, std::future::pending()).await.unwrap();
         }
     };
-    let share = || {
-        let (map, mut owned) = (nodes[0].plane.map(), BTreeMap::<_, f64>::new());
-        for id in 0..ROWS {
-            *owned.entry(map.tablet_at(TABLE, &key(id)).unwrap().owner.node).or_default() += 1.0;
-        }
-        (owned.into_values().fold(0.0, f64::max) / ROWS as f64, map.tables[&TABLE].len())
-    };
-    let watch = async { for _ in 0..20 { sleep(SECOND / 10).await; println!("{:?} {:?}", began.elapsed(), share()); } };
-    tokio::join!(join_all((0..clients).map(client)), watch);
-    share().0
+    join_all((0..clients).map(client)).await;
+    let (map, mut owned) = (nodes[0].plane.map(), BTreeMap::<_, f64>::new());
+    for id in 0..ROWS {
+        *owned.entry(map.tablet_at(TABLE, &key(id)).unwrap().owner.node).or_default() += 1.0;
+    }
+    owned.into_values().fold(0.0, f64::max) / ROWS as f64
 }
 
 #[tokio::test(start_paused = true)]

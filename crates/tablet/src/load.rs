@@ -8,7 +8,8 @@ use std::time::Duration;
 use lg_types::{Key, KeyRange};
 use tokio::time::Instant;
 
-const WINDOW: Duration = Duration::from_millis(250);
+/// A window ends at the first tick after this.
+const LEAST_WINDOW: Duration = Duration::from_millis(100);
 /// Enough to cut 32 pieces within about a third of each other.
 const SAMPLES: usize = 256;
 const LEAST_SAMPLES: usize = 32;
@@ -63,7 +64,7 @@ impl Load {
 
     pub fn tick(&mut self, now: Instant) {
         let elapsed = now - self.since;
-        if elapsed < WINDOW {
+        if elapsed < LEAST_WINDOW {
             return;
         }
         let rate = std::mem::take(&mut self.requests) as f32 / elapsed.as_secs_f32();
@@ -117,7 +118,7 @@ mod tests {
         for n in 1..=3000 {
             load.count(&key(n).to_be_bytes()[..].into(), start);
             if n % 1000 == 0 {
-                load.tick(start + WINDOW * (n / 1000));
+                load.tick(start + LEAST_WINDOW * (n / 1000));
             }
         }
         load.cuts(2).map(|cuts| u32::from_be_bytes(cuts[0][..].try_into().unwrap()))

@@ -44,7 +44,8 @@ const EVICT_AFTER: Duration = Duration::from_secs(1);
 const STALLED_ALIKE: usize = 3;
 const EVICT_AMONG_STALLED_AFTER: Duration = Duration::from_secs(15);
 /// Moves under way from one owner, for balance and for fresh groups. Each pauses its tablet briefly.
-const MOVES_AT_ONCE: usize = 4;
+/// The second is for a node with more than twice its due of requests, whose tablets wait longer by staying.
+const MOVES_AT_ONCE: [usize; 2] = [4, 32];
 const REGROUPS_AT_ONCE: usize = 16;
 
 /// Each owner's latest report.
@@ -79,6 +80,8 @@ struct Memory {
     weight: [u64; 2],
     epoch: Option<(Epoch, Instant)>,
     moved: Option<Instant>,
+    /// Until its first report, the piece of a busy tablet would pass for a quiet one.
+    is_weighed: bool,
     stalled_since: Option<Instant>,
     evictions: u32,
 }
@@ -132,7 +135,7 @@ impl Balancer {
                 shares.entry(owner).and_modify(|share| share.moving += 1);
             } else if needs_regroup(map, tablet, fresh, unchanged) {
                 regroups.push(tablet);
-            } else if !is_placed && memory.moved.is_none_or(|moved| now - moved >= REST) {
+            } else if !is_placed && memory.is_weighed && memory.moved.is_none_or(|moved| now - moved >= REST) {
                 share.movable.push((tablet, memory.weight));
             }
         }
@@ -192,6 +195,7 @@ impl Balancer {
                 let load = report.requests_per_second as u64;
                 memory.weight = [load.max(floor[LOAD]), (report.bytes + EMPTY_BYTES).max(floor[SIZE])];
             }
+            memory.is_weighed |= report.is_some() || now - since >= WARM_UP;
             let stalled = report.is_some_and(|report| report.stalled);
             memory.stalled_since = stalled.then(|| memory.stalled_since.unwrap_or(now).max(since));
             if !stalled && tablet.is_open() && now - since > REST {
@@ -277,7 +281,8 @@ fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>)
         };
         let candidates = source.movable.iter().enumerate().filter(|(_, (_, weight))| helps(weight));
         let best = candidates.min_by_key(|(_, (_, weight))| weight[by].abs_diff(gap / 2));
-        let Some((index, _)) = best.filter(|_| source.moving < MOVES_AT_ONCE) else { continue };
+        let at_once = MOVES_AT_ONCE[usize::from(by == LOAD && most > 2 * limit)];
+        let Some((index, _)) = best.filter(|_| source.moving < at_once) else { continue };
         let (tablet, weight) = source.movable.swap_remove(index);
         source.moving += 1;
         source.weight = [LOAD, SIZE].map(|by| source.weight[by] - weight[by]);
