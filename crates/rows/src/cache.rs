@@ -58,7 +58,8 @@ impl RowCache {
         if header.lineage != lineage || *own_key != **key {
             return None;
         }
-        let row = (header.row_len != NO_ROW).then(|| Row(Bytes::copy_from_slice(&rest[..header.row_len as usize])));
+        let row =
+            (header.row_len != NO_ROW).then(|| Row(Bytes::copy_from_slice(&rest[..header.row_len as usize])));
         if self.is_old(place) {
             self.put(lineage, key, header.newest, row.as_ref());
         }
@@ -77,7 +78,9 @@ impl RowCache {
             slots.min_by_key(|&(_, slot)| (tag_of(slot) != tag, place_of(slot))).expect("a bucket has slots");
         let room = |place| Header::read(&self.ring[self.offset(place)]).units as usize;
         let (place, units) = match place_of(slot) {
-            place if tag_of(slot) == tag && !self.is_old(place) && needed <= room(place) => (place, room(place)),
+            place if tag_of(slot) == tag && !self.is_old(place) && needed <= room(place) => {
+                (place, room(place))
+            }
             _ => (self.advance(needed), needed),
         };
         self.buckets[bucket][nth] = tag << PLACE_BITS | place;
@@ -143,7 +146,8 @@ impl Header {
     fn bytes(&self) -> [u8; UNIT] {
         let mut bytes = [0; UNIT];
         bytes[..16].copy_from_slice([self.lineage, self.newest.0].map(u64::to_ne_bytes).as_flattened());
-        bytes[16..28].copy_from_slice([self.key_len, self.row_len, self.units].map(u32::to_ne_bytes).as_flattened());
+        bytes[16..28]
+            .copy_from_slice([self.key_len, self.row_len, self.units].map(u32::to_ne_bytes).as_flattened());
         bytes
     }
 }
@@ -173,7 +177,8 @@ mod tests {
                     }
                     1..5 => {
                         let longest = [40, 400][rng.usize(..2)];
-                        let row = (rng.u8(..8) > 0).then(|| Row(vec![step as u8; rng.usize(..longest)].into()));
+                        let row =
+                            (rng.u8(..8) > 0).then(|| Row(vec![step as u8; rng.usize(..longest)].into()));
                         cache.put(lineage, &key, Timestamp(step), row.as_ref());
                         model.insert((lineage, key), (row, Timestamp(step)));
                     }

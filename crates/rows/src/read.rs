@@ -117,7 +117,8 @@ impl View<'_> {
     /// `None` if only a segment can tell.
     fn get(&self, key: &Key) -> Option<Version> {
         let Rows { storage, lineage, memtables, .. } = self.rows;
-        if let Some(cached) = storage.rows.lock().get(*lineage, key).filter(|cached| cached.newest <= self.at) {
+        if let Some(cached) = storage.rows.lock().get(*lineage, key).filter(|cached| cached.newest <= self.at)
+        {
             return Some(cached);
         }
         let mut newest = None;

@@ -155,10 +155,11 @@ impl Fences {
 }
 
 fn packed_size(span: &Span) -> usize {
-    FENCE_BYTES + match span {
-        Span::Key(key) => key.len(),
-        Span::Range(range) => range.start.len() + range.end.as_ref().map_or(0, |end| end.len()),
-    }
+    FENCE_BYTES
+        + match span {
+            Span::Key(key) => key.len(),
+            Span::Range(range) => range.start.len() + range.end.as_ref().map_or(0, |end| end.len()),
+        }
 }
 
 #[cfg(test)]

@@ -115,7 +115,18 @@ impl Store {
         });
         let (inbox, arrivals, work, failure) = Default::default();
         let (spares, opened) = (ring.spares(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
-        Ok(Store(Arc::new(Shared { boot, config, map, spares, opened, state, inbox, arrivals, work, failure })))
+        Ok(Store(Arc::new(Shared {
+            boot,
+            config,
+            map,
+            spares,
+            opened,
+            state,
+            inbox,
+            arrivals,
+            work,
+            failure,
+        })))
     }
 
     /// Starts writing and answering. Call it once, before the cluster hears of this run.

@@ -36,7 +36,8 @@ async fn start(network: &MemoryNetwork, id: u16, split_rate: f32) -> Arc<Node> {
     let tablet = lg_tablet::Config { split_rate, ..Default::default() };
     let config = Config { control, store, rows: Default::default(), tablet };
     let host = Host::simulated(NodeId(id), 1_800_000_000 * SECOND, id.into());
-    let node = Node::start(host, network.start(NodeId(id)), MemoryDisk::new(id.into()), config).await.unwrap();
+    let node =
+        Node::start(host, network.start(NodeId(id)), MemoryDisk::new(id.into()), config).await.unwrap();
     node.join().await.unwrap();
     Arc::new(node)
 }
@@ -66,7 +67,8 @@ async fn busiest_share(nodes: u16, clients: usize, split_rate: f32) -> f64 {
     let began = Instant::now();
     let client = async |number: usize| {
         let mut rng = fastrand::Rng::with_seed(number as u64);
-        let (mut session, table) = (nodes[number % nodes.len()].gateway.session("test"), Table::system(TABLE));
+        let (mut session, table) =
+            (nodes[number % nodes.len()].gateway.session("test"), Table::system(TABLE));
         while began.elapsed() < 2 * SECOND {
             let (key, add) = (key(rng.i64(0..ROWS)), Change::add(1, 1));
             session.apply(table, key, &add, Wait::Forever, std::future::pending()).await.unwrap();

@@ -135,7 +135,8 @@ impl Balancer {
                 shares.entry(owner).and_modify(|share| share.moving += 1);
             } else if needs_regroup(map, tablet, fresh, unchanged) {
                 regroups.push(tablet);
-            } else if !is_placed && memory.is_weighed && memory.moved.is_none_or(|moved| now - moved >= REST) {
+            } else if !is_placed && memory.is_weighed && memory.moved.is_none_or(|moved| now - moved >= REST)
+            {
                 share.movable.push((tablet, memory.weight));
             }
         }

@@ -20,7 +20,6 @@ pub type Band = Vec<usize>;
 
 /// `bytes` are what each column takes, as stored.
 pub fn choose(bytes: &[usize], rows: usize) -> Vec<Band> {
-    if std::env::var("LG_COLUMNS").is_ok() { return (0..bytes.len()).map(|c| vec![c]).collect(); }
     let is_narrow = |&column: &usize| column < FIRST_VALUE || bytes[column] <= NARROW_BYTES * rows;
     let (narrow, wide): (Band, Band) = (0..bytes.len()).partition(is_narrow);
     narrow.chunks(MOST_COLUMNS).chain(wide.chunks(MOST_COLUMNS)).map(Band::from).collect()

@@ -202,7 +202,12 @@ impl Builder {
             let is_integer = Kind::of(&column.ty) == Kind::Integer;
             bounds.0.push(is_integer.then(|| summaries.clone().map(|summary| summary.bounds).collect()));
             let uncompressed_bytes = summaries.map(|summary| summary.uncompressed_bytes).sum();
-            chunks.push(Chunk { ty: &column.ty, offset: span.start, stored_bytes: span.len(), uncompressed_bytes });
+            chunks.push(Chunk {
+                ty: &column.ty,
+                offset: span.start,
+                stored_bytes: span.len(),
+                uncompressed_bytes,
+            });
         }
         index.offsets.push((Label::BYTES + body.len()) as u32);
 

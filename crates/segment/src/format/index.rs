@@ -171,7 +171,9 @@ impl<'a> Pages<'a> {
             for (nth_block, &block) in blocks.iter().enumerate() {
                 let piece = next_piece(nth_band, index.piece_bytes(number, block));
                 for (place, (_, page)) in places[..needed].iter().zip(band::split(band, piece)) {
-                    if let Some(place) = place { pages[place * blocks.len() + nth_block] = page; }
+                    if let Some(place) = place {
+                        pages[place * blocks.len() + nth_block] = page;
+                    }
                 }
             }
         }

@@ -56,5 +56,6 @@ pub(crate) fn from_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|cause| error!(DATA_CORRUPTED, "a segment cannot be decoded: {cause}"))
+    postcard::from_bytes(bytes)
+        .map_err(|cause| error!(DATA_CORRUPTED, "a segment cannot be decoded: {cause}"))
 }

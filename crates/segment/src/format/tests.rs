@@ -160,6 +160,29 @@ fn each_key_is_found_alone_with_its_row() {
 }
 
 #[test]
+fn a_row_takes_two_reads_and_a_scan_of_numbers_leaves_long_text_alone() {
+    let types = [Type::Int8, Type::Text, Type::Int4, Type::Text, Type::Text];
+    let layout = Layout { columns: types.map(|ty| Column { ty, missing: Value::Null }).into(), ..layout() };
+    let mut rng = fastrand::Rng::with_seed(1);
+    let entry = |id: u32| {
+        let mut text = |len| Value::Text((0..len).map(|_| rng.alphanumeric()).collect());
+        let values = [Value::Int(id.into()), text(200), Value::Int(7), text(2), text(50)];
+        (key(id), Some(Row::encode(&values)))
+    };
+    let (entries, mut builder) =
+        (Vec::from_iter((0..5000).map(entry)), Builder::new(&layout, 32 << 20, false));
+    builder.push(&Batch::from_entries(&layout, &[0, 1, 2, 3, 4], &entries).unwrap(), 0);
+    let encoded = builder.finish();
+    let (body, place) = (&encoded.bodies[0], encoded.files[0].index);
+    let index = Index::decode(&body[place.offset as usize - Label::BYTES..][..place.len as usize]).unwrap();
+
+    assert_eq!(Extent::ranges(&index.extents(&[3], &Vec::from_iter(0..index.columns()))).len(), 2);
+    let numbers = index.extents(&Vec::from_iter(0..index.blocks()), &[KEY, FIRST_VALUE + 2, FIRST_VALUE + 3]);
+    let [read] = &Extent::ranges(&numbers)[..] else { panic!("{numbers:?}") };
+    assert!(10 * (read.end - read.start) < body.len() as u64, "{read:?} of {}", body.len());
+}
+
+#[test]
 fn a_narrow_range_is_found_whole_or_not_at_all() {
     let (entries, mut answered) = (random_entries(3), [0; 2]);
     let (encoded, files) = files(&entries);

@@ -43,7 +43,11 @@ impl RealDisk {
     pub fn open(dir: impl Into<PathBuf>) -> io::Result<Arc<RealDisk>> {
         let dir = std::path::absolute(dir.into())?;
         directory::create(&dir)?;
-        Ok(Arc::new(RealDisk(Arc::new(Root { dir, stopped: AtomicBool::new(false), overwritten: Mutex::default() }))))
+        Ok(Arc::new(RealDisk(Arc::new(Root {
+            dir,
+            stopped: AtomicBool::new(false),
+            overwritten: Mutex::default(),
+        }))))
     }
 
     async fn run<T: Send + 'static>(
