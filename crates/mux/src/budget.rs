@@ -2,11 +2,15 @@
 //!
 //! A peer's flow is three counters: bytes wanted, allowed, and arrived. Allowed bytes are charged to
 //! the budget until they arrive. Inbound, allowing is a grant to the peer; outbound, it is leave to write.
+//!
+//! Writers' bytes have flows of their own, which go first. The rest get what that leaves of the limit, but
+//! always one share. They may be waiting at their sender's end, so writers do not wait for more than that share.
 
 use std::collections::VecDeque;
 
 use lg_types::{HashMap, NodeId};
 
+use crate::Lane;
 use crate::limit::Limit;
 
 /// Two full packets, less headers.
@@ -23,14 +27,44 @@ const CATCH_UP_MICROS: u64 = 1500;
 /// A flow that makes no progress for this long, beyond its travel time, is written off.
 const STALL_MICROS: u64 = 20_000;
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Class {
+    /// Large rows, their log records, loads and flushes.
+    Writers,
+    /// Queries, compaction and repair.
+    Others,
+}
+
+impl Class {
+    pub const ALL: [Class; 2] = [Class::Writers, Class::Others];
+
+    pub fn of(lane: Lane) -> Class {
+        if lane <= Lane::Commit { Class::Writers } else { Class::Others }
+    }
+}
+
+/// More bytes that one flow is allowed.
+#[derive(Clone, Copy)]
+pub(crate) struct Share {
+    pub peer: NodeId,
+    pub class: Class,
+    pub bytes: u64,
+}
+
+/// The flows of one class.
+#[derive(Default)]
+struct Line {
+    flows: HashMap<NodeId, Flow>,
+    /// Those that want more, in order of turn.
+    waiting: VecDeque<NodeId>,
+    in_flight: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Budget {
     pub limit: Limit,
-    in_flight: u64,
-    flows: HashMap<NodeId, Flow>,
-    /// Flows that want more, in order of turn: ordinary ones, then urgent ones.
-    waiting: [VecDeque<NodeId>; 2],
-    turns: u64,
+    /// By class.
+    lines: [Line; 2],
     /// When the shares given so far would have left, if the limit were spread over a round trip.
     pace: u64,
     /// There is room, but the next share is not due yet.
@@ -42,11 +76,12 @@ pub(crate) struct Budget {
 pub(crate) struct News {
     pub wanted: u64,
     pub arrived: u64,
-    pub urgent: bool,
     pub queueing: u64,
     pub round_trip: u64,
     /// How long its bytes waited for a processor.
     pub idle: u64,
+    /// How long this node has worked since it read them.
+    pub work: u64,
 }
 
 #[derive(Default)]
@@ -54,7 +89,6 @@ struct Flow {
     wanted: u64,
     allowed: u64,
     arrived: u64,
-    urgent: bool,
     /// The most that this flow alone may have in flight.
     window: u64,
     /// This flow's part of `in_flight`.
@@ -95,85 +129,105 @@ impl Flow {
 
 impl Budget {
     /// Records a flow's counters. `wanted` may fall, when a stream is cancelled.
-    pub fn update(&mut self, peer: NodeId, news: News, now: u64) {
-        let flow = self.flows.entry(peer).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
+    pub fn update(&mut self, peer: NodeId, class: Class, news: News, now: u64) {
+        let line = &mut self.lines[class as usize];
+        let flow = line.flows.entry(peer).or_insert_with(|| Flow { window: FIRST_WINDOW, ..Flow::default() });
         if flow.wanted <= flow.arrived && now - flow.progress_at > IDLE_MICROS {
             flow.window = FIRST_WINDOW;
         }
         let arrived = news.arrived.saturating_sub(flow.arrived);
         if arrived > 0 {
-            self.limit.observe(arrived, news.queueing, news.round_trip, news.idle, now);
+            self.limit.observe(arrived, &news, now);
             flow.fit_window(arrived, news.queueing, &self.limit);
         }
         if arrived > 0 || news.wanted <= news.arrived {
             (flow.progress_at, flow.written_off) = (now, false);
         }
-        (flow.wanted, flow.arrived, flow.urgent) = (news.wanted, news.arrived, news.urgent);
-        self.settle(peer);
+        (flow.wanted, flow.arrived) = (news.wanted, news.arrived);
+        line.settle(peer);
     }
 
     pub fn remove(&mut self, peer: NodeId) {
-        if let Some(flow) = self.flows.remove(&peer) {
-            self.in_flight -= flow.charged;
-            self.waiting.iter_mut().for_each(|queue| queue.retain(|waiter| *waiter != peer));
+        for line in &mut self.lines {
+            if let Some(flow) = line.flows.remove(&peer) {
+                line.in_flight -= flow.charged;
+                line.waiting.retain(|waiter| *waiter != peer);
+            }
         }
     }
 
-    /// Gives the next flow in turn a share, if there is room. Returns its new `allowed`.
-    pub fn allot(&mut self, now: u64) -> Option<(NodeId, u64)> {
-        let limit = self.limit.bytes();
-        // Large shares cost few system calls. But on a long path a flow that idles between turns loses
-        // its TCP window, so there each gets a smaller share, more often.
-        let flows = self.waiting.iter().map(VecDeque::len).sum::<usize>() as u64;
-        let shares = flows.clamp(4, 4 + self.limit.round_trip / PATH_MICROS_A_SHARE);
-        let share = (limit / shares).min(self.limit.burst()).clamp(MIN_SHARE, MAX_SHARE);
+    /// Gives the next flow in turn a share, if there is room.
+    pub fn allot(&mut self, now: u64) -> Option<Share> {
         self.is_early = false;
         while self.is_contended() {
-            let is_full = self.in_flight > 0 && self.in_flight + share > limit;
+            let (limit, share) = (self.limit.bytes(), self.share());
+            let next = self.next_class(limit, share);
             // On a long path the limit is many times the queue, so it must not leave in one burst.
-            self.is_early = !is_full && self.pace > now;
-            if is_full || self.is_early {
+            self.is_early = next.is_some() && self.pace > now;
+            let Some(class) = next.filter(|_| !self.is_early) else {
                 self.limit.was_reached();
                 break;
-            }
-            // Urgent flows take three turns in four.
-            self.turns += 1;
-            let first = usize::from(!self.turns.is_multiple_of(4));
-            let peer = self.waiting[first].pop_front().or_else(|| self.waiting[1 - first].pop_front())?;
-            let flow = self.flows.get_mut(&peer)?;
+            };
+            let line = &mut self.lines[class as usize];
+            let peer = line.waiting.pop_front()?;
+            let flow = line.flows.get_mut(&peer)?;
             flow.waiting = false;
             if flow.wants_more() {
                 if flow.charged == 0 {
                     flow.progress_at = now;
                 }
-                let share = share.min(flow.wanted - flow.allowed).min(flow.room());
-                let spacing = share.saturating_mul(self.limit.round_trip) / limit;
+                let bytes = share.min(flow.wanted - flow.allowed).min(flow.room());
+                let spacing = bytes.saturating_mul(self.limit.round_trip) / limit;
                 self.pace = self.pace.max(now.saturating_sub(CATCH_UP_MICROS)).saturating_add(spacing);
-                flow.allowed += share;
-                let allowed = flow.allowed;
-                self.settle(peer);
-                return Some((peer, allowed));
+                flow.allowed += bytes;
+                line.settle(peer);
+                return Some(Share { peer, class, bytes });
             }
         }
         None
     }
 
+    /// Large shares cost few system calls. But on a long path a flow that idles between turns loses
+    /// its TCP window, so there each gets a smaller share, more often.
+    fn share(&self) -> u64 {
+        let flows = self.lines.iter().map(|line| line.waiting.len() as u64).sum::<u64>();
+        let shares = flows.clamp(4, 4 + self.limit.round_trip / PATH_MICROS_A_SHARE);
+        (self.limit.bytes() / shares).min(self.limit.burst()).clamp(MIN_SHARE, MAX_SHARE)
+    }
+
+    /// The class that has a flow waiting, and room for it.
+    fn next_class(&self, limit: u64, share: u64) -> Option<Class> {
+        let [writers, others] = self.lines.each_ref().map(|line| line.in_flight);
+        let choices = [
+            (Class::Others, others == 0),
+            (Class::Writers, writers == 0 || writers + others.min(share) + share <= limit),
+            (Class::Others, writers + others + share <= limit),
+        ];
+        let is_due =
+            |&(class, has_room): &(Class, bool)| has_room && !self.lines[class as usize].waiting.is_empty();
+        choices.into_iter().find(is_due).map(|(class, _)| class)
+    }
+
     pub fn is_contended(&self) -> bool {
-        self.waiting.iter().any(|queue| !queue.is_empty())
+        self.lines.iter().any(|line| !line.waiting.is_empty())
     }
 
     /// Stops counting the bytes of peers that have gone quiet, or a few paused ones would hold it all.
     pub fn write_off(&mut self, now: u64) {
         let travel = self.limit.round_trip.saturating_add(self.limit.queueing);
         let patience = STALL_MICROS + 2 * travel.min(1_000_000);
-        for flow in self.flows.values_mut() {
-            if flow.charged > 0 && now - flow.progress_at > patience {
-                self.in_flight -= std::mem::take(&mut flow.charged);
-                flow.written_off = true;
+        for line in &mut self.lines {
+            for flow in line.flows.values_mut() {
+                if flow.charged > 0 && now - flow.progress_at > patience {
+                    line.in_flight -= std::mem::take(&mut flow.charged);
+                    flow.written_off = true;
+                }
             }
         }
     }
+}
 
+impl Line {
     /// Brings a flow's charge and its place in line up to date.
     fn settle(&mut self, peer: NodeId) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };
@@ -182,7 +236,7 @@ impl Budget {
         flow.charged = charge;
         if flow.wants_more() && !flow.waiting {
             flow.waiting = true;
-            self.waiting[usize::from(flow.urgent)].push_back(peer);
+            self.waiting.push_back(peer);
         }
     }
 }
@@ -192,17 +246,27 @@ mod tests {
     use super::*;
 
     fn allot_all(budget: &mut Budget, now: u64) -> Vec<u16> {
-        std::iter::from_fn(|| budget.allot(now)).map(|(peer, _)| peer.0).collect()
+        std::iter::from_fn(|| budget.allot(now)).map(|share| share.peer.0).collect()
     }
 
     fn with_six_senders() -> Budget {
         let mut budget = Budget::default();
         (1..=4).for_each(|peer| {
-            budget.update(NodeId(peer), News { wanted: 1 << 30, arrived: 0, ..News::default() }, 0)
+            budget.update(
+                NodeId(peer),
+                Class::Others,
+                News { wanted: 1 << 30, arrived: 0, ..News::default() },
+                0,
+            )
         });
         assert_eq!(allot_all(&mut budget, 0), [1, 2, 3, 4]);
         (5..=6).for_each(|peer| {
-            budget.update(NodeId(peer), News { wanted: 1 << 30, arrived: 0, ..News::default() }, 0)
+            budget.update(
+                NodeId(peer),
+                Class::Others,
+                News { wanted: 1 << 30, arrived: 0, ..News::default() },
+                0,
+            )
         });
         assert_eq!(allot_all(&mut budget, 0), []);
         budget
@@ -211,7 +275,12 @@ mod tests {
     #[test]
     fn bytes_return_on_arrival_and_go_to_the_next_in_turn() {
         let mut budget = with_six_senders();
-        budget.update(NodeId(2), News { wanted: 1 << 30, arrived: 8192, ..News::default() }, 100);
+        budget.update(
+            NodeId(2),
+            Class::Others,
+            News { wanted: 1 << 30, arrived: 8192, ..News::default() },
+            100,
+        );
         assert_eq!(allot_all(&mut budget, 100), [1]);
     }
 
@@ -221,14 +290,19 @@ mod tests {
         budget.write_off(STALL_MICROS + 1);
         assert_eq!(allot_all(&mut budget, STALL_MICROS + 1), [5, 6, 5, 6]);
         budget.remove(NodeId(5));
-        budget.update(NodeId(1), News { wanted: 1 << 30, arrived: 8192, ..News::default() }, 30_000);
+        budget.update(
+            NodeId(1),
+            Class::Others,
+            News { wanted: 1 << 30, arrived: 8192, ..News::default() },
+            30_000,
+        );
         assert_eq!(allot_all(&mut budget, 30_000), [1, 1]);
     }
 
     #[test]
     fn a_cancelled_backlog_returns_its_grant() {
         let mut budget = with_six_senders();
-        budget.update(NodeId(3), News { wanted: 0, arrived: 0, ..News::default() }, 100);
+        budget.update(NodeId(3), Class::Others, News { wanted: 0, arrived: 0, ..News::default() }, 100);
         assert_eq!(allot_all(&mut budget, 100), [1]);
     }
 }

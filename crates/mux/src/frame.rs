@@ -128,16 +128,21 @@ impl Kind {
     }
 }
 
-/// One side's account of paced bytes, counted from the start of the connection.
+/// Paced bytes of one class, counted from the start of the connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub(crate) struct Counts {
     /// What it has sent, plus what it has queued.
     pub wanted: u64,
-    /// Some of that is on the commit lane.
-    pub urgent: bool,
     /// What the other side may send.
     pub granted: u64,
     pub received: u64,
+}
+
+/// One side's account of paced bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// By [`crate::budget::Class`].
+    pub counts: [Counts; 2],
     /// Its clock, in microseconds.
     pub stamp: u64,
     /// Its clock when the last report arrived, minus that report's stamp.
@@ -149,8 +154,8 @@ pub(crate) struct Report {
 }
 
 pub(crate) fn write(out: &mut Vec<u8>, header: &Header, payload: &[u8]) {
-    let mut buffer = [0; 80];
-    let header = postcard::to_slice(header, &mut buffer).expect("a header takes under 80 bytes");
+    let mut buffer = [0; 96];
+    let header = postcard::to_slice(header, &mut buffer).expect("a header takes under 96 bytes");
     let length = u16::try_from(header.len() + payload.len()).expect("payloads are cut to fit");
     out.extend_from_slice(&length.to_le_bytes());
     out.extend_from_slice(header);

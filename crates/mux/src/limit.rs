@@ -3,6 +3,7 @@
 //! Bytes in flight equal rate times (round trip + queueing). So once a round trip, scaling the limit
 //! by (round trip + target) / (round trip + measured queueing) moves the queue to its target.
 
+use crate::budget::News;
 use crate::switches::switches;
 
 const TARGET_MICROS: f64 = 1500.0;
@@ -26,7 +27,7 @@ const MAX_IDLE_MICROS: f64 = 10_000.0;
 /// Nodes on one machine divide it, since each gets under its best rate whenever their link is full.
 const MAX_NOISE_MICROS: f64 = 8000.0;
 /// A share costs three writes whatever its size. This one is a full 60 kB packet at 1 Gbit/s.
-const BURST_MICROS: f64 = 480.0;
+const BURST_MICROS: f64 = 240.0;
 /// Six full packets.
 const FLOOR: f64 = 8400.0;
 const START: f64 = 32768.0;
@@ -52,6 +53,8 @@ pub(crate) struct Limit {
     pub is_serving: bool,
     /// How long arrivals wait for a processor, as a moving average.
     idle: f64,
+    /// How long it then takes to answer them.
+    work: f64,
     round: Round,
 }
 
@@ -67,13 +70,14 @@ impl Default for Limit {
     fn default() -> Limit {
         Limit {
             bytes: START,
-            peak_rate: START / 4.0 / BURST_MICROS,
+            peak_rate: START / 8.0 / BURST_MICROS,
             best_rate: 0.0,
             meter: (0, 0),
             queueing: 0,
             round_trip: 0,
             is_serving: false,
             idle: 0.0,
+            work: 0.0,
             round: Round::default(),
         }
     }
@@ -81,7 +85,7 @@ impl Default for Limit {
 
 impl Limit {
     pub fn bytes(&self) -> u64 {
-        switches().fixed_budget.unwrap_or(self.bytes as u64)
+        switches().fixed_budget.unwrap_or(lg_threads::tweak('f', self.bytes as i64) as u64)
     }
 
     /// Somebody had to wait. Otherwise a short queue says nothing about a higher limit.
@@ -89,7 +93,9 @@ impl Limit {
         self.round.was_full = true;
     }
 
-    pub fn observe(&mut self, arrived: u64, queueing: u64, round_trip: u64, idle: u64, now: u64) {
+    pub fn observe(&mut self, arrived: u64, news: &News, now: u64) {
+        let &News { queueing, round_trip, idle, work, .. } = news;
+        self.work += ((work as f64).min(MAX_IDLE_MICROS) - self.work) / 32.0;
         self.idle += ((idle as f64).min(MAX_IDLE_MICROS) - self.idle) / 32.0;
         self.measure_rate(arrived, now);
         let round = &mut self.round;
@@ -118,7 +124,14 @@ impl Limit {
     /// The most that one peer should get at a time, so that its burst is short. One of many senders
     /// sees only a trickle, and without a floor would swamp their receiver with tiny writes.
     pub fn burst(&self) -> u64 {
-        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH)).max(FLOOR) as u64
+        (self.peak_rate
+            * (lg_threads::tweak('s', BURST_MICROS as i64) as f64 + self.round_trip as f64 * BURST_OF_PATH))
+            .max(FLOOR) as u64
+    }
+
+    /// Turns are so long that the bulk of one makes a queue by itself.
+    pub fn is_bursty(&self) -> bool {
+        self.idle + self.work > lg_threads::tweak('B', 750) as f64
     }
 
     fn adjust(&mut self, now: u64) {
@@ -128,14 +141,20 @@ impl Limit {
         self.queueing = round.samples.select_nth_unstable(high).1.0;
         self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
+        let round_trip = round_trip
+            + (self.idle * lg_threads::tweak('k', 3) as f64 + self.work * lg_threads::tweak('w', 3) as f64);
 
         let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
-        let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
+        let base = if self.is_serving {
+            lg_threads::tweak('t', SERVING_TARGET_MICROS as i64) as f64
+        } else {
+            TARGET_MICROS
+        };
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + round_trip * TARGET_OF_PATH
             + MAX_NOISE_MICROS / lg_threads::local_nodes() as f64
                 * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
-            + self.idle;
+            + self.idle * lg_threads::tweak('i', 50) as f64 / 100.0;
         let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;

@@ -12,6 +12,7 @@ use lg_types::{HashMap, NodeId};
 use slab::Slab;
 use tokio::sync::mpsc;
 
+use crate::budget::Class;
 use crate::command::{Caller, Commands, Encoded, Handler, Session, StreamCommand, Waiter, decode, encode};
 use crate::credit::{Pool, Window};
 use crate::frame::{self, Header, Kind, Violation};
@@ -226,9 +227,9 @@ impl Link {
             state.frames_sent += 1;
         }
         while out.len() < TURN_BYTES
-            && let Some(paced) = self.outbox.write_frame(out, state.pacing.allowance(), now)
+            && let Some((class, paced)) = self.outbox.write_frame(out, state.pacing.allowance(), now)
         {
-            state.pacing.sent += paced;
+            state.pacing.sent(class, paced);
             state.frames_sent += 1;
             state.idle_seconds = 0;
         }
@@ -241,7 +242,9 @@ impl Link {
             match header {
                 Header::Piece { lane, kind, paced, aside, rest } => {
                     self.state.idle_seconds = 0;
-                    self.state.pacing.received += if paced { payload.len().max(1) as u64 } else { 0 };
+                    if paced {
+                        self.state.pacing.received(Class::of(lane), payload.len().max(1) as u64, shared.now);
+                    }
                     self.bytes_received[lane as usize] += payload.len() as u64;
                     self.receive_piece((lane, aside), kind, payload, rest as usize, shared)?;
                 }

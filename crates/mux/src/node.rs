@@ -353,7 +353,20 @@ impl Node {
                 peer.link.account(&mut self.shared);
             }
         }
+        let order =
+            lg_threads::tweak('o', if self.shared.budgets[0].outbound.limit.is_bursty() { 2 } else { 1 });
+        if order == 2 {
+            self.allot_some(&[true]);
+            self.write_dirty();
+        }
         self.allot();
+        if order == 1 {
+            self.dirty.sort_by_key(|id| self.peers.get(id).map(|peer| peer.link.state.pacing.allowance()[1]));
+        }
+        self.write_dirty();
+    }
+
+    fn write_dirty(&mut self) {
         let mut dirty = std::mem::take(&mut self.dirty);
         dirty.drain(..).for_each(|id| self.write(id));
         dirty.append(&mut self.dirty);
@@ -362,18 +375,24 @@ impl Node {
 
     /// Hands out whatever room the budgets have.
     fn allot(&mut self) {
+        self.allot_some(&[true, false]);
+    }
+
+    fn allot_some(&mut self, which: &[bool]) {
         for budgets in &mut self.shared.budgets {
             for (budget, inbound) in [(&mut budgets.inbound, true), (&mut budgets.outbound, false)] {
                 let mut bulk = 0;
-                while bulk < TURN_BULK_BYTES
-                    && let Some((id, allowed)) = budget.allot(self.shared.now)
+                while which.contains(&inbound)
+                    && bulk < TURN_BULK_BYTES
+                    && let Some(share) = budget.allot(self.shared.now)
                 {
-                    let peer = self.peers.get_mut(&id).expect("a flow ends with its link");
+                    let peer = self.peers.get_mut(&share.peer).expect("a flow ends with its link");
                     let pacing = &mut peer.link.state.pacing;
                     if inbound {
-                        pacing.granted = allowed;
+                        pacing.grant(share);
                     } else {
-                        bulk += allowed - std::mem::replace(&mut pacing.permitted, allowed);
+                        pacing.permit(share);
+                        bulk += share.bytes;
                     }
                     peer.mark(&mut self.dirty);
                 }
@@ -424,9 +443,7 @@ impl Node {
 
     fn tick(&mut self) {
         let is_serving = std::mem::take(&mut self.commit_messages) >= SERVING_MESSAGES;
-        for budgets in &mut self.shared.budgets {
-            (budgets.inbound.limit.is_serving, budgets.outbound.limit.is_serving) = (is_serving, is_serving);
-        }
+        self.shared.budgets.iter_mut().for_each(|budgets| budgets.set_serving(is_serving));
         let mut dead = Vec::new();
         for (id, peer) in &mut self.peers {
             let tick = match &mut peer.phase {

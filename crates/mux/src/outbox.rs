@@ -11,9 +11,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_types::HashMap;
 
+use crate::budget::Class;
 use crate::command::{Encoded, encode};
 use crate::frame::{self, Header, Kind, MAX_PAYLOAD};
-use crate::pacing::Backlog;
+use crate::pacing::ByClass;
 use crate::stream::GateKeeper;
 use crate::switches::switches;
 use crate::{Lane, LaneStats, NetError};
@@ -22,14 +23,14 @@ use crate::{Lane, LaneStats, NetError};
 const UNPACED_BYTES: [usize; 4] = [usize::MAX / 4, 16 << 10, 4 << 10, 4 << 10];
 /// A stream's turn lasts one message, since half of one is no use to its consumer; or this much of one.
 const STREAM_TURN_BYTES: usize = 256 << 10;
-/// Which lane has first claim on each paced frame in turn, so the lowest keep a minimum share.
-const PACED_TURNS: [usize; 8] = [1, 1, 2, 1, 1, 2, 1, 3];
+/// The lowest lane has first claim on one in this many of the frames that are not writers'.
+const BACKGROUND_TURN: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
     lanes: [LaneQueue; 4],
     streams: HashMap<u64, Outgoing>,
-    paced_frames: usize,
+    others_frames: usize,
 }
 
 #[derive(Default)]
@@ -193,9 +194,11 @@ impl Outbox {
         }
     }
 
-    pub fn backlog(&self) -> Backlog {
-        let bytes = self.lanes.iter().map(|queue| queue.paced_bytes as u64).sum();
-        Backlog { bytes, urgent: self.lanes[..2].iter().any(|queue| queue.paced_bytes > 0) }
+    /// The paced bytes that wait here.
+    pub fn backlog(&self) -> ByClass {
+        let [lease, commit, exchange, background] =
+            self.lanes.each_ref().map(|queue| queue.paced_bytes as u64);
+        [lease + commit, exchange + background]
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -216,17 +219,20 @@ impl Outbox {
     }
 
     /// Writes the next frame, taking at most `allowance` paced bytes. Returns how many it took.
-    pub fn write_frame(&mut self, out: &mut Vec<u8>, allowance: u64, now: u64) -> Option<u64> {
+    pub fn write_frame(&mut self, out: &mut Vec<u8>, allowance: ByClass, now: u64) -> Option<(Class, u64)> {
         if let Some((lane, aside)) = self.next_unpaced() {
             self.lanes[lane].write_message(Lane::ALL[lane], aside, out, MAX_PAYLOAD, now);
-            return Some(0);
+            return Some((Class::Writers, 0));
         }
-        let most = allowance.min(MAX_PAYLOAD as u64) as usize;
-        let favoured = PACED_TURNS[self.paced_frames % PACED_TURNS.len()];
+        let mut lanes = Lane::ALL;
+        if self.others_frames.is_multiple_of(BACKGROUND_TURN) {
+            lanes.swap(Lane::Exchange as usize, Lane::Background as usize);
+        }
+        let most = |lane| allowance[Class::of(lane) as usize].min(MAX_PAYLOAD as u64) as usize;
         let lane =
-            [favoured, 0, 1, 2, 3].into_iter().find(|lane| most > 0 && self.lanes[*lane].paced_bytes > 0)?;
-        self.paced_frames += 1;
-        Some(self.write_paced(Lane::ALL[lane], out, most, now) as u64)
+            lanes.into_iter().find(|&lane| most(lane) > 0 && self.lanes[lane as usize].paced_bytes > 0)?;
+        self.others_frames += usize::from(Class::of(lane) == Class::Others);
+        Some((Class::of(lane), self.write_paced(lane, out, most(lane), now) as u64))
     }
 
     fn write_paced(&mut self, lane: Lane, out: &mut Vec<u8>, most: usize, now: u64) -> usize {

@@ -6,9 +6,9 @@
 
 use lg_types::NodeId;
 
-use crate::budget::{Budget, News};
+use crate::budget::{Budget, Class, News, Share};
 use crate::delay::Delays;
-use crate::frame::Report;
+use crate::frame::{Counts, Report};
 
 /// An older lag is not reported, because the clocks have drifted since.
 const FRESH_MICROS: u64 = 100_000;
@@ -20,6 +20,13 @@ pub(crate) struct Budgets {
     pub outbound: Budget,
 }
 
+impl Budgets {
+    /// Says whether many small requests share the link.
+    pub fn set_serving(&mut self, is_serving: bool) {
+        (self.inbound.limit.is_serving, self.outbound.limit.is_serving) = (is_serving, is_serving);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Pacing {
     /// The last report each way.
@@ -28,19 +35,31 @@ pub(crate) struct Pacing {
     /// The lag of `heard`, the part of it that was no queue, and when it came.
     lag: Option<(i64, u32, u64)>,
     pub delays: Delays,
-    pub sent: u64,
-    pub received: u64,
-    /// From the inbound budget.
-    pub granted: u64,
-    /// From the outbound budget.
-    pub permitted: u64,
+    /// By class.
+    flows: [Flows; 2],
     pub ping: bool,
     must_stamp: bool,
     probed_at: u64,
+    /// When a report or paced bytes were last read.
+    read_at: u64,
+}
+
+/// One class's bytes, each way.
+#[derive(Default)]
+struct Flows {
+    sent: u64,
+    received: u64,
+    /// From the inbound budget.
+    granted: u64,
+    /// From the outbound budget.
+    permitted: u64,
     /// The counters that each budget last saw.
     inbound: (u64, u64),
     outbound: (u64, u64),
 }
+
+/// Bytes, by class.
+pub(crate) type ByClass = [u64; 2];
 
 impl Pacing {
     /// `idle` is how long the report waited on this machine for reasons other than traffic.
@@ -49,27 +68,51 @@ impl Pacing {
         self.delays.observe(lag, report.lag, now);
         self.delays.inbound = self.delays.inbound.saturating_sub(idle.into());
         self.delays.outbound = self.delays.outbound.saturating_sub(report.idle.into());
-        self.lag = Some((lag, idle, now));
-        self.heard = Report {
-            ping: report.ping || self.heard.ping,
-            received: report.received.min(self.sent),
-            ..report
-        };
+        (self.lag, self.read_at) = (Some((lag, idle, now)), now);
+        self.heard = Report { ping: report.ping || self.heard.ping, ..report };
+        for (heard, flows) in self.heard.counts.iter_mut().zip(&self.flows) {
+            heard.received = heard.received.min(flows.sent);
+        }
     }
 
-    /// Tells the budgets what has changed.
-    pub fn account(&mut self, peer: NodeId, backlog: Backlog, budgets: &mut Budgets, now: u64) {
+    pub fn sent(&mut self, class: Class, bytes: u64) {
+        self.flows[class as usize].sent += bytes;
+    }
+
+    pub fn received(&mut self, class: Class, bytes: u64, now: u64) {
+        self.flows[class as usize].received += bytes;
+        self.read_at = now;
+    }
+
+    pub fn grant(&mut self, share: Share) {
+        self.flows[share.class as usize].granted += share.bytes;
+    }
+
+    pub fn permit(&mut self, share: Share) {
+        self.flows[share.class as usize].permitted += share.bytes;
+    }
+
+    /// Tells the budgets what has changed. `backlog` waits in this process.
+    pub fn account(&mut self, peer: NodeId, backlog: ByClass, budgets: &mut Budgets, now: u64) {
         let round_trip = self.delays.round_trip();
+        let work = now - self.read_at;
         let idle = (u64::from(self.heard.idle) + self.lag.map_or(0, |(_, idle, _)| idle.into())) / 2;
-        let update = |budget: &mut Budget, seen: &mut (u64, u64), (wanted, arrived), urgent, queueing| {
-            if std::mem::replace(seen, (wanted, arrived)) != (wanted, arrived) {
-                budget.update(peer, News { wanted, arrived, urgent, queueing, round_trip, idle }, now);
-            }
-        };
-        let inbound = (self.heard.wanted, self.received);
-        update(&mut budgets.inbound, &mut self.inbound, inbound, self.heard.urgent, self.delays.inbound);
-        let outbound = ((self.sent + backlog.bytes).min(self.heard.granted), self.heard.received);
-        update(&mut budgets.outbound, &mut self.outbound, outbound, backlog.urgent, self.delays.outbound);
+        for class in Class::ALL {
+            let update = |budget: &mut Budget, seen: &mut (u64, u64), (wanted, arrived), queueing| {
+                if std::mem::replace(seen, (wanted, arrived)) != (wanted, arrived) {
+                    budget.update(
+                        peer,
+                        class,
+                        News { wanted, arrived, queueing, round_trip, idle, work },
+                        now,
+                    );
+                }
+            };
+            let (own, heard) = (&mut self.flows[class as usize], self.heard.counts[class as usize]);
+            update(&mut budgets.inbound, &mut own.inbound, (heard.wanted, own.received), self.delays.inbound);
+            let outbound = ((own.sent + backlog[class as usize]).min(heard.granted), heard.received);
+            update(&mut budgets.outbound, &mut own.outbound, outbound, self.delays.outbound);
+        }
     }
 
     /// Times the path now and then, along with messages that are leaving anyway. A connection's first
@@ -83,40 +126,44 @@ impl Pacing {
     /// A busy receiver learns only how long the last packet of a read waited for it. So while bulk is under
     /// way each write has a report, or an earlier one's wait would pass for a queue.
     pub fn stamp_this_write(&mut self) {
-        self.must_stamp = self.told.wanted > self.heard.received || self.heard.wanted > self.received;
+        self.must_stamp = (0..2).any(|class| {
+            let (told, heard) = (self.told.counts[class], self.heard.counts[class]);
+            told.wanted > heard.received || heard.wanted > self.flows[class].received
+        });
     }
 
     /// How many paced bytes may be written now.
-    pub fn allowance(&self) -> u64 {
-        self.permitted - self.sent
+    pub fn allowance(&self) -> ByClass {
+        self.flows.each_ref().map(|flows| flows.permitted - flows.sent)
     }
 
     /// The report to write ahead of this turn's frames, if there is news or bulk to stamp.
-    pub fn report(&mut self, backlog: Backlog, now: u64) -> Option<Report> {
-        let (wanted, granted, received) = (self.sent + backlog.bytes, self.granted, self.received);
-        // A longer backlog can wait until the peer has granted all that it knows of.
-        let asks = wanted < self.told.wanted
-            || (wanted > self.told.wanted && self.heard.granted >= self.told.wanted);
-        let answers = (granted, received) != (self.told.granted, self.told.received) || self.heard.ping;
-        let stamps = std::mem::take(&mut self.must_stamp) || self.allowance().min(backlog.bytes) > 0;
-        if !(asks || answers || self.ping || stamps) {
+    pub fn report(&mut self, backlog: ByClass, now: u64) -> Option<Report> {
+        let counts = [0, 1].map(|class| {
+            let Flows { sent, granted, received, .. } = self.flows[class];
+            Counts { wanted: sent + backlog[class], granted, received }
+        });
+        let has_news = |class: usize| {
+            let (own, told, heard) = (counts[class], self.told.counts[class], self.heard.counts[class]);
+            // A longer backlog can wait until the peer has granted all that it knows of.
+            let asks = own.wanted < told.wanted || (own.wanted > told.wanted && heard.granted >= told.wanted);
+            let answers = (own.granted, own.received) != (told.granted, told.received);
+            asks || answers || self.allowance()[class].min(backlog[class]) > 0
+        };
+        let has_news = has_news(0) || has_news(1);
+        if !(std::mem::take(&mut self.must_stamp) || has_news || self.ping || self.heard.ping) {
             return None;
         }
         let fresh = self.lag.filter(|(.., at)| now - at < FRESH_MICROS);
         let (lag, idle) = fresh.map_or((None, 0), |(lag, idle, _)| (Some(lag), idle));
         let ping = std::mem::take(&mut self.ping);
         self.heard.ping = false;
-        self.told = Report { wanted, urgent: backlog.urgent, granted, received, stamp: now, lag, idle, ping };
+        self.told = Report { counts, stamp: now, lag, idle, ping };
         Some(self.told)
     }
 }
 
-/// Paced bytes that wait in this process.
-#[derive(Clone, Copy)]
-pub(crate) struct Backlog {
-    pub bytes: u64,
-    pub urgent: bool,
-}
-
+#[cfg(test)]
+mod model;
 #[cfg(test)]
 mod tests;

@@ -55,7 +55,9 @@ impl Gate {
     }
 
     pub fn sent(&self, message_bytes: usize) {
-        if self.unsent.fetch_sub(cost(message_bytes) as i64, SeqCst) >= MAX_UNSENT {
+        if self.unsent.fetch_sub(cost(message_bytes) as i64, SeqCst)
+            >= lg_threads::tweak('u', MAX_UNSENT >> 10) << 10
+        {
             self.waker.wake();
         }
     }
@@ -150,7 +152,8 @@ impl Sender {
     }
 
     pub fn has_credit(&self) -> bool {
-        self.gate.credit.load(SeqCst) > 0 && self.gate.unsent.load(SeqCst) < MAX_UNSENT
+        self.gate.credit.load(SeqCst) > 0
+            && self.gate.unsent.load(SeqCst) < lg_threads::tweak('u', MAX_UNSENT >> 10) << 10
     }
 
     /// Queues `message`. Call it once after each successful [`Sender::poll_ready`].
@@ -171,6 +174,13 @@ impl Sender {
         while let Some(gone) = messages.pop_front_if(|_| *held > unsent) {
             *held -= cost(gone.len()) as i64;
         }
+    }
+
+    /// Tells, at any later time, whether messages are waiting for the link. If none is, only the receiver
+    /// can be holding the stream up.
+    pub fn watch_link(&self) -> impl Fn() -> bool + use<> {
+        let gate = self.gate.clone();
+        move || gate.unsent.load(SeqCst) > 0
     }
 
     /// Returns once the receiver has been dropped or the connection has broken.

@@ -216,13 +216,20 @@ impl Site {
         let workers: Vec<_> =
             self.roster.workers_at(self.id.index).map(|index| Worker { site: self.clone(), index }).collect();
         let is_here = |node: &Plan| node.spread == (self.id.index > 0);
-        for node in self.plan.nodes() {
+        let (nodes, mut opened) = (self.plan.nodes(), HashMap::<usize, Arc<Outbox>>::default());
+        let joins = nodes.iter().filter(|node| matches!(node.op, Op::Join(_)));
+        let built_for: HashMap<_, _> =
+            joins.map(|join| (join.inputs[0].number, join.inputs[1].number)).collect();
+        // Backwards, so that a join's built side comes before its probing side.
+        for node in nodes.into_iter().rev() {
             match &node.op {
                 Op::Exchange(route) if is_here(&node.inputs[0]) => {
                     let is_sorted = matches!(route, Route::Sorted);
                     for sharers in workers.chunks(if is_sorted { 1 } else { workers.len() }) {
                         let sorter = is_sorted.then_some(sharers[0].index);
-                        let outbox = Arc::new(Outbox::open(self, node, sharers.len(), sorter));
+                        let earlier = built_for.get(&node.number).and_then(|built| opened.remove(built));
+                        let outbox = Arc::new(Outbox::open(self, node, sharers.len(), sorter, earlier));
+                        opened.insert(node.number, outbox.clone());
                         self.outboxes.lock().push(outbox.clone());
                         for worker in sharers {
                             self.spawn(exchange::produce(worker.clone(), node, outbox.clone())?);

@@ -104,7 +104,7 @@ impl Compaction {
 
     pub async fn run(self, tablet: &KeyRange, out: &mut Output<'_>) -> Result<Change> {
         let (storage, layout) = (out.storage, &*self.layout);
-        out.is_busy = !self.is_quiet;
+        (out.is_busy, out.lane) = (!self.is_quiet, Lane::Background);
         let _turn = storage.compactions.acquire().await;
         let columns: Vec<usize> = (0..layout.columns.len()).collect();
         let wanted = Projection { layout, columns: &columns, keys: true, bounds: &[] };

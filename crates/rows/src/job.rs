@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lg_mux::Lane;
 use lg_segment::{Batch, Builder, Destinations, Entry, Filter, Segment, SegmentId, ShardRef};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
@@ -220,6 +221,8 @@ pub(crate) struct Output<'a> {
     pub storage: &'a Storage,
     /// More rows may come to fill the gaps between keys.
     pub is_busy: bool,
+    /// Writers wait for loads and flushes, so by default their segments go before queries.
+    pub lane: Lane,
     table: TableId,
     group: &'a [NodeId],
     sent: &'a Destinations,
@@ -238,7 +241,18 @@ impl<'a> Output<'a> {
         next_id: u64,
     ) -> Output<'a> {
         let (builder, segments, filters) = Default::default();
-        Output { storage, is_busy: true, table, group, sent, next_id, builder, segments, filters }
+        Output {
+            storage,
+            is_busy: true,
+            lane: Lane::Commit,
+            table,
+            group,
+            sent,
+            next_id,
+            builder,
+            segments,
+            filters,
+        }
     }
 
     pub async fn push_entries(&mut self, layout: &Layout, entries: Vec<Entry>) -> Result<()> {
@@ -288,7 +302,8 @@ impl<'a> Output<'a> {
         let Some(encoded) = self.builder.take().map(Builder::finish) else { return Ok(()) };
         let id = SegmentId(self.next_id);
         self.next_id += 1;
-        let segment = self.storage.segments.write(self.table, id, &encoded, self.group, self.sent).await?;
+        let segment =
+            self.storage.segments.write(self.table, id, &encoded, self.group, self.sent, self.lane).await?;
         self.filters.extend(
             encoded.filters.into_iter().enumerate().map(|(file, filter)| (segment.shard(file), filter)),
         );

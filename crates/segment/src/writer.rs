@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
+use futures::future::{OptionFuture, select_all};
 use lg_mux::Lane;
 use lg_shard::coding::{DATA, SHARDS};
 use lg_types::{Error, NodeId, Result, SqlState, TableId, error};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::descriptor::Extent;
 use crate::format::Label;
@@ -22,7 +22,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// Once four shards are durable, the others get as long again and this much more before spares take
 /// their place. If all are slow, the link or the disks are busy, and starting again would only add to that.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a store may take over a shard, besides the time in which that waits for the link.
+const PATIENCE_SECONDS: u32 = 60;
 const MAX_FAILURES: usize = 8;
 
 impl Segments {
@@ -34,12 +35,14 @@ impl Segments {
         encoded: &Encoded,
         group: &[NodeId],
         sent: &Destinations,
+        lane: Lane,
     ) -> Result<Segment> {
         let bodies = encoded.bodies.each_ref().map(|body| Extent::of(Label::BYTES, body));
         let files = encoded.files.as_slice().into();
         let segment = Segment { id, table, stores: [NodeId(0); SHARDS], bodies, files };
         self.host.meters.segment_bytes_written.add(segment.stored_bytes());
-        self.place(segment, encoded.bodies.iter().cloned().map(Some).enumerate().collect(), group, sent).await
+        self.place(segment, encoded.bodies.iter().cloned().map(Some).enumerate().collect(), group, sent, lane)
+            .await
     }
 
     /// Copies or rebuilds the shards at `positions` onto sound stores. The segment must count as in use
@@ -55,7 +58,7 @@ impl Segments {
         // once for all of them. Otherwise the owner does it, which spares those stores' links.
         if self.control.map().tablets_in(segment.table, &segment.range()).nth(1).is_some() {
             let bodies = positions.iter().map(|&position| (position, None)).collect();
-            return self.place(segment.clone(), bodies, group, sent).await;
+            return self.place(segment.clone(), bodies, group, sent, Lane::Background).await;
         }
         let read = |&position: &usize| async move {
             let body =
@@ -65,7 +68,7 @@ impl Segments {
         let bodies = futures::future::try_join_all(positions.iter().map(read)).await?;
         let bytes = bodies.iter().map(|(_, body)| body.len() as u64).sum();
         let bodies = bodies.into_iter().map(|(position, body)| (position, Some(body))).collect();
-        let repaired = self.place(segment.clone(), bodies, group, sent).await?;
+        let repaired = self.place(segment.clone(), bodies, group, sent, Lane::Background).await?;
         self.host.meters.segment_bytes_repaired.add(bytes);
         Ok(repaired)
     }
@@ -79,88 +82,124 @@ impl Segments {
             Ok(body) => (body, 0),
             Err(_) => (self.read(segment.access(position, Lane::Background), &[extent]).await?, extent.len),
         };
-        self.put(segment, position, self.host.node, body).await?;
+        self.put(segment, position, self.host.node, body, Lane::Background).await?;
         self.host.meters.segment_bytes_repaired.add(fetched.into());
         Ok(())
     }
 
     /// A shard that comes without its body is restored by the store that takes it.
+    /// A late store loses its shard only to one that has not been tried, so slow links cannot fail this.
     async fn place(
         &self,
         mut segment: Segment,
         mut bodies: BTreeMap<usize, Option<Bytes>>,
         group: &[NodeId],
         sent: &Destinations,
+        lane: Lane,
     ) -> Result<Segment> {
         let mut stores = segment.stores.map(Some);
         bodies.keys().for_each(|&position| stores[position] = None);
         let (started, all) = (Instant::now(), bodies.len());
-        let (mut failed, mut cause, mut fourth_took) = (Vec::new(), String::new(), None);
-        let mut state = SqlState::INSUFFICIENT_RESOURCES;
-        let (labelled, mut puts) = (&segment.clone(), FuturesUnordered::new());
-        let longest = if bodies.values().all(Option::is_some) { PATIENCE } else { BULK_PATIENCE };
+        let (mut shunned, mut failures, mut cause, mut fourth_took) = (Vec::new(), 0, String::new(), None);
+        let (mut state, mut are_late) = (SqlState::INSUFFICIENT_RESOURCES, false);
+        let (labelled, mut puts) = (&segment.clone(), BTreeMap::new());
         while !bodies.is_empty() {
             for (&position, body) in &bodies {
-                if stores[position].is_some() {
+                let late = stores[position];
+                if late.is_some() && !are_late {
                     continue;
                 }
-                let holders: Vec<NodeId> = stores.iter().flatten().copied().collect();
+                let holders: Vec<NodeId> = (0..SHARDS)
+                    .filter(|&other| other != position)
+                    .filter_map(|other| stores[other])
+                    .collect();
                 // Tablets that share a segment have different groups, and must agree on the store.
                 let group = if body.is_some() { group } else { &labelled.stores[position..=position] };
-                let store =
-                    sent.add(|| placement::choose(&self.control.map(), segment.id, group, &holders, &failed));
-                let store = store.filter(|_| failed.len() < MAX_FAILURES).ok_or_else(|| {
+                shunned.extend(late);
+                let store = sent.add(|| {
+                    let best = placement::choose(&self.control.map(), segment.id, group, &holders, &shunned);
+                    best.filter(|best| late.is_none_or(|late| !shunned.contains(best) || !self.is_live(late)))
+                });
+                if store.is_none() && late.is_some_and(|late| self.is_live(late)) {
+                    continue;
+                }
+                let store = store.filter(|_| failures < MAX_FAILURES).ok_or_else(|| {
                     Error::new(state, format!("fewer than six nodes can store a segment{cause}"))
                 })?;
                 (stores[position], segment.stores[position]) = (Some(store), store);
                 let put = match body.clone() {
-                    Some(body) => self.put(labelled, position, store, body).left_future(),
+                    Some(body) => self.put(labelled, position, store, body, lane).left_future(),
                     None => self.have_restored(labelled, position, store).right_future(),
                 };
-                puts.push(put.map(move |put| (position, put)));
+                puts.insert(position, Box::pin(put.map(move |put| (position, put))));
             }
             if all - bodies.len() >= DATA {
                 fourth_took.get_or_insert(started.elapsed());
             }
-            let patience =
-                fourth_took.map_or(longest, |took| took + STRAGGLER_PATIENCE * (1 + failed.len() as u32));
-            let (positions, why) = match timeout(patience, puts.next()).await.ok().flatten() {
-                Some((position, Ok(()))) => {
-                    bodies.remove(&position);
-                    continue;
-                }
-                Some((position, Err(error))) => {
-                    state = if error.state == SqlState::DISK_FULL { error.state } else { state };
-                    (vec![position], error.message)
-                }
-                None => {
-                    puts.clear();
-                    (bodies.keys().copied().collect(), format!("no answer in {patience:.0?}"))
-                }
+            let patience = fourth_took.map(|took| took + STRAGGLER_PATIENCE * (1 + shunned.len() as u32));
+            let done = tokio::select! { biased;
+                (done, ..) = select_all(puts.values_mut()) => Some(done),
+                Some(()) = OptionFuture::from(patience.map(sleep)) => None,
             };
-            cause = format!(" (node {}: {why})", segment.stores[positions[0]]);
-            failed.extend(positions.into_iter().filter_map(|position| stores[position].take()));
+            are_late = done.is_none();
+            let Some((position, outcome)) = done else { continue };
+            puts.remove(&position);
+            let Err(error) = outcome else {
+                bodies.remove(&position);
+                continue;
+            };
+            state = if error.state == SqlState::DISK_FULL { error.state } else { state };
+            cause = format!(" (node {}: {})", segment.stores[position], error.message);
+            shunned.extend(stores[position].take());
+            failures += 1;
         }
         Ok(segment)
     }
 
     async fn have_restored(&self, segment: &Segment, position: usize, store: NodeId) -> Result<()> {
-        self.ask(store, Lane::Commit, &Restore { segment: segment.clone(), position }).await?
+        let restore = Restore { segment: segment.clone(), position };
+        timeout(BULK_PATIENCE, self.ask(store, Lane::Commit, &restore)).await.map_err(|_| no_answer())??
     }
 
-    async fn put(&self, segment: &Segment, position: usize, store: NodeId, body: Bytes) -> Result<()> {
+    async fn put(
+        &self,
+        segment: &Segment,
+        position: usize,
+        store: NodeId,
+        body: Bytes,
+        lane: Lane,
+    ) -> Result<()> {
         let put = Put { table: segment.table, shard: segment.shard(position) };
-        let (mut sender, mut done) = self.net.open(store, Lane::Background, &put);
-        let label = Bytes::from(Label::encode(segment, position));
-        for chunk in [label].into_iter().chain(body.chunks(CHUNK_BYTES).map(|chunk| body.slice_ref(chunk))) {
-            // A store that stopped reading says why on its own side of the stream.
-            if sender.send(chunk).await.is_err() {
-                done.recv().await?;
-                return Err(error!(SYSTEM_ERROR, "the store did not take the whole shard"));
+        let (mut sender, mut done) = self.net.open(store, lane, &put);
+        let (label, waits_for_link) = (Bytes::from(Label::encode(segment, position)), sender.watch_link());
+        let send = async {
+            for chunk in
+                [label].into_iter().chain(body.chunks(CHUNK_BYTES).map(|chunk| body.slice_ref(chunk)))
+            {
+                // A store that stopped reading says why on its own side of the stream.
+                if sender.send(chunk).await.is_err() {
+                    done.recv().await?;
+                    return Err(error!(SYSTEM_ERROR, "the store did not take the whole shard"));
+                }
             }
+            sender.finish();
+            done.recv().await?;
+            Ok(())
+        };
+        let lose_patience = async {
+            let mut seconds = 0;
+            while seconds < PATIENCE_SECONDS {
+                sleep(Duration::from_secs(1)).await;
+                seconds += u32::from(!waits_for_link());
+            }
+        };
+        tokio::select! { biased;
+            sent = send => sent,
+            () = lose_patience => Err(no_answer()),
         }
-        sender.finish();
-        done.recv().await?;
-        Ok(())
     }
+}
+
+fn no_answer() -> Error {
+    error!(SYSTEM_ERROR, "it did not answer")
 }

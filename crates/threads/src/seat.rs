@@ -77,10 +77,14 @@ impl Watched {
         let [ran, queued] = [0, 1].map(|kind| (self.times[kind] - before[kind]).div_duration_f64(period));
         self.crowded_periods = if queued > ran / 2.0 { self.crowded_periods + 1 } else { 0 };
         if let Some(seat) = &mut self.seat {
-            seat.full =
-                (ran > FULL).then(|| seat.full.take().or_else(|| claim(seat.core, Mark::Full))).flatten();
-            self.seat.take_if(|_| ran < IDLE || self.crowded_periods >= CROWDED_PERIODS);
+            seat.full = (ran > crate::tweak('F', (FULL * 100.0) as i64) as f64 / 100.0)
+                .then(|| seat.full.take().or_else(|| claim(seat.core, Mark::Full)))
+                .flatten();
+            self.seat.take_if(|_| {
+                ran < IDLE || crate::tweak('S', 1) == 0 || self.crowded_periods >= CROWDED_PERIODS
+            });
         } else if ran > BUSY
+            && crate::tweak('S', 1) == 1
             && queued < ran
             && let Some((place, lock)) =
                 (0..seats.len()).find_map(|place| Some((place, claim(seats[place], Mark::Taken)?)))

@@ -24,9 +24,7 @@ pub async fn load(cluster: &Cluster, rows: u64) -> Result<()> {
         tokio::spawn(async move {
             let (mut client, end) = (cluster.connect(1).await?, rows * (loader + 1) / 4);
             for first in (rows * loader / 4..end).step_by(ROWS_A_COPY as usize) {
-                let end = end.min(first + ROWS_A_COPY);
-                let pieces = (first..end).step_by(ROWS_A_PIECE as usize);
-                let pieces = pieces.map(|first| Ok(piece(first..end.min(first + ROWS_A_PIECE), rows)));
+                let pieces = pieces(first..end.min(first + ROWS_A_COPY), rows);
                 while let Err(error) = client.copy_in("COPY lab_freight FROM STDIN", pieces.clone()).await {
                     ensure!(error.state == SqlState::SERIALIZATION_FAILURE, error);
                 }
@@ -35,6 +33,11 @@ pub async fn load(cluster: &Cluster, rows: u64) -> Result<()> {
         })
     });
     futures::future::try_join_all(loaders).await?.into_iter().collect()
+}
+
+pub fn pieces(ids: std::ops::Range<u64>, rows: u64) -> impl Iterator<Item = lg_types::Result<Bytes>> + Clone {
+    let firsts = ids.clone().step_by(ROWS_A_PIECE as usize);
+    firsts.map(move |first| Ok(piece(first..ids.end.min(first + ROWS_A_PIECE), rows)))
 }
 
 pub fn piece(ids: std::ops::Range<u64>, rows: u64) -> Bytes {

@@ -10,6 +10,7 @@ mod paused_holder;
 mod shuffle_flood;
 mod slow_coordinator;
 mod upheaval;
+mod writers;
 
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ use crate::network::{Network, ROUTER};
 enum Scenario {
     /// Renew leases while a bulk load, joins, an export and a repair fill the links in turn
     ShuffleFlood,
+    /// Updates of rows up to 32 kB, and `COPY`, alone and then beside four joins
+    Writers,
     /// 64 workers stream to a client that reads 1 MB/s, then stops, then cancels
     SlowCoordinator,
     /// A node that holds 10,000 leases pauses for 8 seconds, while 10,000 others wait for them
@@ -99,6 +102,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
         runtime.block_on(async {
             match options.scenario {
                 Scenario::ShuffleFlood => shuffle_flood::run(options, &cluster, &mut report).await,
+                Scenario::Writers => writers::run(options, &cluster, &mut report).await,
                 Scenario::SlowCoordinator => slow_coordinator::run(options, &cluster, &mut report).await,
                 Scenario::PausedHolder => paused_holder::run(options, &cluster, &mut report).await,
                 Scenario::Partitions => main_job::partitions(options, &cluster, &mut report).await,

@@ -27,8 +27,8 @@ pub fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, String> {
         link.receive(&mut rest, &mut shared).map_err(|violation| violation.to_string())?;
         unread = rest.to_vec();
         link.account(&mut shared);
-        while let Some((_, allowed)) = shared.budgets[0].outbound.allot(shared.now) {
-            link.state.pacing.permitted = allowed;
+        while let Some(share) = shared.budgets[0].outbound.allot(shared.now) {
+            link.state.pacing.permit(share);
         }
         while shared.budgets[0].inbound.allot(shared.now).is_some() {}
         link.transmit(&mut Vec::new(), shared.now);

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 
 use super::feed::feed;
 use super::*;
-use crate::frame::{Hello, Report};
+use crate::frame::{Counts, Hello, Report};
 
 fn number() -> impl Strategy<Value = u64> {
     prop_oneof![0..4u64, 0..200_000u64, any::<u64>(), Just(u64::MAX), Just(1 << 63)]
@@ -35,12 +35,12 @@ fn header() -> impl Strategy<Value = Header> {
         (0..4u64, any::<u32>()).prop_map(|(key, bytes)| Header::Credit { key, bytes }),
         ([number(), number(), number(), number(), number()], any::<[bool; 3]>()).prop_map(
             |(numbers, flags)| {
-                let ([wanted, granted, received, stamp, lag], [urgent, ping, lags]) = (numbers, flags);
+                let ([wanted, granted, received, stamp, lag], [swap, ping, lags]) = (numbers, flags);
+                let mut counts =
+                    [Counts { wanted, granted, received }, Counts { wanted: lag, granted: wanted, received }];
+                counts.rotate_left(swap.into());
                 Header::Report(Report {
-                    wanted,
-                    urgent,
-                    granted,
-                    received,
+                    counts,
                     stamp,
                     lag: lags.then_some(lag as i64),
                     idle: (stamp ^ lag) as u32,

@@ -173,7 +173,7 @@ fn call(name: &str, expr: &Expr, args: &[Vector], rows: usize) -> Option<ArrayRe
         ("strpos", [within, wanted]) if is_text(0) && is_text(1) && expr.ty == Type::Int4 => {
             let (within, wanted) = (within.clone().full(rows).ok()?, wanted.clone().full(rows).ok()?);
             let (within, wanted) = (within.as_string::<i32>(), wanted.as_string::<i32>());
-            let positions = (0..rows).map(|row| search::position(within, wanted, row)).collect::<Vec<_>>();
+            let positions = search::positions(within, wanted);
             Arc::new(Int32Array::new(positions.into(), NullBuffer::union(within.nulls(), wanted.nulls())))
         }
         ("extract", [_, date]) if expr.args[1].ty == Type::Date && matches!(expr.ty, Type::Numeric(_)) => {

@@ -1,16 +1,42 @@
 //! Integers as their distances from the least, in as few bits as the greatest needs.
+//! Where they rise, as keys do, the steps between them are packed instead.
 
 use bytes::BufMut;
 
 /// A number of up to this many bits can be loaded in one word, wherever in a byte it starts.
 const WIDEST: u32 = 56;
+/// In place of a width. The first number follows, and then the packed steps.
+const STEPS: u8 = u8::MAX;
+/// Fewer could not repay the first number's bytes.
+const LEAST_STEPS: usize = 16;
 
 /// Appends the width, the least number, and the bits.
-pub fn pack(numbers: impl ExactSizeIterator<Item = i64> + Clone, out: &mut Vec<u8>) {
-    let (least, most) =
-        numbers.clone().fold((i64::MAX, i64::MIN), |(least, most), n| (least.min(n), most.max(n)));
-    let width =
-        Some(64 - most.wrapping_sub(least).leading_zeros()).filter(|&width| width <= WIDEST).unwrap_or(64);
+pub fn pack(numbers: impl ExactSizeIterator<Item = i64> + DoubleEndedIterator + Clone, out: &mut Vec<u8>) {
+    let bounds @ (least, most) = bounds_of(numbers.clone());
+    let may_rise =
+        least < most && (numbers.clone().next(), numbers.clone().next_back()) == (Some(least), Some(most));
+    if may_rise && numbers.len() > LEAST_STEPS {
+        let steps = numbers.clone().zip(numbers.clone().skip(1)).map(|(one, next)| next.wrapping_sub(one));
+        let step_bounds = bounds_of(steps.clone());
+        if width_of(step_bounds) < width_of(bounds) {
+            out.put_u8(STEPS);
+            out.put_i64_le(least);
+            return pack_within(step_bounds, steps, out);
+        }
+    }
+    pack_within(bounds, numbers, out);
+}
+
+fn bounds_of(numbers: impl Iterator<Item = i64>) -> (i64, i64) {
+    numbers.fold((i64::MAX, i64::MIN), |(least, most), n| (least.min(n), most.max(n)))
+}
+
+fn width_of((least, most): (i64, i64)) -> u32 {
+    Some(64 - most.wrapping_sub(least).leading_zeros()).filter(|&width| width <= WIDEST).unwrap_or(64)
+}
+
+fn pack_within(bounds: (i64, i64), numbers: impl ExactSizeIterator<Item = i64>, out: &mut Vec<u8>) {
+    let (least, width) = (bounds.0, width_of(bounds));
     out.put_u8(width as u8);
     out.put_i64_le(least);
     let distances = numbers.map(|number| number.wrapping_sub(least) as u64);
@@ -33,6 +59,23 @@ pub fn pack(numbers: impl ExactSizeIterator<Item = i64> + Clone, out: &mut Vec<u
 
 /// Takes `count` numbers from `input`, and appends what `convert` makes of each.
 pub fn unpack<T>(
+    input: &mut &[u8],
+    count: usize,
+    out: &mut Vec<T>,
+    mut convert: impl FnMut(i64) -> T,
+) -> Option<()> {
+    if input.first() != Some(&STEPS) {
+        return unpack_distances(input, count, out, convert);
+    }
+    let mut number = i64::from_le_bytes(input.split_off(..9)?[1..].try_into().ok()?);
+    out.push(convert(number));
+    unpack_distances(input, count.checked_sub(1)?, out, |step| {
+        number = number.wrapping_add(step);
+        convert(number)
+    })
+}
+
+fn unpack_distances<T>(
     input: &mut &[u8],
     count: usize,
     out: &mut Vec<T>,
@@ -72,13 +115,26 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         for (width, count) in (0..=64).flat_map(|width| [0, 1, 7, 100].map(|count| (width, count))) {
             let (least, mask) = (rng.i64(..), ((1u128 << width) - 1) as u64);
-            let numbers: Vec<_> =
+            let mut numbers: Vec<_> =
                 (0..count).map(|_| least.wrapping_add((rng.u64(..) & mask) as i64)).collect();
-            let (mut packed, mut unpacked) = (Vec::new(), Vec::new());
-            pack(numbers.iter().copied(), &mut packed);
-            let mut input = &packed[..];
-            unpack(&mut input, count, &mut unpacked, |number| number).unwrap();
-            assert_eq!((unpacked, input.len()), (numbers, 0));
+            packed_size(&numbers);
+            numbers.sort_unstable();
+            packed_size(&numbers);
         }
+    }
+
+    #[test]
+    fn rising_keys_take_a_bit_each_at_most() {
+        assert_eq!(packed_size(&Vec::from_iter(-4000..4000)), 18);
+        assert_eq!(packed_size(&Vec::from_iter((0..8001).map(|row| row / 2))), 1018);
+    }
+
+    fn packed_size(numbers: &[i64]) -> usize {
+        let (mut packed, mut unpacked) = (Vec::new(), Vec::new());
+        pack(numbers.iter().copied(), &mut packed);
+        let mut input = &packed[..];
+        unpack(&mut input, numbers.len(), &mut unpacked, |number| number).unwrap();
+        assert_eq!((&unpacked[..], input.len()), (numbers, 0));
+        packed.len()
     }
 }

@@ -7,7 +7,7 @@ use async_stream::try_stream;
 use bytes::Bytes;
 use lg_mux::Receiver;
 use lg_types::{Error, NodeId, Result};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::codec;
 use super::frame::{self, Frame, Kind};
@@ -16,8 +16,11 @@ use crate::batch::{Batch, Batches};
 use crate::plan::{Op, Plan, Route};
 use crate::site::{Roster, lost};
 
-/// Enough that a burst for one worker seldom holds up the others on its node.
-const QUEUED_FRAMES: usize = 16;
+/// What each consumer adds to the room that they share. Eight of them can all stop for 200 ms, to build their
+/// tables or to wait for cores, before 1 Gbit/s has to.
+pub const ROOM_BYTES: usize = 3 << 20;
+/// Counted for each piece besides its rows.
+const PIECE_BYTES: usize = 1 << 10;
 
 pub(super) enum Piece {
     Local(Batch),
@@ -27,25 +30,55 @@ pub(super) enum Piece {
     End,
 }
 
+impl Piece {
+    fn bytes(&self) -> usize {
+        match self {
+            Piece::Local(batch) => batch.bytes(),
+            Piece::Encoded(bytes, _) => bytes.len(),
+            Piece::End => 0,
+        }
+    }
+}
+
+type Queued = (Piece, OwnedSemaphorePermit);
+
+struct Queue {
+    pieces: mpsc::UnboundedSender<Queued>,
+    /// A permit for each byte that may still be queued.
+    room: Arc<Semaphore>,
+}
+
 /// One exchange's consumers on one node.
 pub struct Inbox {
-    queues: Vec<mpsc::Sender<Piece>>,
-    unclaimed: parking_lot::Mutex<Vec<Option<mpsc::Receiver<Piece>>>>,
+    queues: Vec<Queue>,
+    room_bytes: usize,
+    unclaimed: parking_lot::Mutex<Vec<Option<mpsc::UnboundedReceiver<Queued>>>>,
     sources: usize,
 }
 
 impl Inbox {
     pub fn new(exchange: &Plan, roster: &Roster, site: usize) -> Inbox {
         let nodes = if exchange.inputs[0].spread { roster.worker_sites().len() } else { 1 };
-        let (consumers, queued, sources) = match exchange.op {
-            Op::Exchange(Route::Hash { .. }) => (roster.workers_at(site).count(), QUEUED_FRAMES, nodes),
-            Op::Exchange(Route::Sorted) => (roster.workers, 1, 1),
-            _ => (1, QUEUED_FRAMES, nodes),
+        let is_sorted = matches!(exchange.op, Op::Exchange(Route::Sorted));
+        let (consumers, sources) = match exchange.op {
+            Op::Exchange(Route::Hash { .. }) => (roster.workers_at(site).count(), nodes),
+            _ if is_sorted => (roster.workers, 1),
+            _ => (1, nodes),
         };
-        let channels = (0..consumers).map(|_| mpsc::channel(queued));
-        let (queues, receivers): (_, Vec<_>) =
-            channels.map(|(queue, receiver)| (queue, Some(receiver))).unzip();
-        Inbox { queues, unclaimed: receivers.into(), sources }
+        // A merge chooses whose rows it takes next, so the others' must not fill that one's room.
+        let room_bytes = if is_sorted {
+            1
+        } else {
+            (consumers * lg_threads::tweak('r', ROOM_BYTES as i64 >> 10) as usize * 1024)
+                .min(u32::MAX as usize)
+        };
+        let (shared, room) = (Arc::new(Semaphore::new(room_bytes)), || Arc::new(Semaphore::new(room_bytes)));
+        let queue = |_| {
+            let (pieces, receiver) = mpsc::unbounded_channel();
+            (Queue { pieces, room: if is_sorted { room() } else { shared.clone() } }, Some(receiver))
+        };
+        let (queues, receivers): (_, Vec<_>) = (0..consumers).map(queue).unzip();
+        Inbox { queues, room_bytes, unclaimed: receivers.into(), sources }
     }
 
     pub fn claim(&self, consumer: usize, schema: SchemaRef) -> Result<Batches> {
@@ -54,7 +87,8 @@ impl Inbox {
             (queue.ok_or_else(|| Error::internal("an exchange was read twice"))?, self.sources);
         Ok(Box::pin(try_stream! {
             while sources > 0 {
-                match queue.recv().await.ok_or_else(|| Error::internal("an exchange was closed early"))? {
+                let (piece, _) = queue.recv().await.ok_or_else(|| Error::internal("an exchange was closed early"))?;
+                match piece {
                     Piece::Local(batch) => yield batch,
                     Piece::Encoded(bytes, symbols) => yield codec::decode(&bytes, &schema, &symbols)?,
                     Piece::End => sources -= 1,
@@ -65,7 +99,13 @@ impl Inbox {
 
     /// A consumer that has stopped reading wants no more rows.
     pub(super) async fn deliver(&self, consumer: usize, piece: Piece) {
-        let _ = self.queues[consumer].send(piece).await;
+        let Queue { pieces, room } = &self.queues[consumer];
+        // However large a piece is, it fits an empty room.
+        let bytes = (PIECE_BYTES + piece.bytes()).min(self.room_bytes) as u32;
+        tokio::select! { biased;
+            () = pieces.closed() => {}
+            Ok(taken) = room.clone().acquire_many_owned(bytes) => drop(pieces.send((piece, taken))),
+        }
     }
 
     pub(super) async fn end_source(&self, sorter: Option<usize>) {

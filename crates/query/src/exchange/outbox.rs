@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use lg_mux::{Lane, Sender};
 use lg_types::Result;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SetOnce};
 
 use super::frame::{self, Kind};
 use super::inbox::Piece;
@@ -29,6 +29,9 @@ const MESSAGE_BYTES: usize = 128 << 10;
 const PIECE_BYTES: usize = 256 << 10;
 /// Learning symbols takes longer than sending this much without them.
 const COMPRESS_AFTER_BYTES: u64 = 512 << 10;
+/// A node sends this much of a join's probing side before it has sent the side that is built. A small query
+/// then waits for nothing, and a large one keeps its consumers' room for the time in which they build.
+const HEAD_START_BYTES: u64 = 2 << 20;
 
 /// One exchange's producers on one node.
 pub struct Outbox {
@@ -37,6 +40,9 @@ pub struct Outbox {
     destinations: std::ops::Range<usize>,
     sorter: Option<usize>,
     unfinished: AtomicUsize,
+    finished: SetOnce<()>,
+    /// The exchange that its consumers read first.
+    earlier: Option<Arc<Outbox>>,
     symbols: OnceLock<Encoders>,
     /// Some producer is learning them. The others do not wait for it.
     is_training: AtomicBool,
@@ -49,7 +55,13 @@ struct Link {
 }
 
 impl Outbox {
-    pub fn open(site: &Arc<Site>, exchange: &Plan, producers: usize, sorter: Option<usize>) -> Outbox {
+    pub fn open(
+        site: &Arc<Site>,
+        exchange: &Plan,
+        producers: usize,
+        sorter: Option<usize>,
+        earlier: Option<Arc<Outbox>>,
+    ) -> Outbox {
         let destinations = if exchange.spread { site.roster.worker_sites() } else { 0..1 };
         let link = |index| {
             let header = Channel { site: SiteId { index, ..site.id }, exchange: exchange.number, sorter };
@@ -66,6 +78,8 @@ impl Outbox {
             destinations,
             sorter,
             unfinished: producers.into(),
+            finished: SetOnce::new(),
+            earlier,
             symbols: OnceLock::new(),
             is_training: false.into(),
         }
@@ -108,6 +122,7 @@ pub fn produce(
             }
             producer.load(shares, &mut loads)?;
             producer.deal(&mut loads, false).await?;
+            producer.give_way().await;
         }
         drop(batches);
         if let Some((_, splitter)) = &mut hashed {
@@ -190,6 +205,14 @@ impl Producer {
         try_join_all(sends).await.map(drop)
     }
 
+    async fn give_way(&self) {
+        let is_ahead = self.worker.site.counters[self.number].bytes.load(Relaxed) > HEAD_START_BYTES
+            && lg_threads::tweak('g', 1) == 1;
+        if let Some(earlier) = self.outbox.earlier.as_ref().filter(|_| is_ahead) {
+            earlier.finished.wait().await;
+        }
+    }
+
     /// Sends the same rows to the one consumer on every destination.
     async fn to_all(&self, batch: &Batch) -> Result<()> {
         let symbols = self.count_and_learn(&[batch], self.outbox.destinations.len());
@@ -250,6 +273,7 @@ impl Producer {
             self.transmit(to, link, message.into()).await
         };
         if self.outbox.unfinished.fetch_sub(1, AcqRel) == 1 {
+            let _ = self.outbox.finished.set(());
             try_join_all(self.outbox.destinations.clone().map(end)).await?;
         }
         Ok(())

@@ -16,6 +16,9 @@ use crate::hash::{self, Keys};
 const END: u32 = u32::MAX;
 /// However few its rows, a table may have this many buckets, which stay in the processor's cache.
 const DIRECT_BUCKETS: usize = 1 << 14;
+/// Integers that differ only in this many low bits are on one page of buckets.
+const PAGE_BITS: u32 = 8;
+const PAGE: usize = 1 << PAGE_BITS;
 
 pub struct Table {
     pub rows: Batch,
@@ -25,9 +28,17 @@ pub struct Table {
     /// The first row of each chain.
     buckets: Vec<u32>,
     spread: Spread,
-    /// None where each bucket has one key and one row, which is then the match.
-    links: Vec<Link>,
+    links: Links,
     _memory: MemoryReservation,
+}
+
+/// What follows each row in its chain.
+enum Links {
+    /// Each bucket has one key and one row, which is then the match.
+    None,
+    /// Each bucket has one key.
+    Rows(Vec<u32>),
+    Mixed(Vec<Link>),
 }
 
 #[derive(Clone, Copy)]
@@ -39,12 +50,11 @@ struct Link {
 }
 
 /// How keys map to buckets.
-#[derive(Clone, Copy)]
 enum Spread {
     Hashed {
         mask: usize,
     },
-    /// Integers that differ only in their last byte are in a row, and the rest of the key picks where.
+    /// A page's integers are in a row, and the rest of the key picks where.
     Stretches {
         mask: usize,
     },
@@ -53,36 +63,66 @@ enum Spread {
         least: u64,
         last: usize,
     },
+    /// The same, but only pages with keys take room, as for a worker's stretches of a table. The others,
+    /// and the last, start at bucket 0, where one page is empty.
+    Pages {
+        least: u64,
+        starts: Vec<u32>,
+    },
 }
 
 impl Spread {
-    fn choose(keys: &Keys) -> Spread {
-        let mask = (keys.0.rows * 2).next_power_of_two() - 1;
-        match keys.integers().and(keys.bounds()) {
-            None => Spread::Hashed { mask },
-            Some([least, most]) if most.abs_diff(least) < (4 * keys.0.rows).max(DIRECT_BUCKETS) as u64 => {
-                Spread::Direct { least: least as u64, last: most.abs_diff(least) as usize + 1 }
-            }
-            Some(_) => Spread::Stretches { mask },
+    /// Also returns the number of buckets.
+    fn choose(keys: &Keys) -> (Spread, usize) {
+        let (rows, hashed) = (keys.0.rows, (keys.0.rows * 2).next_power_of_two());
+        let Some((integers, [least, most])) = keys.integers().zip(keys.bounds()) else {
+            return (Spread::Hashed { mask: hashed - 1 }, hashed);
+        };
+        let (span, least) = (most.abs_diff(least) as usize, least as u64);
+        if span < (4 * rows).max(DIRECT_BUCKETS) {
+            return (Spread::Direct { least, last: span + 1 }, span + 2);
         }
+        let pages =
+            (span / PAGE < rows).then(|| Spread::pages(integers.iter().flatten(), least, span, 3 * rows));
+        pages.flatten().unwrap_or((Spread::Stretches { mask: hashed - 1 }, hashed))
+    }
+
+    /// `None` if that would take over `most` buckets.
+    fn pages(
+        keys: impl Iterator<Item = i64>,
+        least: u64,
+        span: usize,
+        most: usize,
+    ) -> Option<(Spread, usize)> {
+        let (mut starts, mut buckets) = (vec![0; span / PAGE + 2], PAGE);
+        for key in keys {
+            let start = &mut starts[(key as u64).wrapping_sub(least) as usize / PAGE];
+            if *start == 0 {
+                (*start, buckets) =
+                    (buckets as u32, Some(buckets + PAGE).filter(|&buckets| buckets <= most)?);
+            }
+        }
+        Some((Spread::Pages { least, starts }, buckets))
     }
 
     /// For each row, its key or its hash.
-    fn words(self, keys: &Keys) -> ScalarBuffer<u64> {
-        match (self, keys.integers()) {
-            (Spread::Stretches { .. } | Spread::Direct { .. }, Some(integers)) => {
-                integers.values().inner().clone().into()
-            }
-            _ => keys.hashes().into(),
+    fn words(&self, keys: &Keys) -> ScalarBuffer<u64> {
+        match keys.integers().filter(|_| !matches!(self, Spread::Hashed { .. })) {
+            Some(integers) => integers.values().inner().clone().into(),
+            None => keys.hashes().into(),
         }
     }
 
     #[inline]
-    fn bucket(self, word: u64) -> usize {
-        match self {
+    fn bucket(&self, word: u64) -> usize {
+        match *self {
             Spread::Hashed { mask } => word as usize & mask,
-            Spread::Stretches { mask } => word.wrapping_add(hash::mix(word >> 8)) as usize & mask,
+            Spread::Stretches { mask } => word.wrapping_add(hash::mix(word >> PAGE_BITS)) as usize & mask,
             Spread::Direct { least, last } => (word.wrapping_sub(least) as usize).min(last),
+            Spread::Pages { least, ref starts } => {
+                let place = word.wrapping_sub(least) as usize;
+                starts[(place / PAGE).min(starts.len() - 1)] as usize + place % PAGE
+            }
         }
     }
 }
@@ -92,29 +132,34 @@ impl Table {
     pub const ROW_BYTES: usize = 36;
 
     pub fn new(rows: Batch, keys: Keys, memory: MemoryReservation) -> Table {
-        let spread = Spread::choose(&keys);
-        let (Spread::Hashed { mask: last } | Spread::Stretches { mask: last } | Spread::Direct { last, .. }) =
-            spread;
-        let (mut buckets, nulls) = (vec![END; last + 1], keys.nulls());
-        let mut links: Vec<_> = spread.words(&keys).iter().map(|&word| Link { word, next: END }).collect();
+        let (spread, buckets) = Spread::choose(&keys);
+        let (words, nulls) = (spread.words(&keys), keys.nulls());
+        let (mut buckets, mut nexts) = (vec![END; buckets], vec![END; words.len()]);
         // Backwards, so that each chain lists its rows in their order.
-        for (row, link) in links.iter_mut().enumerate().rev() {
+        for (row, (next, &word)) in nexts.iter_mut().zip(&words[..]).enumerate().rev() {
             if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-                link.next = std::mem::replace(&mut buckets[spread.bucket(link.word)], row as u32);
+                *next = std::mem::replace(&mut buckets[spread.bucket(word)], row as u32);
             }
         }
-        if matches!(spread, Spread::Direct { .. }) && links.iter().all(|link| link.next == END) {
-            links = Vec::new();
-        }
+        let links = match spread {
+            Spread::Hashed { .. } | Spread::Stretches { .. } => {
+                Links::Mixed(words.iter().zip(nexts).map(|(&word, next)| Link { word, next }).collect())
+            }
+            _ if nexts.iter().all(|&next| next == END) => Links::None,
+            _ => Links::Rows(nexts),
+        };
         Table { row_bytes: rows.copied_row_bytes(), rows, keys, buckets, spread, links, _memory: memory }
     }
 
     /// Leaves out each row whose key the next in its chain repeats.
     pub fn rows_with_every_key(&self) -> impl Iterator<Item = usize> {
-        let is_repeated = |link: &Link| {
-            self.links.get(link.next as usize).is_some_and(|next| { next.word } == { link.word })
-        };
-        (0..self.rows.rows).filter(move |&row| !self.links.get(row).is_some_and(is_repeated))
+        (0..self.rows.rows).filter(|&row| match &self.links {
+            Links::None => true,
+            Links::Rows(nexts) => nexts[row] == END,
+            Links::Mixed(links) => {
+                links.get(links[row].next as usize).is_none_or(|next| { next.word } != { links[row].word })
+            }
+        })
     }
 
     pub fn probe(&self, keys: Keys) -> Probe<'_> {
@@ -145,10 +190,10 @@ impl Probe<'_> {
             return Ok(None);
         }
         let exact = self.keys.are_their_hashes();
-        let pairs = if self.table.links.is_empty() {
-            self.look_up(limit)
-        } else {
-            self.walk(limit, first_only && exact)
+        let pairs = match &self.table.links {
+            Links::None => self.look_up(limit),
+            Links::Rows(nexts) => self.walk(limit, first_only, |row, word| Link { word, next: nexts[row] }),
+            Links::Mixed(links) => self.walk(limit, first_only && exact, |row, _| links[row]),
         };
         let mut pairs = pairs.map(UInt32Array::from);
         if !exact {
@@ -178,14 +223,14 @@ impl Probe<'_> {
         [left, right]
     }
 
-    fn walk(&mut self, limit: usize, first_only: bool) -> [Vec<u32>; 2] {
+    /// `link` is given a right row, and the word that led to it.
+    fn walk(&mut self, limit: usize, first_only: bool, link: impl Fn(usize, u64) -> Link) -> [Vec<u32>; 2] {
         let (mut left, mut right, mut count) = (vec![0; limit], vec![0; limit], 0);
-        let (links, chains, words, mut row) =
-            (&self.table.links[..], &mut self.chains[..], &self.words[..], self.row);
+        let (chains, words, mut row) = (&mut self.chains[..], &self.words[..], self.row);
         while row < chains.len() && count < limit {
             let (mut chain, word) = (chains[row], words[row]);
             while chain != END && count < limit {
-                let link = links[chain as usize];
+                let link = link(chain as usize, word);
                 let is_equal = { link.word } == word;
                 (left[count], right[count]) = (row as u32, chain);
                 count += usize::from(is_equal);
