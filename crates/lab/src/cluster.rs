@@ -145,10 +145,7 @@ impl Cluster {
     fn spawn(&self, node: u16, flags: &[String]) -> Result<()> {
         let seeds: Vec<_> =
             self.all().take(8).map(|seed| format!("{seed}={}", self.address(seed, 12_000))).collect();
-        let mut command = self.network.command(
-            self.machine(node),
-            std::env::var("TWEAK_EXE").map_or(std::env::current_exe()?, Into::into),
-        );
+        let mut command = self.network.command(self.machine(node), std::env::current_exe()?);
         command.args([
             "node",
             "--id",

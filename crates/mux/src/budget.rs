@@ -3,8 +3,8 @@
 //! A peer's flow is three counters: bytes wanted, allowed, and arrived. Allowed bytes are charged to
 //! the budget until they arrive. Inbound, allowing is a grant to the peer; outbound, it is leave to write.
 //!
-//! Writers' bytes have flows of their own, which go first. The rest get what that leaves of the limit, but
-//! always one share. They may be waiting at their sender's end, so writers do not wait for more than that share.
+//! Writers' bytes have flows of their own, which go first. The rest get what that leaves of the limit, and
+//! always a part. Their bytes may be waiting at the sender's end, so writers make room only for that part.
 
 use std::collections::VecDeque;
 
@@ -13,12 +13,16 @@ use lg_types::{HashMap, NodeId};
 use crate::Lane;
 use crate::limit::Limit;
 
-/// Two full packets, less headers.
-const MIN_SHARE: u64 = 2700;
+/// What a full Ethernet packet carries, less all headers.
+pub(crate) const PACKET_BYTES: u64 = 1400;
+/// With a report in front, it still fits two packets.
+const MIN_SHARE: u64 = 2 * PACKET_BYTES - 100;
 const MAX_SHARE: u64 = 128 << 10;
+/// However much writers want, the rest may have one part in this many of the limit.
+const OTHERS_PART: u64 = 4;
 const PATH_MICROS_A_SHARE: u64 = 300;
 /// TCP's initial window, to which it also returns after an idle time.
-const FIRST_WINDOW: u64 = 14_000;
+const FIRST_WINDOW: u64 = 10 * PACKET_BYTES;
 const IDLE_MICROS: u64 = 200_000;
 /// A flow that queues this much longer than the typical one is held back on its own.
 const OUTLIER_MICROS: u64 = 4000;
@@ -198,9 +202,10 @@ impl Budget {
     /// The class that has a flow waiting, and room for it.
     fn next_class(&self, limit: u64, share: u64) -> Option<Class> {
         let [writers, others] = self.lines.each_ref().map(|line| line.in_flight);
+        let kept = share.max(limit / OTHERS_PART);
         let choices = [
-            (Class::Others, others == 0),
-            (Class::Writers, writers == 0 || writers + others.min(share) + share <= limit),
+            (Class::Others, others + share <= kept),
+            (Class::Writers, writers == 0 || writers + others.min(kept) + share <= limit),
             (Class::Others, writers + others + share <= limit),
         ];
         let is_due =
@@ -297,6 +302,13 @@ mod tests {
             30_000,
         );
         assert_eq!(allot_all(&mut budget, 30_000), [1, 1]);
+    }
+
+    #[test]
+    fn a_writer_does_not_wait_for_a_budget_that_queries_have_filled() {
+        let mut budget = with_six_senders();
+        budget.update(NodeId(7), Class::Writers, News { wanted: 10_000, ..News::default() }, 100);
+        assert_eq!(allot_all(&mut budget, 100), [7, 7]);
     }
 
     #[test]

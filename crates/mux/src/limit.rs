@@ -1,13 +1,15 @@
 //! Finds how many bulk bytes may be in flight, without being told the link's rate.
 //!
-//! Bytes in flight equal rate times (round trip + queueing). So once a round trip, scaling the limit
-//! by (round trip + target) / (round trip + measured queueing) moves the queue to its target.
+//! Bytes in flight equal rate times (cycle + queueing), where the cycle is the time from allowing bytes until
+//! their arrival is known: the round trip, and the turns of the threads at both ends. So once a round
+//! trip, scaling the limit by (cycle + target) / (cycle + measured queueing) moves the queue to its target.
 
-use crate::budget::News;
+use crate::budget::{News, PACKET_BYTES};
 use crate::switches::switches;
 
+/// The quantile below is held at this, so that nearly all bytes queue for under 2 ms.
 const TARGET_MICROS: f64 = 1500.0;
-/// A leased update crosses the network a dozen times, so a node that serves many gives up some bulk for this.
+/// A leased update crosses the network a dozen times, so a node that serves many lets it queue for 5 ms in all.
 const SERVING_TARGET_MICROS: f64 = 400.0;
 /// The queue that is steered is the one that this part of the arrivals stayed under.
 const QUANTILE: f64 = 0.75;
@@ -17,19 +19,19 @@ const FAIRNESS: f64 = 1.0;
 const TARGET_OF_PATH: f64 = 0.03;
 const BURST_OF_PATH: f64 = 0.004;
 const MAX_GROWTH: f64 = 1.125;
-/// The limit stops growing at this many round trips of the highest rate seen. More would take several
+/// The limit stops growing at this many cycles of the highest rate seen. More would take several
 /// round trips to undo once the link fills.
 const CEILING: f64 = 1.2;
-/// Nodes that wait for a processor send in bursts, so their wait is added to the target, up to this.
+/// A longer wait for a processor is a pause, and says nothing of the next turn.
 const MAX_IDLE_MICROS: f64 = 10_000.0;
 /// Delay that persists while the limit allows well under the best rate seen is not of this node's making.
 /// A path whose delay varies by itself would drive the limit to its floor, so up to this much is borne.
 /// Nodes on one machine divide it, since each gets under its best rate whenever their link is full.
 const MAX_NOISE_MICROS: f64 = 8000.0;
-/// A share costs three writes whatever its size. This one is a full 60 kB packet at 1 Gbit/s.
-const BURST_MICROS: f64 = 240.0;
-/// Six full packets.
-const FLOOR: f64 = 8400.0;
+/// The shares of several senders meet at their receiver, so each is a small part of the target. Smaller ones
+/// would fill links no better, and each costs three writes.
+const BURST_MICROS: f64 = TARGET_MICROS / 6.0;
+const FLOOR: f64 = 6.0 * PACKET_BYTES as f64;
 const START: f64 = 32768.0;
 /// Bytes a microsecond that bulk keeps when a queue of someone else's making never drains.
 const MIN_RATE: f64 = 0.5;
@@ -85,7 +87,7 @@ impl Default for Limit {
 
 impl Limit {
     pub fn bytes(&self) -> u64 {
-        switches().fixed_budget.unwrap_or(lg_threads::tweak('f', self.bytes as i64) as u64)
+        switches().fixed_budget.unwrap_or(self.bytes as u64)
     }
 
     /// Somebody had to wait. Otherwise a short queue says nothing about a higher limit.
@@ -124,14 +126,12 @@ impl Limit {
     /// The most that one peer should get at a time, so that its burst is short. One of many senders
     /// sees only a trickle, and without a floor would swamp their receiver with tiny writes.
     pub fn burst(&self) -> u64 {
-        (self.peak_rate
-            * (lg_threads::tweak('s', BURST_MICROS as i64) as f64 + self.round_trip as f64 * BURST_OF_PATH))
-            .max(FLOOR) as u64
+        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH)).max(FLOOR) as u64
     }
 
     /// Turns are so long that the bulk of one makes a queue by itself.
     pub fn is_bursty(&self) -> bool {
-        self.idle + self.work > lg_threads::tweak('B', 750) as f64
+        self.idle + self.work > TARGET_MICROS / 2.0
     }
 
     fn adjust(&mut self, now: u64) {
@@ -141,28 +141,25 @@ impl Limit {
         self.queueing = round.samples.select_nth_unstable(high).1.0;
         self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
-        let round_trip = round_trip
-            + (self.idle * lg_threads::tweak('k', 3) as f64 + self.work * lg_threads::tweak('w', 3) as f64);
+        // Bytes wait for a turn at each end, and each turn works before it writes. A third is slack for long turns.
+        let cycle = round_trip + 2.0 * self.idle + 3.0 * self.work;
 
-        let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
-        let base = if self.is_serving {
-            lg_threads::tweak('t', SERVING_TARGET_MICROS as i64) as f64
-        } else {
-            TARGET_MICROS
-        };
+        let allowed_rate = self.bytes / (cycle + queueing + 1.0);
+        let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
+        // What leaves in one turn is a burst, of which the average byte waits for half.
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
-            + round_trip * TARGET_OF_PATH
+            + cycle * TARGET_OF_PATH
             + MAX_NOISE_MICROS / lg_threads::local_nodes() as f64
                 * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
-            + self.idle * lg_threads::tweak('i', 50) as f64 / 100.0;
-        let ideal = (round_trip + target) / (round_trip + queueing + 1.0);
+            + self.idle / 2.0;
+        let ideal = (cycle + target) / (cycle + queueing + 1.0);
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;
         } else if round.was_full {
             // Waiting for a slow peer is no reason to grow past what the link has shown it can carry.
             // An empty queue leaves more slack, since busy peers are slow to use their shares.
-            let ceiling = self.peak_rate
-                * (CEILING * round_trip + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
+            let ceiling =
+                self.peak_rate * (CEILING * cycle + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
             self.bytes = (self.bytes * ideal.min(MAX_GROWTH)).min(ceiling.max(self.bytes));
         }
         self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));

@@ -353,15 +353,13 @@ impl Node {
                 peer.link.account(&mut self.shared);
             }
         }
-        let order =
-            lg_threads::tweak('o', if self.shared.budgets[0].outbound.limit.is_bursty() { 2 } else { 1 });
-        if order == 2 {
-            self.allot_some(&[true]);
+        self.grant();
+        // Small messages must not queue behind the bulk of their own turn. A long turn can afford to write twice.
+        if self.shared.budgets[0].outbound.limit.is_bursty() {
             self.write_dirty();
         }
-        self.allot();
-        if order == 1 {
-            self.dirty.sort_by_key(|id| self.peers.get(id).map(|peer| peer.link.state.pacing.allowance()[1]));
+        if self.permit() {
+            self.dirty.sort_by_key(|id| self.peers.get(id).map(|peer| peer.link.state.pacing.allowance()));
         }
         self.write_dirty();
     }
@@ -375,30 +373,37 @@ impl Node {
 
     /// Hands out whatever room the budgets have.
     fn allot(&mut self) {
-        self.allot_some(&[true, false]);
+        self.grant();
+        self.permit();
     }
 
-    fn allot_some(&mut self, which: &[bool]) {
+    fn grant(&mut self) {
         for budgets in &mut self.shared.budgets {
-            for (budget, inbound) in [(&mut budgets.inbound, true), (&mut budgets.outbound, false)] {
-                let mut bulk = 0;
-                while which.contains(&inbound)
-                    && bulk < TURN_BULK_BYTES
-                    && let Some(share) = budget.allot(self.shared.now)
-                {
-                    let peer = self.peers.get_mut(&share.peer).expect("a flow ends with its link");
-                    let pacing = &mut peer.link.state.pacing;
-                    if inbound {
-                        pacing.grant(share);
-                    } else {
-                        pacing.permit(share);
-                        bulk += share.bytes;
-                    }
-                    peer.mark(&mut self.dirty);
-                }
-                self.is_behind |= bulk >= TURN_BULK_BYTES;
+            while let Some(share) = budgets.inbound.allot(self.shared.now) {
+                let peer = self.peers.get_mut(&share.peer).expect("a flow ends with its link");
+                peer.link.state.pacing.grant(share);
+                peer.mark(&mut self.dirty);
             }
         }
+    }
+
+    /// Returns whether there is bulk to write.
+    fn permit(&mut self) -> bool {
+        let mut has_bulk = false;
+        for budgets in &mut self.shared.budgets {
+            let mut bulk = 0;
+            while bulk < TURN_BULK_BYTES
+                && let Some(share) = budgets.outbound.allot(self.shared.now)
+            {
+                let peer = self.peers.get_mut(&share.peer).expect("a flow ends with its link");
+                peer.link.state.pacing.permit(share);
+                peer.mark(&mut self.dirty);
+                bulk += share.bytes;
+            }
+            self.is_behind |= bulk >= TURN_BULK_BYTES;
+            has_bulk |= bulk > 0;
+        }
+        has_bulk
     }
 
     fn write(&mut self, id: NodeId) {

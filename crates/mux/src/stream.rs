@@ -24,8 +24,9 @@ use crate::switches::switches;
 
 /// Every stream starts with this credit and never has a smaller window, so none can starve another.
 pub(crate) const MIN_WINDOW: usize = 32 << 10;
-/// A sender waits while this much has not left the node: enough to cover the time it takes to wake.
-const MAX_UNSENT: i64 = 256 << 10;
+/// A sender waits while this much has not left the node: enough to cover the time it takes to wake,
+/// and to keep this link busy while the sender waits for another.
+const MAX_UNSENT: i64 = 1 << 20;
 
 /// The first message of a stream, which says what it is for.
 pub trait Open: Serialize + DeserializeOwned + Send + 'static {
@@ -55,9 +56,7 @@ impl Gate {
     }
 
     pub fn sent(&self, message_bytes: usize) {
-        if self.unsent.fetch_sub(cost(message_bytes) as i64, SeqCst)
-            >= lg_threads::tweak('u', MAX_UNSENT >> 10) << 10
-        {
+        if self.unsent.fetch_sub(cost(message_bytes) as i64, SeqCst) >= MAX_UNSENT {
             self.waker.wake();
         }
     }
@@ -152,8 +151,7 @@ impl Sender {
     }
 
     pub fn has_credit(&self) -> bool {
-        self.gate.credit.load(SeqCst) > 0
-            && self.gate.unsent.load(SeqCst) < lg_threads::tweak('u', MAX_UNSENT >> 10) << 10
+        self.gate.credit.load(SeqCst) > 0 && self.gate.unsent.load(SeqCst) < MAX_UNSENT
     }
 
     /// Queues `message`. Call it once after each successful [`Sender::poll_ready`].

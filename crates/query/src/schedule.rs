@@ -162,11 +162,7 @@ impl Tasks {
         if self.scheduler.micros(now) < self.scheduler.full_until.load(Relaxed) {
             self.is_on_reserve.store(true, Relaxed);
         }
-        if lg_threads::tweak('v', 1) == 1 && self.is_on_reserve.load(Relaxed) {
-            Tier::Reserve
-        } else {
-            Tier::Background
-        }
+        if self.is_on_reserve.load(Relaxed) { Tier::Reserve } else { Tier::Background }
     }
 }
 

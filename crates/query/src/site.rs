@@ -35,7 +35,7 @@ use crate::schedule::Tasks;
 use crate::statement::Statement;
 
 /// Covers plans, batches and the hash of keys. Nodes that differ in it cannot share a query.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 /// A site that reads this much is no small query, and need not take a prompt thread to find that out.
 const LARGE_BYTES: u64 = 32 << 20;
 

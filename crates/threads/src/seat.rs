@@ -21,8 +21,8 @@ const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// Shares of a core, at which a thread takes a seat and gives it back.
 const BUSY: f64 = 0.2;
 const IDLE: f64 = 0.05;
-/// An idle-class thread would starve there, holding a task that its whole query waits for.
-const FULL: f64 = 0.7;
+/// Idle-class threads would gather there during its naps and then starve, each with a task that a query waits for.
+const FULL: f64 = 0.4;
 /// A seat is crowded once its thread has queued half as long as it ran, this many times in a row.
 const CROWDED_PERIODS: u32 = 3;
 
@@ -77,14 +77,10 @@ impl Watched {
         let [ran, queued] = [0, 1].map(|kind| (self.times[kind] - before[kind]).div_duration_f64(period));
         self.crowded_periods = if queued > ran / 2.0 { self.crowded_periods + 1 } else { 0 };
         if let Some(seat) = &mut self.seat {
-            seat.full = (ran > crate::tweak('F', (FULL * 100.0) as i64) as f64 / 100.0)
-                .then(|| seat.full.take().or_else(|| claim(seat.core, Mark::Full)))
-                .flatten();
-            self.seat.take_if(|_| {
-                ran < IDLE || crate::tweak('S', 1) == 0 || self.crowded_periods >= CROWDED_PERIODS
-            });
+            seat.full =
+                (ran > FULL).then(|| seat.full.take().or_else(|| claim(seat.core, Mark::Full))).flatten();
+            self.seat.take_if(|_| ran < IDLE || self.crowded_periods >= CROWDED_PERIODS);
         } else if ran > BUSY
-            && crate::tweak('S', 1) == 1
             && queued < ran
             && let Some((place, lock)) =
                 (0..seats.len()).find_map(|place| Some((place, claim(seats[place], Mark::Taken)?)))

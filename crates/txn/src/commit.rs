@@ -1,5 +1,6 @@
 //! Commits in one round of fsyncs: one record for one tablet, or a prepare at each of several.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
@@ -16,6 +17,9 @@ use crate::once::Identity;
 use crate::route::{Leg, PATIENCE, Retry, Route, reaching, unknown};
 use crate::session::Transaction;
 use crate::{Gateway, Table};
+
+/// A large commit is waited for as if it got this much through in each wait, which is 50 kbit/s.
+const LEAST_BYTES_A_WAIT: usize = 256 << 10;
 
 struct Committing<'a> {
     gateway: &'a Arc<Gateway>,
@@ -41,9 +45,16 @@ impl Transaction {
         if !self.tables.values().any(Footprint::has_writes) {
             return Box::pin(committing.confirm()).await;
         }
-        // A tablet with too few stores holds a commit for as long as they stay away.
-        let saved = timeout(2 * PATIENCE, committing.save()).await;
-        match saved.unwrap_or_else(|_| Err(unknown("its shard stores did not answer"))) {
+        let (mut saving, mut waits) = (pin!(committing.save()), 1);
+        let saved = loop {
+            // A tablet with too few stores holds a commit for as long as they stay away.
+            match timeout(2 * PATIENCE, &mut saving).await {
+                Ok(saved) => break saved,
+                Err(_) if self.may_be_on_its_way(gateway, waits) => waits += 1,
+                Err(_) => break Err(unknown("its shard stores did not answer")),
+            }
+        };
+        match saved {
             Err(error)
                 if error.state == SqlState::STALE_PLAN
                     && self.tables.values().all(|own| own.owed.is_none()) =>
@@ -52,6 +63,17 @@ impl Transaction {
             }
             saved => saved.inspect(|()| gateway.host.meters.commits.add(1)),
         }
+    }
+
+    /// Whether a slow link could explain this many waits, and the map shows no other cause.
+    fn may_be_on_its_way(&self, gateway: &Gateway, waits: usize) -> bool {
+        let (map, all) = (gateway.control.map(), KeyRange::default());
+        let rows = self.tables.values().flat_map(|footprint| footprint.writes.iter());
+        let bytes: usize = rows.map(|(key, row)| key.len() + row.as_ref().map_or(0, |row| row.0.len())).sum();
+        let mut tablets = self.tables.keys().flat_map(|&table| map.tablets_in(table, &all));
+        bytes > waits * LEAST_BYTES_A_WAIT
+            && tablets
+                .all(|tablet| tablet.group.iter().filter(|&&store| map.state(store).is_live()).count() >= 6)
     }
 }
 

@@ -270,40 +270,37 @@ impl Model {
             links.get_mut(&share.peer.0.into()).unwrap().pacing.grant(share);
             due.insert(share.peer.0.into());
         }
-        let order = if budgets.outbound.limit.is_bursty() { 2 } else { 1 };
-        for pass in 0..2 {
-            if pass == 0 && order != 2 {
-                continue;
-            }
-            while pass == 1
-                && let Some(share) = budgets.outbound.allot(now)
-            {
+        // As a node's turn does, it writes small messages first.
+        for is_last in [false, true].into_iter().skip(usize::from(!budgets.outbound.limit.is_bursty())) {
+            while is_last && let Some(share) = budgets.outbound.allot(now) {
                 links.get_mut(&share.peer.0.into()).unwrap().pacing.permit(share);
                 due.insert(share.peer.0.into());
             }
             let mut peers = Vec::from_iter(std::mem::take(due));
             self.rng.shuffle(&mut peers);
-            if order == 1 {
-                peers.sort_by_key(|peer| links[peer].pacing.allowance().iter().sum::<u64>());
-            }
+            peers.sort_by_key(|peer| links[peer].pacing.allowance());
             for peer in peers {
                 let link = links.get_mut(&peer).unwrap();
-                if !link.unpaced.is_empty() {
-                    link.pacing.stamp_this_write();
-                }
-                let report = link.pacing.report(backlog(peer, link), now).map(Packet::Report);
-                for packet in report.into_iter().chain(link.unpaced.drain(..)) {
-                    self.wires.queue(own, peer, false, packet, now);
-                }
-                for class in Class::ALL {
-                    while let bytes @ 1.. =
-                        link.pacing.allowance()[class as usize].min(self.wires.bytes_a_micro as u64 * 120)
-                    {
-                        self.wires.queue(own, peer, false, Packet::Paced(class, bytes), now);
-                        link.pacing.sent(class, bytes);
-                    }
-                }
+                let packets = link.transmit(backlog(peer, link), self.wires.bytes_a_micro as u64 * 120, now);
+                packets.into_iter().for_each(|packet| self.wires.queue(own, peer, false, packet, now));
             }
         }
+    }
+}
+
+impl Link {
+    fn transmit(&mut self, backlog: ByClass, packet_bytes: u64, now: u64) -> Vec<Packet> {
+        if !self.unpaced.is_empty() {
+            self.pacing.stamp_this_write();
+        }
+        let mut packets = Vec::from_iter(self.pacing.report(backlog, now).map(Packet::Report));
+        packets.append(&mut self.unpaced);
+        for class in Class::ALL {
+            while let bytes @ 1.. = self.pacing.allowance()[class as usize].min(packet_bytes) {
+                packets.push(Packet::Paced(class, bytes));
+                self.pacing.sent(class, bytes);
+            }
+        }
+        packets
     }
 }

@@ -41,37 +41,38 @@ fn a_node_that_serves_updates_keeps_a_short_queue_and_still_uses_its_link() {
 }
 
 #[test]
-fn writers() {
-    for (mbit_s, round_trip) in [(200.0, 0), (200.0, 2000), (1000.0, 20_000)] {
-        for part in [0.1, 0.5, 2.0] {
-            println!(
-                "{mbit_s} {round_trip} {part} {:.2?}",
-                Flood { large: (part, 32_000), ..Flood::new(Pattern::AllToAll, mbit_s, round_trip) }.run()
-            );
-        }
+fn beside_updates_bulk_takes_most_of_what_they_leave_and_adds_little_to_their_queues() {
+    for wake_every in [500, 1000, 2000, 4000] {
+        let flood =
+            Flood { is_serving: true, small: 0.3, wake_every, work: wake_every * 7 / 10, ..all_to_all() };
+        let Outcome { queueing, paced: [_, bulk], .. } = flood.run();
+        assert!(
+            queueing <= 500 + wake_every / 4 && bulk >= 0.45,
+            "turns of {wake_every} µs: {queueing} µs, {bulk}"
+        );
     }
 }
 
 #[test]
-fn sweep() {
-    let mut line = String::new();
-    let mut show = |flood: Flood| {
-        let o = flood.run();
-        line += &format!(
-            " {:2.0}% {:4.2} {:4.1}|",
-            o.paced[1] * 100.0,
-            o.queueing as f64 / 1e3,
-            o.delay as f64 / 1e3
+fn large_rows_go_before_queries() {
+    for (is_serving, round_trip) in [(false, 0), (true, 0), (false, 2000)] {
+        let slow = Flood::new(Pattern::AllToAll, 200.0, round_trip);
+        let outcome = Flood { is_serving, large: (0.3, 32_000), ..slow }.run();
+        assert!(
+            outcome.large_delay <= 30_000 && outcome.delay < 10_000 && outcome.used >= 0.7,
+            "{outcome:?}"
         );
-    };
-    show(Flood { small: 0.01, ..all_to_all() });
-    for small in [0.1, 0.3] {
-        for wake_every in [500, 1000, 2000, 4000] {
-            show(Flood { is_serving: true, small, wake_every, work: wake_every * 7 / 10, ..all_to_all() });
-        }
     }
-    for wake_every in [1000, 2000, 4000] {
-        show(Flood { is_serving: true, wake_every, ..all_to_all() });
+}
+
+#[test]
+fn writers_who_want_the_whole_link_get_most_of_it_and_queries_keep_a_part() {
+    for (mbit_s, round_trip) in [(200.0, 0), (200.0, 2000), (1000.0, 20_000)] {
+        let outcome =
+            Flood { large: (2.0, 32_000), ..Flood::new(Pattern::AllToAll, mbit_s, round_trip) }.run();
+        assert!(
+            outcome.paced[0] >= 0.55 && outcome.paced[1] >= 0.07 && outcome.delay < 10_000,
+            "{outcome:?}"
+        );
     }
-    println!("SWEEP{line}");
 }

@@ -18,7 +18,7 @@ use crate::site::{Roster, lost};
 
 /// What each consumer adds to the room that they share. Eight of them can all stop for 200 ms, to build their
 /// tables or to wait for cores, before 1 Gbit/s has to.
-pub const ROOM_BYTES: usize = 3 << 20;
+const ROOM_BYTES: usize = 3 << 20;
 /// Counted for each piece besides its rows.
 const PIECE_BYTES: usize = 1 << 10;
 
@@ -66,12 +66,7 @@ impl Inbox {
             _ => (1, nodes),
         };
         // A merge chooses whose rows it takes next, so the others' must not fill that one's room.
-        let room_bytes = if is_sorted {
-            1
-        } else {
-            (consumers * lg_threads::tweak('r', ROOM_BYTES as i64 >> 10) as usize * 1024)
-                .min(u32::MAX as usize)
-        };
+        let room_bytes = if is_sorted { 1 } else { (consumers * ROOM_BYTES).min(u32::MAX as usize) };
         let (shared, room) = (Arc::new(Semaphore::new(room_bytes)), || Arc::new(Semaphore::new(room_bytes)));
         let queue = |_| {
             let (pieces, receiver) = mpsc::unbounded_channel();

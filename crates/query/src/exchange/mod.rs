@@ -1,11 +1,13 @@
 //! Moves rows from one fragment's workers to the next one's.
 //!
 //! An exchange has one credit-controlled stream for each pair of nodes, which their workers share, and a
-//! short queue before each consumer. A producer waits when any of those is full, so memory is bounded.
+//! queue before each consumer. A node's queues share their room, so that one late consumer stops nobody.
+//! A producer waits when a stream or that room is full, so memory is bounded.
 //!
 //! Waiting cannot deadlock. A plan is a tree; every worker reads its inputs in the same order, each to
 //! its end or until it drops it; and it takes an input's rows from all producers in whatever order they
 //! come. So the first unfinished input in that order is always being drained everywhere.
+//! Producers wait for those of an earlier input too, which that does not change.
 //! The gateway's merge does choose among its producers, so there each has a stream to itself. They have
 //! sorted, and so read all their inputs, before they send a row.
 //!

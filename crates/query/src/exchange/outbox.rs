@@ -206,8 +206,7 @@ impl Producer {
     }
 
     async fn give_way(&self) {
-        let is_ahead = self.worker.site.counters[self.number].bytes.load(Relaxed) > HEAD_START_BYTES
-            && lg_threads::tweak('g', 1) == 1;
+        let is_ahead = self.worker.site.counters[self.number].bytes.load(Relaxed) > HEAD_START_BYTES;
         if let Some(earlier) = self.outbox.earlier.as_ref().filter(|_| is_ahead) {
             earlier.finished.wait().await;
         }

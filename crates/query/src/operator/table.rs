@@ -261,3 +261,48 @@ pub fn retain(pairs: [UInt32Array; 2], mask: &BooleanArray) -> [UInt32Array; 2] 
     }
     pairs.map(|side| UInt32Array::from_iter_values(mask.values().set_indices().map(|pair| side.value(pair))))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+    use datafusion_execution::memory_pool::{MemoryConsumer, MemoryPool, UnboundedMemoryPool};
+
+    use super::*;
+
+    #[test]
+    fn every_spread_of_integers_finds_each_pair_once() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+        let keys = |keys: &[Option<i64>]| {
+            Keys(Batch { columns: vec![Arc::new(Int64Array::from(keys.to_vec()))], rows: keys.len() })
+        };
+        let mut spreads = std::collections::HashSet::new();
+        for (gap, copies, least) in [(0, 2, 0), (20_000, 1, i64::MIN), (20_000, 3, -30_001), (1 << 40, 2, 5)]
+        {
+            let key = |nth: i64| (nth % 97 > 0).then(|| least + nth / 500 * gap + nth % 500);
+            let right: Vec<_> = (0..3000 * copies).map(|row| key(row / copies)).collect();
+            let near = |nth| key(nth).map(|key| key.wrapping_add(nth % 5 * 150 - 300));
+            let left: Vec<_> =
+                (0..3600).step_by(7).map(near).chain([Some(i64::MAX), Some(i64::MIN)]).collect();
+            let table = Table::new(keys(&right).0, keys(&right), MemoryConsumer::new("").register(&pool));
+            spreads.insert(std::mem::discriminant(&table.spread));
+
+            let (mut probe, mut found) = (table.probe(keys(&left)), Vec::new());
+            while let Some([left, right]) = probe.next(100, false).unwrap() {
+                found.extend(
+                    left.values().iter().zip(right.values()).map(|(&l, &r)| (l as usize, r as usize)),
+                );
+            }
+            let pairs = (0..left.len()).flat_map(|l| (0..right.len()).map(move |r| (l, r)));
+            assert_eq!(
+                found,
+                Vec::from_iter(pairs.filter(|&(l, r)| left[l].is_some() && left[l] == right[r]))
+            );
+            let listed: std::collections::HashSet<_> =
+                table.rows_with_every_key().map(|row| right[row]).collect();
+            assert!(right.iter().all(|key| listed.contains(key)));
+        }
+        assert_eq!(spreads.len(), 3);
+    }
+}
