@@ -9,6 +9,7 @@
 mod cache;
 mod compaction;
 mod fetch;
+mod heads;
 mod job;
 mod load;
 mod loss;

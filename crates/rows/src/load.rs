@@ -73,7 +73,7 @@ impl Rows {
             Arc::make_mut(&mut next.manifest.runs).push(run);
             next.manifest.newest = next.manifest.newest.max(at);
             self.advance(next);
-            self.adopted_at = at;
+            (self.adopted_at, self.heads) = (at, Default::default());
             // The cache, or a fetch that is out, may hold that one of these keys is absent.
             (self.lineage, self.quiet_since) = (self.storage.host.random(), None);
         }

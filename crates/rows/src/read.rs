@@ -31,6 +31,8 @@ pub struct Page {
     pub rest: Option<KeyRange>,
     /// At or above the last write or delete among the keys covered, and exact if that is above the horizon.
     pub newest: Timestamp,
+    /// How many keys it passed that have no row.
+    pub deleted: usize,
 }
 
 /// The tablet at one snapshot.
@@ -85,7 +87,7 @@ impl Rows {
                 return Ok(Read::Cold(Fetch::new(self, view.state, cold, limit)));
             }
         }
-        Ok(Read::Ready(filling.page))
+        Ok(Read::Ready(Page { deleted: filling.keys - filling.page.rows.len(), ..filling.page }))
     }
 
     /// The keys in `range` that were written after the snapshot `since`, in any order and perhaps more than once.

@@ -39,6 +39,7 @@ impl Rows {
             redundancy: self.redundancy.clone(),
             sheds: false,
             tally: Default::default(),
+            heads: Default::default(),
             range,
             ..*self
         };

@@ -9,6 +9,7 @@ use lg_types::{Key, KeyRange, NodeId, Result, TableId, Timestamp};
 use lg_value::{Layout, Row};
 use tokio::time::Instant;
 
+use crate::heads::Heads;
 use crate::job::Claim;
 use crate::manifest::Source;
 use crate::memtable::{self, Memtable, Written, too_old};
@@ -53,6 +54,7 @@ pub struct Rows {
     pub(crate) sheds: bool,
     pub(crate) last_scan: Option<Instant>,
     pub(crate) redundancy: Redundancy,
+    pub(crate) heads: Heads,
     pub(crate) tally: parking_lot::Mutex<Option<crate::tally::Tally>>,
 }
 
@@ -96,6 +98,7 @@ impl Rows {
             quiet_since: None,
             sheds: false,
             tally: Default::default(),
+            heads: Heads::default(),
             kept_from: 0,
             last_scan: None,
             redundancy: Redundancy::unaudited(&manifest),
@@ -113,6 +116,7 @@ impl Rows {
 
     /// Applies a saved write. Each key's timestamps must not fall; an equal one replaces the row.
     pub fn put(&mut self, key: Key, at: Timestamp, row: Option<Row>) {
+        self.heads.put(&key, at, &row);
         let active = self.memtables.back_mut().expect("one memtable takes the writes");
         active.writes += 1;
         active.bytes += (key.len() + row.as_ref().map_or(0, |row| row.0.len())) as u64;
@@ -171,6 +175,7 @@ impl Rows {
     /// Nobody will read below `horizon`: the lower of the oldest pin and a few seconds ago.
     /// Call it about once a second.
     pub fn set_horizon(&mut self, horizon: Timestamp) {
+        self.heads.age();
         self.inherited_at.take_if(|opened| *opened < horizon);
         let mut expired = Vec::new();
         while self.states[0].replaced_at < horizon && self.states[1].manifest.revision <= self.saved_revision

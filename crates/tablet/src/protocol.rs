@@ -117,6 +117,8 @@ ops! {
     0x441 AcquireRow => (Vec<Token>, Option<Option<Row>>),
     0x430 WaitsAmong => Vec<WaitsFor>,
     0x431 Untangle => (),
+    0x432 Glance => Page,
+    0x433 LockFirst => (Vec<bool>, Locked),
     0x41d FreshRead => Page,
     0x41c Changed => ChangedKeys,
 }
@@ -238,6 +240,25 @@ pub struct Locked {
     pub page: Page,
     /// No change of a row's key has become visible in this tablet since then.
     pub rekeyed: Timestamp,
+}
+
+/// Reads the latest rows as candidates for [`LockFirst`]. It may show some whose deletion was acknowledged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Glance {
+    pub spans: Vec<Span>,
+    pub window: Window,
+}
+
+/// Leases the first `count` candidates that are free, and still have the values that they were chosen for.
+/// The answer says for each that it came to whether it is held.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockFirst {
+    pub txn: TxnId,
+    pub mode: Mode,
+    pub count: u32,
+    pub columns: Vec<usize>,
+    /// In the order of preference, each with its values in `columns`.
+    pub candidates: Vec<(Key, Vec<Value>)>,
 }
 
 /// Ends a transaction's unprepared leases, and fails its queued requests with `QUERY_CANCELED`.

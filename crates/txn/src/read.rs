@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use lg_tablet::protocol::{Changed, FreshRead, Hold, Page, Read, Window};
+use lg_tablet::protocol::{Changed, FreshRead, Glance, Hold, Page, Read, Window};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
 use lg_value::Row;
 
@@ -37,6 +37,8 @@ pub struct Scan {
     ready: Vec<(Key, Row)>,
     /// At or above the last write of the keys that it has passed.
     pub newest: Timestamp,
+    /// It may show rows whose deletion was acknowledged. For the candidates of [`Session::lock_first`].
+    pub glances: bool,
 }
 
 impl Spanned for Hold {
@@ -219,6 +221,7 @@ impl Session {
             rows_left: reading.limit.unwrap_or(usize::MAX),
             ready: Vec::new(),
             newest: Timestamp::MIN,
+            glances: false,
         })
     }
 
@@ -295,6 +298,10 @@ impl Scan {
         };
         let guess = self.snapshot.as_ref().filter(|snapshot| snapshot.is_guess());
         let answer = match guess {
+            None if self.glances => {
+                let glance = |leg: &Leg<Span>| Glance { spans: leg.spans(), window };
+                Box::pin(self.gateway.step(self.route, &self.spans, within, glance)).await?
+            }
             None => self.gateway.step(self.route, &self.spans, within, read).await?,
             Some(_) => {
                 Box::pin(self.gateway.step(self.route, &self.spans, within, |leg| FreshRead(read(leg))))

@@ -3,4 +3,5 @@
 mod cluster;
 mod faults;
 mod model;
+mod queues;
 mod space;

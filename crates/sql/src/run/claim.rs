@@ -19,6 +19,8 @@ pub(super) struct Claim {
     skips: bool,
     /// An entry has all that is read before the grant brings its row.
     entries_suffice: bool,
+    /// The grant checks each entry against its row, so the first page may have some that are out of date.
+    is_checked: bool,
 }
 
 pub(super) struct Candidates {
@@ -28,13 +30,19 @@ pub(super) struct Candidates {
     spans: Vec<Span>,
     reading: Reading,
     scan: Option<Scan>,
-    /// The rows of a first page that was read without a snapshot.
+    /// The rows of a first page that was read without a snapshot, or its entries if they are checked.
     given: HashSet<Key>,
 }
 
 impl Claim {
     /// `None` for a lookup that can be a plain scan. Its lock is sure to want `wanted` rows.
-    pub fn of(pipeline: &Pipeline, lookup: &Lookup, wanted: usize, execution: &Execution) -> Option<Claim> {
+    pub fn of(
+        session: &Session,
+        pipeline: &Pipeline,
+        lookup: &Lookup,
+        wanted: usize,
+        execution: &Execution,
+    ) -> Option<Claim> {
         let (table, target) = (&lookup.stored.table, &pipeline.lock()?.targets[0]);
         let skips =
             target.lock.if_taken == IfTaken::Skip && execution.arguments.wanted.is_none() && wanted < ALL;
@@ -45,7 +53,10 @@ impl Claim {
             && lookup.filter.is_none()
             && target.watched.iter().all(is_listed);
         let length = wanted.saturating_add(LIKELY_TAKEN).min(BATCH_ROWS);
-        (skips || index.is_some()).then_some(Claim { length, skips, entries_suffice })
+        let is_checked = index.is_some()
+            && entries_suffice
+            && session.skipping_target(pipeline, execution, wanted).is_some();
+        (skips || index.is_some()).then_some(Claim { length, skips, entries_suffice, is_checked })
     }
 }
 
@@ -112,8 +123,12 @@ impl Session {
         if scan.is_none() {
             *scan = self.txn.scans(storage, vec![spans.clone()], reading.clone()).await?.pop();
         }
+        scan.iter_mut().for_each(|scan| scan.glances = is_glance && claim.is_checked);
         let mut page = self.txn.next_pages(storage, scan.as_mut_slice(), claim.length).await?.concat();
         claim.length = BATCH_ROWS.min(4 * claim.length);
+        let mut is_new =
+            |(key, _): &(Key, Row)| if is_glance { given.insert(key.clone()) } else { !given.contains(key) };
+        page.retain(|entry| !claim.is_checked || is_new(entry));
         match *index {
             Some(position) if claim.entries_suffice => {
                 page = page.iter().map(|(_, entry)| sketch(stored, position, entry)).collect::<Result<_>>()?
@@ -121,7 +136,7 @@ impl Session {
             Some(position) => page = self.rows_of(stored, position, page, reading.snapshot.clone()).await?,
             None => {}
         }
-        page.retain(|(key, _)| if is_glance { given.insert(key.clone()) } else { !given.contains(key) });
+        page.retain(|row| claim.is_checked || is_new(row));
         Ok(Some(page))
     }
 

@@ -11,6 +11,7 @@ mod modify;
 mod point;
 mod query;
 mod shortcut;
+mod skip;
 mod stages;
 mod stream;
 mod trial;

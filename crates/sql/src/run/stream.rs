@@ -13,6 +13,7 @@ use super::claim::Claim;
 use super::eval::acquires_together;
 use super::lookup::Cursor;
 use super::query::{Route, Seen, Writes};
+use super::skip::SPARE_CANDIDATES;
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
 use crate::heavy::LIGHT_ROWS;
 use crate::program::{Pipeline, Recheck, Source, Step, Target};
@@ -39,6 +40,8 @@ pub(super) struct Progress {
     seen: Option<Arc<Seen>>,
     /// For each locked table, the transaction's writes from before the pipeline began. Noted before the next write.
     earlier_writes: Option<Vec<Writes>>,
+    /// Rows of the source that a lock which skips has yet to try.
+    candidates: Vec<Values>,
 }
 
 enum Origin {
@@ -166,6 +169,7 @@ impl Session {
             leased: false,
             seen: None,
             earlier_writes: None,
+            candidates: Vec::new(),
         };
         for (place, step) in pipeline.steps.iter().enumerate() {
             if let Step::Limit { offset, count } = step {
@@ -191,7 +195,7 @@ impl Session {
                     {
                         Origin::Found(rows.into_iter())
                     }
-                    _ if let Some(claim) = Claim::of(pipeline, lookup, demand, execution) => {
+                    _ if let Some(claim) = Claim::of(self, pipeline, lookup, demand, execution) => {
                         Origin::Lookup(Box::pin(self.open_claim(lookup, claim, execution)).await?)
                     }
                     _ => {
@@ -261,7 +265,13 @@ impl Session {
             (progress.demand(gathered..steps.len(), wanted), Vec::new(), Held::default());
         while rows.len() < wanted || wanted == 0 {
             let demand = progress.demand(0..gathered, less(wanted, rows.len()));
-            let Some(batch) = self.take(pipeline, execution, progress, demand).await? else { break };
+            let batch = match self.skipping_target(pipeline, execution, demand).filter(|_| !progress.leased) {
+                Some(target) => {
+                    Box::pin(self.take_free(pipeline, target, execution, progress, demand)).await?
+                }
+                None => self.take(pipeline, execution, progress, demand).await?,
+            };
+            let Some(batch) = batch else { break };
             let batch = self.pass(pipeline, 0..gathered, batch, execution, progress).await?;
             if acquires.is_none() {
                 return Ok(Some(batch));
@@ -272,6 +282,23 @@ impl Session {
             return Ok(None);
         }
         Box::pin(self.pass(pipeline, gathered..steps.len(), rows, execution, progress)).await.map(Some)
+    }
+
+    /// [`Session::take`], but only rows that it could lease.
+    async fn take_free(
+        &mut self,
+        pipeline: &Pipeline,
+        target: &Target,
+        execution: &Execution,
+        progress: &mut Progress,
+        demand: usize,
+    ) -> Result<Option<Vec<Values>>> {
+        if progress.candidates.is_empty() {
+            let most = demand.saturating_add(SPARE_CANDIDATES);
+            let Some(rows) = self.take(pipeline, execution, progress, most).await? else { return Ok(None) };
+            progress.candidates = rows;
+        }
+        self.lease_first(pipeline, target, &mut progress.candidates, demand.min(BATCH_ROWS)).await.map(Some)
     }
 
     /// At most `demand` rows of the source. A demand for none ends it.
@@ -287,6 +314,9 @@ impl Session {
         let batch = match (&mut progress.origin, &pipeline.source) {
             (Origin::Failed(error), _) => return Err(error.clone()),
             _ if demand == 0 => None,
+            _ if !progress.candidates.is_empty() => {
+                Some(progress.candidates.drain(..most.min(progress.candidates.len())).collect())
+            }
             (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
                 let mut batch = Vec::new();
                 for row in rows[*given..].iter().take(most) {

@@ -7,6 +7,7 @@ mod count;
 mod explicit;
 mod lock;
 mod read;
+mod skip;
 
 use std::time::Duration;
 

@@ -11,6 +11,9 @@ use crate::protocol::{
 };
 use crate::tablet::Tablet;
 
+/// A read of no more rows than this may be a queue's. The checks for conflicts ask for all.
+const FIRST_FEW: usize = 1100;
+
 impl Tablet {
     pub(super) fn page(
         &mut self,
@@ -24,7 +27,12 @@ impl Tablet {
         }
         let limit = Limit { rows: window.max_rows as usize, bytes: PAGE_BYTES, reverse: window.reverse };
         let (rows, is_current) = self.snapshots.rows_at(at.unwrap_or(Timestamp::MAX), &mut self.rows)?;
-        let page = ready(rows.read(spans, at, limit, progress.fetched.as_ref())?)?;
+        let page = ready(match spans {
+            [Span::Range(range)] if limit.rows <= FIRST_FEW => {
+                rows.read_first(range, at, limit, progress.fetched.as_ref())?
+            }
+            _ => rows.read(spans, at, limit, progress.fetched.as_ref())?,
+        })?;
         // An earlier owner's rows know nothing of later writes.
         let newest = if is_current { page.newest } else { self.host.clock.now() };
         Ok(Page { rows: page.rows, rest: page.rest, newest })

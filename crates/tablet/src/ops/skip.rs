@@ -1,0 +1,126 @@
+//! The two requests of a worker that takes the first rows that nobody else holds.
+//!
+//! The rows ahead of its own are those that other workers are committing. A prepared write may have been acknowledged,
+//! so other requests wait for it. These wait only if it could give them a row.
+
+use lg_lease::Holder;
+use lg_rows::{Read as Cached, Version};
+use lg_types::{Error, Key, KeyRange, Span, Timestamp, Token, TxnId};
+use lg_value::{Row, Value};
+
+use super::{Want, check_count, no_layout};
+use crate::job::{After, Need, Progress, Serve, Step};
+use crate::ledger::Batch;
+use crate::protocol::{Glance, LockFirst, Locked, MAX_SPANS, Page, Wait, Window};
+use crate::tablet::Tablet;
+
+impl Tablet {
+    /// Waits for the writes in `span` that were prepared by `arrived`, but for those that are `harmless`.
+    fn await_prepared(&self, span: &Span, arrived: Timestamp, harmless: impl Fn(&Batch) -> bool) -> Step<()> {
+        for (holder, at, prepared) in self.locks.pinned_in(span) {
+            let is_harmless = || {
+                let mut open = self.ledger.prepared.values();
+                open.any(|open| {
+                    Holder::Txn(open.txn) == holder && open.batch.layout.is_none() && harmless(&open.batch)
+                })
+            };
+            if self.applying == Some(holder) || prepared && at <= arrived && !is_harmless() {
+                return Err(Need::Holder(holder).into());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Batch {
+    fn rows_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Option<Row>> {
+        let rows = &self.rows[self.rows.partition_point(|(key, _)| key < span.start())..];
+        rows.iter().take_while(|(key, _)| span.contains(key)).map(|(_, row)| row)
+    }
+}
+
+impl Serve for Glance {
+    type Answer = Page;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Page, After)> {
+        check_count(self.spans.len(), MAX_SPANS)?;
+        tablet.check_inside(self.spans.iter())?;
+        let arrived = *progress.arrived.get_or_insert_with(|| tablet.host.clock.now());
+        let page = tablet.page(&self.spans, None, self.window, progress)?;
+        let covered = match page.rest.clone() {
+            None => KeyRange::default(),
+            Some(rest) if self.window.reverse => KeyRange { start: rest.end.unwrap_or_default(), end: None },
+            Some(rest) => KeyRange { start: Key::default(), end: Some(rest.start) },
+        };
+        for span in self.spans.iter().filter_map(|span| span.clip(&covered)) {
+            tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).all(Option::is_none))?;
+        }
+        Ok((page, After::Confirmed))
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.spans.first().map(Span::start)
+    }
+}
+
+impl LockFirst {
+    /// Whether the candidate is worth leasing.
+    fn is_unchanged(&self, tablet: &Tablet, key: &Key, values: &[Value], arrived: Timestamp) -> Step<bool> {
+        let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
+        if self.columns.iter().any(|&column| column >= layout.columns.len()) {
+            return Err(Error::internal("a candidate has a column that its table lacks").into());
+        }
+        let differs = |row: &Option<Row>| {
+            let Some(row) = row else { return true };
+            let mut read = self.columns.iter().zip(values);
+            read.any(|(&column, value)| layout.get(row, column).is_ok_and(|own| own.compare(value).is_ne()))
+        };
+        let span = Span::Key(key.clone());
+        tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).any(differs))?;
+        // A row that is cold was not written lately, and its taker checks it again in any case.
+        Ok(!matches!(tablet.rows.get(key, None, None)?, Cached::Ready(Version { row, .. }) if differs(&row)))
+    }
+}
+
+impl Serve for LockFirst {
+    type Answer = (Vec<bool>, Locked);
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Self::Answer, After)> {
+        check_count(self.candidates.len(), MAX_SPANS)?;
+        let fresh = tablet.issue()?;
+        tablet.enter(self.txn, progress, fresh)?;
+        let want = Want { txn: self.txn, mode: self.mode, wait: Wait::Skip, fresh };
+        let arrived = *progress.arrived.get_or_insert(fresh);
+        while progress.cursor - progress.skipped.len() < self.count as usize
+            && let Some((key, values)) = self.candidates.get(progress.cursor)
+        {
+            let span = Span::Key(key.clone());
+            tablet.check_inside(std::iter::once(&span))?;
+            // What it holds, it may have changed itself.
+            let is_own = tablet.locks.claim_on(Holder::Txn(self.txn), &span, self.mode).is_some();
+            if !(is_own
+                || self.is_unchanged(tablet, key, values, arrived)? && tablet.take(want, &span, progress)?)
+            {
+                progress.skipped.push(progress.cursor as u32);
+            }
+            progress.cursor += 1;
+        }
+        let mut taken = vec![true; progress.cursor];
+        progress.skipped.iter().for_each(|&position| taken[position as usize] = false);
+        let held = self.candidates.iter().zip(&taken).filter(|(_, is_taken)| **is_taken);
+        let mut spans: Vec<_> = held.map(|((key, _), _)| Span::Key(key.clone())).collect();
+        spans.sort_by(|a, b| a.start().cmp(b.start()));
+        spans.dedup();
+        let page = tablet.page(&spans, None, Window { max_rows: u32::MAX, reverse: false }, progress)?;
+        let grant = Locked { token: Token(fresh.0), skipped: Vec::new(), page, rekeyed: tablet.rekeyed };
+        Ok(((taken, grant), After::Confirmed))
+    }
+
+    fn txn(&self) -> Option<TxnId> {
+        Some(self.txn)
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.candidates.first().map(|(key, _)| key)
+    }
+}
