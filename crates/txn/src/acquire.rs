@@ -132,7 +132,7 @@ impl Session {
         if let Some(footprint) = self.txn.tables.get(&table) {
             let locked = |span: &Span| {
                 footprint.keys.range(&span.to_range()).next().is_some()
-                    || footprint.ranges.iter().any(|(range, ..)| span.clip(range).is_some())
+                    || footprint.ranges.values().any(|(range, _)| span.clip(range).is_some())
             };
             if spans.iter().any(locked) {
                 return Err(refuse("a transaction lease"));

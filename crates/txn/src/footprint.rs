@@ -1,5 +1,6 @@
 //! What one transaction holds and has written in one table.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use lg_tablet::protocol::{Hold, Writes};
@@ -15,7 +16,8 @@ pub(crate) struct Footprint {
     /// The layout version that a lease was granted under. It cannot change while that lease is held.
     pub version: Option<u32>,
     pub keys: FewMap<Key, HeldKey>,
-    pub ranges: Vec<(KeyRange, Mode, Token)>,
+    /// By mode and first key. None covers another of its mode.
+    pub ranges: BTreeMap<(Mode, Key), (KeyRange, Token)>,
     /// The explicit leases that the transaction has acted under.
     pub explicit: FewMap<Token, Hold>,
     pub writes: FewMap<Key, Option<Row>>,
@@ -34,15 +36,12 @@ pub(crate) struct HeldKey {
 
 impl Footprint {
     pub fn holds(&self, span: &Span, mode: Mode) -> bool {
-        let in_range = |(range, held, _): &(KeyRange, Mode, Token)| {
-            *held >= mode
-                && match span {
-                    Span::Key(key) => range.contains(key),
-                    Span::Range(part) => range.covers(part),
-                }
+        let in_range = |held: Mode| {
+            let last = self.ranges.range(..=(held, span.start().clone())).next_back();
+            last.is_some_and(|((own, _), (range, _))| *own >= mode && Span::Range(range.clone()).covers(span))
         };
         matches!(span, Span::Key(key) if self.keys.get(key).is_some_and(|held| held.mode >= mode))
-            || self.ranges.iter().any(in_range)
+            || !self.ranges.is_empty() && (in_range(Mode::Exclusive) || in_range(Mode::Shared))
     }
 
     pub fn granted(&mut self, table: Table, span: Span, mode: Mode, token: Token) {
@@ -52,7 +51,18 @@ impl Footprint {
                 let held = self.keys.or_insert_with(key, || HeldKey { mode, since: token, saved: None });
                 held.mode = held.mode.max(mode);
             }
-            Span::Range(range) => self.ranges.push((range, mode, token)),
+            Span::Range(range) => {
+                // It stands for those inside it, so a commit must find out if any of them was lost.
+                let (place, mut since) = ((mode, range.start.clone()), token);
+                while let Some((inner, (keys, earlier))) = self.ranges.range(&place..).next()
+                    && inner.0 == mode
+                    && range.covers(keys)
+                {
+                    since = since.min(*earlier);
+                    self.ranges.remove(&inner.clone());
+                }
+                self.ranges.entry(place).or_insert((range, since));
+            }
         }
     }
 
@@ -75,7 +85,7 @@ impl Footprint {
     pub fn extent(&self) -> Vec<Span> {
         let owed = self.owed.iter().flat_map(|owed| owed.keys.keys());
         let keys = self.keys.keys().chain(owed).cloned().map(Span::Key);
-        let ranges = self.ranges.iter().map(|(range, ..)| Span::Range(range.clone()));
+        let ranges = self.ranges.values().map(|(range, _)| Span::Range(range.clone()));
         normalize(keys.chain(ranges).chain(self.explicit.values().map(|hold| hold.span.clone())).collect())
     }
 
@@ -83,8 +93,8 @@ impl Footprint {
     pub fn holds_in(&self, tablet: &KeyRange) -> Vec<Hold> {
         let own = |span, token| Hold { span, token, user: None };
         let keys = self.keys.range(tablet).map(|(key, held)| own(Span::Key(key.clone()), held.since));
-        let ranges = (self.ranges.iter())
-            .filter_map(|(range, _, token)| Some(own(Span::Range(range.intersect(tablet)?), *token)));
+        let ranges = (self.ranges.values())
+            .filter_map(|(range, token)| Some(own(Span::Range(range.intersect(tablet)?), *token)));
         let explicit = self.explicit.values().filter_map(|hold| clip(hold, tablet));
         keys.chain(ranges).chain(explicit).collect()
     }

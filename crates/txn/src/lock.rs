@@ -152,6 +152,7 @@ impl Session {
         for span in spans {
             self.txn.grow(span.start().len())?;
         }
+        let wait = if locking.wait == Wait::Forever { self.patience } else { locking.wait };
         let (gateway, route) = (&self.gateway, Route::reading(table));
         let holder = self.txn.holder(gateway);
         let window = Window { max_rows: if locking.fetch { u32::MAX } else { 0 }, reverse: false };
@@ -171,13 +172,13 @@ impl Session {
         };
         let mut grants = Vec::new();
         if locking.any_order {
-            let deadline = Deadline::start(locking.wait);
+            let deadline = Deadline::start(wait);
             let mut all = Box::pin(gateway.each(route, spans, |leg| request(leg, usize::MAX, deadline)));
             grants = holder.wait(self.number, deadline, all.as_mut()).await??;
         } else {
             let (mut rest, mut left) = (Some(KeyRange::default()), locking.max_spans);
             while let Some(within) = rest.take_if(|_| left > 0) {
-                let deadline = Deadline::start(locking.wait);
+                let deadline = Deadline::start(wait);
                 let step = pin!(gateway.step(route, spans, &within, move |leg| request(leg, left, deadline)));
                 let Some((leg, grant)) = holder.wait(self.number, deadline, step).await?? else { break };
                 left = left.saturating_sub(leg.items.len() - grant.skipped.len());

@@ -12,6 +12,9 @@ use crate::footprint::{clip, normalize};
 use crate::route::{Leg, Route, Spanned, reaching};
 use crate::{Gateway, Isolation, Locking, Session, Snapshot, Table};
 
+/// Under a limit of up to this many rows, a SERIALIZABLE scan leases only as far as it reads.
+const SHORT_SCAN: usize = 4096;
+
 #[derive(Clone, Default)]
 pub struct Reading {
     /// From the highest key down.
@@ -39,6 +42,8 @@ pub struct Scan {
     pub newest: Timestamp,
     /// It may show rows whose deletion was acknowledged. For the candidates of [`Session::lock_first`].
     pub glances: bool,
+    /// [`Session::next_pages`] has yet to lease `rest`.
+    is_unleased: bool,
 }
 
 impl Spanned for Hold {
@@ -52,9 +57,12 @@ impl Session {
     pub async fn scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
         // A serializable read takes its place when it locks.
         let locks = self.isolation_for(table) == Isolation::Serializable;
+        if locks && reading.limit.is_some_and(|limit| limit <= SHORT_SCAN) {
+            return Box::pin(self.short_scan(table, spans, reading)).await;
+        }
         let _place = if locks { None } else { self.admit(table, spans.first().map(Span::start)).await? };
         let spans = normalize(spans);
-        let snapshot = self.prepare_to_read(table, &spans, reading.snapshot).await?;
+        let snapshot = self.prepare_to_read(table, &spans, reading.snapshot, true).await?;
         let mut scan = self.start_scan(table, spans, Reading { snapshot, ..reading })?;
         if scan.snapshot.is_none() {
             scan.read_at_once_or_take_snapshot().await?;
@@ -68,12 +76,45 @@ impl Session {
         Ok(scan)
     }
 
+    async fn short_scan(&mut self, table: Table, spans: Vec<Span>, reading: Reading) -> Result<Scan> {
+        let (mut scans, mut rows) = (self.scans(table, vec![spans], reading).await?, Vec::new());
+        while !scans[0].is_finished() {
+            rows.extend(self.next_pages(table, &mut scans, usize::MAX).await?.into_iter().flatten());
+        }
+        Ok(Scan { ready: rows, ..scans.remove(0) })
+    }
+
     /// A scan for each list of spans, none of which has read anything yet: see [`Session::next_pages`]. At READ
     /// COMMITTED without a snapshot, each page shows the latest rows.
     pub async fn scans(&mut self, table: Table, each: Vec<Vec<Span>>, reading: Reading) -> Result<Vec<Scan>> {
-        let snapshot = self.prepare_to_read(table, &normalize(each.concat()), reading.snapshot).await?;
+        let all = normalize(each.concat());
+        let has_ranges = all.iter().any(|span| matches!(span, Span::Range(_)));
+        let is_unleased = has_ranges && self.isolation_for(table) == Isolation::Serializable;
+        let snapshot = self.prepare_to_read(table, &all, reading.snapshot, !is_unleased).await?;
         let reading = Reading { snapshot, ..reading };
-        each.into_iter().map(|spans| self.start_scan(table, normalize(spans), reading.clone())).collect()
+        let start =
+            |spans| Ok(Scan { is_unleased, ..self.start_scan(table, normalize(spans), reading.clone())? });
+        each.into_iter().map(start).collect()
+    }
+
+    /// Leases and reads the next page of each scan. Its caller may stop after any, so a first look says how far that
+    /// page reaches, and writers beyond it are left alone.
+    async fn lease_pages(&mut self, table: Table, scans: &mut [Scan], max_rows: usize) -> Result<()> {
+        loop {
+            let mut open: Vec<_> =
+                scans.iter_mut().filter(|scan| scan.ready.is_empty() && !scan.is_finished()).collect();
+            if open.is_empty() {
+                return Ok(());
+            }
+            let reach = try_join_all(open.iter().map(|scan| scan.next_reach(max_rows))).await?;
+            let parts = open
+                .iter()
+                .zip(&reach)
+                .flat_map(|(scan, reach)| scan.spans.iter().filter_map(|span| span.clip(reach)));
+            self.lock_spans(table, parts.collect(), Locking::without_rows(Mode::Shared)).await?;
+            try_join_all(open.iter_mut().zip(reach).map(|(scan, reach)| scan.read_within(reach, max_rows)))
+                .await?;
+        }
     }
 
     /// Advances scans of `table`, all at once. Only one that has finished gives no rows.
@@ -83,6 +124,9 @@ impl Session {
         scans: &mut [Scan],
         max_rows: usize,
     ) -> Result<Vec<Vec<(Key, Row)>>> {
+        if scans.iter().any(|scan| scan.is_unleased) {
+            Box::pin(self.lease_pages(table, scans, max_rows)).await?;
+        }
         let first = scans.iter().find_map(|scan| scan.spans.first()).map(Span::start);
         let place = self.admit(table, first).await?;
         let pages = match scans {
@@ -126,6 +170,7 @@ impl Session {
         table: Table,
         spans: &[Span],
         given: Option<Snapshot>,
+        leases_now: bool,
     ) -> Result<Option<Snapshot>> {
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
@@ -138,6 +183,7 @@ impl Session {
                 Box::pin(self.check_leased_keys(table, spans, &snapshot)).await?;
                 Some(snapshot)
             }
+            Isolation::Serializable if !leases_now => None,
             Isolation::Serializable => {
                 Box::pin(self.lock_spans(table, spans.to_vec(), Locking::without_rows(Mode::Shared))).await?;
                 None
@@ -222,6 +268,7 @@ impl Session {
             ready: Vec::new(),
             newest: Timestamp::MIN,
             glances: false,
+            is_unleased: false,
         })
     }
 
@@ -272,6 +319,32 @@ impl Scan {
         let (Some(first), Some(last)) = (self.spans.first(), self.spans.last()) else { return Ok(()) };
         let range = KeyRange { start: first.start().clone(), end: last.to_range().end };
         self.snapshot = Some(Box::pin(self.gateway.snapshot_of(vec![(self.route.table.id, range)])).await?);
+        Ok(())
+    }
+
+    /// The keys that its next page would pass, if it were read now.
+    async fn next_reach(&self, max_rows: usize) -> Result<KeyRange> {
+        let within = self.rest.clone().unwrap_or_default();
+        Ok(match self.fetch(max_rows).await?.rest {
+            None => within,
+            Some(rest) if self.route.reverse => {
+                KeyRange { start: rest.end.ok_or_else(no_progress)?, ..within }
+            }
+            Some(rest) => KeyRange { end: Some(rest.start), ..within },
+        })
+    }
+
+    /// Reads one page, which ends with `reach` at the latest.
+    async fn read_within(&mut self, reach: KeyRange, max_rows: usize) -> Result<()> {
+        let whole = self.rest.replace(reach.clone()).unwrap_or_default();
+        let page = self.fetch(max_rows).await?;
+        let rest = match (page.rest, self.route.reverse) {
+            (Some(rest), false) => Some(KeyRange { start: rest.start, ..whole }),
+            (Some(rest), true) => Some(KeyRange { end: rest.end, ..whole }),
+            (None, false) => reach.end.map(|start| KeyRange { start, ..whole }),
+            (None, true) => Some(KeyRange { end: Some(reach.start), ..whole }),
+        };
+        self.accept(Page { rest: rest.filter(|rest| !reaching(&self.spans, rest).is_empty()), ..page });
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use lg_tablet::protocol::Vouch;
+use lg_tablet::protocol::{Vouch, Wait};
 use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, error};
 use lg_value::{Layout, Row};
 use smallvec::SmallVec;
@@ -36,6 +36,8 @@ pub struct Session {
     pub(crate) role: String,
     /// Names it in [`Gateway::waiting_sessions`].
     pub number: u32,
+    /// Limits the waits that are given no limit of their own, such as a SERIALIZABLE read's.
+    pub patience: Wait,
     pub(crate) attached: Attached,
     pub(crate) txn: Transaction,
 }
@@ -72,7 +74,14 @@ impl Gateway {
     /// Only `role` may use, renew or release the leases that the session acquires.
     pub fn session(self: &Arc<Self>, role: &str) -> Session {
         let (attached, txn) = Default::default();
-        Session { gateway: self.clone(), role: role.into(), number: 0, attached, txn }
+        Session {
+            gateway: self.clone(),
+            role: role.into(),
+            number: 0,
+            patience: Wait::Forever,
+            attached,
+            txn,
+        }
     }
 }
 

@@ -127,6 +127,7 @@ impl Session {
     /// Comes before each statement that reads or writes.
     pub fn begin_work(&mut self) {
         self.start_transaction();
+        self.txn.patience = self.patience();
         if !std::mem::replace(&mut self.transaction.has_run, true) {
             self.txn.set_isolation(self.transaction.isolation());
             let pinned = (self.transaction.level == Isolation::RepeatableRead).then(|| self.catalog());
