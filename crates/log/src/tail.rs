@@ -23,7 +23,7 @@ pub(crate) struct Tail {
     id: LogId,
     /// Packed.
     origin: Vec<u8>,
-    pub seats: Vec<Seat>,
+    pub seats: SmallVec<[Seat; 8]>,
     /// The seat that each position is being sent to.
     senders: [usize; SHARDS],
     saved: u64,
@@ -295,6 +295,12 @@ impl Tail {
             "record {saved} counts as saved on {stores} stores"
         );
         self.saved = saved;
+    }
+
+    /// Whether every ticket will be confirmed if those who were asked answer.
+    pub fn has_asked_enough(&self) -> bool {
+        !self.awaits(Kind::Confirm)
+            || self.seats.iter().filter(|seat| seat.asked == self.wanted).count() >= CONFIRMATIONS
     }
 
     /// The seats to ask for confirmation: the three best, or all if fewer than three are prompt.

@@ -206,9 +206,11 @@ impl Writer {
 
     /// Fills `actions`, and returns when to poll again if nothing happens before.
     pub fn poll(&mut self, now: Instant, actions: &mut Actions) -> Option<Instant> {
+        let mut any_late = [false; 2];
         for (_, link) in &mut self.links {
-            for (channel, patience) in link.channels.iter_mut().zip(&self.patience) {
-                self.ranking += u64::from(channel.check_clock(now, patience));
+            for (kind, channel) in link.channels.iter_mut().enumerate() {
+                self.ranking += u64::from(channel.check_clock(now, &self.patience[kind]));
+                any_late[kind] |= !channel.is_prompt();
             }
         }
         if std::mem::replace(&mut self.ranking_applied, self.ranking) != self.ranking {
@@ -225,7 +227,7 @@ impl Writer {
         for key in self.touched.drain(..) {
             let Some(log) = self.logs.get_mut(&key) else { continue };
             log.touched = false;
-            log.plan(key, &mut self.links);
+            log.plan(key, &mut self.links, any_late);
             actions.reports.extend(log.report());
             if log.is_waiting() {
                 self.next_scan.get_or_insert(now + SCAN_EVERY);
@@ -332,19 +334,25 @@ impl OwnedLog {
     }
 
     /// Queues the log with each store that it has something for.
-    fn plan(&mut self, key: u64, links: &mut Slab<Link>) {
+    fn plan(&mut self, key: u64, links: &mut Slab<Link>, any_late: [bool; 2]) {
         if self.monitor.has_ended() {
             return;
         }
         if self.is_open {
             self.tail.publish_floor();
         }
-        if self.tail.awaits(Kind::Append) {
+        // Most polls follow an answer, and need no new choice of stores.
+        let is_replanned = |kind: Kind| any_late[kind as usize] && self.tail.awaits(kind);
+        let (needs_spares, needs_confirmers) =
+            (is_replanned(Kind::Append), is_replanned(Kind::Confirm) || !self.tail.has_asked_enough());
+        if needs_spares {
             self.tail.call_in_spares(|seat| links[seat.link].rank(Kind::Append));
         }
-        let confirmers = self.tail.confirmers(|seat| links[seat.link].rank(Kind::Confirm));
+        let confirmers =
+            needs_confirmers.then(|| self.tail.confirmers(|seat| links[seat.link].rank(Kind::Confirm)));
         let appends = (0..self.tail.seats.len()).map(|seat| (seat, Kind::Append));
-        for (seat, kind) in appends.chain(confirmers.into_iter().map(|seat| (seat, Kind::Confirm))) {
+        for (seat, kind) in appends.chain(confirmers.into_iter().flatten().map(|seat| (seat, Kind::Confirm)))
+        {
             if self.tail.has_more_for(seat, kind)
                 && !std::mem::replace(&mut self.tail.seats[seat].queued[kind as usize], true)
             {
