@@ -60,6 +60,8 @@ async fn main() {
     bench.read("a fifth updated").await;
     bench.write("update a tenth more", (0..count / 10).map(|_| fastrand::i64(0..count)).collect()).await;
 
+    bench.update_in_small_flushes().await;
+
     for node in &bench.nodes[6..] {
         node.net.shutdown();
         bench.control.set_state(node.host.node, NodeState::Down);
@@ -160,6 +162,28 @@ impl Bench {
             self.maintain().await;
         }
         meter.report(name, ids.len(), "");
+    }
+
+    /// As in a large tablet, whose flushes are a thousandth of its size.
+    async fn update_in_small_flushes(&mut self) {
+        let host = self.nodes[0].host.clone();
+        let (before, mut updated) = (host.meters.segment_bytes_written.get(), 0);
+        for _ in 0..750 {
+            let at = self.nodes[0].host.clock.now();
+            for id in (0..self.count / 1000).map(|_| fastrand::i64(0..self.count)) {
+                let row = shipment(id);
+                updated += row.0.len();
+                self.rows.put(key(id), at, Some(row));
+            }
+            let job = self.rows.flush().unwrap();
+            self.finish(job).await;
+            self.maintain().await;
+        }
+        let written = host.meters.segment_bytes_written.get() - before;
+        println!(
+            "{:.1} bytes of segments, with parity, for each byte updated",
+            written as f64 / updated as f64
+        );
     }
 
     async fn read(&mut self, name: &str) {
