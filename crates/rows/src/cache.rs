@@ -66,20 +66,6 @@ impl RowCache {
         Some(Version { row, newest: header.newest })
     }
 
-    /// Asks for a key's bucket, or for the entry that it names.
-    pub fn prefetch(&self, lineage: u64, key: &Key, entry: bool) {
-        let (bucket, tag) = self.locate(lineage, key);
-        // SAFETY: a prefetch reads nothing.
-        let ask = |at: *const u8| unsafe { std::arch::x86_64::_mm_prefetch::<3>(at.cast()) };
-        if !entry {
-            return ask(self.buckets[bucket].as_ptr().cast());
-        }
-        if let Some(&slot) = self.buckets[bucket].iter().find(|&&slot| tag_of(slot) == tag) {
-            let start = self.ring[self.offset(place_of(slot))].as_ptr();
-            (0..7).for_each(|line| ask(start.wrapping_add(64 * line)));
-        }
-    }
-
     pub fn put(&mut self, lineage: u64, key: &Key, newest: Timestamp, row: Option<&Row>) {
         let bytes = row.map_or(&[][..], |row| &row.0);
         let needed = 1 + (key.len() + bytes.len()).div_ceil(UNIT);
@@ -163,12 +149,6 @@ impl Header {
         bytes[16..28]
             .copy_from_slice([self.key_len, self.row_len, self.units].map(u32::to_ne_bytes).as_flattened());
         bytes
-    }
-}
-
-impl crate::Rows {
-    pub fn prefetch(&self, key: &Key, entry: bool) {
-        self.storage.rows.lock().prefetch(self.lineage, key, entry);
     }
 }
 

@@ -341,11 +341,6 @@ impl Tablet {
         if job.op().renews { self.start(job) } else { self.parked.backlog.push_back(job) }
     }
 
-    pub fn prefetch(&self, entries: bool) {
-        let keys = self.parked.backlog.iter().take(64).filter_map(|job| job.op().key);
-        keys.for_each(|key| self.rows.prefetch(key, entries));
-    }
-
     /// Runs the first step of the oldest job that has had none. Returns whether there was one.
     pub fn start_next(&mut self) -> bool {
         self.parked.backlog.pop_front().map(|job| self.start(job)).is_some()

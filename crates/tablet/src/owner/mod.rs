@@ -28,8 +28,6 @@ use crate::protocol::{self, Op, Refusal, Request, Response};
 use crate::time::BUSY_TICK;
 use slot::Slot;
 
-static BATCHES: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
-
 /// Owns the tablets that the map gives this node, until it is dropped.
 pub struct Tablets {
     node: Arc<Node>,
@@ -44,7 +42,6 @@ struct Node {
     storage: Arc<Storage>,
     config: Config,
     slots: Mutex<HashMap<TabletId, Arc<Slot>>>,
-    due: Mutex<Vec<Arc<Slot>>>,
     /// Over all its tablets.
     requests_per_second: AtomicU32,
 }
@@ -58,21 +55,9 @@ impl Tablets {
         storage: Arc<Storage>,
         config: Config,
     ) -> Tablets {
-        let (slots, due, requests_per_second) = Default::default();
-        let node =
-            Arc::new(Node { host, net, control, logs, storage, config, slots, due, requests_per_second });
+        let (slots, requests_per_second) = Default::default();
+        let node = Arc::new(Node { host, net, control, logs, storage, config, slots, requests_per_second });
         node.serve_all();
-        if std::env::var("LG_BATCHES").is_ok() {
-            std::thread::spawn(|| {
-                loop {
-                    std::thread::sleep(std::time::Duration::from_millis(10));
-                    BATCHES.store(
-                        std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() % 2 == 1,
-                        Relaxed,
-                    );
-                }
-            });
-        }
         Tablets { follower: tokio::spawn(node.clone().follow()), node }
     }
 }
@@ -132,18 +117,7 @@ impl Node {
             }
             let job = job::new(request.op, request.layout, reply);
             if let Some(slot) = node.slot(request.tablet).filter(|slot| slot.info.epoch == request.epoch) {
-                if O::RENEWS || !BATCHES.load(Relaxed) {
-                    slot.submit(job);
-                } else if slot.defer(job) {
-                    let (mut due, later) = (node.due.lock(), node.clone());
-                    due.push(slot);
-                    if due.len() == 1 {
-                        node.net.before_write(move || {
-                            let due = std::mem::take(&mut *later.due.lock());
-                            Slot::run_deferred(&due);
-                        });
-                    }
-                }
+                slot.submit(job);
             }
         });
     }

@@ -39,7 +39,6 @@ pub struct Slot {
 #[derive(Default)]
 struct State {
     tablet: Option<Tablet>,
-    is_due: bool,
     /// `None` while serving, and after closing.
     held: Option<Vec<Box<dyn Job>>>,
     /// `None` while the timer is awake.
@@ -64,32 +63,6 @@ impl Slot {
             Some(held) if held.len() < MAX_HELD => held.push(job),
             Some(_) => {}
             None => drop(self.run(&mut state, |tablet| tablet.submit(job))),
-        }
-    }
-
-    /// Leaves the job for the turn's end. Returns whether it is the first to wait for that.
-    pub fn defer(self: &Arc<Self>, job: Box<dyn Job>) -> bool {
-        let mut state = self.state.lock();
-        if let State { held: None, tablet: Some(tablet), is_due, .. } = &mut *state {
-            tablet.submit(job);
-            return !std::mem::replace(is_due, true);
-        }
-        drop(state);
-        self.submit(job);
-        false
-    }
-
-    /// Takes all of a turn's requests through each stage.
-    pub fn run_deferred(slots: &[Arc<Slot>]) {
-        for entries in [false, true] {
-            slots
-                .iter()
-                .for_each(|slot| slot.state.lock().tablet.iter().for_each(|tablet| tablet.prefetch(entries)));
-        }
-        for slot in slots {
-            let mut state = slot.state.lock();
-            state.is_due = false;
-            slot.run(&mut state, |_| ());
         }
     }
 
