@@ -9,7 +9,7 @@ use lg_shard::coding::{self, DATA, SHARDS};
 use lg_types::Key;
 use lg_value::Layout;
 
-use super::footer::{self, Chunk};
+use super::footer::{self, Chunk, Group};
 use super::index::{Bounds, Index, stored_types};
 use super::page::{Kind, Source, Summary};
 use super::{Filter, KEY, Label, band, to_section};
@@ -177,38 +177,28 @@ impl Builder {
             crcs: Vec::new(),
             bands: band::choose(&stored, rows.len()),
         };
-        // From the start of each column's first page to the end of its last.
-        let mut spans = vec![0..0; self.columns.len()];
+        let group =
+            |block: &Block| Group { rows: block.rows.len(), chunks: vec![Chunk::default(); stored.len()] };
+        let mut groups: Vec<Group> = blocks.iter().map(group).collect();
         let mut body = Vec::with_capacity(self.stored_bytes() / 3 + 2 * rows.len());
         for band in &index.bands {
-            let piece = |block| band.iter().map(|&column| page(column, block)).collect::<Vec<_>>();
-            let mut pieces = numbers.clone().map(piece).peekable();
-            while let Some(pages) = pieces.next() {
+            for (block, group) in numbers.clone().zip(&mut groups) {
                 let start = body.len();
-                band::write(&pages, pieces.peek().map_or(&[], Vec::as_slice), &mut body);
-                let mut offset = Label::BYTES + start;
-                index.offsets.push(offset as u32);
-                index.crcs.push(crc32fast::hash(&body[start..]));
-                for (&column, page) in band.iter().zip(pages) {
-                    let first = if spans[column].is_empty() { offset } else { spans[column].start };
-                    spans[column] = first..offset + page.len();
-                    offset += page.len() + band::bridge_bytes(band.len());
+                for &column in band {
+                    let (page, offset) = (page(column, block), Label::BYTES + body.len());
+                    let Summary { uncompressed_bytes, .. } = self.columns[column].pages[block].1;
+                    group.chunks[column] = Chunk { offset, stored_bytes: page.len(), uncompressed_bytes };
+                    body.extend_from_slice(page);
                 }
+                index.offsets.push((Label::BYTES + start) as u32);
+                index.crcs.push(crc32fast::hash(&body[start..]));
             }
         }
-        let (mut chunks, mut bounds) = (Vec::new(), Bounds(Vec::new()));
-        for (column, span) in self.columns.iter().zip(spans) {
-            let summaries = column.pages[numbers.clone()].iter().map(|(_, summary)| summary);
-            let is_integer = Kind::of(&column.ty) == Kind::Integer;
-            bounds.0.push(is_integer.then(|| summaries.clone().map(|summary| summary.bounds).collect()));
-            let uncompressed_bytes = summaries.map(|summary| summary.uncompressed_bytes).sum();
-            chunks.push(Chunk {
-                ty: &column.ty,
-                offset: span.start,
-                stored_bytes: span.len(),
-                uncompressed_bytes,
-            });
-        }
+        let bounds = |column: &Column| {
+            let bounds = column.pages[numbers.clone()].iter().map(|(_, summary)| summary.bounds);
+            (Kind::of(&column.ty) == Kind::Integer).then(|| bounds.collect())
+        };
+        let bounds = Bounds(self.columns.iter().map(bounds).collect());
         index.offsets.push((Label::BYTES + body.len()) as u32);
 
         let filter = Filter::new(&self.hashes[rows.clone()]);
@@ -222,7 +212,7 @@ impl Builder {
             filter: append(&mut body, &to_section(&filter)),
             bounds: append(&mut body, &to_section(&bounds)),
         };
-        footer::write(&chunks, rows.len(), &mut body);
+        footer::write(&Vec::from_iter(stored_types(&self.layout)), &groups, &mut body);
         encoded.bodies[encoded.files.len()] = body.into();
         encoded.files.push(file);
         encoded.filters.push(filter);

@@ -12,30 +12,40 @@ const OPTIONAL: usize = 1;
 const RLE: usize = 3;
 const LZ4_RAW: usize = 7;
 
-/// One column's pages in the file's only row group.
-pub struct Chunk<'a> {
-    pub ty: &'a DataType,
+/// A column's pages must follow one another within a row group, so each block is one.
+pub struct Group {
+    pub rows: usize,
+    pub chunks: Vec<Chunk>,
+}
+
+/// One column's page.
+#[derive(Clone, Default)]
+pub struct Chunk {
     pub offset: usize,
     pub stored_bytes: usize,
     pub uncompressed_bytes: usize,
 }
 
-pub fn write(chunks: &[Chunk], rows: usize, out: &mut Vec<u8>) {
+pub fn write(types: &[DataType], groups: &[Group], out: &mut Vec<u8>) {
+    let names: Vec<String> = (0..types.len()).map(name).collect();
     let start = out.len();
     thrift::put_struct(out, |file| {
         file.i32(1, 2);
-        file.struct_list(2, chunks.len() + 1, |element, position| match position.checked_sub(1) {
-            Some(column) => describe_column(element, column, chunks[column].ty),
+        file.struct_list(2, types.len() + 1, |element, position| match position.checked_sub(1) {
+            Some(column) => describe_column(element, &names[column], &types[column]),
             None => {
                 element.text(4, "segment");
-                element.i32(5, chunks.len());
+                element.i32(5, types.len());
             }
         });
-        file.i64(3, rows);
-        file.struct_list(4, 1, |group, _| {
+        file.i64(3, groups.iter().map(|group| group.rows).sum());
+        file.struct_list(4, groups.len(), |group, nth| {
+            let Group { rows, ref chunks } = groups[nth];
             group.struct_list(1, chunks.len(), |fields, column| {
                 fields.i64(2, 0);
-                fields.nested(3, |fields| describe_chunk(fields, column, &chunks[column], rows));
+                fields.nested(3, |fields| {
+                    describe_chunk(fields, &names[column], &types[column], &chunks[column], rows)
+                });
             });
             group.i64(2, chunks.iter().map(|chunk| chunk.uncompressed_bytes).sum());
             group.i64(3, rows);
@@ -46,13 +56,13 @@ pub fn write(chunks: &[Chunk], rows: usize, out: &mut Vec<u8>) {
     out.extend(MAGIC);
 }
 
-fn describe_column(element: &mut Fields, column: usize, ty: &DataType) {
+fn describe_column(element: &mut Fields, name: &str, ty: &DataType) {
     element.i32(1, physical_type(ty));
     if let Kind::Fixed(width @ 9..) = Kind::of(ty) {
         element.i32(2, width);
     }
     element.i32(3, OPTIONAL);
-    element.text(4, &name(column));
+    element.text(4, name);
     // Parquet's numbers for "converted types".
     match *ty {
         DataType::Utf8 => element.i32(6, 0),
@@ -67,10 +77,10 @@ fn describe_column(element: &mut Fields, column: usize, ty: &DataType) {
     }
 }
 
-fn describe_chunk(fields: &mut Fields, column: usize, chunk: &Chunk, rows: usize) {
-    fields.i32(1, physical_type(chunk.ty));
-    fields.i32_list(2, &[RLE, Kind::of(chunk.ty).encoding()]);
-    fields.list_of_one_text(3, &name(column));
+fn describe_chunk(fields: &mut Fields, name: &str, ty: &DataType, chunk: &Chunk, rows: usize) {
+    fields.i32(1, physical_type(ty));
+    fields.i32_list(2, &[RLE, Kind::of(ty).encoding()]);
+    fields.list_of_one_text(3, name);
     fields.i32(4, LZ4_RAW);
     fields.i64(5, rows);
     fields.i64(6, chunk.uncompressed_bytes);

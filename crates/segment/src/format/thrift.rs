@@ -20,15 +20,6 @@ pub fn put_zigzag(out: &mut Vec<u8>, number: i64) {
     put_varint(out, (number << 1 ^ number >> 63) as u64);
 }
 
-/// Enough for any of Thrift's 32-bit numbers.
-pub const PADDED_BYTES: usize = 5;
-
-/// A number whose size does not depend on its value.
-pub fn put_padded(out: &mut Vec<u8>, number: usize) {
-    let byte = |nth| (number << 1 >> (7 * nth)) as u8 & 0x7f | if nth + 1 < PADDED_BYTES { 0x80 } else { 0 };
-    out.extend((0..PADDED_BYTES).map(byte));
-}
-
 #[inline]
 pub fn take_varint(input: &mut &[u8]) -> u64 {
     let (mut number, mut shift) = (0, 0);
