@@ -103,15 +103,34 @@ impl Statement {
     pub fn nested(self: &Arc<Self>, root: Rooted) -> Batches {
         let statement = self.clone();
         Box::pin(try_stream! {
-            let mut names = statement.names.clone();
-            let (params, tables) = (&statement.request.params, &statement.part.common.tables);
-            names.skip_past(&root.plan);
-            let root = optimize::simplify(root, params, tables, &mut names, &statement.request.evaluator());
+            let (root, names) = statement.simplify(root)?;
             let mut run = Run::launch(&statement, statement.stage(root, names).await?, false).await?;
             while let Some(batch) = run.next().await? {
                 yield batch;
             }
         })
+    }
+
+    pub fn names(&self) -> Names {
+        self.names.clone()
+    }
+
+    fn simplify(&self, root: Rooted) -> Result<(Rooted, Names)> {
+        let (mut names, Request { params, .. }) = (self.names(), &self.request);
+        names.skip_past(&root.plan);
+        let root =
+            optimize::simplify(root, params, &self.part.common.tables, &mut names, &self.request.evaluator());
+        lg_memory::check().map(|()| (root, names))
+    }
+
+    /// How many stored rows a nested query would scan itself.
+    pub async fn rows_read(&self, root: Rooted) -> Result<u64> {
+        let (root, _) = self.simplify(root)?;
+        let scans = root.plan.nodes().into_iter().filter_map(|node| match &node.op {
+            Op::Scan(scan) => Some(self.locate(scan)),
+            _ => None,
+        });
+        Ok(try_join_all(scans).await?.iter().map(Located::rows).sum())
     }
 
     /// Finishes planning, now that the snapshot tells where the rows are and how many.
@@ -201,7 +220,7 @@ impl Statement {
                         batches.push(batch);
                     }
                 }
-                Source::Working(_) => {
+                Source::Working(_) | Source::Cases => {
                     return Err(Error::unsupported("this use of a recursive query's own name"));
                 }
             }

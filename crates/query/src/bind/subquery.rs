@@ -173,7 +173,7 @@ impl Binder<'_> {
             let [found, unknown] = counts.map(|count| expr::compare(Comparison::Gt, count, expr::int(0)));
             return Ok(three_valued(found, unknown));
         }
-        self.count_relation(plan.ops().len() / 4)?;
+        self.count_relation(plan.ops().len() / 4 * values.len().min(2))?;
         let found = self.exists(plan.clone().filter(vec![test.clone()]));
         let unknown = if let ([value], [column]) = (&values[..], &columns[..]) {
             // Counting answers this without comparing every pair.
@@ -183,7 +183,12 @@ impl Binder<'_> {
             let null_value = expr::all(vec![any_rows, expr::is_null(value.clone())]);
             expr::any(vec![null_value, expr::compare(Comparison::Gt, rows, known)])
         } else {
-            self.exists(plan.filter(vec![expr::is_null(test)]))
+            // Only a pair with a NULL in it can be unknown, and asking for that first spares comparing every pair.
+            let mut unknown_with = |items: Vec<Expr>| {
+                let has_null = expr::any(items.into_iter().map(expr::is_null).collect());
+                self.exists(plan.clone().filter(vec![has_null, expr::is_null(test.clone())]))
+            };
+            expr::any([columns.iter().map(Column::expr).collect(), values].map(&mut unknown_with).into())
         };
         Ok(three_valued(found, unknown))
     }

@@ -8,20 +8,38 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
 use async_stream::try_stream;
+use datafusion_execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 use lg_types::Result;
 use lg_value::Expr;
 
+use super::ranges::{self, Limits, Tree, Walk};
 use super::spill::{self, Gathered, Shape, Spill};
-use super::table::{self, Table};
+use super::table::{self, Probe, Table};
 use super::{Worker, positions};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::exchange::sieve::{Promise, Summary};
 use crate::plan::{Column, Join, JoinKind, Plan, expr};
 
+/// When only the right rows are wanted, a table is rebuilt without those that have matched once they have been paired
+/// again this many times over. Otherwise keys that repeat on both sides would take quadratic time.
+const WASTE_PER_ROW: usize = 16;
+
+#[expect(clippy::large_enum_variant, reason = "it is always shared")]
 pub enum Built {
-    Table(Table),
+    Table(Indexed),
     Disk(Arc<Spill>),
+}
+
+/// The right rows, by their keys and perhaps by more.
+pub struct Indexed {
+    table: Table,
+    tree: Option<Tree>,
+}
+
+enum Pairs<'t> {
+    ByKey(Probe<'t>),
+    ByRange(Walk<'t>),
 }
 
 struct Joiner {
@@ -35,6 +53,7 @@ struct Joiner {
     shows_mark: bool,
     /// Among how many tables the right rows are dealt.
     shares: usize,
+    limits: Option<Limits>,
 }
 
 pub fn join(worker: &Worker, join: &Join, plan: &Plan) -> Result<Batches> {
@@ -62,7 +81,7 @@ pub fn build(
     let promise = join.sieve.map(|sieve| Promise::new(worker, sieve, join.broadcast || !plan.spread));
     Ok(async move {
         let built = joiner.build(right, 1).await?;
-        if let (Some(promise), Built::Table(table)) = (promise, &*built) {
+        if let (Some(promise), Built::Table(Indexed { table, .. })) = (promise, &*built) {
             promise.keep(Summary::new(&table.keys, table.rows_with_every_key(), joiner.shares));
         }
         Ok(built)
@@ -93,6 +112,7 @@ impl Joiner {
             tested: [positions(&tested[0], inputs[0])?, positions(&tested[1], inputs[1])?],
             shown: [positions(&shown[0], inputs[0])?, positions(&shown[1], inputs[1])?],
             shares: if plan.spread && !join.broadcast { worker.site.roster.workers } else { 1 },
+            limits: Limits::of(join, inputs)?,
             shows_mark: matches!(&join.kind, JoinKind::Mark(mark) if plan.output.contains(mark)),
         })
     }
@@ -106,10 +126,34 @@ impl Joiner {
                 let rows = Batch::concat(batches, &shape.schema)?;
                 // The second copy was needed only while the batches were being joined up.
                 memory.shrink(rows.bytes().min(memory.size()));
-                let keys = shape.keys_of(&rows, &site.eval)?;
-                Built::Table(Table::new(rows, keys, memory))
+                Built::Table(self.index(rows, memory)?)
             }
         }))
+    }
+
+    fn index(&self, rows: Batch, memory: MemoryReservation) -> Result<Indexed> {
+        let eval = &self.worker.site.eval;
+        let keys = self.sides[1].keys_of(&rows, eval)?;
+        let fits = |limits: &&Limits| {
+            ranges::are_crowded(&keys) && memory.try_grow(limits.tree_bytes(rows.rows)).is_ok()
+        };
+        let tree = self
+            .limits
+            .as_ref()
+            .filter(fits)
+            .and_then(|limits| Some(Tree::new(limits, limits.values(1, &rows, eval)?)));
+        Ok(Indexed { tree: tree.transpose()?, table: Table::new(rows, keys, memory) })
+    }
+
+    fn pairs<'t>(&self, right: &'t Indexed, left: &Batch) -> Result<Pairs<'t>> {
+        let eval = &self.worker.site.eval;
+        let walk = |(tree, limits): (_, &Limits)| {
+            Some(Walk::new(tree, limits.values(0, left, eval)?, !self.kind.shows()[1]))
+        };
+        Ok(match right.tree.as_ref().zip(self.limits.as_ref()).and_then(walk) {
+            Some(walk) => Pairs::ByRange(walk),
+            None => Pairs::ByKey(right.table.probe(self.sides[0].keys_of(left, eval)?)),
+        })
     }
 
     fn run(self: Arc<Self>, built: Arc<Built>, left: Batches, round: u64) -> Batches {
@@ -135,35 +179,59 @@ impl Joiner {
 
     fn probe<'a>(
         &'a self,
-        table: &'a Table,
+        whole: &'a Indexed,
         mut input: Batches,
     ) -> impl futures::Stream<Item = Result<Batch>> + 'a {
-        let (eval, shows) = (&self.worker.site.eval, self.kind.shows());
+        let shows = self.kind.shows();
         let wants_left = self.kind.keeps()[0] || self.kind == JoinKind::Semi;
         try_stream! {
-            let mut right_matched = vec![false; if self.kind.tracks_right() { table.rows.rows } else { 0 }];
-            while table.rows.rows > 0 || self.kind.keeps()[0] {
-                let Some(left) = input.try_next().await? else { break };
+            let mut right_matched = vec![false; if self.kind.tracks_right() { whole.table.rows.rows } else { 0 }];
+            let (mut unmatched, mut unfinished, mut wasted) = (None, None, 0);
+            loop {
+                let right @ Indexed { table, .. } = unmatched.as_ref().unwrap_or(whole);
+                let next = match unfinished.take() {
+                    _ if table.rows.rows == 0 && !self.kind.keeps()[0] => break,
+                    None => input.try_next().await?,
+                    again => again,
+                };
+                let Some(left) = next else { break };
                 let mut left_matched = vec![false; if wants_left { left.rows } else { 0 }];
-                let mut probe = table.probe(self.sides[0].keys_of(&left, eval)?);
+                let mut candidates = self.pairs(right, &left)?;
                 let limit = (BATCH_BYTES / (left.copied_row_bytes() + table.row_bytes)).clamp(1, BATCH_ROWS);
-                while let Some(pairs) = probe.next(limit, !shows[1] && self.condition.is_none())? {
+                while let Some(pairs) = candidates.next(limit, !shows[1] && self.condition.is_none())? {
+                    if !shows[0] {
+                        wasted += pairs[1].values().iter().filter(|&&row| right_matched[row as usize]).count();
+                    }
                     let pairs = self.passing([&left, &table.rows], pairs)?;
                     note(&mut left_matched, &pairs[0]);
                     note(&mut right_matched, &pairs[1]);
                     if !shows[1] {
-                        probe.skip_if(&left_matched);
+                        candidates.skip(&left_matched);
                     }
                     // An empty batch gives the worker its chance to yield.
                     let shown = if shows == [true, true] { pairs } else { pairs.map(|side| side.slice(0, 0)) };
                     yield combine([&left, &table.rows], &self.shown, &shown)?;
+                    if wasted > WASTE_PER_ROW * table.rows.rows + BATCH_ROWS {
+                        unfinished = Some(left.clone());
+                        break;
+                    }
                 }
                 if wants_left {
                     yield self.alone(0, &left, &left_matched)?;
+                } else if unfinished.is_some() {
+                    let matched = BooleanArray::from(std::mem::take(&mut right_matched));
+                    if self.kind == JoinKind::RightSemi {
+                        for batch in table.rows.select(&self.shown[1]).filter(&matched)?.chunks(BATCH_ROWS, BATCH_BYTES) {
+                            yield batch;
+                        }
+                    }
+                    let rows = table.rows.filter(&(!matched.values()).into())?;
+                    (right_matched, wasted) = (vec![false; rows.rows], 0);
+                    unmatched = Some(self.index(rows, self.worker.site.budget.reservation())?);
                 }
             }
             drop(input);
-            let mut start = 0;
+            let (table, mut start) = (&unmatched.as_ref().unwrap_or(whole).table, 0);
             for right in table.rows.slice(0, right_matched.len()).chunks(BATCH_ROWS, BATCH_BYTES) {
                 yield self.alone(1, &right, &right_matched[start..start + right.rows])?;
                 start += right.rows;
@@ -195,6 +263,22 @@ impl Joiner {
         let at = if side == 0 { batch.columns.len() } else { 0 };
         batch.columns.splice(at..at, nulls);
         Ok(batch)
+    }
+}
+
+impl Pairs<'_> {
+    fn next(&mut self, limit: usize, first_only: bool) -> Result<Option<[UInt32Array; 2]>> {
+        match self {
+            Pairs::ByKey(probe) => probe.next(limit, first_only),
+            Pairs::ByRange(walk) => Ok(walk.next(limit)),
+        }
+    }
+
+    fn skip(&mut self, done: &[bool]) {
+        match self {
+            Pairs::ByKey(probe) => probe.skip_if(done),
+            Pairs::ByRange(walk) => walk.skip(done),
+        }
     }
 }
 

@@ -2,13 +2,15 @@
 
 mod accumulator;
 mod aggregate;
+mod apply;
 pub mod by_rows;
 mod expand;
 mod fold;
 mod frame;
 pub mod join;
-mod nested;
 mod pace;
+mod ranges;
+mod recursion;
 mod repeats;
 mod scan;
 mod sliding;
@@ -52,7 +54,7 @@ impl Worker {
             Op::Scan(scan) => return Ok(self.finish(plan, scan::scan(self, scan, plan)?)),
             Op::Join(join) => return Ok(self.finish(plan, join::join(self, join, plan)?)),
             Op::Apply { kind, inner } => {
-                return Ok(self.finish(plan, nested::apply(self, kind, inner, plan)?));
+                return Ok(self.finish(plan, apply::apply(self, kind, inner, plan)?));
             }
             Op::Exchange(_) => return Ok(self.finish(plan, self.site.receive(plan, self.index)?)),
             Op::Filter(_) => {
@@ -114,7 +116,7 @@ impl Worker {
                 }
             }
             Op::Lock(_) | Op::Write(_) => return Err(Error::internal("only a session can lease or write")),
-            Op::Recursive(recursive) => nested::recursive(self, recursive, plan)?,
+            Op::Recursive(recursive) => recursion::recursive(self, recursive, plan)?,
         };
         let kept = positions(&plan.output, &plan.columns_from(|input| input.output.clone()))?;
         Ok(self.finish(plan, map(stream, move |batch| Ok(batch.select(&kept)))))

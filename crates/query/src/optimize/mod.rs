@@ -12,6 +12,7 @@ mod predicate;
 mod prune;
 mod pushdown;
 mod sieve;
+mod unnest;
 
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ pub use distribute::Width;
 pub use estimate::{Estimator, ScanFacts};
 pub use prune::prune;
 pub use pushdown::push;
+pub use unnest::unnest;
 
 use crate::eval::Evaluator;
 use crate::plan::{Names, Op, Plan, Rooted, SetCall, expr};

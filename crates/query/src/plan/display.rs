@@ -53,6 +53,7 @@ impl Writer<'_> {
                 Source::System { schema, name } => format!("System table {schema}.{name}"),
                 Source::Shared(_) => "WITH query, run once".into(),
                 Source::Working(_) => "Rows of the last round".into(),
+                Source::Cases => "Values of the outer rows".into(),
             },
             Op::Values { .. } => "Values".into(),
             Op::Series { .. } => "Series".into(),

@@ -113,6 +113,8 @@ pub enum Source {
     Shared(usize),
     /// The rows from the last round of the [`Recursive`] with this `table`.
     Working(usize),
+    /// The outer values for which a subquery is answered at once.
+    Cases,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -227,7 +227,7 @@ impl Trial<'_> {
             Source::Working(table) => {
                 self.working.iter().rfind(|(own, _)| own == table).map(|(_, rows)| rows)
             }
-            Source::System { .. } => None,
+            Source::System { .. } | Source::Cases => None,
         };
         let beside = |held: &Values| {
             with(

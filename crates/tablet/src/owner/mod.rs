@@ -4,6 +4,7 @@ mod forfeit;
 mod gateways;
 mod lifecycle;
 mod recut;
+mod replies;
 mod resolve;
 mod slot;
 mod upkeep;
@@ -111,7 +112,10 @@ impl Node {
             }
             let host = node.host.clone();
             let heard = host.clock.hear(request.clock);
-            let reply = move |result| responder.reply(&Response { clock: host.clock.now(), result });
+            let is_saved = request.op.once().is_some();
+            let reply = move |result| {
+                replies::send(responder, Response { clock: host.clock.now(), result }, is_saved)
+            };
             if let Err(error) = heard {
                 return reply(Err(Refusal::Failed(error)));
             }
