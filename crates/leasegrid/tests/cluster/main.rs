@@ -16,6 +16,7 @@ mod limits;
 mod load;
 mod main_job;
 mod members;
+mod memory;
 mod operations;
 mod orders;
 mod protocol;

@@ -51,6 +51,14 @@ impl Binder<'_> {
             ast::Expr::Quantified { left, symbol, all, right: Candidates::Query(query) } => {
                 self.any(left, comparison(symbol, *all)?, query)?.negated_if(*all)
             }
+            // The same answer, without a copy of the array for each row.
+            ast::Expr::Quantified { left, symbol, all, right: Candidates::Array(array) }
+                if let ast::Expr::Subquery(Yield::Array, query) = &**array
+                    && let Ok(op) = comparison(symbol, *all)
+                    && !matches!(**left, ast::Expr::Row(_)) =>
+            {
+                self.any(left, op, query)?.negated_if(*all)
+            }
             ast::Expr::Operator { left: Some(left), right, .. }
                 if matches!(
                     (&**left, &**right),

@@ -5,6 +5,7 @@
 //! sides of a `CASE` or `OR`, so after any error the whole expression is run again row by row, and that
 //! run decides the result or the error.
 
+mod among;
 mod decimal;
 mod kernels;
 mod search;
@@ -147,6 +148,11 @@ impl Evaluator {
 
     /// Runs only the top operator row by row.
     fn without_kernel(&self, expr: &Expr, args: Vec<Vector>, rows: usize) -> Result<ArrayRef> {
+        if let Some(found) =
+            args.first().filter(|arg| !arg.constant).and_then(|arg| among::in_long_list(expr, &arg.array))
+        {
+            return found;
+        }
         let leaf = |(position, arg): (usize, &Expr)| match arg.kind {
             Kind::Const(_) => arg.clone(),
             _ => Expr::column(position, arg.ty.clone()),

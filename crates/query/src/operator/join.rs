@@ -141,14 +141,14 @@ impl Joiner {
             .limits
             .as_ref()
             .filter(fits)
-            .and_then(|limits| Some(Tree::new(limits, limits.values(1, &rows, eval)?)));
+            .and_then(|limits| Some(Tree::new(limits, &rows, limits.values(1, &rows, eval)?)));
         Ok(Indexed { tree: tree.transpose()?, table: Table::new(rows, keys, memory) })
     }
 
     fn pairs<'t>(&self, right: &'t Indexed, left: &Batch) -> Result<Pairs<'t>> {
         let eval = &self.worker.site.eval;
-        let walk = |(tree, limits): (_, &Limits)| {
-            Some(Walk::new(tree, limits.values(0, left, eval)?, !self.kind.shows()[1]))
+        let walk = |(tree, limits): (&'t Tree, &Limits)| {
+            Some(Walk::new(tree, limits.values(0, left, eval)?, !self.kind.shows()[1] || tree.is_ranked))
         };
         Ok(match right.tree.as_ref().zip(self.limits.as_ref()).and_then(walk) {
             Some(walk) => Pairs::ByRange(walk),
@@ -196,7 +196,7 @@ impl Joiner {
                 };
                 let Some(left) = next else { break };
                 let mut left_matched = vec![false; if wants_left { left.rows } else { 0 }];
-                let mut candidates = self.pairs(right, &left)?;
+                let (mut candidates, mut partners) = (self.pairs(right, &left)?, Vec::<usize>::new());
                 let limit = (BATCH_BYTES / (left.copied_row_bytes() + table.row_bytes)).clamp(1, BATCH_ROWS);
                 while let Some(pairs) = candidates.next(limit, !shows[1] && self.condition.is_none())? {
                     if !shows[0] {
@@ -207,6 +207,10 @@ impl Joiner {
                     note(&mut right_matched, &pairs[1]);
                     if !shows[1] {
                         candidates.skip(&left_matched);
+                    } else if let (JoinKind::Best { rows, .. }, Pairs::ByRange(walk)) = (&self.kind, &mut candidates) && right.tree.as_ref().is_some_and(|tree| tree.is_ranked) {
+                        partners.resize(left.rows, 0);
+                        pairs[0].values().iter().for_each(|&row| partners[row as usize] += 1);
+                        walk.skip(|row| partners[row] >= *rows);
                     }
                     // An empty batch gives the worker its chance to yield.
                     let shown = if shows == [true, true] { pairs } else { pairs.map(|side| side.slice(0, 0)) };
@@ -277,7 +281,7 @@ impl Pairs<'_> {
     fn skip(&mut self, done: &[bool]) {
         match self {
             Pairs::ByKey(probe) => probe.skip_if(done),
-            Pairs::ByRange(walk) => walk.skip(done),
+            Pairs::ByRange(walk) => walk.skip(|row| done[row]),
         }
     }
 }

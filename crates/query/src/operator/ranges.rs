@@ -6,14 +6,15 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use arrow::array::UInt32Array;
+use arrow::array::{AsArray, UInt32Array};
+use arrow::datatypes::Int64Type;
 use lg_types::{HashMap, Result};
 use lg_value::{Comparison, Expr, Kind, Type, Value};
 
 use crate::batch::{BATCH_ROWS, Batch};
 use crate::eval::Evaluator;
 use crate::hash::Keys;
-use crate::plan::{Column, Ids, Join, expr};
+use crate::plan::{Column, Ids, Join, JoinKind, expr};
 
 const LEAF_ROWS: usize = 4;
 const MAX_INEQUALITIES: usize = 6;
@@ -28,6 +29,8 @@ pub struct Limits {
     ops: Vec<Comparison>,
     /// Positioned in the left and in the right rows.
     sides: [Vec<Expr>; 2],
+    /// The position of the right column in whose order a row wants its partners.
+    rank: Option<usize>,
 }
 
 impl Limits {
@@ -36,27 +39,32 @@ impl Limits {
         let ids: [Ids; 2] = inputs.map(|columns| columns.iter().map(|column| column.id).collect());
         let is_of = |side: usize, expr: &Expr| !expr::reads(expr, &ids[1 - side]);
         let truth = Expr::constant(true, Type::Bool);
+        let on: Vec<_> = join.on.iter().map(as_comparison).collect();
         let mut found: Vec<_> =
             join.keys.iter().map(|[left, right]| (Comparison::Eq, [left, right])).collect();
-        for condition in &join.on {
+        for condition in &on {
             match (&condition.kind, &condition.args[..]) {
                 _ if expr::is_volatile(condition) => return Ok(None),
                 // An outer join keeps the rows that fail this, so it could not be tested earlier.
                 _ if is_of(0, condition) && join.keys.is_empty() => {
                     found.push((Comparison::Eq, [condition, &truth]))
                 }
-                (Kind::Compare(Comparison::Eq | Comparison::Ne), _) => {}
+                (Kind::Compare(Comparison::Ne), _) => {}
                 (Kind::Compare(op), [a, b]) if is_of(0, a) && is_of(1, b) => found.push((op.flip(), [a, b])),
                 (Kind::Compare(op), [a, b]) if is_of(1, a) && is_of(0, b) => found.push((*op, [b, a])),
                 _ => {}
             }
         }
-        // Where one partner will do, a walk of the tree also stops sooner than one of the chains.
-        if found.len() == join.keys.len() && (join.kind.shows()[1] || join.on.is_empty()) {
+        let rank = match &join.kind {
+            JoinKind::Best { rank, .. } => expr::position(rank.id, inputs[1]).ok(),
+            _ => None,
+        };
+        // Where a few partners will do, a walk of the tree also stops sooner than one of the chains.
+        if found.len() == join.keys.len() && (join.kind.shows()[1] && rank.is_none() || join.on.is_empty()) {
             return Ok(None);
         }
         found.extend(found.is_empty().then_some((Comparison::Eq, [&truth; 2])));
-        let mut limits = Limits::default();
+        let mut limits = Limits { rank, ..Limits::default() };
         for (op, pair) in found.into_iter().take(join.keys.len() + MAX_INEQUALITIES) {
             limits.ops.push(op);
             for side in 0..2 {
@@ -84,6 +92,18 @@ impl Limits {
     }
 }
 
+/// `IS NOT DISTINCT FROM` is the equality of two rows of one field, which are never NULL themselves.
+fn as_comparison(condition: &Expr) -> Expr {
+    let row =
+        |field: &Expr| Expr::new(Kind::List, Type::Record([field.ty.clone()].into()), vec![field.clone()]);
+    match (&condition.kind, &condition.args[..]) {
+        (Kind::Not, [Expr { kind: Kind::Distinct, args, .. }]) => {
+            expr::compare(Comparison::Eq, row(&args[0]), row(&args[1]))
+        }
+        _ => condition.clone(),
+    }
+}
+
 /// Whether these keys alone would leave many pairs to test.
 pub fn are_crowded(keys: &Keys) -> bool {
     // A sample of a large table shows the same crowds.
@@ -103,15 +123,30 @@ pub struct Tree {
     rows: Vec<u32>,
     /// For each node and dimension, the rows with the least and the greatest value.
     extremes: Vec<[u32; 2]>,
+    /// The rows of each key are in the order of their ranks, so a walk meets the best first.
+    pub is_ranked: bool,
 }
 
 impl Tree {
-    pub fn new(limits: &Limits, columns: Vec<Vec<Value>>) -> Result<Tree> {
+    pub fn new(limits: &Limits, right: &Batch, columns: Vec<Vec<Value>>) -> Result<Tree> {
         let is_whole = |&row: &u32| columns.iter().all(|column| !column[row as usize].is_null());
-        let rows: Vec<u32> = (0..columns[0].len() as u32).filter(is_whole).collect();
+        let mut rows: Vec<u32> = (0..columns[0].len() as u32).filter(is_whole).collect();
+        if let Some(rank) = limits.rank {
+            let ranks = right.columns[rank].as_primitive::<Int64Type>().values();
+            let keys = || columns.iter().zip(&limits.ops).filter(|(_, op)| **op == Comparison::Eq);
+            rows.sort_unstable_by(|&a, &b| {
+                let mut orders = keys().map(|(key, _)| key[a as usize].compare(&key[b as usize]));
+                orders.find(|order| order.is_ne()).unwrap_or(ranks[a as usize].cmp(&ranks[b as usize]))
+            });
+        }
         let nodes = 2 * rows.len().div_ceil(LEAF_ROWS).next_power_of_two();
-        let mut tree =
-            Tree { ops: limits.ops.clone(), extremes: vec![[0; 2]; nodes * columns.len()], columns, rows };
+        let mut tree = Tree {
+            ops: limits.ops.clone(),
+            is_ranked: limits.rank.is_some(),
+            extremes: vec![[0; 2]; nodes * columns.len()],
+            columns,
+            rows,
+        };
         if !tree.rows.is_empty() {
             tree.divide(1, 0..tree.rows.len())?;
         }
@@ -133,7 +168,9 @@ impl Tree {
         }
         // A key rules out more than an inequality does, so keys are split first, and the others take turns.
         let key = varying.iter().find(|&&dimension| self.ops[dimension] == Comparison::Eq);
-        if let Some(&dimension) = key.or(varying.get(node.ilog2() as usize % varying.len().max(1))) {
+        if let Some(&dimension) = key.or(varying.get(node.ilog2() as usize % varying.len().max(1)))
+            && !self.is_ranked
+        {
             let column = &self.columns[dimension];
             rows.select_nth_unstable_by(rows.len() / 2, |&a, &b| {
                 column[a as usize].compare(&column[b as usize])
@@ -176,11 +213,11 @@ pub struct Walk<'t> {
 }
 
 impl<'t> Walk<'t> {
-    /// With `one_will_do`, the rows take turns, which start with one pair and grow. A row that is passed to
-    /// [`Walk::skip`] has then cost a few times the pairs that it took to find its partner.
-    pub fn new(tree: &'t Tree, left: Vec<Vec<Value>>, one_will_do: bool) -> Walk<'t> {
+    /// With `few_will_do`, the rows take turns, which start with one pair and grow. A row that is passed to
+    /// [`Walk::skip`] has then cost a few times the pairs that it took to find its partners.
+    pub fn new(tree: &'t Tree, left: Vec<Vec<Value>>, few_will_do: bool) -> Walk<'t> {
         let waiting = (0..left[0].len() as u32).map(|row| (row, 0)).collect();
-        Walk { tree, left, waiting, later: VecDeque::new(), quota: if one_will_do { 1 } else { BATCH_ROWS } }
+        Walk { tree, left, waiting, later: VecDeque::new(), quota: if few_will_do { 1 } else { BATCH_ROWS } }
     }
 
     /// Up to `limit` more pairs of a left and a right row, or `None` at the end.
@@ -202,11 +239,11 @@ impl<'t> Walk<'t> {
         Some([left, right].map(UInt32Array::from))
     }
 
-    /// Gives up the rows that are `done`.
-    pub fn skip(&mut self, done: &[bool]) {
-        self.waiting.pop_front_if(|(row, _)| done[*row as usize]);
+    /// Gives up the rows that are done.
+    pub fn skip(&mut self, is_done: impl Fn(usize) -> bool) {
+        self.waiting.pop_front_if(|(row, _)| is_done(*row as usize));
         if self.waiting.is_empty() {
-            self.later.retain(|(row, _)| !done[*row as usize]);
+            self.later.retain(|(row, _)| !is_done(*row as usize));
         }
     }
 }
@@ -230,7 +267,7 @@ impl Search<'_> {
         if places.end <= self.from {
             return None;
         }
-        let (Tree { ops, columns, rows, extremes }, left, row) = (self.tree, self.left, self.row);
+        let (Tree { ops, columns, rows, extremes, .. }, left, row) = (self.tree, self.left, self.row);
         let order =
             |dimension: usize, right: u32| columns[dimension][right as usize].compare(&left[dimension][row]);
         let mut do_all_pass = true;

@@ -58,7 +58,8 @@ fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan 
             return join(left, kind, inner.take_input(0), names);
         }
         (JoinKind::Inner | JoinKind::Left, Op::Aggregate(aggregate))
-            if aggregate.keys.is_empty() && !volatile =>
+            // What also reads a query further out would make all its groups anew for each row there.
+            if aggregate.keys.is_empty() && !volatile && inner.outer_ids().is_subset(&outer) =>
         {
             if let Some((grouped, on)) = group_by_correlation(inner.clone(), &outer, names) {
                 return join_totals(left, grouped, on, names);
@@ -109,7 +110,7 @@ fn lifts(inner: &Plan, outer: &Ids) -> bool {
 }
 
 /// The plan without the conditions that read `outer`, and those conditions.
-fn pull_up(mut plan: Plan, outer: &Ids, names: &mut Names) -> Option<(Plan, Vec<Expr>)> {
+pub fn pull_up(mut plan: Plan, outer: &Ids, names: &mut Names) -> Option<(Plan, Vec<Expr>)> {
     if plan.outer_ids().is_disjoint(outer) {
         return Some((plan, Vec::new()));
     }

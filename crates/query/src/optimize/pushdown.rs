@@ -100,7 +100,7 @@ fn push_into_join(mut plan: Plan, mut above: Vec<Expr>) -> Plan {
     }
     // Rows that an outer join would pad with NULLs need not be made if they will not pass.
     let rejected = ids.each_ref().map(|side| above.iter().any(|condition| rejects_nulls(condition, side)));
-    if kind.shows() == [true, true] {
+    if kind.shows() == [true, true] && kind.keeps() != [false, false] {
         let keeps = kind.keeps();
         kind = match (keeps[0] && !rejected[1], keeps[1] && !rejected[0]) {
             (false, false) => JoinKind::Inner,

@@ -4,14 +4,17 @@
 //! them, and every group, window, sort and limit above is done for each number apart. Its conditions then become the
 //! conditions of joins. This is Neumann and Kemper's unnesting, with the cases known before it is planned.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use lg_value::{Comparison, Expr, Type};
 
+use super::decorrelate::pull_up;
+use super::predicate::split;
 use crate::batch::Batch;
 use crate::plan::{
-    Column, Edge, Held, Ids, JoinKind, Names, Op, Plan, Reduce, SortKey, Source, Window, WindowCall,
-    WindowFunction, expr, zero_counts,
+    Call, Column, Edge, Held, Ids, JoinKind, Names, Op, Plan, Reduce, SetCall, SortKey, Source, Window,
+    WindowCall, WindowFunction, expr, zero_counts,
 };
 
 /// `plan` with the `columns` of `cases` added. The first is a case's number, and the others are what `plan` reads from
@@ -31,7 +34,7 @@ struct Unnester<'a> {
 
 impl Unnester<'_> {
     fn lower(&mut self, mut plan: Plan, case: &[Column]) -> Option<Plan> {
-        let (number, ids) = (case[0].expr(), case.iter().map(|column| column.id).collect::<Ids>());
+        let (number, ids) = (case[0].expr(), ids_of(case));
         let is_correlated = |plan: &Plan| !plan.outer_ids().is_disjoint(&ids);
         if plan.is_unit() {
             return Some(self.table(case));
@@ -46,7 +49,7 @@ impl Unnester<'_> {
                 return Some(self.table(case).compute(columns.drain(..).zip(rows.remove(0)).collect()));
             }
             Op::Aggregate(_) => return self.aggregate(plan, case),
-            Op::Limit { .. } => return self.limit(plan, case, &ids),
+            Op::Limit { .. } => return self.limit(plan, case),
             Op::Union { .. } => return self.union(plan, case),
             Op::Join(join) if !join.kind.tracks_right() => {
                 let sides = [0, 1].map(|side| is_correlated(&plan.inputs[side]));
@@ -85,10 +88,14 @@ impl Unnester<'_> {
         let own = self.renamed(&mut plan, case);
         let input = plan.take_input(0);
         let Op::Aggregate(aggregate) = &mut plan.op else { return None };
-        let follows_rows = |(_, call): &(_, crate::plan::Call)| {
+        let follows_rows = |(_, call): &(_, Call)| {
             matches!(call.reduce, Reduce::Array | Reduce::Concat) && call.order.is_empty()
         };
-        if aggregate.calls.iter().any(follows_rows) && is_listed(&input) && !is_sorted(&input) {
+        if aggregate.calls.iter().any(follows_rows)
+            && is_listed(&input)
+            && !is_sorted(&input)
+            && !lists_own_items(&input, &own)
+        {
             return None;
         }
         // Without keys it has a row even for no input.
@@ -98,45 +105,80 @@ impl Unnester<'_> {
         };
         let key = self.names.column("case", own[0].ty.clone());
         aggregate.keys.push((key.clone(), own[0].expr()));
-        plan.inputs[0] = self.lower(input, &own)?;
+        // The least or the greatest value is in a first row.
+        let best = match &aggregate.calls[..] {
+            [(_, Call { reduce: reduce @ (Reduce::Min | Reduce::Max), args, filter: None, .. })]
+                if kind == JoinKind::Left && args[0].ty.is_ordered() =>
+            {
+                let mut order = vec![SortKey {
+                    descending: *reduce == Reduce::Max,
+                    ..SortKey::ascending(args[0].clone())
+                }];
+                self.best(&input, &own, &mut order, 1).map(|best| self.cut(best, &own, order, 0..1))
+            }
+            _ => None,
+        };
+        plan.inputs[0] = best.or_else(|| self.lower(input, &own))?;
         let same = expr::compare(Comparison::Eq, case[0].expr(), key.expr());
         Some(self.table(case).join(kind, plan, vec![same]).compute(counts))
     }
 
-    /// Numbers all of a case's rows. That is worth it only where an equality keeps them few.
-    fn limit(&mut self, mut plan: Plan, case: &[Column], ids: &Ids) -> Option<Plan> {
+    fn limit(&mut self, mut plan: Plan, case: &[Column]) -> Option<Plan> {
         let (read, mut input) = (super::rows_read(&plan.op)?, plan.take_input(0));
         let Op::Limit { count, .. } = &plan.op else { return None };
         let skipped = read - expr::as_constant(count)?.as_int()? as usize;
-        let order = match input.op {
+        let mut order = match input.op {
             Op::Sort { keys, .. } => {
                 input = input.inputs.remove(0);
                 keys
             }
             _ => Vec::new(),
         };
-        let equates = |op: &&Op| {
-            matches!(op, Op::Filter(all) if all.iter().flat_map(Expr::conjuncts).any(|test| {
-                let own = expr::ids([test]).difference(ids).copied().collect();
-                expr::equated(test, &own, ids).is_some()
-            }))
-        };
-        if is_sorted(&input) || is_listed(&input) || !input.ops().iter().any(equates) {
+        let is_own_list = lists_own_items(&input, case) && !order.is_empty();
+        if is_sorted(&input) || is_listed(&input) && !is_own_list {
             return None;
         }
-        let place = self.names.column("row_number", Type::Int8);
-        let frame = [Edge::Unbounded, Edge::Unbounded];
-        let call = WindowCall { function: WindowFunction::RowNumber, args: Vec::new(), filter: None, frame };
-        let window = Window { partition: vec![case[0].expr()], order, calls: vec![(place.clone(), call)] };
-        let within = [(Comparison::Gt, skipped), (Comparison::Le, read.min(i64::MAX as usize))]
+        let rows = match self.best(&input, case, &mut order, read) {
+            Some(best) => best,
+            // Numbering all of a case's rows is worth it only if they are few.
+            None if is_own_list || input.ops().into_iter().any(|op| has_equality(op, case)) => {
+                self.lower(input, case)?
+            }
+            None => return None,
+        };
+        Some(self.cut(rows, case, order, skipped..read))
+    }
+
+    /// The rows at these `places` among each case's, in `order`.
+    fn cut(&mut self, plan: Plan, case: &[Column], order: Vec<SortKey>, places: Range<usize>) -> Plan {
+        let (rows, place) = self.numbered(plan, vec![case[0].expr()], order);
+        let within = [(Comparison::Gt, places.start), (Comparison::Le, places.end.min(i64::MAX as usize))]
             .map(|(op, limit)| expr::compare(op, place.expr(), expr::int(limit as i64)));
         let keys = [case[0].expr(), place.expr()].map(SortKey::ascending).into();
-        Some(
-            self.lower(input, case)?
-                .then(Op::Window(window))
-                .filter(within.into())
-                .then(Op::Sort { keys, keep: None }),
-        )
+        rows.filter(within.into()).then(Op::Sort { keys, keep: None })
+    }
+
+    /// At least each case's first `rows` of `plan` in `order`, which is replaced by an equivalent. It is for conditions
+    /// such as "later than the outer row", which most rows pass.
+    fn best(&mut self, plan: &Plan, case: &[Column], order: &mut Vec<SortKey>, rows: usize) -> Option<Plan> {
+        let ids = ids_of(case);
+        let (right, on) = pull_up(plan.clone(), &ids, self.names)?;
+        let (on, own) = (split(on), right.ids());
+        if on.iter().all(|test| expr::equated(test, &own, &ids).is_some())
+            || order.iter().any(|key| expr::reads(&key.expr, &ids))
+        {
+            return None;
+        }
+        let (right, rank) = self.numbered(right, Vec::new(), std::mem::take(order));
+        order.push(SortKey::ascending(rank.expr()));
+        Some(self.table(case).join(JoinKind::Best { rank, rows }, right, on))
+    }
+
+    fn numbered(&mut self, plan: Plan, partition: Vec<Expr>, order: Vec<SortKey>) -> (Plan, Column) {
+        let (place, frame) =
+            (self.names.column("row_number", Type::Int8), [Edge::Unbounded, Edge::Unbounded]);
+        let call = WindowCall { function: WindowFunction::RowNumber, args: Vec::new(), filter: None, frame };
+        (plan.then(Op::Window(Window { partition, order, calls: vec![(place.clone(), call)] })), place)
     }
 
     fn union(&mut self, plan: Plan, case: &[Column]) -> Option<Plan> {
@@ -172,4 +214,27 @@ fn is_listed(plan: &Plan) -> bool {
         ref op => matches!(op, Op::Series { .. } | Op::Expand { .. } | Op::Union { .. } | Op::Held(_)),
     };
     plan.nodes().iter().any(lists)
+}
+
+/// Its rows are the items of an outer row's array. No join comes into it, so they stay in order.
+fn lists_own_items(plan: &Plan, case: &[Column]) -> bool {
+    let is_own = |(_, call): &(_, SetCall)| matches!(call, SetCall::Unnest(array) if expr::reads(array, &ids_of(case)));
+    match &plan.op {
+        Op::Expand { calls, .. } => plan.inputs[0].is_unit() && calls.iter().all(is_own),
+        Op::Filter(_) | Op::Compute(_) => lists_own_items(&plan.inputs[0], case),
+        _ => false,
+    }
+}
+
+/// It is a filter that equates something of its rows with something of a case.
+fn has_equality(op: &Op, case: &[Column]) -> bool {
+    let ids = ids_of(case);
+    let equates = |test: &Expr| {
+        expr::equated(test, &expr::ids([test]).difference(&ids).copied().collect(), &ids).is_some()
+    };
+    matches!(op, Op::Filter(all) if all.iter().flat_map(Expr::conjuncts).any(equates))
+}
+
+fn ids_of(columns: &[Column]) -> Ids {
+    columns.iter().map(|column| column.id).collect()
 }

@@ -134,7 +134,11 @@ impl Writer<'_> {
 }
 
 fn kind(kind: &JoinKind) -> String {
-    if let JoinKind::Mark(_) = kind { "Mark".into() } else { format!("{kind:?}") }
+    match kind {
+        JoinKind::Mark(_) => "Mark".into(),
+        JoinKind::Best { rows, .. } => format!("Best {rows}"),
+        _ => format!("{kind:?}"),
+    }
 }
 
 fn arithmetic(op: Arithmetic) -> &'static str {

@@ -152,6 +152,11 @@ pub enum JoinKind {
     RightAnti,
     /// Every left row, and whether it has a match.
     Mark(Column),
+    /// An inner join that may leave out all but each left row's first `rows` partners, by the right column `rank`.
+    Best {
+        rank: Column,
+        rows: usize,
+    },
 }
 
 impl JoinKind {
@@ -183,7 +188,7 @@ impl JoinKind {
             Anti => RightAnti,
             RightSemi => Semi,
             RightAnti => Anti,
-            Mark(_) => return None,
+            Mark(_) | Best { .. } => return None,
         })
     }
 }
