@@ -48,7 +48,6 @@ async fn a_statement_that_outgrows_the_budget_fails_and_its_session_goes_on() {
         "SELECT jsonb_typeof(('[' || repeat('{\"a\":1},', 1000000) || '1]')::jsonb)".into(),
         "SELECT count(*) FROM (SELECT repeat(body, 2000) FROM notes WHERE id > 1 ORDER BY 1 LIMIT 4000) sorted".into(),
         "DECLARE kept CURSOR WITH HOLD FOR SELECT repeat(body, 2000) FROM notes WHERE id > 1".into(),
-        format!("SELECT 1 -- {}", "x".repeat(63 << 20)),
     ] {
         let refusal = code(client.batch_execute(&statement).await);
         assert_eq!(refusal, Some(SqlState::OUT_OF_MEMORY), "{statement:.100}");
@@ -93,6 +92,8 @@ async fn what_sessions_keep_shares_one_budget_and_small_statements_go_on() {
         }
     };
     assert_eq!(refusal, SqlState::OUT_OF_MEMORY);
+    let long_message = format!("SELECT 1 -- {}", megabyte.repeat(20));
+    assert_eq!(code(client.batch_execute(&long_message).await), Some(SqlState::OUT_OF_MEMORY));
     for session in [&client, &kept] {
         let update = "BEGIN; SELECT id FROM notes WHERE id = 7 FOR UPDATE; UPDATE notes SET size = 1 WHERE id = 7; COMMIT;
             SELECT lease_acquire('notes', 8); SELECT lease_renew(); SELECT lease_release()";
@@ -102,6 +103,7 @@ async fn what_sessions_keep_shares_one_budget_and_small_statements_go_on() {
         holder.batch_execute("COMMIT").await.unwrap();
     }
     kept.batch_execute("DEALLOCATE ALL").await.unwrap();
+    client.batch_execute(&long_message).await.unwrap();
     client.batch_execute(&insert(1000)).await.unwrap();
     let savepoint = |_| format!("SET app.note = '{}'; SAVEPOINT s;", &megabyte[..8000]).repeat(1000);
     assert_eq!(pile_up(&client, 50, savepoint).await, Some(SqlState::OUT_OF_MEMORY));
