@@ -4,6 +4,7 @@
 
 pub mod busy;
 mod cores;
+mod courtesy;
 pub mod crowd;
 pub mod pools;
 pub mod prefetch;

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::cores::{cores, own_cores, use_all_cores};
+use crate::courtesy;
 
 const STACK_BYTES: usize = 16 << 20;
 /// For deeply nested statements. Untouched pages cost nothing.
@@ -21,7 +22,12 @@ pub fn background() -> &'static Handle {
     static POOL: OnceLock<Runtime> = OnceLock::new();
     // A thread inherits the idle class and may not leave it, so these must not be the ones to start the reserve.
     reserve();
-    POOL.get_or_init(|| start("background", own_cores(), STACK_BYTES, lower_priority)).handle()
+    POOL.get_or_init(|| {
+        let mut builder = builder("background", own_cores(), STACK_BYTES, lower_priority);
+        builder.on_thread_unpark(courtesy::starts_work).on_thread_park(courtesy::stops_work);
+        builder.build().expect("the threads start")
+    })
+    .handle()
 }
 
 /// Large queries move here while nothing is left, and get a low share of the machine.
@@ -50,14 +56,20 @@ pub fn handshakes() -> &'static Handle {
 }
 
 fn start(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Runtime {
+    builder(name, threads, stack_bytes, prepare).build().expect("the threads start")
+}
+
+fn builder(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Builder {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).thread_stack_size(stack_bytes);
-    builder.on_thread_start(prepare).enable_all().build().expect("the threads start")
+    builder.on_thread_start(prepare).enable_all();
+    builder
 }
 
 /// Any waking thread of normal priority preempts this one at once.
 fn lower_priority() {
     use_all_cores();
+    courtesy::prepare();
     #[cfg(target_os = "linux")]
     // SAFETY: the call reads one valid struct and changes only the calling thread's scheduling.
     unsafe {
