@@ -182,13 +182,14 @@ mod tests {
             venue.light().await;
             report.send([away, spawned, current().id()].map(|thread| thread == home)).unwrap();
         };
-        venue.clone().start(&Home::start(&Handle::current()), work(venue), &[]);
+        venue.clone().start(&Home::start(Handle::current(), 0).unwrap(), work(venue), &[]);
         assert_eq!(threads.await.unwrap(), [false, true, true]);
     }
 
     #[tokio::test]
     async fn a_renewal_passes_a_crowd_of_other_connections() {
-        let (home, (ran, mut order)) = (Home::start(&Handle::current()), mpsc::unbounded_channel());
+        let (home, (ran, mut order)) =
+            (Home::start(Handle::current(), 0).unwrap(), mpsc::unbounded_channel());
         let wakers = Vec::from_iter((0..=2000).map(|nth| {
             let (venue, ran, (waker, woken)) = (Venue::default(), ran.clone(), oneshot::channel::<()>());
             if nth == 2000 {

@@ -15,7 +15,6 @@ use lg_types::{Error, Host, Result, error};
 use lg_wire::{Greeting, Login, Severity, Tls};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -53,8 +52,7 @@ pub struct Config {
     pub gateway: Arc<Gateway>,
     pub engine: Arc<Engine>,
     pub listener: TcpListener,
-    /// Connections are dealt out to these runtimes in turn. Each has one thread.
-    pub homes: Vec<Handle>,
+    pub home: Home,
     /// The password of [`ADMIN`], which can log in even while the catalog cannot be read.
     pub admin_password: String,
     pub tls: Tls,
@@ -85,7 +83,7 @@ pub struct Server {
 
 /// Serves SQL on the current runtime.
 pub fn start(config: Config) -> Server {
-    let Config { host, net, control, gateway, engine, listener, homes, admin_password, tls } = config;
+    let Config { host, net, control, gateway, engine, listener, home, admin_password, tls } = config;
     let (store, (sessions, admin_verifier, logins)) = (Store::start(gateway.clone()), Default::default());
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile)
         .current
@@ -109,7 +107,7 @@ pub fn start(config: Config) -> Server {
     node.net.serve(move |_, signal: Signal, responder| responder.reply(&own.sessions.signal(&signal)));
     node.serve_announcements();
     crate::system::serve(&node);
-    Server { accepting: tokio::spawn(accept(node.clone(), listener, homes)), node }
+    Server { accepting: tokio::spawn(accept(node.clone(), listener, home)), node }
 }
 
 impl Server {
@@ -136,11 +134,10 @@ impl Server {
     }
 }
 
-async fn accept(node: Arc<Node>, listener: TcpListener, homes: Vec<Handle>) {
-    let homes: Vec<_> = homes.iter().map(|runtime| (runtime, Home::start(runtime))).collect();
-    for (arrival, (runtime, home)) in (0..).zip(homes.iter().cycle()) {
+async fn accept(node: Arc<Node>, listener: TcpListener, home: Home) {
+    for arrival in 0.. {
         let move_home = |(socket, address): (TcpStream, _)| {
-            let _home = runtime.enter();
+            let _home = home.runtime.enter();
             Ok((TcpStream::from_std(socket.into_std()?)?, address))
         };
         match listener.accept().await.and_then(move_home) {
@@ -152,7 +149,7 @@ async fn accept(node: Arc<Node>, listener: TcpListener, homes: Vec<Handle>) {
                     let state = connection.state();
                     own.start(&{ at }, connection.serve(), &state);
                 };
-                venue.start(home, async { login.await.map_or((), serve) }, &[]);
+                venue.start(&home, async { login.await.map_or((), serve) }, &[]);
                 // So that it is counted, and another dropped for it, before the next takes a descriptor.
                 if arrival % 16 == 0 {
                     tokio::task::yield_now().await;

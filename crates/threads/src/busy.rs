@@ -14,9 +14,10 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use rustix::process::Pid;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Runtime};
 
 use crate::cores::{cores, share_cores_among, use_all_cores};
+use crate::crowd::Home;
 use crate::seat;
 
 /// Deeply nested SQL is planned on these threads.
@@ -45,25 +46,28 @@ pub struct Config {
     pub naps: bool,
 }
 
-/// Runs `serve` on the core thread, and gives it the runtimes for sessions.
+/// Runs `serve` on the core thread, and gives it the home for sessions.
 pub fn run<F: Future<Output: Send + 'static>>(
     config: Config,
-    serve: impl FnOnce(Vec<Handle>) -> F + Send + 'static,
+    serve: impl FnOnce(Home) -> F + Send + 'static,
 ) -> io::Result<F::Output> {
     share_cores_among(config.local_nodes);
-    let (core, mut homes) = (build(&config)?, Vec::new());
-    for _ in 1..config.threads {
-        let runtime = build(&config)?;
-        homes.push(runtime.handle().clone());
-        start("sessions", runtime, std::future::pending::<()>)?;
-    }
-    if homes.is_empty() {
-        homes.push(core.handle().clone());
-    }
-    let (core, ended) = start("core", core, || serve(homes))?;
-    if config.seat && seat::most_seats(cores()) >= config.local_nodes {
+    let (core, mut seated) = (build(&config)?, Vec::new());
+    let home = match config.threads {
+        1 => Home::start(core.handle().clone(), 0)?,
+        threads => {
+            let runtime = build(&config)?;
+            let home = Home::start(runtime.handle().clone(), threads - 2)?;
+            seated.push(start("sessions", runtime, std::future::pending::<()>)?.0);
+            home
+        }
+    };
+    let (core, ended) = start("core", core, || serve(home))?;
+    seated.insert(0, core);
+    seated.truncate(seat::most_seats(cores()) / config.local_nodes);
+    if config.seat && !seated.is_empty() {
         // It gives up where the kernel keeps no figures for threads.
-        std::thread::Builder::new().name("seats".into()).spawn(move || seat::keep(core))?;
+        std::thread::Builder::new().name("seats".into()).spawn(move || seat::keep(&seated))?;
     }
     Ok(ended.join().expect("a panic aborts"))
 }
@@ -86,19 +90,23 @@ fn build(config: &Config) -> io::Result<Runtime> {
     builder.thread_name("worker").thread_stack_size(STACK_BYTES).enable_all().build()
 }
 
+pub(crate) fn thread(name: &str) -> std::thread::Builder {
+    std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES)
+}
+
 /// Runs `runtime` on a thread of its own, until `work` ends.
 fn start<F: Future<Output: Send + 'static>>(
     name: &str,
     runtime: Runtime,
     work: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<(Pid, JoinHandle<F::Output>)> {
-    let (started, thread) = mpsc::channel();
-    let ended = std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(move || {
+    let (started, id) = mpsc::channel();
+    let ended = thread(name).spawn(move || {
         let _ = started.send(rustix::thread::gettid());
         let result = runtime.block_on(work());
         // Dropping it would wait for a disk that may have hung.
         std::mem::forget(runtime);
         result
     })?;
-    Ok((thread.recv().map_err(io::Error::other)?, ended))
+    Ok((id.recv().map_err(io::Error::other)?, ended))
 }

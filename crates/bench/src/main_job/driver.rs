@@ -21,7 +21,6 @@ use lg_types::SqlState;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::task::coop::unconstrained;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -194,15 +193,11 @@ impl Pool {
     }
 
     async fn run(self: Rc<Self>, clients: Vec<(usize, Client)>, pace: Pace) -> Result<Outcomes> {
-        let (mut crowd, connections) = (Crowd::default(), clients.len());
+        let (crowd, connections) = (Crowd::default(), clients.len());
         for (node, client) in clients {
             crowd.add(Box::pin(self.clone().serve(node, client, pace)), Vec::new());
         }
-        let serving = spawn_local(unconstrained(async move {
-            while !crowd.is_empty() {
-                crowd.pass().await;
-            }
-        }));
+        let serving = spawn_local(async move { crowd.run().await });
         if let Pace::Open(updates) = pace {
             self.offer(updates * REQUESTS_PER_UPDATE).await;
             self.queued.add_permits(connections);

@@ -18,10 +18,10 @@ use anyhow::{Context, Result};
 use lg_control::Exit;
 use lg_mux::{Credentials, Net};
 use lg_shard::RealDisk;
+use lg_threads::crowd::Home;
 use lg_types::Host;
 use lg_types::cluster::Control;
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -49,7 +49,7 @@ pub fn run(args: NodeArgs) -> Result<ExitCode> {
     resident::watch(config.memory)?;
 
     let host = Host::real(config.id);
-    lg_threads::busy::run(config.threads, |homes| serve(config, host, homes))?
+    lg_threads::busy::run(config.threads, |home| serve(config, host, home))?
 }
 
 /// A node with one dead task would look healthy and serve nothing, so it is better gone. A panic on a
@@ -66,7 +66,7 @@ fn abort_on_panic() {
     }));
 }
 
-async fn serve(config: Config, host: Arc<Host>, homes: Vec<Handle>) -> Result<ExitCode> {
+async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let secrets = Arc::new(Secrets::load(&config.secrets)?);
     let credentials =
@@ -95,7 +95,7 @@ async fn serve(config: Config, host: Arc<Host>, homes: Vec<Handle>) -> Result<Ex
         gateway: node.gateway.clone(),
         engine: engine.clone(),
         listener: sql_listener,
-        homes,
+        home,
         admin_password: secrets.password.clone(),
         tls: lg_sql::Tls::from_pem(&secrets.certificate_pem, &secrets.key_pem)?,
     });

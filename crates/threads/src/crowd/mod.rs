@@ -1,0 +1,94 @@
+//! Runs the hundreds of connections that share a thread, a batch at a time and a stage at a time.
+//!
+//! One statement passes through more code than a core's caches hold, half of it the kernel's. So a pass first lets
+//! each member of its batch read, then lets each run, and then lets each send.
+//!
+//! A pass takes only a few of those that are ready, and the rest keep their place in line. Urgent members, and the
+//! thread's other tasks, therefore never wait behind more than one pass, even when 10,000 are woken at once.
+
+mod home;
+mod line;
+#[cfg(test)]
+mod tests;
+mod wishes;
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::Poll;
+
+use parking_lot::Mutex;
+
+pub use self::home::Home;
+use self::line::{Line, Member};
+pub use self::wishes::{Stage, poll_step, reach, resume_by_reading, resume_first, take_step};
+use crate::prefetch::Lines;
+
+/// One or two milliseconds' work. Larger batches are cheaper, but keep an urgent member waiting for longer.
+const PER_PASS: usize = 64;
+
+pub struct Crowd<T: ?Sized>(Mutex<Line<T>>);
+
+/// The members that one thread has taken, by the stage that each waits for, and then those that are done.
+struct Batch<T: ?Sized>([Vec<Member<T>>; 4]);
+
+impl<T: ?Sized> Default for Crowd<T> {
+    fn default() -> Self {
+        Crowd(Mutex::default())
+    }
+}
+
+impl<T: ?Sized> Default for Batch<T> {
+    fn default() -> Self {
+        Batch(Default::default())
+    }
+}
+
+impl<T: Future<Output = ()> + ?Sized> Crowd<T> {
+    /// `state` is prefetched whenever `task` is woken.
+    pub fn add(&self, task: Pin<Box<T>>, state: Vec<Lines>) {
+        self.0.lock().add(task, state);
+    }
+
+    /// Runs all members to their ends.
+    pub async fn run(&self) {
+        let mut batch = Batch::default();
+        while self.0.lock().has_members() {
+            self.pass(&mut batch, |_| PER_PASS).await;
+        }
+    }
+
+    /// Waits until some members are ready, and takes its `share` of them through the stages.
+    async fn pass(&self, batch: &mut Batch<T>, share: impl FnOnce(usize) -> usize) {
+        let ready = poll_fn(|context| match self.0.lock().gather(Some(context.waker())) {
+            0 => Poll::Pending,
+            ready => Poll::Ready(ready),
+        });
+        let most = share(ready.await);
+        // Members would share this task's budget. Each has its own in `poll_step`.
+        let left = tokio::task::coop::unconstrained(async { self.serve(batch, most) }).await;
+        // Unlike a wake-up, this lets the runtime look at its sockets and timers first.
+        if left > 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Returns how many are ready afterwards.
+    fn serve(&self, Batch(batch): &mut Batch<T>, most: usize) -> usize {
+        self.0.lock().take(most, |member| batch[member.wishes.stage as usize].push(member));
+        for stage in [Stage::Read, Stage::Run, Stage::Send] {
+            let mut members = std::mem::take(&mut batch[stage as usize]);
+            members.first().into_iter().for_each(Member::prefetch);
+            let mut rest = members.drain(..);
+            while let Some(mut member) = rest.next() {
+                rest.as_slice().first().into_iter().for_each(Member::prefetch);
+                member.poll(stage);
+                batch[if member.wishes.at_once { member.wishes.stage as usize } else { 3 }].push(member);
+            }
+            drop(rest);
+            batch[stage as usize] = members;
+        }
+        let mut line = self.0.lock();
+        batch[3].drain(..).for_each(|member| line.give_back(member));
+        line.gather(None)
+    }
+}
