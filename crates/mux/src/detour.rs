@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared, select_ok};
-use futures::{FutureExt, TryFutureExt};
 use lg_types::{HashMap, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,6 @@ const SURVEY_EVERY: Duration = Duration::from_secs(5);
 /// Asks for a way to `to`. The node at the far end accepts with an empty message.
 #[derive(Serialize, Deserialize)]
 struct Tunnel {
-    from: NodeId,
     to: NodeId,
 }
 
@@ -132,19 +131,32 @@ impl Detours {
         self.links().await.into_iter().find(|link| link.peer == peer)
     }
 
-    async fn direct_peers(&self) -> Vec<NodeId> {
-        self.links().await.into_iter().filter(|link| link.via.is_none()).map(|link| link.peer).collect()
+    /// Whom to ask, each with whether it is connected already. Those come first.
+    async fn relays(&self, peer: NodeId) -> Vec<(NodeId, bool)> {
+        let links = self.links().await;
+        let State { addresses, rng, .. } = &mut *self.state.lock();
+        let way = |node: &NodeId| match links.binary_search_by_key(node, |link| link.peer) {
+            Ok(found) => links[found].via.is_none().then_some((*node, true)),
+            Err(_) => Some((*node, false)),
+        };
+        let mut relays: Vec<_> =
+            addresses.keys().filter(|node| ![self.id, peer].contains(node)).filter_map(way).collect();
+        rng.shuffle(&mut relays);
+        relays.sort_by_key(|(_, is_connected)| !is_connected);
+        relays.truncate(ASKED);
+        relays
     }
 
     /// Takes the first relay that gets through.
     async fn find(self: &Arc<Self>, peer: NodeId) -> Option<Socket> {
-        let others = self.direct_peers().await.into_iter().filter(|other| *other != peer);
-        let relays = self.state.lock().rng.choose_multiple(others, ASKED);
+        let relays = self.relays(peer).await;
         if relays.is_empty() {
             return None;
         }
-        let ask =
-            |relay| self.open(relay, Tunnel { from: self.id, to: peer }).map_ok(move |ends| (relay, ends));
+        let ask = |(relay, is_connected)| async move {
+            (is_connected || self.test(relay).await).then_some(()).ok_or(())?;
+            self.open(relay, Tunnel { to: peer }).await.map(|ends| (relay, ends))
+        };
         let ((relay, ends), _) = select_ok(relays.into_iter().map(ask).map(Box::pin)).await.ok()?;
         let this = self.clone();
         let until = async move {
@@ -162,9 +174,9 @@ impl Detours {
         receiver.recv().await.ok().flatten().map(|_| (sender, receiver)).ok_or(())
     }
 
-    /// A relay goes on only by a direct connection. Otherwise the search for a dead node would never end.
+    /// Both legs are direct. Otherwise the search for a dead node would spread, and never end.
     async fn relay(self: Arc<Self>, tunnel: Tunnel, mut sender: Sender, receiver: Receiver) -> Option<()> {
-        let (from, to) = (tunnel.from, tunnel.to);
+        let to = tunnel.to;
         let is_direct = match self.link(to).await {
             Some(link) => link.via.is_none(),
             None => self.test(to).await,
@@ -172,7 +184,6 @@ impl Detours {
         is_direct.then_some(())?;
         let (onward, back) = timeout(CONNECT_TIMEOUT, self.open(to, tunnel)).await.ok()?.ok()?;
         sender.send_now(Default::default()).ok()?;
-        tracing::debug!("offering to relay between nodes {from} and {to}");
         tokio::select! {
             biased;
             passed = pass_on(receiver, onward) => passed,
@@ -230,8 +241,8 @@ impl Detours {
             *surveyed = Some(Instant::now());
             let this = self.clone();
             tokio::spawn(async move {
-                let (peers, net) = (this.direct_peers().await, this.net.upgrade()?);
-                peers.into_iter().for_each(|peer| net.notify(peer, Lane::Lease, &Knock));
+                let (links, net) = (this.links().await, this.net.upgrade()?);
+                links.iter().for_each(|link| net.notify(link.peer, Lane::Lease, &Knock));
                 Some(())
             });
         }

@@ -26,30 +26,45 @@ use crate::{Credentials, Net, node};
 impl Net {
     /// Starts a node's transport on the current runtime.
     pub fn listen(id: NodeId, listener: TcpListener, credentials: &Credentials) -> Net {
+        Net::listen_with(id, listener, credentials, true)
+    }
+
+    /// Without `quick_retransmits`, TCP keeps its usual timers, as it must before Linux 6.15.
+    pub fn listen_with(
+        id: NodeId,
+        listener: TcpListener,
+        credentials: &Credentials,
+        quick_retransmits: bool,
+    ) -> Net {
         // Room for every peer of a large cluster to dial at once.
         let _ = SockRef::from(&listener).listen(4096);
         use_reno(SockRef::from(&listener));
         // The standard library keys this hasher from the operating system's entropy.
         let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
-        node::start(id, boot, Tcp { listener, credentials: credentials.clone(), pause: None })
+        node::start(
+            id,
+            boot,
+            Tcp { listener, credentials: credentials.clone(), quick_retransmits, pause: None },
+        )
     }
 }
 
 struct Tcp {
     listener: TcpListener,
     credentials: Credentials,
+    quick_retransmits: bool,
     /// Set after a failed accept, such as for want of file descriptors.
     pause: Option<Pin<Box<Sleep>>>,
 }
 
 impl Wire for Tcp {
     fn dialler(&self) -> Dialler {
-        let connector = self.credentials.connector.clone();
+        let (connector, quick) = (self.credentials.connector.clone(), self.quick_retransmits);
         Box::new(move |_, address| {
             let connector = connector.clone();
             Box::pin(async move {
                 let address = address.ok_or_else(|| io::Error::other("its address is unknown"))?;
-                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&address)).await??, connector))
+                Ok(secure(timeout(CONNECT_TIMEOUT, connect(&address)).await??, quick, connector))
             })
         })
     }
@@ -66,9 +81,9 @@ impl Wire for Tcp {
             }
             self.pause = Some(Box::pin(sleep(Duration::from_millis(100))));
         };
-        let acceptor = self.credentials.acceptor.clone();
+        let (acceptor, quick) = (self.credentials.acceptor.clone(), self.quick_retransmits);
         Poll::Ready(Box::pin(async move {
-            let (stream, nearby, waited) = prepare(stream)?;
+            let (stream, nearby, waited) = prepare(stream, quick)?;
             let secure = async move { acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await };
             let stream = aside(secure).await??;
             Ok(Socket { stream: Box::new(stream), nearby, via: None, waited })
@@ -76,9 +91,9 @@ impl Wire for Tcp {
     }
 }
 
-fn secure(stream: TcpStream, connector: TlsConnector) -> Connecting {
+fn secure(stream: TcpStream, quick: bool, connector: TlsConnector) -> Connecting {
     Box::pin(async move {
-        let (stream, nearby, waited) = prepare(stream)?;
+        let (stream, nearby, waited) = prepare(stream, quick)?;
         let name = ServerName::try_from(NODE_NAME).expect("it is a valid name");
         let secure =
             async move { connector.connect_with(name, stream, |tls| tls.set_buffer_limit(None)).await };
@@ -131,10 +146,10 @@ fn use_reno(_socket: SockRef<'_>) {
 type Halves = tokio::io::Join<BurstReader, RecordWriter>;
 
 /// Returns the parts of a [`Socket`], before TLS.
-fn prepare(stream: TcpStream) -> io::Result<(Halves, bool, Arc<AtomicU64>)> {
+fn prepare(stream: TcpStream, _quick_retransmits: bool) -> io::Result<(Halves, bool, Arc<AtomicU64>)> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    tune(&stream)?;
+    tune(&stream, _quick_retransmits)?;
     let peer = stream.peer_addr()?.ip();
     let nearby = peer.is_loopback() || peer == stream.local_addr()?.ip();
     let ((reader, writer), waited) = (stream.into_split(), Arc::<AtomicU64>::default());
@@ -142,7 +157,7 @@ fn prepare(stream: TcpStream) -> io::Result<(Halves, bool, Arc<AtomicU64>)> {
 }
 
 #[cfg(target_os = "linux")]
-fn tune(stream: &TcpStream) -> io::Result<()> {
+fn tune(stream: &TcpStream, quick_retransmits: bool) -> io::Result<()> {
     use std::os::fd::AsRawFd;
 
     const TCP_RTO_MIN_US: libc::c_int = 45;
@@ -156,12 +171,10 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     // Bytes in the kernel are past the reach of lanes.
     socket.set_tcp_notsent_lowat(crate::link::TURN_BYTES as u32)?;
     set(libc::SOL_SOCKET, libc::SO_TIMESTAMP, 1);
-    // A lost packet must not cost 200 ms.
-    if !(set(libc::IPPROTO_TCP, TCP_RTO_MIN_US, 8000) && set(libc::IPPROTO_TCP, TCP_DELACK_MAX_US, 8000)) {
-        static WARN: std::sync::Once = std::sync::Once::new();
-        WARN.call_once(|| {
-            tracing::warn!("the kernel refused an 8 ms retransmission timeout (Linux 6.15): packet loss will delay renewals")
-        });
+    // A lost packet then costs 8 ms and not 200. Older kernels refuse, and renewals do without.
+    if quick_retransmits {
+        set(libc::IPPROTO_TCP, TCP_RTO_MIN_US, 8000);
+        set(libc::IPPROTO_TCP, TCP_DELACK_MAX_US, 8000);
     }
     Ok(())
 }

@@ -8,12 +8,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use lg_types::cluster::{ClusterMap, Control, TabletInfo};
-use lg_types::{Key, NodeId, TableId};
+use lg_types::{Key, TableId};
 use parking_lot::{Mutex, MutexGuard};
 use slab::Slab;
 use tokio::sync::watch;
 
-use crate::detour::is_live;
 use crate::local::{PerThread, Thread};
 
 /// Bounds the time that one more takes to insert.
@@ -29,10 +28,9 @@ struct View {
     waiting: Slab<Note>,
 }
 
-/// A request that was sent to `hop`, and is not yet answered.
+/// A request that was sent, and is not yet answered.
 struct Note {
     tablet: Arc<TabletInfo>,
-    hop: NodeId,
     waker: Waker,
 }
 
@@ -51,7 +49,7 @@ impl Atlas {
         while maps.changed().await.is_ok() {
             for mut view in self.0.all().map(latest) {
                 let mut waiting = std::mem::take(&mut view.waiting);
-                let superseded = waiting.iter().filter(|(_, note)| view.supersedes(&note.tablet, note.hop));
+                let superseded = waiting.iter().filter(|(_, note)| view.supersedes(&note.tablet));
                 superseded.for_each(|(_, note)| note.waker.wake_by_ref());
                 // After a crowd has left, its empty places would be walked at every change.
                 waiting.shrink_to_fit();
@@ -68,9 +66,9 @@ impl Atlas {
         latest(self.0.of(Thread::current())).map.tables.contains_key(&table)
     }
 
-    /// Ready once the tablet has another epoch, or the node that was to pass the request on is down.
-    pub fn superseded<'a>(&'a self, tablet: &'a Arc<TabletInfo>, hop: NodeId) -> Superseded<'a> {
-        Superseded { view: self.0.of(Thread::current()), tablet, hop, note: None }
+    /// Ready once the tablet has another epoch.
+    pub fn superseded<'a>(&'a self, tablet: &'a Arc<TabletInfo>) -> Superseded<'a> {
+        Superseded { view: self.0.of(Thread::current()), tablet, note: None }
     }
 }
 
@@ -103,17 +101,15 @@ impl View {
         Some(&self.copied[after].2)
     }
 
-    fn supersedes(&mut self, tablet: &TabletInfo, hop: NodeId) -> bool {
+    fn supersedes(&mut self, tablet: &TabletInfo) -> bool {
         let now = self.tablet_at(tablet.table, &tablet.range.start);
         now.is_none_or(|now| (now.id, now.epoch) != (tablet.id, tablet.epoch))
-            || (hop != tablet.owner.node && !is_live(&self.map, hop))
     }
 }
 
 pub(crate) struct Superseded<'a> {
     view: &'a Mutex<View>,
     tablet: &'a Arc<TabletInfo>,
-    hop: NodeId,
     note: Option<usize>,
 }
 
@@ -123,14 +119,13 @@ impl Future for Superseded<'_> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
         // The note is left under the same lock, so no change of the map can pass between the two.
         let mut view = latest(self.view);
-        if view.supersedes(self.tablet, self.hop) {
+        if view.supersedes(self.tablet) {
             return Poll::Ready(());
         }
         match self.note {
             Some(note) => view.waiting[note].waker.clone_from(context.waker()),
             None => {
-                let note =
-                    Note { tablet: self.tablet.clone(), hop: self.hop, waker: context.waker().clone() };
+                let note = Note { tablet: self.tablet.clone(), waker: context.waker().clone() };
                 self.note = Some(view.waiting.insert(note));
             }
         }

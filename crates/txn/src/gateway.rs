@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use crate::Table;
 use crate::admission::Admission;
 use crate::atlas::Atlas;
-use crate::detour::Detours;
+use crate::hedge::Usual;
 use crate::holder::Holders;
 use crate::once::Unsettled;
 use crate::snapshot::Snapshots;
@@ -28,7 +28,7 @@ pub struct Gateway {
     pub(crate) net: Net,
     pub(crate) control: Arc<dyn Control>,
     pub(crate) atlas: Arc<Atlas>,
-    pub(crate) detours: Detours,
+    pub(crate) renewals: Usual,
     pub(crate) admission: Admission,
     pub(crate) holders: Holders,
     pub(crate) snapshots: Snapshots,
@@ -45,7 +45,7 @@ impl Gateway {
             net,
             atlas: Atlas::start(&*control),
             control,
-            detours: Detours::default(),
+            renewals: Usual::default(),
             admission: Admission::default(),
             holders: Holders::default(),
             snapshots: Snapshots::default(),

@@ -6,13 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{Either, try_join_all};
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
 use lg_tablet::protocol::{Op, Refusal, Request, Response};
 use lg_types::cluster::TabletInfo;
-use lg_types::{
-    Epoch, Error, Key, KeyRange, NodeId, Result, Span, SqlState, TableId, TabletId, Token, error,
-};
+use lg_types::{Epoch, Error, Key, KeyRange, Result, Span, SqlState, TableId, TabletId, Token, error};
 use tokio::time::{Instant, sleep};
 
 use crate::Gateway;
@@ -265,14 +263,17 @@ impl Gateway {
     ) -> impl Future<Output = Result<Option<O::Output>>> {
         // Not `async`, since a future keeps room for its arguments until it ends.
         let Route { lane, table, .. } = retry.route;
-        let (hop, request) = self.addressed(tablet, lane, table.version, op);
-        self.answer(tablet, hop, self.net.call(hop, lane, &request), retry)
+        let request = Request { layout: table.version, ..Request::to(tablet, self.host.clock.now(), op) };
+        let reply = match lane {
+            Lane::Lease => Either::Left(Box::pin(self.call_hedged(tablet, request))),
+            _ => Either::Right(self.net.call(tablet.owner.node, lane, &request)),
+        };
+        self.answer(tablet, reply, retry)
     }
 
     async fn answer<T>(
         &self,
         tablet: &Arc<TabletInfo>,
-        hop: NodeId,
         reply: impl Future<Output = Result<Response<T>, NetError>>,
         retry: &mut Retry,
     ) -> Result<Option<T>> {
@@ -285,10 +286,7 @@ impl Gateway {
             biased;
             response = reply => response,
             // A paused owner never answers, and its connection stays up.
-            () = self.atlas.superseded(tablet, hop) => {
-                if hop != tablet.owner.node {
-                    self.avoid(hop, tablet);
-                }
+            () = self.atlas.superseded(tablet) => {
                 retry.progress();
                 return Ok(None);
             }
@@ -307,10 +305,7 @@ impl Gateway {
                     "a transaction may write at most {limit} MiB to one tablet"
                 ));
             }
-            Err(_) => {
-                self.avoid(hop, tablet);
-                return Ok(None);
-            }
+            Err(_) => return Ok(None),
         };
         self.host.clock.observe(response.clock);
         match response.result {
@@ -329,22 +324,8 @@ impl Gateway {
     /// Tells the present owners of these keys something that needs no answer.
     pub(crate) fn tell<O: Op + Clone>(&self, table: TableId, range: &KeyRange, lane: Lane, op: &O) {
         for tablet in self.control.map().tablets_in(table, range) {
-            let (hop, request) = self.addressed(tablet, lane, None, op.clone());
-            self.net.notify(hop, lane, &request);
+            self.net.notify(tablet.owner.node, lane, &Request::to(tablet, self.host.clock.now(), op.clone()));
         }
-    }
-
-    /// A request, and the node to send it to.
-    fn addressed<O>(
-        &self,
-        tablet: &TabletInfo,
-        lane: Lane,
-        layout: Option<u32>,
-        op: O,
-    ) -> (NodeId, Request<O>) {
-        let (owner, hop) = (tablet.owner.node, self.first_hop(tablet.owner.node));
-        let forward = (hop != owner).then_some((owner, lane));
-        (hop, Request { layout, forward, ..Request::to(tablet, self.host.clock.now(), op) })
     }
 
     /// Waits until another attempt is worth making, or gives up.

@@ -62,6 +62,9 @@ pub struct NodeArgs {
     /// With under eight cores, wait up to 0.2 ms a turn to gather larger batches [default: true]
     #[arg(long, env = "LEASEGRID_NAPS")]
     naps: Option<bool>,
+    /// Send a lost packet to a peer again after 8 ms, not 200, where the kernel can: from Linux 6.15 [default: true]
+    #[arg(long, env = "LEASEGRID_QUICK_RETRANSMITS")]
+    quick_retransmits: Option<bool>,
     /// Memory for all that clients make the node hold, in MiB. Past it the largest statements fail [default: half of this node's share of the machine]
     #[arg(long, env = "LEASEGRID_MEMORY_MIB", value_name = "MIB")]
     memory_mib: Option<usize>,
@@ -87,6 +90,7 @@ pub struct Config {
     pub dir: PathBuf,
     pub secrets: PathBuf,
     pub listen: Option<std::net::IpAddr>,
+    pub quick_retransmits: bool,
     pub threads: busy::Config,
     pub memory: Limits,
     pub query_memory_bytes: usize,
@@ -161,6 +165,7 @@ impl NodeArgs {
                 self.secrets.or(file.secrets).unwrap_or("leasegrid-secrets".into()),
             )?,
             listen: self.listen.or(file.listen),
+            quick_retransmits: self.quick_retransmits.or(file.quick_retransmits).unwrap_or(true),
             threads: busy::Config {
                 threads,
                 local_nodes,

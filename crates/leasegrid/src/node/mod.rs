@@ -78,7 +78,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
     let http_listener = listen("HTTP", &addresses.http_addr, config.listen)?;
 
     tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, env!("CARGO_PKG_VERSION"), host.boot);
-    let net = Net::listen(config.id, peer_listener, &credentials);
+    let net = Net::listen_with(config.id, peer_listener, &credentials, config.quick_retransmits);
     let disk = RealDisk::open(&config.dir)?;
     let node = Arc::new(lg_node::Node::start(host, net, disk, config.services).await?);
     let plane = &node.plane;

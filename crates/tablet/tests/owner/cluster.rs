@@ -35,7 +35,7 @@ pub struct Cluster {
     running: Mutex<BTreeMap<NodeId, (Tablets, Arc<Storage>)>>,
     config: Config,
     host: Arc<Host>,
-    net: Net,
+    pub net: Net,
     started: Instant,
 }
 

@@ -7,9 +7,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
 
+/// The transport looks for detours only among nodes whose addresses it has.
+async fn start() -> Cluster {
+    let c = Cluster::start().await;
+    (1..=8).for_each(|node| c.net.set_address(NodeId(node), "known"));
+    c
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_gateway_goes_round_a_cut_link_and_keeps_its_lease() {
-    let c = Cluster::start().await;
+    let c = start().await;
     let (gateway, owner, mut session) = (c.gateway.host.node, c.owner(), c.gateway.session("test"));
     let terms = Terms { mode: Mode::Exclusive, ttl: 5 * SECOND, wait: SECOND, attach: true, name: None };
     let token = session.acquire(Table::new(TABLE, 1), vec![at(9)], &terms).await.unwrap()[0];
@@ -36,7 +43,7 @@ async fn a_gateway_goes_round_a_cut_link_and_keeps_its_lease() {
 
 #[tokio::test(start_paused = true)]
 async fn it_finds_the_one_node_that_reaches_both() {
-    let c = Cluster::start().await;
+    let c = start().await;
     let bridge = c.tablet(TABLE, 0).group[3];
     let others: Vec<_> = (1..=8).map(NodeId).filter(|node| *node != bridge).collect();
     c.network.partition(&[c.gateway.host.node], &others);
@@ -46,7 +53,7 @@ async fn it_finds_the_one_node_that_reaches_both() {
 
 #[tokio::test(start_paused = true)]
 async fn it_goes_straight_again_when_every_other_way_is_down() {
-    let c = Cluster::start().await;
+    let c = start().await;
     c.network.partition(&[c.gateway.host.node], &[c.owner()]);
     c.load(1..2, 7).await;
     c.tablet(TABLE, 0).group[1..].iter().for_each(|&node| c.control.set_state(node, NodeState::Down));
@@ -59,7 +66,7 @@ async fn it_goes_straight_again_when_every_other_way_is_down() {
 
 #[tokio::test(start_paused = true)]
 async fn one_slow_owner_does_not_cost_a_holder_its_leases_at_the_others() {
-    let c = Cluster::start().await;
+    let c = start().await;
     let (slow, mut session) = (c.tablet(OTHER, 0).owner.node, c.gateway.session("test"));
     assert_ne!(slow, c.owner());
     let terms = Terms { mode: Mode::Exclusive, ttl: 3 * SECOND, wait: SECOND, attach: true, name: None };
@@ -88,7 +95,7 @@ async fn deliver_strays(c: &Cluster) {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_copy_of_a_revocation_spares_the_next_lease() {
-    let (c, table) = (Cluster::start().await, Table::new(TABLE, 1));
+    let (c, table) = (start().await, Table::new(TABLE, 1));
     let (mut first, mut next) = (c.gateway.session("test"), c.gateway.session("test"));
     let terms = Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: SECOND, attach: true, name: None };
     // Whichever of the revocation's messages the cut catches.
@@ -107,7 +114,7 @@ async fn a_late_copy_of_a_revocation_spares_the_next_lease() {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_cancellation_does_not_fail_the_transactions_next_wait() {
-    let (c, table) = (Cluster::start().await, Table::new(TABLE, 1));
+    let (c, table) = (start().await, Table::new(TABLE, 1));
     let (mut holder, mut waiter) = (c.gateway.session("test"), c.gateway.session("test"));
     let locking = Locking::without_rows(Mode::Exclusive);
     holder.lock(table, vec![at(1)], locking).await.unwrap();
@@ -122,4 +129,19 @@ async fn a_late_cancellation_does_not_fail_the_transactions_next_wait() {
         holder.rollback().await;
     });
     granted.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_does_not_wait_for_a_connection_that_has_lost_a_packet() {
+    let c = start().await;
+    let (gateway, owner, mut session) = (c.gateway.host.node, c.owner(), c.gateway.session("test"));
+    let terms = Terms { mode: Mode::Exclusive, ttl: 5 * SECOND, wait: SECOND, attach: true, name: None };
+    session.acquire(Table::new(TABLE, 1), vec![at(9)], &terms).await.unwrap();
+    for (from, to) in [(gateway, owner), (owner, gateway)] {
+        c.network.block(from, to);
+        let started = Instant::now();
+        assert_eq!(session.renew_all().await.unwrap(), 1);
+        assert!(started.elapsed() < SECOND / 10);
+        c.network.heal();
+    }
 }
