@@ -111,7 +111,8 @@ impl Lab {
                 cluster.all().try_for_each(|node| say(cluster.url(node)))?;
             }
             Command::Status => return status(&Cluster::open(Network::open(name)?)?),
-            Command::Run(options) => {
+            Command::Run(mut options) => {
+                options.complete();
                 let (Layout { machines, shape, .. }, json) = (options.layout.clone(), options.json);
                 return in_passing_lab(machines, shape, json, move |network| {
                     scenario::run(&options, network)

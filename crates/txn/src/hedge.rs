@@ -3,6 +3,7 @@
 //! TCP delivers nothing behind a lost packet, and before Linux 6.15 it may take 200 ms to send that again.
 //! The copy uses two other connections, and the first answer counts.
 
+use std::future::ready;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -12,13 +13,13 @@ use lg_mux::{Lane, NetError};
 use lg_tablet::protocol::{Op, Request, Response};
 use lg_types::NodeId;
 use lg_types::cluster::TabletInfo;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Gateway;
 
 /// A renewal is late once it has taken this much more than one and a half times the usual.
 const SLACK: Duration = Duration::from_millis(20);
-const COPIES: u32 = 3;
+const COPIES: usize = 3;
 
 /// How long renewals have lately taken, in microseconds. Load slows them all, and so causes few copies.
 #[derive(Default)]
@@ -43,41 +44,36 @@ impl Gateway {
         tablet: &TabletInfo,
         mut request: Request<O>,
     ) -> Result<Response<O::Output>, NetError> {
-        static MODE: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("LEASEGRID_LAB_HEDGE").unwrap_or("detour".into()));
         let (owner, began, patience) = (tablet.owner.node, Instant::now(), self.renewals.patience());
-        let (mut direct, mut copies) = (self.net.call(owner, Lane::Lease, &request), FuturesUnordered::new());
-        let (mut sent, mut relays) = (0, None);
-        loop {
-            let answer = tokio::select! {
-                biased;
-                answer = &mut direct => answer?,
-                Some(Ok(answer)) = copies.next() => answer,
-                () = sleep((patience * (sent + 1)).saturating_sub(began.elapsed())), if sent < COPIES && owner != self.host.node => {
-                    sent += 1;
-                    if MODE.contains("follow") {
-                        request.forward = None;
-                        copies.push(self.net.call(owner, Lane::Lease, &request));
-                    }
-                    if MODE.contains("detour") {
-                        request.forward = Some((owner, Lane::Lease));
-                        let relay = relays.get_or_insert_with(|| self.relays(tablet)).pop();
-                        copies.extend(relay.map(|relay| self.net.call(relay, Lane::Lease, &request)));
-                    }
-                    continue;
+        let direct = self.net.call(owner, Lane::Lease, &request);
+        let copies = async move {
+            sleep(patience).await;
+            request.forward = Some((owner, Lane::Lease));
+            let mut copies = FuturesUnordered::new();
+            for relay in self.relays(tablet) {
+                copies.push(self.net.call(relay, Lane::Lease, &request));
+                if let Ok(Some(Ok(answer))) = timeout(patience, copies.next()).await {
+                    return Some(answer);
                 }
-            };
-            self.renewals.observe(began.elapsed());
-            return Ok(answer);
-        }
+            }
+            copies.filter_map(|answer| ready(answer.ok())).next().await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = direct => answer?,
+            Some(answer) = copies, if owner != self.host.node => answer,
+        };
+        self.renewals.observe(began.elapsed());
+        Ok(answer)
     }
 
-    /// In a random order. The owner keeps connections to its group anyway.
+    /// A few at random. The owner keeps connections to its group anyway.
     fn relays(&self, tablet: &TabletInfo) -> Vec<NodeId> {
         let (map, ends) = (self.control.map(), [self.host.node, tablet.owner.node]);
         let usable = |node: &NodeId| !ends.contains(node) && map.state(*node).is_live();
         let mut relays: Vec<_> = tablet.group.iter().copied().filter(usable).collect();
         relays.sort_by_cached_key(|_| self.host.random());
+        relays.truncate(COPIES);
         relays
     }
 }

@@ -24,6 +24,8 @@ use crate::network::{Network, ROUTER};
 enum Scenario {
     /// Renew leases while a bulk load, joins, an export and a repair fill the links in turn
     ShuffleFlood,
+    /// The same while 1% of packets are lost, with the slow retransmits of Linux before 6.15
+    PacketLoss,
     /// Updates of rows up to 32 kB, and `COPY`, alone and then beside four joins
     Writers,
     /// 64 workers stream to a client that reads 1 MB/s, then stops, then cancels
@@ -69,6 +71,15 @@ pub struct Options {
 }
 
 impl Options {
+    /// Adds the conditions that the scenario itself sets.
+    pub fn complete(&mut self) {
+        if self.scenario == Scenario::PacketLoss {
+            let Layout { shape, node_flags, .. } = &mut self.layout;
+            shape.loss = if shape.loss > 0.0 { shape.loss } else { 1.0 };
+            node_flags.push("--quick-retransmits=false".into());
+        }
+    }
+
     fn phase(&self) -> Duration {
         Duration::from_secs(self.seconds.into())
     }
@@ -101,7 +112,9 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         runtime.block_on(async {
             match options.scenario {
-                Scenario::ShuffleFlood => shuffle_flood::run(options, &cluster, &mut report).await,
+                Scenario::ShuffleFlood | Scenario::PacketLoss => {
+                    shuffle_flood::run(options, &cluster, &mut report).await
+                }
                 Scenario::Writers => writers::run(options, &cluster, &mut report).await,
                 Scenario::SlowCoordinator => slow_coordinator::run(options, &cluster, &mut report).await,
                 Scenario::PausedHolder => paused_holder::run(options, &cluster, &mut report).await,

@@ -154,6 +154,33 @@ fn a_query_ends_though_its_workers_are_cut_off_from_each_other() {
 
 #[test]
 #[ignore = "needs root"]
+fn writes_and_queries_go_round_a_lasting_cut_until_it_heals() {
+    let lab = Named(format!("detour-{}", std::process::id()));
+    lab.run("up --machines 6");
+    let url = lab.run("urls").lines().next().unwrap().parse().unwrap();
+    let go_round = async {
+        let mut client = Client::connect(&url).await?;
+        client.run("CREATE TABLE parcels (id int8 PRIMARY KEY)").await?;
+        // A write needs all six nodes, and one of them now hears only node 6.
+        lab.run("partition 2,3,4,5 --from 1 --one-way");
+        let detours = "SELECT count(*) FROM leasegrid.links WHERE node = 1 AND via = 6";
+        while client.run(detours).await?.only_row()?.get::<i64>(0)? < 4 {}
+        client.run("INSERT INTO parcels SELECT generate_series(1, 20000)").await?;
+        client.run("SET leasegrid.workers = 6").await?;
+        let pairs = client.run("SELECT count(*) FROM parcels a JOIN parcels b ON a.id = b.id + 1").await?;
+        lab.run("heal");
+        while client.run(detours).await?.only_row()?.get::<i64>(0)? > 0 {}
+        pairs.only_row()?.get::<i64>(0)
+    };
+    let machine = std::fs::File::open(format!("/run/netns/leasegrid.{}.1", lab.0)).unwrap();
+    move_into_link_name_space(machine.as_fd(), None).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let pairs = runtime.block_on(async { timeout(Duration::from_secs(120), go_round).await });
+    assert_eq!(pairs.expect("it would wait for ever"), Ok(19_999));
+}
+
+#[test]
+#[ignore = "needs root"]
 fn a_flood_stays_under_the_cap_and_fails_when_renewals_do() {
     let capped = report("flood incast --workers 8 --rate 10mbit --seconds 3");
     let mbit_s = capped["figures"]["shuffled_mbit_s"].as_f64().unwrap();
