@@ -23,6 +23,9 @@ const SILENCE: Duration = Duration::from_secs(600);
 /// A gateway is asked what it has settled once this many outcomes have piled up behind one this old.
 const PILE: (usize, Duration) = (16, Duration::from_secs(1));
 
+/// With this many in [`Ledger::committed`], it is time to forget some: each split, move and checkpoint copies them.
+pub const MANY_COMMITTED: usize = 512;
+
 pub type Participants = Vec<(TableId, KeyRange)>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -202,15 +205,18 @@ impl Ledger {
         }
     }
 
-    /// The ledger of one part of a split. All parts remember every outcome.
+    /// The ledger of one part of a split. All parts remember every outcome, but for transactions that left them out.
     pub fn part(&self, table: TableId, range: &KeyRange) -> Ledger {
         let mut part = self.clone();
         part.gateways.values_mut().for_each(|gateway| gateway.heard = Duration::ZERO);
         part.leases.retain(|_, lease| lease.span.clip(range).is_some());
+        let takes_part =
+            |all: &Participants| all.iter().any(|(other, keys)| *other == table && keys.overlaps(range));
+        part.committed.retain(|_, (_, participants)| takes_part(participants));
         part.prepared.retain(|_, prepared| {
             prepared.batch.rows.retain(|(key, _)| range.contains(key));
             prepared.grants = clip(&prepared.grants, range);
-            prepared.participants.iter().any(|(other, keys)| *other == table && keys.overlaps(range))
+            takes_part(&prepared.participants)
         });
         part
     }

@@ -119,6 +119,15 @@ impl Committing<'_> {
         self.tables.iter().find(|(id, ..)| *id == table).expect("a table of this transaction").1
     }
 
+    /// The least range that has all its keys in `tablet`. If that splits, the other parts are not involved.
+    fn keys_in(&self, tablet: &TabletInfo) -> KeyRange {
+        let (.., extent) =
+            self.tables.iter().find(|(id, ..)| *id == tablet.table).expect("a table of this transaction");
+        let spans = reaching(extent, &tablet.range);
+        let whole = KeyRange { start: spans[0].start().clone(), end: spans[spans.len() - 1].to_range().end };
+        whole.intersect(&tablet.range).expect("its spans reach into the tablet")
+    }
+
     /// The tablets where the transaction holds a lease.
     fn tablets(&self) -> Result<SmallVec<[Arc<TabletInfo>; 1]>> {
         let mut tablets = SmallVec::new();
@@ -146,7 +155,7 @@ impl Committing<'_> {
 
     async fn save_at_several(self, tablets: &[Arc<TabletInfo>]) -> Result<()> {
         let participants: Vec<_> =
-            tablets.iter().map(|tablet| (tablet.table, tablet.range.clone())).collect();
+            tablets.iter().map(|tablet| (tablet.table, self.keys_in(tablet))).collect();
         let prepares = participants.iter().map(|(table, range)| async {
             let footprint = self.footprint(*table);
             let prepare = |leg: &Leg<Span>| {

@@ -160,7 +160,11 @@ impl Reader {
 
     /// Whether a Sync has arrived as the very next message.
     pub fn sync_is_next(&self) -> bool {
-        self.buffer.first() == Some(&b'S')
+        self.sync_is_after(0)
+    }
+
+    pub fn sync_is_after(&self, length: usize) -> bool {
+        self.buffer.get(length) == Some(&b'S')
     }
 }
 

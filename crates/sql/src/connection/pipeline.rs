@@ -13,7 +13,7 @@ use lg_wire::{Formats, Step};
 
 use super::{Connection, results, watch};
 use crate::activity::is_fatal;
-use crate::run::Output;
+use crate::run::{MAX_OWED, Output};
 use crate::session::{Later, Progress, State};
 use crate::statement::{Bound, Kind, Purpose, Statement};
 use crate::watch::{Deadline, Watch};
@@ -44,18 +44,19 @@ impl Connection {
         self.session.granted = Default::default();
         let (bookmark, was_blank) = (self.session.bookmark(), self.session.transaction.is_blank());
         let (savepoint, rows_written) = (self.session.txn.savepoint(), self.session.transaction.rows_written);
-        let error = match self.run_together(&mut inserts).await {
+        let length = inserts.iter().map(|insert| insert.length).sum();
+        let is_whole = self.session.transaction.is_idle() && self.socket.reader.sync_is_after(length);
+        let error = match self.run_together(&mut inserts, is_whole).await {
             Ok(outputs) => return Some(self.answer_each(inserts, outputs).await),
             Err(error) => error,
         };
-        // These have cost a wait, and could have come to any of the statements.
-        let waits = [
-            SqlState::QUERY_CANCELED,
-            SqlState::LOCK_NOT_AVAILABLE,
-            SqlState::DEADLOCK,
-            SqlState::SYSTEM_ERROR,
-        ];
-        if is_fatal(&error) || waits.contains(&error.state) {
+        // The others are no statement's own fault. They may have cost a wait, or left the outcome unknown.
+        let again = [SqlState::CONTENDED, SqlState::STALE_PLAN, SqlState::SERIALIZATION_FAILURE];
+        let is_own = ["0A", "22", "23", "25", "42", "54", "55"].contains(&&error.state.as_str()[..2]);
+        if error.state == SqlState::LOCK_NOT_AVAILABLE
+            || is_fatal(&error)
+            || !is_own && !again.contains(&error.state)
+        {
             self.acknowledge(&inserts[0]);
             return Some(Err(error));
         } else if was_blank {
@@ -100,7 +101,8 @@ impl Connection {
         inserts
     }
 
-    async fn run_together(&mut self, inserts: &mut [Ahead]) -> Result<Vec<Output>> {
+    /// If they are a whole transaction, this may commit it.
+    async fn run_together(&mut self, inserts: &mut [Ahead], is_whole: bool) -> Result<Vec<Output>> {
         let (mut outputs, limit) =
             (Vec::with_capacity(inserts.len()), self.session.settings.statement_timeout);
         for insert in inserts {
@@ -111,8 +113,13 @@ impl Connection {
             self.session.venue.work().set_timeout(limit);
             watch!(self).check()?;
         }
-        let patience = self.session.patience();
-        watch!(self).over(self.session.txn.take_owed(patience)).await?;
+        if is_whole && self.session.transaction.rows_written <= MAX_OWED {
+            self.session.commit().await?;
+            self.deadline.commit();
+        } else {
+            let patience = self.session.patience();
+            watch!(self).over(self.session.txn.take_owed(patience)).await?;
+        }
         Ok(outputs)
     }
 
@@ -133,7 +140,9 @@ impl Connection {
             self.acknowledge(&insert);
             let columns = insert.bound.statement.columns.clone();
             self.finish(&mut output, columns.as_deref(), &insert.formats, None, false).await?;
-            self.session.portals.open("", State::Running(output), columns, insert.formats, false)?;
+            if self.session.transaction.started {
+                self.session.portals.open("", State::Running(output), columns, insert.formats, false)?;
+            }
         }
         Ok(())
     }

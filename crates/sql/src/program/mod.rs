@@ -280,7 +280,7 @@ impl Pipeline {
         Pipeline { source: Source::Values(vec![Vec::new()]), steps: Vec::new() }
     }
 
-    fn is_unit(&self) -> bool {
+    pub fn is_unit(&self) -> bool {
         self.steps.is_empty() && matches!(&self.source, Source::Values(rows) if *rows == [[]])
     }
 

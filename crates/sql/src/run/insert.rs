@@ -7,7 +7,7 @@ use lg_value::{Env, Expr, Inputs, Kind, Row, Value};
 
 use super::eval::is_whole_row;
 use super::modify::Written;
-use super::{ALL, Arguments, BATCH_ROWS, Edit, Execution, Output, Values, index};
+use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Output, Values, index};
 use crate::program::{Insert, Source, Stored, Writing};
 use crate::session::{Later, Session};
 
@@ -30,12 +30,15 @@ pub(super) fn stable_values(template: &[Expr], arguments: &Arguments) -> Result<
 
 impl Session {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
-        let (mut source, arguments) =
-            (self.select(&insert.source, execution, None).await?, &execution.arguments);
+        let arguments = &execution.arguments;
+        let mut source = match insert.source.is_unit() {
+            true => Output::rows("SELECT", Count::Returned, vec![Vec::new()]),
+            false => Box::pin(self.select(&insert.source, execution, None)).await?,
+        };
         if let (Some(stream), Source::Lookup(lookup)) = (&mut source.more, &insert.source.source)
             && lookup.stored.table.id == insert.writing.stored.table.id
         {
-            self.hide_later_writes(stream).await?;
+            Box::pin(self.hide_later_writes(stream)).await?;
         }
         let (mut written, mut touched, mut pending) =
             (Written::default(), HashSet::default(), Vec::from(source.rows));
@@ -43,7 +46,7 @@ impl Session {
             while pending.len() < 4 * BATCH_ROWS
                 && let Some(stream) = &mut source.more
             {
-                match self.next_rows(stream, ALL).await? {
+                match Box::pin(self.next_rows(stream, ALL)).await? {
                     Some(rows) => pending.extend(rows),
                     None => source.more = None,
                 }
@@ -51,8 +54,15 @@ impl Session {
             let rows = self.proposed_rows(insert, &std::mem::take(&mut pending), arguments).await?;
             match &insert.on_conflict {
                 Some(on_conflict) => {
-                    self.upsert(&insert.writing, on_conflict, rows, arguments, &mut written, &mut touched)
-                        .await?
+                    Box::pin(self.upsert(
+                        &insert.writing,
+                        on_conflict,
+                        rows,
+                        arguments,
+                        &mut written,
+                        &mut touched,
+                    ))
+                    .await?
                 }
                 None => {
                     for row in &rows {

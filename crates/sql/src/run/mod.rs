@@ -26,7 +26,7 @@ use lg_value::{Context, Inputs, Value};
 pub use eval::count_calls;
 use stages::Execution;
 pub use stream::{ALL, Stream};
-pub use write::{Edit, check_key_size};
+pub use write::{Edit, MAX_OWED, check_key_size};
 
 use crate::program::Program;
 use crate::session::Session;

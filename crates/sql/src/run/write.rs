@@ -11,8 +11,8 @@ use crate::session::{Later, Progress, Session};
 /// Keys travel with every lease and beside every shard.
 const MAX_KEY_BYTES: usize = 4096;
 
-/// The most that a statement leaves for its commit to lease. A larger one would cost too much to run again.
-const MAX_OWED: usize = 1024;
+/// The most leases that are left for a commit to take, which an owner does in one step.
+pub const MAX_OWED: usize = lg_tablet::protocol::MAX_SPANS;
 
 /// One row's change. The old row is leased already.
 pub struct Edit {

@@ -9,7 +9,7 @@ use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, SqlState, Timestamp,
 
 use super::{Want, check_count, lost_txn_lease, not_exclusive};
 use crate::job::{After, Need, Progress, Serve, Step, Stop};
-use crate::ledger::{Batch, Outcome, Prepared};
+use crate::ledger::{Batch, MANY_COMMITTED, Outcome, Prepared};
 use crate::protocol::{
     Commit, Decide, Hold, Inquire, MAX_SPANS, Once, OpenPrepares, Prepare, Retire, Vote, Wait, Window,
     Writes, contended,
@@ -191,6 +191,7 @@ impl Tablet {
             return true;
         };
         self.host.clock.observe(at);
+        self.urgent |= (self.ledger.committed.len() + 1).is_multiple_of(MANY_COMMITTED);
         if at_once && small {
             let batch = self.log(entry).expect("the entry commits a batch");
             self.put(at, batch.rows.into_iter());

@@ -21,9 +21,27 @@ use crate::tablet::Tablet;
 
 /// A counter that is unused for this long saves the true number, so that a restart skips nothing.
 const IDLE: Duration = Duration::from_millis(200);
-/// After this many requests without a break, it goes ahead by a unit for each further one, up to the next limit.
+/// After this many requests without a break, it goes ahead by as much as it has counted, up to the next limit.
 const BUSY_FROM: u64 = 16;
-const MOST_AHEAD: u64 = 4096;
+const MOST_UNITS_AHEAD: u64 = 16_384;
+
+/// What a counter has done since it was last idle.
+#[derive(Clone, Copy, Default)]
+struct Streak {
+    requests: u64,
+    units: u64,
+}
+
+impl Streak {
+    fn with(self, count: &Count) -> Streak {
+        let units = count.step.checked_div(count.unit).unwrap_or(0).unsigned_abs();
+        Streak { requests: self.requests + 1, units: self.units.saturating_add(units) }
+    }
+
+    fn units_ahead(self) -> i64 {
+        if self.requests < BUSY_FROM { 0 } else { self.units.min(MOST_UNITS_AHEAD) as i64 }
+    }
+}
 
 pub struct Counter {
     /// The last request that wrote its row.
@@ -31,7 +49,7 @@ pub struct Counter {
     written: Timestamp,
     now: i64,
     saved: i64,
-    requests: u64,
+    streak: Streak,
     used: Instant,
 }
 
@@ -45,18 +63,18 @@ impl Count {
         Some(next)
     }
 
-    /// Writes its row, ahead of the sum if earlier `requests` came without a break.
+    /// Writes its row, ahead of the sum if it is busy.
     fn save(
         &self,
         tablet: &mut Tablet,
         mut values: Vec<Value>,
         from: i64,
-        requests: u64,
+        streak: Streak,
         at: Timestamp,
     ) -> Step<i64> {
         let now =
             from.checked_add(self.step).ok_or_else(|| error!(NUMERIC_OUT_OF_RANGE, "bigint out of range"))?;
-        let ahead = self.unit.checked_mul(requests.saturating_sub(BUSY_FROM).min(MOST_AHEAD) as i64);
+        let ahead = self.unit.checked_mul(streak.units_ahead());
         let saved = ahead.and_then(|ahead| now.checked_add(ahead)).unwrap_or(now);
         values[self.column] = Value::Int(saved);
         let (holder, span) = (Holder::Txn(self.txn), Span::Key(self.key.clone()));
@@ -67,7 +85,7 @@ impl Count {
         tablet.write(holder, Entry::Write(Batch { at, rows, layout: None }));
         let used = tablet.uptime.instant();
         let counter =
-            Counter { request: self.clone(), written: at, now, saved, requests: requests + 1, used };
+            Counter { request: self.clone(), written: at, now, saved, streak: streak.with(self), used };
         tablet.counters.insert(self.key.clone(), counter);
         Ok(now)
     }
@@ -87,11 +105,11 @@ impl Serve for Count {
         if let Some(counter) = known.as_mut().filter(|_| !gives_back)
             && let Some(number) = self.take_from(counter)
         {
-            (counter.requests, counter.used) = (counter.requests + 1, tablet.uptime.instant());
+            (counter.streak, counter.used) = (counter.streak.with(self), tablet.uptime.instant());
             tablet.end_unless_pinned(self.txn);
             return Ok((Some(number), After::Confirmed));
         }
-        let known = known.map(|counter| (counter.now, counter.requests));
+        let known = known.map(|counter| (counter.now, counter.streak));
         let at = tablet.issue()?;
         tablet.enter(self.txn, progress, at)?;
         tablet.take(
@@ -103,14 +121,15 @@ impl Serve for Count {
         let values = version.row.map(|row| layout.decode(&row)).transpose()?.unwrap_or_default();
         let is_open = self.step == 0 || values.get(self.stopped_by).is_some_and(Value::is_null);
         let stored = values.get(self.column).and_then(Value::as_int).filter(|_| is_open);
-        let Some((from, requests)) = known.or(stored.filter(|_| self.step != 0).map(|stored| (stored, 0)))
+        let Some((from, streak)) =
+            known.or(stored.filter(|_| self.step != 0).map(|stored| (stored, Streak::default())))
         else {
             tablet.end_unless_pinned(self.txn);
             return Ok((stored, After::Confirmed));
         };
         tablet.await_room(progress)?;
         tablet.check_writable(false, true)?;
-        Ok((Some(self.save(tablet, values, from, requests, at)?), After::Saved))
+        Ok((Some(self.save(tablet, values, from, streak, at)?), After::Saved))
     }
 
     fn txn(&self) -> Option<TxnId> {

@@ -1,5 +1,6 @@
 //! What participants settle among themselves, so that no transaction's fate rests on its gateway.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,12 +10,12 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
 use lg_types::cluster::TabletInfo;
-use lg_types::{HashSet, RequestId, Timestamp};
+use lg_types::{HashMap, HashSet, KeyRange, RequestId, Timestamp};
 use tokio::time::{Instant, timeout};
 
 use super::Node;
 use super::slot::Slot;
-use crate::ledger::Participants;
+use crate::ledger::{MANY_COMMITTED, Participants};
 use crate::protocol::{Inquire, Op, OpenPrepares, Request, Vote};
 use crate::tablet::Tablet;
 
@@ -83,7 +84,11 @@ pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
     let mut last_round = Instant::now();
     loop {
         let due = |tablet: &mut Tablet| {
-            let gap = if tablet.ledger.retired { Duration::from_millis(5) } else { FORGET_EVERY };
+            let gap = match tablet.ledger.committed.len() {
+                _ if tablet.ledger.retired => Duration::from_millis(5),
+                MANY_COMMITTED.. => FORGET_EVERY / 100,
+                _ => FORGET_EVERY,
+            };
             (last_round.elapsed() >= gap && !tablet.ledger.committed.is_empty())
                 .then(|| tablet.ledger.committed.clone())
         };
@@ -127,9 +132,16 @@ impl Node {
             self.control.refresh().await.ok()?;
         }
         let map = self.control.map();
-        let mut seen = HashSet::default();
-        let tablets = ranges().flat_map(|(table, range)| map.tablets_in(*table, range));
-        Some(tablets.filter(|tablet| seen.insert(tablet.id)).cloned().collect())
+        let (mut tablets, mut last) = (BTreeMap::new(), HashMap::<_, &KeyRange>::default());
+        for (table, range) in ranges() {
+            if !last.get(table).is_some_and(|known| known.covers(range)) {
+                for tablet in map.tablets_in(*table, range) {
+                    tablets.insert(tablet.id, tablet);
+                    last.insert(table, &tablet.range);
+                }
+            }
+        }
+        Some(tablets.into_values().cloned().collect())
     }
 
     async fn ask_all<O: Op + Clone>(&self, tablets: &[Arc<TabletInfo>], op: O) -> Vec<Option<O::Output>> {
