@@ -44,6 +44,9 @@ pub struct Turn {
     /// it went to the back, it would hold up the lines of its earlier spans for that long.
     pub arrived: Timestamp,
     pub queues: bool,
+    /// It only keeps a place for a request that is still at another tablet. That becomes a claim like any other when
+    /// the request comes, and until then gives way to any that is ahead of it, even after its turn has come.
+    pub reserves: bool,
 }
 
 /// A claim that is held.

@@ -51,7 +51,7 @@ impl Story {
             &span,
             mode,
             Token(self.tokens),
-            Turn { arrived: Timestamp(arrived), queues: true },
+            Turn { arrived: Timestamp(arrived), queues: true, reserves: false },
         )
     }
 
@@ -226,6 +226,25 @@ fn a_waiter_that_is_let_past_waits_only_for_holders() {
     assert_eq!(s.end(4), [txn(3)]);
 }
 
+#[test]
+fn a_reservation_holds_up_only_later_arrivals_and_is_no_lease() {
+    let mut s = Story { tokens: 10, ..Story::default() };
+    s.table.begin(txn(1), Token(1), Term::Until(Duration::MAX));
+    let turn = Turn { arrived: Timestamp(5), queues: true, reserves: true };
+    s.table.lock(txn(1), &range(0, 9), Exclusive, Token(10), turn);
+    assert!(s.token(1, 3).is_none() && !s.lock(2, row(3), Exclusive));
+    assert_eq!(s.waits(2), [vec![], vec![1]]);
+    assert!(s.lock_since(4, 3, row(4), Exclusive), "it set out earlier");
+    assert!(!s.lock_since(5, 1, range(0, 9), Exclusive));
+    assert_eq!(s.end(3), [txn(1)]);
+    assert!(s.lock(1, range(0, 9), Exclusive));
+
+    s.table.lock(txn(1), &range(20, 29), Exclusive, Token(s.tokens), turn);
+    assert!(!s.lock(4, row(25), Shared));
+    s.table.stop_waiting(txn(1));
+    assert_eq!(s.table.take_granted(), [txn(4)]);
+}
+
 type Wish = (u64, Span, Mode);
 
 fn clash(a: &Wish, b: &Wish) -> bool {
@@ -327,7 +346,13 @@ fn random_histories_go_as_a_brute_force_model_says() {
 fn a_token_that_falls_stops_the_node() {
     let mut s = Story::default();
     assert!(s.lock(1, row(1), Exclusive) && s.lock(2, row(2), Exclusive));
-    s.table.lock(txn(1), &row(3), Exclusive, Token(1), Turn { arrived: Timestamp(1), queues: true });
+    s.table.lock(
+        txn(1),
+        &row(3),
+        Exclusive,
+        Token(1),
+        Turn { arrived: Timestamp(1), queues: true, reserves: false },
+    );
 }
 
 #[test]

@@ -117,6 +117,7 @@ ops! {
     0x441 AcquireRow => (Vec<Token>, Option<Option<Row>>),
     0x430 WaitsAmong => Vec<WaitsFor>,
     0x431 Untangle => (),
+    0x434 Reserve => (),
     0x432 Glance => Page,
     0x433 LockFirst => (Vec<bool>, Locked),
     0x41d FreshRead => Page,
@@ -228,7 +229,7 @@ pub struct Lock {
     /// With [`Wait::Skip`], stop after taking this many spans; the rest count as skipped.
     pub max_spans: u32,
     pub window: Window,
-    /// It continues a request to another tablet, and takes its place in line as of the time when that began.
+    /// It is one of several to different tablets, and takes its place in line as of the time when the first began.
     pub began: Option<Timestamp>,
 }
 
@@ -240,6 +241,15 @@ pub struct Locked {
     pub page: Page,
     /// No change of a row's key has become visible in this tablet since then.
     pub rekeyed: Timestamp,
+}
+
+/// Keeps a place in line for a [`Lock`] of this span that is still at an earlier tablet. [`Unlock`] gives it up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve {
+    pub txn: TxnId,
+    pub range: KeyRange,
+    pub mode: Mode,
+    pub began: Timestamp,
 }
 
 /// Reads the latest rows as candidates for [`LockFirst`]. It may show some whose deletion was acknowledged.

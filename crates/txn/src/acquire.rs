@@ -245,7 +245,6 @@ impl<'a> Acquiring<'a> {
     async fn hold_then_convert(&mut self, spans: &[Span]) -> Result<Vec<Token>> {
         let (gateway, holder, deadline) = (&self.session.gateway, self.holder(), self.deadline);
         let lock = |leg: &Leg<Span>| {
-            holder.visit(&leg.tablet);
             let (mode, wait) = (self.terms.mode, deadline.left());
             Lock {
                 txn: holder.id,
@@ -254,7 +253,7 @@ impl<'a> Acquiring<'a> {
                 wait,
                 max_spans: u32::MAX,
                 window: NO_ROWS,
-                began: leg.continues(spans).then_some(holder.id.0),
+                began: holder.line_up(leg, spans, mode, wait, holder.id.0),
             }
         };
         let (route, number) = (Route::reading(self.table), self.session.number);

@@ -5,17 +5,19 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use lg_mux::Lane;
-use lg_tablet::protocol::{KeepAlive, TRANSACTION_TERM, Unlock};
+use lg_tablet::protocol::{KeepAlive, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
-use lg_types::{HashMap, HashSet, Result, TabletId, TxnId};
+use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
 use tokio::time::{Instant, timeout};
 
 use crate::deadline::{Deadline, Overdue};
 use crate::few::FewMap;
 use crate::gateway::TICK;
 use crate::local::{PerThread, Thread};
+use crate::route::Leg;
 use crate::{Gateway, Table};
 
 /// Each is listed by the thread that it began on.
@@ -99,6 +101,37 @@ impl Holder {
     /// Call before asking `tablet` for a lease.
     pub fn visit(&self, tablet: &Arc<TabletInfo>) {
         self.with(|holding| holding.tablets.insert(tablet.id, tablet.clone()));
+    }
+
+    /// Call before asking for the leases of one `leg` of `spans`. Returns [`Lock::began`](lg_tablet::protocol::Lock).
+    ///
+    /// Leases are taken in key order, but a range joins all its lines at once. Otherwise later requests would take its
+    /// far end, and wait with that in hand for their own, until the holders formed one chain.
+    pub fn line_up(
+        &self,
+        leg: &Leg<Span>,
+        spans: &[Span],
+        mode: Mode,
+        wait: Wait,
+        began: Timestamp,
+    ) -> Option<Timestamp> {
+        self.visit(&leg.tablet);
+        let is_first = *spans[0].start() >= leg.covers.start;
+        let queues = !matches!(wait, Wait::Skip | Wait::For(Duration::ZERO));
+        let ([Span::Range(range)], true) = (spans, is_first && queues) else {
+            return (!is_first).then_some(began);
+        };
+        let rest = leg.rest(range, false)?;
+        for tablet in self.gateway.control.map().tablets_in(leg.tablet.table, &rest) {
+            self.visit(tablet);
+        }
+        self.gateway.tell(
+            leg.tablet.table,
+            &rest,
+            Lane::Commit,
+            &Reserve { txn: self.id, range: rest.clone(), mode, began },
+        );
+        Some(began)
     }
 
     /// `tablet` has freed this transaction's leases by itself.

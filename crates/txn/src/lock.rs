@@ -158,7 +158,6 @@ impl Session {
         let window = Window { max_rows: if locking.fetch { u32::MAX } else { 0 }, reverse: false };
         let began = gateway.host.clock.now();
         let request = |leg: &Leg<Span>, max_spans: usize, deadline: Deadline| {
-            holder.visit(&leg.tablet);
             let max_spans = max_spans.min(u32::MAX as usize) as u32;
             Lock {
                 txn: holder.id,
@@ -167,7 +166,7 @@ impl Session {
                 wait: deadline.left(),
                 max_spans,
                 window,
-                began: leg.continues(spans).then_some(began),
+                began: holder.line_up(leg, spans, locking.mode, wait, began),
             }
         };
         let mut grants = Vec::new();

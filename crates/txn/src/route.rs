@@ -101,11 +101,6 @@ impl<T: Spanned> Leg<'_, T> {
         self.items.iter().filter_map(|item| item.span().clip(&self.covers)).collect()
     }
 
-    /// Whether some of `all` the items lie before it.
-    pub fn continues(&self, all: &[T]) -> bool {
-        *all[0].span().start() < self.covers.start
-    }
-
     /// What is left of `within` after this leg.
     pub fn rest(&self, within: &KeyRange, reverse: bool) -> Option<KeyRange> {
         let rest = match reverse {

@@ -23,6 +23,8 @@ pub struct Line {
     pub claims: Trees,
     /// How many of them are ranges.
     ranges: usize,
+    /// Set with the first reservation, which most tablets never see.
+    pub has_reserved: bool,
     /// Each of them, after the claim that it follows.
     followers: BTreeSet<(usize, Slot)>,
 }
@@ -44,13 +46,43 @@ impl Place {
 }
 
 impl LockTable {
-    /// Takes a holder out of every line that it waits in.
+    /// Takes a holder out of every line that it waits in, or has a place in.
     pub fn stop_waiting(&mut self, holder: Holder) {
         let Some(&holding) = self.live.get(&holder) else { return };
         while let Some(claim) = self.holdings[holding].waiting.pop() {
             let mut loose = Loose::new();
             self.free(claim, &mut loose);
             self.advance(loose);
+        }
+        if std::mem::take(&mut self.holdings[holding].has_reserved) {
+            let (mut loose, held, reserved) =
+                (Loose::new(), &mut self.holdings[holding].held, |id: &usize| self.claims[*id].is_reserved);
+            let freed: Vec<_> = held.iter().copied().filter(reserved).collect();
+            held.retain(|id| !reserved(id));
+            freed.into_iter().for_each(|id| self.free(id, &mut loose));
+            self.advance(loose);
+        }
+    }
+
+    /// Sends the reservations that a new grant conflicts with back into the line, behind it.
+    pub(super) fn displace_reservations(&mut self, granted: usize) {
+        let Claim { holding, ref span, mode, .. } = self.claims[granted];
+        let yields = |&id: &usize| self.claims[id].is_reserved && self.claims[id].holding != holding;
+        for id in self.held.conflicting(span, mode).filter(yields).collect::<Vec<_>>() {
+            let claim = &mut self.claims[id];
+            self.held.remove(&claim.span, claim.mode, (claim.place, id));
+            claim.waiting = Some(Waiting { follows: granted, name: self.highest });
+            let holding = &mut self.holdings[claim.holding];
+            holding.held.retain(|held| *held != id);
+            holding.waiting.push(id);
+            self.enter_line(id);
+        }
+    }
+
+    /// The request has come for which a claim may have been reserved.
+    pub(super) fn take_up(&mut self, id: usize) {
+        if std::mem::take(&mut self.claims[id].is_reserved) {
+            self.note_change(id);
         }
     }
 
@@ -79,7 +111,8 @@ impl LockTable {
     ) -> Option<usize> {
         let counts = |claim: usize| counts(self.claims[claim].holding);
         let waiter = self.line.claims.latest(span, mode, place.horizon(), counts);
-        waiter.or_else(|| self.held.lasting(span, mode, counts))
+        let stands = |claim: usize| !self.claims[claim].is_reserved || self.claims[claim].place < place;
+        waiter.or_else(|| self.held.lasting(span, mode, |claim| counts(claim) && stands(claim)))
     }
 
     /// Waiters that want something the holder already has must wait for it anyway. Queueing behind them
@@ -113,7 +146,9 @@ impl LockTable {
         self.line.claims.of(*mode).insert(span, (*place, id));
         self.line.ranges += usize::from(matches!(span, Span::Range(_)));
         self.line.followers.extend(waiting.map(|waiting| (waiting.follows, (*place, id))));
-        self.note_change(id);
+        if !self.claims[id].is_reserved {
+            self.note_change(id);
+        }
     }
 
     pub(super) fn leave_line(&mut self, id: usize, Waiting { follows, .. }: Waiting) {
@@ -149,10 +184,9 @@ impl LockTable {
             }
             self.leave_line(id, waiting);
             self.claims[id].waiting = None;
-            self.held.insert(&self.claims[id].span, mode, (place, id));
+            self.hold(id);
             let holding = &mut self.holdings[holding];
             holding.waiting.retain(|waiting| *waiting != id);
-            holding.held.push(id);
             self.granted.push(holding.holder);
             self.note_change(id);
         }

@@ -50,6 +50,8 @@ struct Claim {
     /// Set when the holder collects the grant.
     token: Option<Token>,
     waiting: Option<Waiting>,
+    /// See [`Turn::reserves`].
+    is_reserved: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +66,7 @@ struct Holding {
     since: Token,
     term: Term,
     label: Option<u64>,
+    has_reserved: bool,
     held: SmallVec<[usize; 2]>,
     waiting: SmallVec<[usize; 1]>,
 }
@@ -71,8 +74,15 @@ struct Holding {
 impl LockTable {
     /// Adds a holder that has no claims. `since` tells it from an earlier one of the same name.
     pub fn begin(&mut self, holder: Holder, since: Token, term: Term) {
-        let holding =
-            Holding { holder, since, term, label: None, held: SmallVec::new(), waiting: SmallVec::new() };
+        let holding = Holding {
+            holder,
+            since,
+            term,
+            label: None,
+            has_reserved: false,
+            held: SmallVec::new(),
+            waiting: SmallVec::new(),
+        };
         let earlier = self.live.insert(holder, self.holdings.insert(holding));
         invariant!(earlier.is_none(), "{holder:?} began twice");
         self.watch(term);
@@ -98,11 +108,17 @@ impl LockTable {
         self.highest = token;
         let holding = self.live[&holder];
         if let Some(claim) = self.covering(holding, span, mode) {
-            self.claims[claim].token.get_or_insert(token);
+            if !turn.reserves {
+                self.claims[claim].token.get_or_insert(token);
+                self.take_up(claim);
+            }
             return true;
         }
         let same = |&claim: &usize| self.claims[claim].span == *span && self.claims[claim].mode == mode;
-        if self.holdings[holding].waiting.iter().any(same) {
+        if let Some(claim) = self.holdings[holding].waiting.iter().copied().find(same) {
+            if !turn.reserves {
+                self.take_up(claim);
+            }
             return false;
         }
         let (mut place, is_other) = (Place(turn.arrived.0.into()), |other| other != holding);
@@ -111,33 +127,54 @@ impl LockTable {
             place = Place(-i128::from(token.0));
             blocker = self.in_the_way(span, mode, place, is_other);
         }
-        let Some(follows) = blocker else {
-            let claim = self.hold(holding, Grant { span: span.clone(), mode, token });
-            if place.0 < token.0.into() && !self.line.claims.is_empty() {
-                self.note_change(claim);
-            }
-            return true;
-        };
-        if turn.queues {
-            let waiting = Some(Waiting { follows, name: token });
-            let claim =
-                self.claims.insert(Claim { holding, span: span.clone(), mode, place, token: None, waiting });
-            self.holdings[holding].waiting.push(claim);
-            self.enter_line(claim);
+        if blocker.is_some() && !turn.queues {
+            return false;
         }
-        false
+        let claim = Claim {
+            holding,
+            span: span.clone(),
+            mode,
+            place,
+            token: (blocker.is_none() && !turn.reserves).then_some(token),
+            waiting: blocker.map(|follows| Waiting { follows, name: token }),
+            is_reserved: turn.reserves,
+        };
+        let id = self.claims.insert(claim);
+        if turn.reserves {
+            (self.holdings[holding].has_reserved, self.line.has_reserved) = (true, true);
+        }
+        if blocker.is_some() {
+            self.holdings[holding].waiting.push(id);
+            self.enter_line(id);
+            return false;
+        }
+        self.hold(id);
+        if place.0 < token.0.into() && !self.line.claims.is_empty() {
+            self.note_change(id);
+        }
+        true
     }
 
     /// Gives a live holder a claim without asking anyone: one that it had before a takeover, or that it
     /// shares with the explicit lease it acts under.
-    pub fn restore(&mut self, holder: Holder, grant: Grant) {
+    pub fn restore(&mut self, holder: Holder, Grant { span, mode, token }: Grant) {
         if let Holder::Lease(_) = holder {
             let is_lease = |(rival, _): &(Holder, _)| matches!(rival, Holder::Lease(_));
-            let rival = self.rivals(holder, &grant.span, grant.mode).find(is_lease);
+            let rival = self.rivals(holder, &span, mode).find(is_lease);
             invariant!(rival.is_none(), "{holder:?} was granted keys of {rival:?}");
         }
-        self.highest = self.highest.max(grant.token);
-        self.hold(self.live[&holder], grant);
+        self.highest = self.highest.max(token);
+        let (holding, place, token) = (self.live[&holder], Place(token.0.into()), Some(token));
+        let id = self.claims.insert(Claim {
+            holding,
+            span,
+            mode,
+            place,
+            token,
+            waiting: None,
+            is_reserved: false,
+        });
+        self.hold(id);
     }
 
     /// Lets [`Self::labelled`] find a live holder, until it ends or gets another label.
@@ -194,7 +231,9 @@ impl LockTable {
 
     /// The span and token of the claim by which `holder` holds all of `span`, in at least this mode.
     pub fn claim_on(&self, holder: Holder, span: &Span, mode: Mode) -> Option<(&Span, Token)> {
-        let claim = &self.claims[self.covering(*self.live.get(&holder)?, span, mode)?];
+        let is_usable =
+            |claim: &Claim| claim.token.is_some() && claim.mode >= mode && claim.span.covers(span);
+        let claim = &self.claims[self.find_held(*self.live.get(&holder)?, span, is_usable)?];
         Some((&claim.span, claim.token?))
     }
 
@@ -293,11 +332,13 @@ impl LockTable {
         self.find_held(holding, span, |claim| claim.mode >= mode && claim.span.covers(span))
     }
 
-    fn hold(&mut self, holding: usize, Grant { span, mode, token }: Grant) -> usize {
-        let (id, place) = (self.claims.vacant_key(), Place(token.0.into()));
-        self.held.insert(&span, mode, (place, id));
+    fn hold(&mut self, id: usize) {
+        if self.line.has_reserved {
+            self.displace_reservations(id);
+        }
+        let Claim { holding, ref span, mode, place, .. } = self.claims[id];
+        self.held.insert(span, mode, (place, id));
         self.holdings[holding].held.push(id);
-        self.claims.insert(Claim { holding, span, mode, place, token: Some(token), waiting: None })
     }
 
     fn unlabel(&mut self, holding: usize) {

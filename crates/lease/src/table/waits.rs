@@ -49,10 +49,14 @@ impl LockTable {
             for id in self.waiting_claims(Holder::Txn(waiter)) {
                 let Claim { holding, ref span, mode, place, waiting, .. } = self.claims[id];
                 let is_other = |other: usize| self.claims[other].holding != holding;
-                let direct = self.running(self.held.conflicting(span, mode).filter(|&other| is_other(other)));
+                let direct = self.running(
+                    self.held
+                        .conflicting(span, mode)
+                        .filter(|&other| is_other(other) && !self.claims[other].is_reserved),
+                );
                 let reached = match self.line.claims.latest(span, mode, place.horizon(), is_other) {
                     Some(_) => self.running(self.held_near(vec![id]).into_iter()),
-                    None => direct.clone(),
+                    None => self.running(self.held.conflicting(span, mode).filter(|&other| is_other(other))),
                 };
                 let wait = waiting.expect("it waits").name;
                 waits.extend(reached.into_iter().filter(|holder| txns.binary_search(holder).is_ok()).map(
@@ -72,11 +76,15 @@ impl LockTable {
     /// Thousands may try that at once, and a search would find that each waits for all the others.
     pub fn upgrades_in_vain(&self, holder: Holder) -> bool {
         let holds_up = |holding: usize, claim: &Claim| {
-            self.find_held(holding, &claim.span, |held| held.mode.conflicts_with(claim.mode)).is_some()
+            self.find_held(holding, &claim.span, |held| {
+                !held.is_reserved && held.mode.conflicts_with(claim.mode)
+            })
+            .is_some()
         };
         let went_first = self.waiting_claims(holder).map(|id| &self.claims[id]);
         went_first.filter(|own| own.place < FIRST_ARRIVAL).any(|own| {
-            let is_other = |other: usize| self.claims[other].holding != own.holding;
+            let is_other =
+                |other: usize| self.claims[other].holding != own.holding && !self.claims[other].is_reserved;
             let rival = self.line.claims.latest(&own.span, own.mode, FIRST_ARRIVAL, is_other);
             let rival = rival.map(|rival| &self.claims[rival]);
             rival.is_some_and(|rival| holds_up(own.holding, rival) && holds_up(rival.holding, own))
@@ -88,7 +96,7 @@ impl LockTable {
         self.named_wait(txn, wait).is_some()
     }
 
-    /// From now on that wait is for holders alone, and for no other waiter.
+    /// From now on that wait is for holders alone, and for no other waiter or reservation.
     pub fn let_pass(&mut self, txn: TxnId, wait: Token) {
         let Some(id) = self.named_wait(txn, wait) else { return };
         self.leave_line(id, self.claims[id].waiting.expect("it waits"));
@@ -104,7 +112,8 @@ impl LockTable {
     }
 
     fn waiting_claims(&self, holder: Holder) -> impl Iterator<Item = usize> {
-        self.holding(holder).into_iter().flat_map(|holding| &holding.waiting).copied()
+        let claims = self.holding(holder).into_iter().flat_map(|holding| &holding.waiting);
+        claims.copied().filter(|&id| !self.claims[id].is_reserved)
     }
 
     fn named_wait(&self, txn: TxnId, wait: Token) -> Option<usize> {

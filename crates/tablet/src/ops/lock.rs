@@ -1,14 +1,14 @@
 //! Transaction leases, which live only in memory.
 
-use lg_lease::{ClaimView, Holder, Term};
+use lg_lease::{ClaimView, Holder, Term, Turn};
 use lg_types::{Key, Span, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Unlock, Untangle,
-    Vouch, Wait, WaitsAmong, WaitsFor, role_name,
+    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Reserve, Unlock,
+    Untangle, Vouch, Wait, WaitsAmong, WaitsFor, role_name,
 };
 use crate::tablet::Tablet;
 
@@ -50,6 +50,21 @@ impl Serve for Lock {
 
     fn key(&self) -> Option<&Key> {
         self.spans.first().map(Span::start)
+    }
+}
+
+impl Serve for Reserve {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<((), After)> {
+        if let Some(range) = self.range.intersect(&tablet.range) {
+            // No token comes of this, so it need not wait for a ceiling.
+            let fresh = tablet.host.clock.now();
+            tablet.enter(self.txn, progress, fresh)?;
+            let turn = Turn { arrived: self.began, queues: true, reserves: true };
+            tablet.locks.lock(Holder::Txn(self.txn), &Span::Range(range), self.mode, Token(fresh.0), turn);
+        }
+        Ok(((), After::Nothing))
     }
 }
 

@@ -83,7 +83,8 @@ impl Tablet {
             Wait::For(limit) => progress.deadline.map_or(!limit.is_zero(), |deadline| now < deadline),
             Wait::Skip => false,
         };
-        let turn = Turn { arrived: *progress.arrived.get_or_insert(want.fresh), queues: queue };
+        let turn =
+            Turn { arrived: *progress.arrived.get_or_insert(want.fresh), queues: queue, reserves: false };
         if self.locks.lock(Holder::Txn(want.txn), span, want.mode, Token(want.fresh.0), turn) {
             return Ok(true);
         }

@@ -78,7 +78,7 @@ impl Node {
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
         serve!(FindLeases Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
         serve!(Count AcquireRow);
-        serve!(WaitsAmong Untangle Glance LockFirst);
+        serve!(WaitsAmong Untangle Reserve Glance LockFirst);
         serve!(FreshRead Changed);
         let node = Arc::downgrade(self);
         self.control.on_wish(Box::new(move |wish| {

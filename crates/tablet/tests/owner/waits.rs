@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::join_all;
+use lg_tablet::Config;
 use lg_tablet::protocol::{Once, Wait};
 use lg_txn::{Locking, Session, Table, Terms};
 use lg_types::Mode::{self, Exclusive, Shared};
@@ -128,9 +129,37 @@ async fn a_request_for_keys_of_several_tablets_queues_only_once() {
     assert_eq!(served.take()[0], 0);
 }
 
+/// How many times a second `clients` lease 200 of 5,000 keys, which lie in three or four tablets.
+async fn range_rate(clients: u64) -> u32 {
+    let c = Cluster::with(Config { split_rate: f32::MAX, ..Config::default() }).await;
+    c.load(0..5000, 0).await;
+    c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, (1..60).map(|nth| key(nth * 83)).collect()));
+    sleep(SECOND).await;
+    assert_eq!(c.tablets().len(), 60);
+    let (count, from) = (Cell::new(0), Instant::now() + 2 * SECOND);
+    let client = async |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        loop {
+            let start = rng.i64(0..4800);
+            holding(&c, TABLE, between(start, start + 200), Exclusive).await.commit().await.unwrap();
+            count.set(count.get() + u32::from(Instant::now() > from));
+        }
+    };
+    assert!(waits(4 * SECOND, join_all((0..clients).map(client))).await);
+    count.get() / 2
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_ranges_across_tablets_keeps_its_rate() {
+    let (few, many) = (range_rate(32).await, range_rate(1000).await);
+    assert!(few > 100 && 10 * many >= 8 * few, "{few} and {many} a second");
+}
+
 /// Forty clients each take three leases at a time, while a tablet keeps moving. Returns how often one deadlocked.
 async fn deadlocks(seed: u64, in_order: bool) -> usize {
     let (c, count, done) = (Cluster::start().await, Cell::new(0), Cell::new(false));
+    c.load(0..40, 0).await;
+    c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, [2, 3, 12, 14, 23].map(key).into()));
     let client = async |number| {
         let mut rng = fastrand::Rng::with_seed(100 * seed + number);
         for _ in 0..10 {
