@@ -140,7 +140,8 @@ class Queries:
             f" (SELECT o.id, b.id + o.day, 1 {own} {self.first()}) s ON true WHERE {buyers}",
             f"SELECT b.id, (SELECT max({column}) {own}), (SELECT count(*) {own}),"
             f" ARRAY(SELECT o.id {own} {self.first()}) FROM lk_buyer b WHERE {buyers}",
-            f"SELECT b.id FROM lk_buyer b WHERE {maybe}EXISTS (SELECT {own} AND {where}){self.pick('', ' AND ' + buyers)}",
+            f"SELECT b.id FROM lk_buyer b WHERE {maybe}EXISTS (SELECT {own} AND {where})"
+            f" AND {self.pick('true', buyers)}",
             f"SELECT b.id FROM lk_buyer b WHERE b.boss {maybe}IN (SELECT buyer {orders} {self.pick('', self.first())})",
             f"SELECT o.id FROM lk_order o WHERE id IN (SELECT ord FROM lk_line l WHERE {item}) {self.first()}",
             f"SELECT o.id FROM lk_order o WHERE buyer = (SELECT id FROM lk_buyer b WHERE {buyers}) {self.first()}",

@@ -45,6 +45,9 @@ pub enum Section {
     /// Definitions end here.
     Counters,
     Commits,
+    /// These two have leases but no rows: see `ddl/ahead.rs`.
+    Guards,
+    Gates,
 }
 
 pub const DEFINITION: usize = 2;

@@ -11,7 +11,7 @@ use crate::common::Cluster;
 const ACCOUNTS: i32 = 40;
 
 /// Errors that a client is told to retry, or that the workload brings on itself.
-fn tolerated<T>(result: Result<T, tokio_postgres::Error>) -> Option<T> {
+pub fn tolerated<T>(result: Result<T, tokio_postgres::Error>) -> Option<T> {
     let known = |error: &tokio_postgres::Error| {
         error
             .code()

@@ -1,6 +1,7 @@
 //! End-to-end tests on real processes. They are modules of one binary, which is linked once.
 
 mod bank;
+mod builds;
 mod clocks;
 mod common;
 mod console;
@@ -14,6 +15,7 @@ mod lab;
 mod lifecycle;
 mod limits;
 mod load;
+mod lookups;
 mod main_job;
 mod members;
 mod memory;

@@ -1,7 +1,7 @@
 //! Primary keys, unique constraints, checks and indexes.
 
 use lg_catalog::{Check, Index, IndexKind, PrimaryKey, Table};
-use lg_syntax::ast;
+use lg_syntax::ast::{self, Define, TableChange};
 use lg_types::{Error, Result, TableId, error};
 
 use super::column::{hide_column, row_id_column};
@@ -31,6 +31,12 @@ impl Declared {
             ast::Rule::Check(condition) => (Vec::new(), Rule::Check(condition)),
         };
         Declared { name: constraint.name.clone(), columns, rule }
+    }
+
+    fn by(create: &ast::CreateIndex) -> Result<Declared> {
+        refuse([(create.options.iter().any(|(name, _)| name != "fillfactor"), "this index option")])?;
+        let rule = Rule::Index(if create.unique { IndexKind::Unique } else { IndexKind::Plain });
+        Ok(Declared { name: create.name.clone(), columns: create.columns.clone(), rule })
     }
 
     pub fn is_primary_key(&self) -> bool {
@@ -99,10 +105,7 @@ impl Editor<'_> {
                 self.rewrite(&old, table, None).await
             }
             Rule::Index(kind) => {
-                let (columns, suffix) =
-                    (declared.positions(table)?, if kind == IndexKind::Constraint { "key" } else { "idx" });
-                let name = self.index_name(table, declared.name, &declared.columns, suffix)?;
-                let new = Index { oid: self.new_oid(), name, id: TableId(0), columns, kind };
+                let new = self.define_index(table, declared, kind)?;
                 self.build_index(table, new).await
             }
             Rule::Check(condition) => {
@@ -132,19 +135,55 @@ impl Editor<'_> {
     }
 
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
-        refuse([(create.options.iter().any(|(name, _)| name != "fillfactor"), "this index option")])?;
-        let (name, table) = (create.name.clone(), create.table.relation()?);
+        let (declared, table) = (Declared::by(create)?, create.table.relation()?);
         self.check_owner(&table)?;
-        if name.as_ref().map_or(Ok(true), |name| self.name_is_free(name, create.if_not_exists))? {
-            let rule = Rule::Index(if create.unique { IndexKind::Unique } else { IndexKind::Plain });
+        if declared.name.as_ref().map_or(Ok(true), |name| self.name_is_free(name, create.if_not_exists))? {
             let mut table = self.lease_table(&table).await?;
-            self.add_constraint(&mut table, Declared { name, columns: create.columns.clone(), rule }).await?;
+            self.add_constraint(&mut table, declared).await?;
             self.put_table(&table);
         }
         Ok(())
     }
 
+    fn define_index(&mut self, table: &Table, declared: Declared, kind: IndexKind) -> Result<Index> {
+        let (columns, suffix) =
+            (declared.positions(table)?, if kind == IndexKind::Constraint { "key" } else { "idx" });
+        let name = self.index_name(table, declared.name, &declared.columns, suffix)?;
+        Ok(Index { oid: self.new_oid(), name, id: TableId(0), columns, kind })
+    }
+
+    /// For a statement that does nothing but build indexes. Its mistakes are left for it to find under its leases.
+    pub(super) async fn build_indexes_ahead(&mut self, statement: &Define) -> Result<()> {
+        let (name, declared) = match statement {
+            Define::CreateIndex(create) => (&create.table, Some(Declared::by(create)?)),
+            Define::Reindex { table } => (table, None),
+            Define::AlterTable { name, changes, .. }
+                if let [
+                    TableChange::AddConstraint(own @ ast::Constraint { rule: ast::Rule::Unique(_), .. }),
+                ] = &changes[..] =>
+            {
+                (name, Some(Declared::of(own)))
+            }
+            _ => return Ok(()),
+        };
+        self.read_catalog().await?;
+        let table = name.relation().ok().and_then(|name| self.catalog.tables.get(&name).cloned());
+        let Some(table) = table.filter(|table| self.check_owner(&table.name).is_ok()) else { return Ok(()) };
+        let indexes = match declared {
+            Some(own @ Declared { rule: Rule::Index(kind), .. }) => {
+                Vec::from_iter(self.define_index(&table, own, kind))
+            }
+            _ => table.indexes.clone(),
+        };
+        self.build_ahead(table, &indexes).await
+    }
+
     async fn build_index(&mut self, table: &mut Table, mut index: Index) -> Result<()> {
+        if let Some(fill) = self.built.as_mut().and_then(|built| built.take(table, &index)) {
+            table.indexes.push(Index { id: fill.id, ..index });
+            self.session.transaction.fills.push(fill);
+            return self.finish_fills().await;
+        }
         index.id = self.storage_to_fill(table, Some(&index)).await?;
         table.indexes.push(index);
         self.fill_index(table).await

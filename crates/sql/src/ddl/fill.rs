@@ -14,6 +14,7 @@ use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, erro
 use lg_value::{Context, Layout, Row};
 use tokio::task::JoinSet;
 
+use super::ahead::Guard;
 use crate::heavy::Venue;
 use crate::server::Node;
 
@@ -33,6 +34,8 @@ pub struct Fill {
     pub id: TableId,
     pub layout: Layout,
     node: Arc<Node>,
+    /// While it has one, no draft lists its storage, which is then its own to destroy.
+    pub(super) guard: Option<Guard>,
     unique: Option<Unique>,
     added: u64,
     /// The number of the row whose key was taken.
@@ -48,6 +51,23 @@ pub struct Fill {
     saving: JoinSet<Result<Option<Numbered>>>,
 }
 
+/// What one of its transactions does.
+#[derive(Clone, Copy, PartialEq)]
+enum Batch {
+    /// Above all earlier keys.
+    Appends,
+    Inserts {
+        checks: bool,
+    },
+    Removes,
+}
+
+impl Drop for Fill {
+    fn drop(&mut self) {
+        super::destroy(&self.node, Vec::from_iter(self.guard.as_ref().map(|_| self.id)));
+    }
+}
+
 /// How to report two rows with one key.
 pub struct Unique {
     pub constraint: String,
@@ -58,17 +78,19 @@ pub struct Unique {
 }
 
 impl Fill {
-    pub async fn start(node: Arc<Node>, id: TableId, layout: Layout, unique: Option<Unique>) -> Result<Fill> {
-        let mut side = node.gateway.session("");
-        let everything = vec![Span::Range(KeyRange::default())];
-        side.lock(lg_txn::Table::system(id), everything, Locking::without_rows(Mode::Exclusive)).await?;
-        side.set_layout(id, Layout { version: Layout::FILLING, require_lease: false, ..layout.clone() });
-        side.commit().await.map_err(nothing_saved)?;
-        let (batch, saving) = Default::default();
-        Ok(Fill {
+    pub(super) async fn start(
+        node: Arc<Node>,
+        (id, guard): (TableId, Option<Guard>),
+        layout: Layout,
+        unique: Option<Unique>,
+    ) -> Result<Fill> {
+        let filling = Layout { version: Layout::FILLING, require_lease: false, ..layout.clone() };
+        let (mut side, (batch, saving)) = (node.gateway.session(""), Default::default());
+        let fill = Fill {
             id,
             layout,
             node,
+            guard,
             scale: 1,
             unique,
             added: 0,
@@ -78,7 +100,26 @@ impl Fill {
             highest: None,
             appending: false,
             saving,
-        })
+        };
+        let everything = vec![Span::Range(KeyRange::default())];
+        side.lock(lg_txn::Table::system(id), everything, Locking::without_rows(Mode::Exclusive)).await?;
+        side.set_layout(id, filling);
+        side.commit().await.map_err(nothing_saved).map(|()| fill)
+    }
+
+    /// Takes out rows that were added.
+    pub(super) async fn remove(&mut self, mut keys: Vec<Key>) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.finish().await?;
+        keys.sort();
+        let mut rows = Vec::from_iter(keys.into_iter().map(|key| (key, Row::encode([]), 0)));
+        while !rows.is_empty() {
+            self.transact(rows.split_off(rows.len().saturating_sub(TRANSACTION_ROWS)), Batch::Removes)
+                .await?;
+        }
+        self.wait_until_at_most(0).await
     }
 
     pub async fn add(&mut self, rows: impl Iterator<Item = (Key, Row)>) -> Result<()> {
@@ -129,7 +170,9 @@ impl Fill {
                 bytes += key.len() + row.0.len();
                 Some((key, row, number))
             };
-            self.transact(std::iter::from_fn(next).take(TRANSACTION_ROWS).collect(), appends).await?;
+            let kind =
+                if appends { Batch::Appends } else { Batch::Inserts { checks: self.unique.is_some() } };
+            self.transact(std::iter::from_fn(next).take(TRANSACTION_ROWS).collect(), kind).await?;
         }
         Ok(())
     }
@@ -145,13 +188,13 @@ impl Fill {
         Ok(())
     }
 
-    async fn transact(&mut self, rows: Vec<Numbered>, appends: bool) -> Result<()> {
+    async fn transact(&mut self, rows: Vec<Numbered>, kind: Batch) -> Result<()> {
         self.wait_until_at_most(IN_FLIGHT - 1).await?;
-        let (gateway, id, checks) = (self.node.gateway.clone(), self.id, !appends && self.unique.is_some());
+        let (gateway, id) = (self.node.gateway.clone(), self.id);
         let venue = Venue::default();
         let work = venue.clone().drive(Box::pin(async move {
             venue.heavy().await;
-            save(&gateway, id, &rows, appends, checks).await
+            save(&gateway, id, &rows, kind).await
         }));
         self.saving
             .spawn(async { work.await.ok_or_else(|| Error::internal("saving a batch of rows panicked"))? });
@@ -185,23 +228,24 @@ async fn save(
     gateway: &Arc<Gateway>,
     id: TableId,
     rows: &[Numbered],
-    appends: bool,
-    checks: bool,
+    kind: Batch,
 ) -> Result<Option<Numbered>> {
     let attempt = || async {
-        let spans = match appends {
+        let spans = match kind == Batch::Appends {
             true => vec![Span::Range(KeyRange {
                 start: rows[0].0.clone(),
                 end: Some(rows[rows.len() - 1].0.next()),
             })],
             false => rows.iter().map(|(key, ..)| Span::Key(key.clone())).collect(),
         };
-        let locking = Locking { fetch: checks, any_order: true, ..Locking::without_rows(Mode::Exclusive) };
+        let fetch = kind == Batch::Inserts { checks: true };
+        let locking = Locking { fetch, any_order: true, ..Locking::without_rows(Mode::Exclusive) };
         let mut side = gateway.session("");
         if let Some((taken, _)) = side.lock(lg_txn::Table::system(id), spans, locking).await?.rows.first() {
             return Ok(Some(rows[rows.partition_point(|(key, ..)| key < taken)].clone()));
         }
-        rows.iter().try_for_each(|(key, row, _)| side.write(id, key.clone(), Some(row.clone())))?;
+        let kept = |row: &Row| (kind != Batch::Removes).then(|| row.clone());
+        rows.iter().try_for_each(|(key, row, _)| side.write(id, key.clone(), kept(row)))?;
         side.commit().await.map(|()| None)
     };
     let is_passing =

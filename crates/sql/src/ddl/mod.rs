@@ -3,10 +3,15 @@
 //! The first such statement leases the catalog's version row, so these transactions run one at a time. Each
 //! statement edits a private [`Draft`], and the commit saves what differs. A change to a table also leases
 //! the whole table and raises its layout version, so that its tablets refuse older plans.
+//!
+//! A load, `CREATE TABLE AS` and an index's build do their long work first, and take that lease only at the end.
 
+mod ahead;
 mod alter;
+mod build;
 mod column;
 mod constraint;
+mod courtesy;
 mod dependents;
 mod drop;
 mod fill;
@@ -22,11 +27,13 @@ use lg_catalog::{Access, Catalog, FIRST_OID, Oid, no_such_relation};
 use lg_syntax::ast::{self, Define, RelationKind};
 use lg_types::{Error, HashSet, Result, SqlState, TableId, error};
 
+use self::build::Build;
 pub use self::fill::Fill;
 use crate::resolve::{Origin, Resolver};
 use crate::run::Output;
 use crate::server::Node;
 use crate::session::Session;
+use crate::settings::Isolation;
 use crate::store;
 use crate::syntax::{Admin, refuse};
 
@@ -62,18 +69,45 @@ fn destroy(node: &Arc<Node>, storage: Vec<TableId>) {
 struct Editor<'a> {
     session: &'a mut Session,
     catalog: Catalog,
+    /// Its transaction had done nothing before.
+    is_first: bool,
+    /// Indexes that were built ahead.
+    built: Option<Build>,
 }
 
 impl Session {
-    pub async fn define(&mut self, statement: &Define) -> Result<Output> {
-        let mut editor = self.edit().await?;
+    pub async fn define(&mut self, written: &Define) -> Result<Output> {
+        let (statement, concurrently) = match written {
+            Define::Concurrently(_) if !self.transaction.is_idle() => {
+                return Err(error!(ACTIVE_TRANSACTION, "CONCURRENTLY cannot run inside a transaction block"));
+            }
+            Define::Concurrently(plain) => (&**plain, true),
+            plain => (plain, false),
+        };
+        let has_query = matches!(statement, Define::CreateTable(ast::CreateTable { query: Some(_), .. }));
+        if concurrently || self.progress.alone && !has_query {
+            // It shows no rows, so nothing is owed to a snapshot.
+            self.transaction.level = Isolation::ReadCommitted;
+        }
+        let mut editor = self.begin_edit().await?;
+        editor.session.pass_gates(statement).await?;
+        if has_query && editor.session.may_fill() {
+            editor.read_catalog().await?;
+        } else {
+            if concurrently {
+                editor.lease_to_drop(statement).await?;
+            }
+            Box::pin(editor.build_indexes_ahead(statement)).await?;
+            editor.lease_catalog().await?;
+        }
         let output = editor.apply(statement).await?;
         editor.publish();
         Ok(output)
     }
 
     pub async fn administer(&mut self, admin: &Admin) -> Result<&'static str> {
-        let mut editor = self.edit().await?;
+        let mut editor = self.begin_edit().await?;
+        editor.lease_catalog().await?;
         let tag = match admin {
             Admin::CreateRole { name, options } => {
                 editor.create_role(name, options).map(|()| "CREATE ROLE")?
@@ -98,35 +132,30 @@ impl Session {
         Ok(self.settings.restoring)
     }
 
-    async fn edit(&mut self) -> Result<Editor<'_>> {
+    /// Until [`Editor::lease_catalog`], its catalog is only a copy, and its edits are not kept.
+    async fn begin_edit(&mut self) -> Result<Editor<'_>> {
         self.venue.heavy().await;
-        let first = self.transaction.is_blank();
+        let is_first = self.transaction.is_blank();
         // A failed statement may have left some.
         self.transaction.fills.clear();
         self.begin_write("a change to the catalog").await?;
-        if self.transaction.draft.is_none() {
-            let wait = self.patience();
-            let base = self.node.store.lock(&mut self.txn, wait).await?;
-            if !first && self.transaction.catalog().is_some_and(|pinned| pinned.version != base.version) {
-                return Err(error!(
-                    SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent change to the catalog"
-                ));
-            }
-            self.transaction.draft = Some(Draft { current: base.clone(), base, created: Vec::new() });
-        }
-        Ok(Editor { catalog: Catalog::clone(&self.catalog()), session: self })
+        Ok(Editor { is_first, ..self.editor() })
+    }
+
+    fn editor(&mut self) -> Editor<'_> {
+        Editor { catalog: Catalog::clone(&self.catalog()), session: self, is_first: false, built: None }
     }
 
     pub async fn commit_draft(&mut self, draft: Draft) -> Result<()> {
-        // Storage is made only under the lease that this commit confirms. So whatever exists by now and is not
-        // in the new catalog belongs to nobody, whether it was dropped here or left by a node that died.
-        let tables = draft.current.tables.values();
-        let named: HashSet<_> =
-            tables.flat_map(|table| table.indexes.iter().map(|index| index.id).chain([table.id])).collect();
-        let map = self.node.control.map();
-        let unused =
-            map.tables.keys().copied().filter(|id| *id != TableId::CATALOG && !named.contains(id)).collect();
+        // Storage is made only under a guard, or under the lease that this commit confirms. So without guards,
+        // whatever exists by now and is not in the new catalog was dropped here or left by a node that died.
+        let named = storage_of(&draft.current);
+        let sweeps = draft.current.version != draft.base.version && self.nothing_is_guarded().await;
+        let mut unused = match sweeps {
+            true => Vec::from_iter(self.node.control.map().tables.keys().copied()),
+            false => storage_of(&draft.base).into_iter().chain(draft.created.iter().copied()).collect(),
+        };
+        unused.retain(|id| *id != TableId::CATALOG && !named.contains(id));
         let result = match store::save(&mut self.txn, &draft.base, &draft.current).await {
             Ok(()) => self.txn.commit().await,
             Err(error) => {
@@ -144,6 +173,11 @@ impl Session {
         }
         result
     }
+}
+
+fn storage_of(catalog: &Catalog) -> HashSet<TableId> {
+    let tables = catalog.tables.values();
+    tables.flat_map(|table| table.indexes.iter().map(|index| index.id).chain([table.id])).collect()
 }
 
 fn check_name(name: &str) -> Result<()> {
@@ -165,9 +199,38 @@ fn free_name(parts: &[&str], suffix: &str, taken: impl Fn(&str) -> bool) -> Stri
 }
 
 impl Editor<'_> {
+    /// Brings its copy up to date.
+    async fn read_catalog(&mut self) -> Result<()> {
+        if self.session.transaction.draft.is_none() {
+            self.session.node.store.initialize().await?;
+            self.catalog = Catalog::clone(&*self.session.node.store.refresh().await?);
+        }
+        Ok(())
+    }
+
+    /// Starts its edits afresh from the catalog as it is now, unless the transaction has leased that already.
+    async fn lease_catalog(&mut self) -> Result<()> {
+        let (wait, session) = (self.session.patience(), &mut *self.session);
+        if session.transaction.draft.is_none() {
+            let base = session.node.store.lock(&mut session.txn, wait).await?;
+            if !self.is_first
+                && session.transaction.catalog().is_some_and(|pinned| pinned.version != base.version)
+            {
+                return Err(error!(
+                    SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent change to the catalog"
+                ));
+            }
+            self.catalog = Catalog::clone(&base);
+            session.transaction.draft = Some(Draft { current: base.clone(), base, created: Vec::new() });
+        }
+        Ok(())
+    }
+
     async fn apply(&mut self, statement: &Define) -> Result<Output> {
         let tag = match statement {
             Define::CreateTable(create) => return self.create_table(create).await,
+            Define::Concurrently(_) => return Err(Error::internal("CONCURRENTLY is nested")),
             Define::CreateIndex(create) => self.create_index(create).await.map(|()| "CREATE INDEX")?,
             Define::CreateView(create) => self.create_view(create).await.map(|()| "CREATE VIEW")?,
             Define::CreateSequence { name, if_not_exists, options } => {

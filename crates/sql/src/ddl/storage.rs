@@ -9,6 +9,7 @@ use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId};
 use lg_value::{Expr, Layout};
 
 use super::Editor;
+use super::ahead::Guard;
 use super::fill::{Fill, Unique};
 use crate::program::Writing;
 use crate::run::{Arguments, Edit, Values, index};
@@ -31,13 +32,17 @@ impl Rows {
     }
 }
 
+fn layout_of(table: &Table, of: Option<&Index>) -> Layout {
+    of.map_or_else(|| table.layout(), |index| index::layout(table, index))
+}
+
 fn everything() -> Vec<Span> {
     vec![Span::Range(KeyRange::default())]
 }
 
 impl Session {
     /// A snapshot that lasts the whole transaction would not show it the rows of its own fill.
-    fn may_fill(&self) -> bool {
+    pub(super) fn may_fill(&self) -> bool {
         self.transaction.isolation() != lg_txn::Isolation::RepeatableRead
     }
 
@@ -63,17 +68,14 @@ impl Session {
         if !self.may_fill() || planned.require_lease || !empty || self.txn.is_attached_to(planned.id) {
             return Ok(None);
         }
-        let mut editor = self.edit().await?;
+        let mut editor = self.begin_edit().await?;
+        editor.session.pass_gate(&planned.name, Mode::Exclusive).await?;
+        editor.read_catalog().await?;
         if editor.catalog.tables.get(&planned.name).is_none_or(|table| **table != *planned) {
             return Ok(None);
         }
         // Queueing behind another COPY would deadlock with its next batch.
-        let locking = Locking { wait: Wait::For(Duration::ZERO), ..Locking::without_rows(Mode::Exclusive) };
-        let alone =
-            match editor.session.txn.lock(lg_txn::Table::system(planned.id), everything(), locking).await {
-                Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => false,
-                leased => leased.map(|_| true)?,
-            };
+        let alone = editor.try_whole(planned.id, Wait::For(Duration::ZERO)).await?;
         if !alone || !editor.session.is_empty(planned).await? {
             return Ok(None);
         }
@@ -84,9 +86,11 @@ impl Session {
     }
 
     pub async fn finish_load(&mut self, table: &Table) -> Result<()> {
-        let mut editor = Editor { catalog: lg_catalog::Catalog::clone(&self.catalog()), session: self };
+        let mut editor = self.editor();
         editor.finish_fills().await?;
-        editor.put_table(table);
+        // Nothing else of it can have changed under its lease.
+        let access = editor.catalog.table(&table.name)?.access.clone();
+        editor.put_table(&Table { access, ..table.clone() });
         editor.publish();
         Ok(())
     }
@@ -134,14 +138,17 @@ impl Editor<'_> {
         self.catalog.tables.insert(table.name.clone(), Arc::new(table.clone()));
     }
 
-    async fn create_storage(&mut self) -> Result<TableId> {
-        let id = self.session.node.gateway.create_table().await?;
-        self.session.transaction.draft.iter_mut().for_each(|draft| draft.created.push(id));
-        Ok(id)
+    /// It comes with a guard if the catalog is not leased yet.
+    async fn create_storage(&mut self) -> Result<(TableId, Option<Guard>)> {
+        let (node, draft) = (&self.session.node, &mut self.session.transaction.draft);
+        let guard = if draft.is_none() { Some(Guard::take(node).await?) } else { None };
+        let id = node.gateway.create_table().await?;
+        draft.iter_mut().for_each(|draft| draft.created.push(id));
+        Ok((id, guard))
     }
 
     pub(super) async fn new_storage(&mut self, layout: Layout) -> Result<TableId> {
-        let id = self.create_storage().await?;
+        let (id, _) = self.create_storage().await?;
         self.adopt(id, layout).await.map(|()| id)
     }
 
@@ -154,26 +161,38 @@ impl Editor<'_> {
     /// New storage for `table` or one of its indexes, which this statement will write and then
     /// [`Editor::finish_fills`].
     pub(super) async fn storage_to_fill(&mut self, table: &Table, of: Option<&Index>) -> Result<TableId> {
-        let layout = of.map_or_else(|| table.layout(), |index| index::layout(table, index));
         if !self.session.may_fill() {
-            return self.new_storage(layout).await;
+            return self.new_storage(layout_of(table, of)).await;
         }
+        let fill = self.start_fill(table, of).await?;
+        Ok(self.session.transaction.fills.push_mut(fill).id)
+    }
+
+    pub(super) async fn start_fill(&mut self, table: &Table, of: Option<&Index>) -> Result<Fill> {
         let (constraint, names, columns) = match of {
             Some(index) => (&*index.name, table.names(&index.columns), (0..index.columns.len()).collect()),
             None => (table.key_name(), table.names(&table.key), table.key.clone()),
         };
         let unique =
             Unique { constraint: constraint.into(), names, columns, context: self.session.context() };
-        let (id, node) = (self.create_storage().await?, self.session.node.clone());
-        let fill = Fill::start(node, id, layout, of.is_none_or(Index::is_unique).then_some(unique)).await?;
-        self.session.transaction.fills.push(fill);
-        Ok(id)
+        let (storage, node) = (self.create_storage().await?, self.session.node.clone());
+        Fill::start(node, storage, layout_of(table, of), of.is_none_or(Index::is_unique).then_some(unique))
+            .await
     }
 
-    async fn finish_fills(&mut self) -> Result<()> {
-        for mut fill in std::mem::take(&mut self.session.transaction.fills) {
+    /// Saves the rest of their rows, and only then leases the catalog.
+    pub(super) async fn finish_fills(&mut self) -> Result<()> {
+        let mut fills = std::mem::take(&mut self.session.transaction.fills);
+        for fill in &mut fills {
             fill.finish().await.inspect_err(|_| self.session.progress.failed_row = fill.failed_row)?;
-            self.adopt(fill.id, fill.layout).await?;
+        }
+        self.lease_catalog().await?;
+        for mut fill in fills {
+            if let Some((guard, draft)) = fill.guard.take().zip(self.session.transaction.draft.as_mut()) {
+                draft.created.push(fill.id);
+                guard.hand_over(draft.base.version).await?;
+            }
+            self.adopt(fill.id, fill.layout.clone()).await?;
         }
         Ok(())
     }

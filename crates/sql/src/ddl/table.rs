@@ -7,10 +7,11 @@ use lg_types::{Error, Result, TableId, error};
 use super::Editor;
 use super::column::{plain_column, row_id_column};
 use super::constraint::Declared;
-use crate::program::Program;
+use crate::program::{Insert, Program};
 use crate::run::{Arguments, Count, Output};
 use crate::settings::boolean;
 use crate::syntax::refuse;
+use crate::system::Vocabulary;
 
 /// PostgreSQL has these too.
 const OTHER_OPTIONS: [&str; 7] = [
@@ -65,16 +66,8 @@ impl Editor<'_> {
         self.catalog.tables.insert(table.name.clone(), table.clone().into());
         set_options(&mut table, &create.options)?;
         create.columns.iter().try_for_each(|column| self.define_column(&mut table, column))?;
-        let mut source = None;
         if let Some(query) = &create.query {
-            let bound = self.session.bound_query(query).await?;
-            refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
-            bound
-                .columns
-                .iter()
-                .flatten()
-                .try_for_each(|(name, ty)| plain_column(&mut table, name.clone(), ty.clone()))?;
-            source = Some(Program::new(bound, self.session.unreadable_indexes())?);
+            return self.create_table_as(table, query, create.if_not_exists).await;
         }
         let (keys, others): (Vec<_>, Vec<_>) =
             create.constraints.iter().map(Declared::of).partition(Declared::is_primary_key);
@@ -88,14 +81,36 @@ impl Editor<'_> {
             self.add_constraint(&mut table, constraint).await?;
         }
         self.put_table(&table);
-        let Some(source) = source else { return Ok(Output::done("CREATE TABLE")) };
+        Ok(Output::done("CREATE TABLE"))
+    }
+
+    async fn create_table_as(
+        &mut self,
+        mut table: Table,
+        query: &ast::Query,
+        if_not_exists: bool,
+    ) -> Result<Output> {
+        let bound = self.session.bound_query(query).await?;
+        refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
+        for (name, ty) in bound.columns.iter().flatten() {
+            plain_column(&mut table, name.clone(), ty.clone())?;
+        }
+        row_id_column(&mut table);
         // Its first rows are part of its creation.
-        self.put_table(&Table { require_lease: false, ..table.clone() });
-        self.publish();
-        let program = source.feeding(self.session.copy_from(&table.name, &[])?.0)?;
+        let require_lease = std::mem::take(&mut table.require_lease);
+        table.id = self.storage_to_fill(&table, None).await?;
+        let (insert, _) = Insert::of_given(Vocabulary::beside(&self.catalog), &table.clone().into(), &[])?;
+        let program = Program::new(bound, self.session.unreadable_indexes())?.feeding(insert)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
         let count: Count = self.session.run(&program, &arguments).await?.count;
-        self.put_table(&table);
+        // The catalog may have changed meanwhile.
+        self.catalog.tables.remove(&table.name);
+        self.finish_fills().await?;
+        if !self.may_create(&table.name, if_not_exists)? {
+            return Ok(Output::done("CREATE TABLE"));
+        }
+        let oid = self.new_oid();
+        self.put_table(&Table { oid, require_lease, ..table });
         Ok(Output::rows("SELECT", count, Vec::new()))
     }
 

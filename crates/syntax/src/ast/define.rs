@@ -40,6 +40,8 @@ pub enum Define {
         if_exists: bool,
         owner: Option<String>,
     },
+    /// `CREATE INDEX`, `DROP INDEX` or `REINDEX`, with that word.
+    Concurrently(Box<Define>),
     Reindex {
         table: Name,
     },
@@ -53,6 +55,12 @@ pub enum Define {
         if_exists: bool,
         cascade: bool,
     },
+}
+
+impl Define {
+    pub fn concurrently_if(self, written: bool) -> Define {
+        if written { Define::Concurrently(Box::new(self)) } else { self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -22,7 +22,6 @@ const VERBS: &[&str] = &[
     "reindex index",
     "reindex schema",
     "reindex system",
-    "reindex table concurrently",
     "security label",
     "commit prepared",
     "rollback prepared",
@@ -63,7 +62,8 @@ impl Parser<'_> {
             "truncate" => |parser| Ok(Command::Define(Box::new(parser.truncate()?))),
             "reindex" => |parser| {
                 parser.expect("table")?;
-                Ok(Command::Define(Box::new(Define::Reindex { table: parser.qualified_name()? })))
+                let (concurrently, table) = (parser.eat("concurrently"), parser.qualified_name()?);
+                Ok(Command::Define(Box::new(Define::Reindex { table }.concurrently_if(concurrently))))
             },
             "set" => Self::set,
             "reset" => |parser| parser.setting_or_all().map(Command::Reset),
@@ -123,9 +123,10 @@ impl Parser<'_> {
     }
 
     fn drop(&mut self) -> Result<Define> {
-        self.refuse_any("DROP", &["index concurrently"])?;
-        let (kind, if_exists) = (self.relation_kind()?, self.eat("if exists"));
-        Ok(Define::Drop { kind, if_exists, names: self.list(Self::qualified_name)?, cascade: self.cascade() })
+        let kind = self.relation_kind()?;
+        let concurrently = kind == RelationKind::Index && self.eat("concurrently");
+        let (if_exists, names) = (self.eat("if exists"), self.list(Self::qualified_name)?);
+        Ok(Define::Drop { kind, if_exists, names, cascade: self.cascade() }.concurrently_if(concurrently))
     }
 
     fn truncate(&mut self) -> Result<Define> {

@@ -27,7 +27,10 @@ impl Parser<'_> {
                 name: self.qualified_name()?,
                 options: self.sequence_options()?,
             },
-            index => Define::CreateIndex(self.create_index(index == "unique index")?),
+            index => {
+                let concurrently = self.eat("concurrently");
+                Define::CreateIndex(self.create_index(index == "unique index")?).concurrently_if(concurrently)
+            }
         })
     }
 
@@ -100,7 +103,6 @@ impl Parser<'_> {
     }
 
     fn create_index(&mut self, unique: bool) -> Result<CreateIndex> {
-        self.refuse_any("CREATE INDEX", &["concurrently"])?;
         let if_not_exists = self.eat("if not exists");
         let name = if if_not_exists || !self.sees("on") { Some(self.name()?) } else { None };
         self.expect("on")?;

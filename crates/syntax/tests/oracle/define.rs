@@ -103,6 +103,7 @@ pub fn define(node: &mut Node) -> Read<Define> {
                 columns: node.all("indexParams", column)?,
                 options: node.all("options", storage_option)?,
             })
+            .concurrently_if(node.flag("concurrent"))
         }
         "ViewStmt" if node.is("withCheckOption", "NO_CHECK_OPTION") => Define::CreateView(CreateView {
             name: node.one("view", relation)?,
@@ -145,7 +146,12 @@ pub fn define(node: &mut Node) -> Read<Define> {
             Define::AlterTable { name, if_exists, changes: vec![change] }
         }
         "ReindexStmt" if node.is("kind", "REINDEX_OBJECT_TABLE") => {
-            Define::Reindex { table: node.one("relation", relation)? }
+            let concurrently = match &node.all("params", option)?[..] {
+                [] => false,
+                [(name, _)] if name == "concurrently" => true,
+                _ => return node.unknown(),
+            };
+            Define::Reindex { table: node.one("relation", relation)? }.concurrently_if(concurrently)
         }
         "TruncateStmt" => {
             cascade(node);
@@ -159,7 +165,8 @@ pub fn define(node: &mut Node) -> Read<Define> {
             names: node.all("objects", |object| object.texts("items").map(name))?,
             if_exists,
             cascade: cascade(node),
-        },
+        }
+        .concurrently_if(node.flag("concurrent")),
         _ => return node.unknown(),
     })
 }

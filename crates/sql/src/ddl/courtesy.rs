@@ -1,0 +1,88 @@
+//! Leases a whole table without keeping its writers in line behind a long transaction.
+
+use std::time::Duration;
+
+use lg_syntax::ast::Define;
+use lg_txn::{Locking, Wait};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Editor;
+
+/// How long it waits before it lets the writers behind it pass, and how long they then have.
+const TURN: Duration = Duration::from_millis(500);
+/// A table may never be free for that long, so after this many turns it waits twice as long, and so on.
+const TURNS_TO_DOUBLE: u32 = 20;
+
+pub(super) struct Courtesy {
+    turns: u32,
+    deadline: Option<Instant>,
+}
+
+impl Editor<'_> {
+    /// Whether it has every lease on the table within `wait`.
+    pub(super) async fn try_whole(&mut self, id: TableId, wait: Wait) -> Result<bool> {
+        let locking = Locking { wait, ..Locking::without_rows(Mode::Exclusive) };
+        let everything = vec![Span::Range(KeyRange::default())];
+        match self.session.txn.lock(lg_txn::Table::system(id), everything, locking).await {
+            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => Ok(false),
+            leased => leased.map(|_| true),
+        }
+    }
+
+    pub(super) fn courtesy(&self) -> Courtesy {
+        Courtesy {
+            turns: 0,
+            deadline: self.session.settings.lock_timeout.map(|limit| Instant::now() + limit),
+        }
+    }
+
+    /// Leases the catalog and the table, or else gives both up for a while and returns false.
+    pub(super) async fn lease_courteously(&mut self, id: TableId, courtesy: &mut Courtesy) -> Result<bool> {
+        self.lease_catalog().await?;
+        let left = |deadline: Instant| Wait::For(deadline.saturating_duration_since(Instant::now()));
+        let turn = if self.is_first {
+            TURN * (1 << (courtesy.turns / TURNS_TO_DOUBLE).min(10))
+        } else {
+            Duration::MAX
+        };
+        match timeout(turn, self.try_whole(id, courtesy.deadline.map_or(Wait::Forever, left))).await {
+            Ok(leased) => leased?
+                .then_some(true)
+                .ok_or_else(|| error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")),
+            Err(_) => {
+                courtesy.turns += 1;
+                self.give_way().await;
+                sleep(TURN).await;
+                Ok(false)
+            }
+        }
+    }
+
+    /// Ends its leases, which it can only if its transaction has nothing else to lose.
+    pub(super) async fn give_way(&mut self) {
+        if self.is_first {
+            self.session.restart_transaction().await;
+            self.session
+                .transaction
+                .draft
+                .take()
+                .into_iter()
+                .for_each(|draft| draft.abandon(&self.session.node));
+            self.session.begin_work();
+        }
+    }
+
+    /// For `DROP INDEX CONCURRENTLY`. Its mistakes are left for it to find under its leases.
+    pub(super) async fn lease_to_drop(&mut self, statement: &Define) -> Result<()> {
+        let Define::Drop { names, cascade, .. } = statement else { return Ok(()) };
+        crate::syntax::refuse([(names.len() > 1 || *cascade, "DROP INDEX CONCURRENTLY of several objects")])?;
+        let table = names[0].relation().ok().and_then(|name| self.catalog.table_with_index(&name).cloned());
+        if let Some(table) = table.filter(|table| self.check_owner(&table.name).is_ok()) {
+            self.session.txn.refuse_any_attached(table.id).await?;
+            let mut courtesy = self.courtesy();
+            while !self.lease_courteously(table.id, &mut courtesy).await? {}
+        }
+        Ok(())
+    }
+}
