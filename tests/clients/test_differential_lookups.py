@@ -16,13 +16,14 @@ TABLES = """
     DROP TABLE IF EXISTS lk_buyer, lk_order, lk_line;
     CREATE TABLE lk_buyer (id int PRIMARY KEY, name text, boss int);
     CREATE TABLE lk_order (id bigint PRIMARY KEY, buyer int, state text, day int NOT NULL, code varchar(9),
-        paid bool, total numeric(8,2), at timestamp);
+        paid bool, total numeric(8,2), at timestamp, due date);
     CREATE TABLE lk_line (ord bigint, no int, item int, note text, PRIMARY KEY (ord, no));
     INSERT INTO lk_buyer SELECT g, nullif('b' || g, 'b7'), nullif(g / 3, 0) FROM generate_series(1, 40) g;
     INSERT INTO lk_order SELECT g, CASE WHEN g % 3 = 0 THEN 1 ELSE nullif(g * 7 % 44, 5) END,
         CASE WHEN g % 50 = 0 THEN 'new' WHEN g % 31 = 0 THEN NULL WHEN g % 7 = 0 THEN 'held' ELSE 'done' END,
         g * 11 % 60, CASE WHEN g % 9 > 0 THEN 'c' || g END, CASE WHEN g % 13 > 0 THEN g % 20 > 0 END,
-        nullif(g % 17, 3) / 4.0, timestamp '2027-03-10' + nullif(g % 200, 9) * interval '50 min'
+        nullif(g % 17, 3) / 4.0, timestamp '2027-03-10' + nullif(g % 200, 9) * interval '50 min',
+        date '2027-03-12' + g % 5
         FROM generate_series(1, {rows}) g;
     INSERT INTO lk_line SELECT o, n, nullif((o + n) % 25, 4), 'n' || o % 5
         FROM generate_series(1, {rows}, 2) o, generate_series(1, 3) n WHERE (o + n) % 5 > 0;
@@ -39,6 +40,7 @@ INDEXES = [
     "INDEX ON lk_order (state, day, total)",
     "INDEX ON lk_order (day)",
     "INDEX ON lk_order (at)",
+    "INDEX ON lk_order (due)",
     "INDEX ON lk_order (paid, total)",
     "INDEX ON lk_order (total)",
     "INDEX ON lk_line (item)",
@@ -81,7 +83,11 @@ class Queries:
             f"o.{column} {self.pick('<', '<=', '>', '>=', '<>')} {a}",
             f"o.{column} BETWEEN {a} AND {b}",
             f"o.{column} IS {self.pick('', 'NOT ')}NULL",
-            self.pick("o.paid", "NOT o.paid"),
+            self.pick("o.paid", "NOT o.paid", "o.paid IS FALSE", "o.paid IS NOT TRUE", "o.code::text = 'c8'"),
+            f"({a} IS NULL OR o.{column} = {a})",
+            self.pick("1 = 0", "2 > 1", "o.buyer = current_setting('lk.buyer')::int"),
+            f"o.at {self.pick('=', '<', '>=')} timestamptz '2027-03-14 {self.pick(1, 3, 4)}:{self.pick(10, 20, 50)}'",
+            f"o.due {self.pick('=', '<', '>')} timestamp{self.pick('', 'tz')} '2027-03-14 {self.pick(0, 9)}:00'",
             f"o.code LIKE '{self.pick('c1%', 'c2_', 'c33', '%4', 'c1%1', '')}'",
             f"(o.day, o.id) {self.pick('<', '>=')} ({self.value('day')}, {self.value('id')})",
         )
@@ -126,7 +132,13 @@ class Queries:
             f"SELECT count(*), count(DISTINCT day), avg(total), sum(id) FILTER (WHERE paid) {orders}",
             f"SELECT state, max(at), string_agg(code, ',' ORDER BY id) {orders} GROUP BY 1 HAVING count(*) > 1",
             f"SELECT state, paid, count(*) {orders} GROUP BY ROLLUP (state, paid)",
-            f"SELECT DISTINCT buyer {orders} ORDER BY 1",
+            f"SELECT DISTINCT {column}, buyer {orders} ORDER BY 1 {self.pick('', 'DESC')}, 2 {self.limit()}",
+            f"SELECT o.id, count(l.no) FROM lk_order o LEFT JOIN lk_line l ON l.ord = o.id WHERE {where}"
+            f" GROUP BY o.id {self.pick('', '', 'HAVING count(*) > 2')} {self.first()}",
+            f"SELECT * FROM (SELECT id, day {orders} UNION {self.pick('', 'ALL')} SELECT ord, item FROM lk_line) u"
+            f" ORDER BY {self.pick('id, day', 'day DESC, id')} {self.limit()}",
+            f"SELECT o.id, l.no FROM lk_order o JOIN lk_line l ON l.ord = o.id WHERE {where}"
+            f" {self.first('l.no')} FOR UPDATE OF o {self.pick('', 'SKIP LOCKED')}",
             f"SELECT DISTINCT ON (buyer) buyer, id, count(*) OVER () {orders} ORDER BY buyer, day, id",
             f"SELECT EXISTS (SELECT {orders}), (SELECT id {orders})",
             f"SELECT o.id, l.* FROM lk_order o {join} lk_line l ON l.ord = o.id WHERE {self.pick(where, item)}",
@@ -181,6 +193,7 @@ def test_lookups(db, postgres_url, seed):
         for connection in db, postgres:
             connection.prepare_threshold = None
             connection.execute(";".join([TABLES.format(rows=rows), *indexes]))
+            connection.execute("SET lk.buyer = 6")
             connection.execute(f"SET default_transaction_isolation = '{level}'; SET TimeZone = 'America/New_York'")
         for number, query in enumerate(queries):
             if number == QUERIES * 2 // 3:

@@ -10,14 +10,22 @@ use tokio::sync::OnceCell;
 
 use crate::batch::Batch;
 use crate::plan::{Names, Plan, Rooted, Source};
-use crate::shortcut::Bypass;
+use crate::shortcut::{Bypasses, Shortcut};
 
 /// A whole query, or what is left of a statement below its session's operators. It is optimised for each run.
 pub struct Part {
     pub root: Rooted,
     pub common: Arc<Common>,
     /// What the session should try first.
-    pub bypass: Option<Bypass>,
+    pub(crate) bypasses: Bypasses,
+    /// Gives only the first rows: as many as the parameter with this number says.
+    pub head: Option<(usize, Shortcut)>,
+}
+
+impl Part {
+    pub fn new(root: Rooted, common: Arc<Common>) -> Part {
+        Part { root, common, bypasses: Bypasses::default(), head: None }
+    }
 }
 
 /// What the operators of one statement refer to by number.

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 
 use crate::ADMIN;
 use crate::resolve::Format1;
+use crate::run::Hints;
 use crate::statement::Plans;
 
 pub const TABLE: lg_txn::Table = lg_txn::Table { id: TableId::CATALOG, version: None };
@@ -94,6 +95,7 @@ pub struct Known {
 pub struct Store {
     gateway: Arc<Gateway>,
     known: ArcSwap<Known>,
+    pub hints: Hints,
     /// When the last successful check began. Held during a check, so that callers share them.
     checked: tokio::sync::Mutex<Option<Instant>>,
     in_use: Notify,
@@ -108,7 +110,16 @@ impl Store {
     pub fn start(gateway: Arc<Gateway>) -> Arc<Store> {
         let known = ArcSwap::from_pointee(Known { catalog: Arc::new(empty()), plans: Plans::default() });
         let ((checked, in_use, marked, trusted_until), started) = (Default::default(), Instant::now());
-        let store = Arc::new(Store { gateway, known, checked, in_use, marked, started, trusted_until });
+        let store = Arc::new(Store {
+            gateway,
+            known,
+            hints: Hints::default(),
+            checked,
+            in_use,
+            marked,
+            started,
+            trusted_until,
+        });
         let watcher = store.clone();
         tokio::spawn(async move {
             loop {

@@ -85,8 +85,7 @@ async fn an_index_built_beside_writers_and_a_death_lists_every_row_once() {
         // The build cannot end before this transaction does, and writers must get on meanwhile.
         holder.batch_execute("BEGIN; INSERT INTO parcels VALUES (0, 7, 0)").await.unwrap();
         tokio::join!(build("CREATE INDEX CONCURRENTLY by_hub ON parcels (hub)"), async {
-            let waiting =
-                "SELECT FROM leasegrid.leases WHERE table_name = 'parcels' AND token IS NULL AND coalesce(key, '') = ''";
+            let waiting = "SELECT FROM leasegrid.leases WHERE table_name = 'parcels' AND token IS NULL AND coalesce(key, '') = ''";
             while holder.query(waiting, &[]).await.unwrap().is_empty() {}
             more_writes(100).await;
             holder.batch_execute("COMMIT").await.unwrap();

@@ -54,9 +54,34 @@ async fn lookups_take_the_cheapest_way_and_see_whole_transactions() {
             "SELECT * FROM orders WHERE state = 'done' ORDER BY id DESC LIMIT 1 FOR UPDATE SKIP LOCKED",
             "by_state",
         ),
+        ("SELECT * FROM orders WHERE (NULL IS NULL OR day = 1) AND (7 IS NULL OR buyer = 7)", "by_buyer"),
+        ("SELECT DISTINCT day FROM orders ORDER BY day LIMIT 3", "by_day"),
+        (
+            "SELECT FROM orders o JOIN lines l ON l.ord = o.id ORDER BY day LIMIT 1 FOR UPDATE OF o",
+            "by_day by_order",
+        ),
         ("DELETE FROM orders WHERE state = 'done' AND day = 4", "by_day"),
     ] {
         assert_eq!(ways(&client, query, &[]).await, expected, "{query}");
+    }
+
+    // A node remembers where it last found a unique value, which must not outlast a change made through another.
+    let other = cluster.connect(2).await;
+    other
+        .batch_execute(
+            "CREATE TABLE tags (id int PRIMARY KEY, tag int UNIQUE); INSERT INTO tags VALUES (1, 1), (2, 2)",
+        )
+        .await
+        .unwrap();
+    for (change, expected) in [
+        ("SELECT", Some(1)),
+        ("UPDATE tags SET tag = 3 - tag", Some(2)),
+        ("UPDATE tags SET id = 5 WHERE id = 2", Some(5)),
+        ("UPDATE tags SET tag = NULL WHERE id = 5", None),
+    ] {
+        other.batch_execute(change).await.unwrap();
+        let found = client.query_opt("SELECT id FROM tags WHERE tag = 1", &[]).await.unwrap();
+        assert_eq!(found.map(|row| row.get::<_, i32>(0)), expected, "{change}");
     }
 
     // Each transaction moves a line to the other order, and keeps each order's total the sum of its lines.

@@ -2,10 +2,11 @@
 
 use lg_catalog::Table;
 use lg_types::{Key, KeyRange, Result, Span};
-use lg_value::{Comparison, Env, Expr, Kind, Type, Value, key};
+use lg_value::{Env, Expr, Kind, Type, Value, key};
 use smallvec::SmallVec;
 
-use super::{Ids, Scan, expr};
+use super::test::{Form, Test};
+use super::{Ids, Scan};
 
 /// A query plans each range on its own, and each further `IN` list multiplies the keys of the first.
 const MAX_RANGES: usize = 32;
@@ -29,24 +30,6 @@ struct Path {
     limits: Vec<Test>,
     /// Every column of a unique key is given.
     whole: bool,
-}
-
-/// What a condition asks of one column.
-#[derive(Clone, Debug, PartialEq)]
-pub(super) struct Test {
-    pub form: Form,
-    value: Expr,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Form {
-    Compare(Comparison),
-    /// `= ANY (value)`.
-    Listed,
-    Null,
-    NotNull,
-    /// Its range has all that start as the pattern does, and so perhaps too many.
-    Like,
 }
 
 /// How few rows a path is likely to reach, fewest first.
@@ -75,77 +58,8 @@ struct Keys<'a> {
     unique: bool,
 }
 
-impl Test {
-    /// It allows one value.
-    pub fn fixes(&self) -> bool {
-        matches!(self.form, Form::Compare(Comparison::Eq) | Form::Null)
-    }
-
-    /// How many values an equality allows, if that is known.
-    fn count(&self) -> Option<usize> {
-        match &self.value.kind {
-            _ if self.fixes() => Some(1),
-            Kind::List => Some(self.value.args.len()),
-            _ => Some(expr::as_constant(&self.value)?.as_array()?.len()),
-        }
-    }
-
-    /// The keys after `prefix` that a limit allows, given its value.
-    fn range(&self, prefix: &[&Value], value: &Value) -> Option<KeyRange> {
-        let with = |last| key::encode(prefix.iter().copied().chain([last]));
-        match self.form {
-            Form::Compare(op) => passing(prefix, op, value),
-            Form::Like => {
-                let start = Value::Text(value.as_str()?.split(WILDCARDS).next()?.into());
-                // Without the byte that ends a text.
-                Some(KeyRange::with_prefix(with(&start).split_last()?.1.into()))
-            }
-            _ => Some(KeyRange { start: Key::default(), end: Some(with(&Value::Null)) }),
-        }
-    }
-}
-
-const WILDCARDS: [char; 3] = ['%', '_', '\\'];
-
 pub(super) fn alternatives(expr: &Expr) -> Vec<&Expr> {
     if expr.kind == Kind::Or { expr.args.iter().flat_map(alternatives).collect() } else { vec![expr] }
-}
-
-impl Scan {
-    /// What `condition` asks of the column at `position`. `own` has all of the scan's columns.
-    pub(super) fn test_of(&self, position: usize, condition: &Expr, own: &Ids) -> Option<Test> {
-        let (column, _) = self.columns.iter().find(|(_, own)| *own == position)?;
-        let is_tested = |tested: &Expr| expr::as_column(tested) == Some(column.id);
-        let fits = |tested, value| is_tested(tested) && !expr::reads(value, own) && !expr::is_volatile(value);
-        let is_null = |test: &Expr| test.kind == Kind::IsNull && is_tested(&test.args[0]);
-        let is_anchored = |pattern| {
-            !expr::as_constant(pattern)
-                .and_then(Value::as_str)
-                .is_some_and(|text| text.starts_with(WILDCARDS))
-        };
-        let (equal, truth) = (Form::Compare(Comparison::Eq), |truth| Expr::constant(truth, Type::Bool));
-        let (form, value) = match (&condition.kind, &condition.args[..]) {
-            (Kind::Compare(Comparison::Ne), _) => return None,
-            (&Kind::Compare(op), [left, right]) if fits(left, right) => (Form::Compare(op), right.clone()),
-            (Kind::Compare(op), [left, right]) if fits(right, left) => {
-                (Form::Compare(op.flip()), left.clone())
-            }
-            (Kind::Quantified { op: Comparison::Eq, any: true }, [left, right]) if fits(left, right) => {
-                (Form::Listed, right.clone())
-            }
-            (Kind::Call(call), [left, right])
-                if call.name() == "~~" && fits(left, right) && is_anchored(right) =>
-            {
-                (Form::Like, right.clone())
-            }
-            _ if is_tested(condition) => (equal, truth(true)),
-            _ if is_null(condition) => (Form::Null, expr::null(column.ty.clone())),
-            (Kind::Not, [test]) if is_tested(test) => (equal, truth(false)),
-            (Kind::Not, [test]) if is_null(test) => (Form::NotNull, expr::null(column.ty.clone())),
-            _ => return None,
-        };
-        Some(Test { form, value })
-    }
 }
 
 impl Keys<'_> {
@@ -167,8 +81,10 @@ impl Keys<'_> {
             };
             path.equal.push(equal);
         }
-        path.whole = self.unique && path.equal.len() == self.columns.len() && !path.has(&[Form::Null]);
-        let exact = conditions.is_empty() && !path.has(&[Form::Like]);
+        path.whole = self.unique
+            && path.equal.len() == self.columns.len()
+            && path.equal.iter().all(|test| test.form != Form::Null);
+        let exact = conditions.is_empty() && path.limits.iter().all(Test::is_exact);
         (path, exact)
     }
 
@@ -198,10 +114,6 @@ impl Path {
                 .is_some_and(|keys| keys <= MAX_RANGES)
     }
 
-    fn has(&self, forms: &[Form]) -> bool {
-        self.equal.iter().chain(&self.limits).any(|test| forms.contains(&test.form))
-    }
-
     /// A guess from its form alone.
     fn likely_rows(&self) -> f64 {
         let is_vague = |test: &Test| test.form == Form::Null || test.value.ty == Type::Bool;
@@ -219,9 +131,8 @@ impl Path {
     }
 
     fn reach(&self) -> Reach {
-        use Comparison::*;
-        let has_limit = |strict, weak| self.has(&[Form::Compare(strict), Form::Compare(weak), Form::Like]);
-        match (has_limit(Gt, Ge), has_limit(Lt, Le)) {
+        let has_limit = |upper| self.limits.iter().any(|limit| limit.bounds(upper));
+        match (has_limit(false), has_limit(true)) {
             _ if self.whole => Reach::Rows,
             _ if !self.equal.is_empty() => Reach::Prefix,
             (true, true) => Reach::ClosedRange,
@@ -259,29 +170,12 @@ impl Path {
             }
             let mut range = KeyRange::with_prefix(with(None));
             for (limit, value) in self.limits.iter().zip(&limits) {
-                range = range.intersect(&limit.range(prefix, value)?)?;
+                range = range.intersect(&limit.range(prefix, value, env.context())?)?;
             }
             Some(Span::Range(range))
         }));
         Ok(())
     }
-}
-
-/// Of the keys that start with `prefix`, this range has just those whose next column passes a test other than `<>`.
-pub fn passing(prefix: &[&Value], op: Comparison, value: &Value) -> Option<KeyRange> {
-    let with = |last| key::encode(prefix.iter().copied().chain([last]));
-    let equal = KeyRange::with_prefix(with(value));
-    // NULL sorts last, and passes no comparison.
-    let upwards = |start| KeyRange { start, end: Some(with(&Value::Null)) };
-    Some(match op {
-        _ if value.is_null() => return None,
-        Comparison::Eq => equal,
-        Comparison::Ne => KeyRange::default(),
-        Comparison::Lt => KeyRange { end: Some(equal.start), ..KeyRange::default() },
-        Comparison::Le => KeyRange { end: equal.end, ..KeyRange::default() },
-        Comparison::Gt => upwards(equal.end?),
-        Comparison::Ge => upwards(equal.start),
-    })
 }
 
 impl Scan {

@@ -4,7 +4,8 @@ use lg_catalog::Table;
 use lg_types::TableId;
 use lg_value::Expr;
 
-use super::access::{Form, Test, alternatives};
+use super::access::alternatives;
+use super::test::{Form, Test};
 use super::{Access, Ids, Reach, Scan, SortKey, expr};
 
 #[derive(Clone, Debug)]

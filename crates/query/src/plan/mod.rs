@@ -8,16 +8,18 @@ mod candidate;
 mod display;
 pub mod expr;
 mod op;
+mod test;
 mod write;
 
 use lg_types::{HashMap, HashSet};
 use lg_value::{Expr, Kind, Type};
 use serde::{Deserialize, Serialize};
 
-pub use access::{Access, Reach, passing};
+pub use access::{Access, Reach};
 pub use candidate::Candidate;
 pub use display::describe;
 pub use op::*;
+pub use test::passing;
 pub use write::*;
 
 pub type Id = usize;

@@ -7,6 +7,7 @@
 //! `block` takes joins and conditions apart, `order` puts them in sequence, and `relation` plans each thing joined.
 
 mod block;
+mod bypass;
 mod display;
 mod order;
 mod relation;
@@ -16,31 +17,20 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use lg_catalog::Table;
 use lg_types::{HashMap, TableId};
-use lg_value::{Expr, Kind, Layout};
+use lg_value::{Expr, Kind, Layout, Type};
 
+pub use self::bypass::{Bypass, Bypasses};
 use self::order::{Demand, Planner};
 use crate::optimize::{prune, push};
-use crate::plan::{
-    self, Access, Column, Id, Ids, JoinKind, Names, Op, Plan, Reach, Rooted, SetCall, Source, expr,
-};
-use crate::{Common, Part};
+use crate::plan::{Access, Column, Id, JoinKind, Names, Op, Plan, Reach, Rooted, SetCall, Source, expr};
 
 /// A larger plan takes longer to put in order than to run in the engine.
 const MAX_OPERATORS: usize = 100;
 
-/// A way around the engine, or around its scans.
-pub enum Bypass {
-    Whole(Shortcut),
-    /// The engine runs `rest`, which reads each piece as the shared query of that number.
-    Pieces {
-        pieces: Vec<(usize, Shortcut)>,
-        rest: Arc<Part>,
-    },
-}
-
 /// Its rows have a place for every column, by that column's number, which is NULL until a step fills it.
 pub struct Shortcut {
-    /// They begin with one row.
+    /// What the session can tell, each as a column of the row that `steps` begin with.
+    pub told: Vec<(Id, Expr)>,
     pub steps: Vec<Step>,
     pub width: usize,
     pub result: Vec<Expr>,
@@ -120,6 +110,8 @@ pub struct Enough {
     pub ties: Vec<Expr>,
     /// Each span must give that many.
     pub apart: bool,
+    /// The limit is on groups, so it counts values of `ties` and not rows.
+    pub grouped: bool,
 }
 
 impl Step {
@@ -144,15 +136,18 @@ impl Shortcut {
     pub fn of(rooted: &Rooted, tables: &[Arc<Table>], unreadable: &[TableId]) -> Option<Shortcut> {
         let ops = rooted.plan.ops();
         let scans = ops.iter().any(|op| matches!(op, Op::Scan(_)));
-        if !scans || ops.len() > MAX_OPERATORS || rooted.plan.any_expr(expr::is_volatile) {
+        if !scans || ops.len() > MAX_OPERATORS || rooted.plan.any_expr(Expr::is_volatile) {
             return None;
         }
-        let (Rooted { plan, columns }, names) = numbered_from_zero(rooted.clone());
+        let (Rooted { mut plan, columns }, mut names) = numbered_from_zero(rooted.clone());
+        let told = take_session_calls(&mut plan, &mut names);
+        let is_empty = |op: &Op| matches!(op, Op::Scan(scan) if scan.filter.contains(&Expr::constant(false, Type::Bool)));
+        let has_empty_scan = plan.ops().into_iter().any(is_empty);
         let mut planner = Planner::new(tables, unreadable, names);
         let may_be_slow = plan.any_expr(Expr::may_be_slow);
-        let steps = planner.plan(plan, &Ids::default(), &Demand::default())?.steps;
+        let steps = planner.plan(plan, &told.iter().map(|(id, _)| *id).collect(), &Demand::default())?.steps;
         let walks = walks(&steps);
-        walks.iter().find(|walk| walk.too_large.is_none())?;
+        walks.iter().find(|walk| walk.too_large.is_none() || has_empty_scan)?;
         let index = |walk: &Walk| walk.access.index.map(|position| walk.table.indexes[position].id);
         let mut storage: Vec<_> =
             walks.iter().flat_map(|walk| index(walk).into_iter().chain([walk.table.id])).collect();
@@ -161,15 +156,36 @@ impl Shortcut {
         let only_saves_the_start = matches!(walks[..], [Walk { access, enough: None, .. }]
             if access.index.is_none() && access.reach() != Reach::Rows);
         let (width, result) = (planner.names.count(), columns.iter().map(Column::expr).collect());
-        Some(Shortcut { steps, width, result, storage, only_saves_the_start, may_be_slow })
+        Some(Shortcut { told, steps, width, result, storage, only_saves_the_start, may_be_slow })
+    }
+
+    /// Whether a limit may spare it some reading.
+    pub fn stops_early(&self) -> bool {
+        walks(&self.steps).iter().any(|walk| walk.enough.is_some())
     }
 
     /// Whether it is meant for a few rows of any table, and not merely worth a try.
-    pub fn is_narrow(&self) -> bool {
+    fn is_narrow(&self) -> bool {
         walks(&self.steps)
             .iter()
             .any(|walk| walk.access.index.is_some() || walk.access.reach() <= Reach::ClosedRange)
     }
+}
+
+/// A call such as `current_setting('app.tenant')` has one value for the statement, and so may be a key.
+fn take_session_calls(plan: &mut Plan, names: &mut Names) -> Vec<(Id, Expr)> {
+    let mut told = Vec::new();
+    plan.each_expr(&mut |expr| {
+        expr.rewrite(&mut |part| {
+            if matches!(part.kind, Kind::External(id) if id != expr::ONLY_ROW)
+                && part.args.iter().all(Expr::is_stable)
+            {
+                let column = names.column("", part.ty.clone());
+                told.push((column.id, std::mem::replace(part, column.expr())));
+            }
+        })
+    });
+    told
 }
 
 /// Without the columns that nobody reads, so that rows are narrow.
@@ -189,7 +205,7 @@ fn numbered_from_zero(Rooted { plan, mut columns }: Rooted) -> (Rooted, Names) {
     }
     let (mut plan, mut names, mut fresh) = (push(plan, Vec::new()), Names::default(), HashMap::default());
     prune_all(&mut plan, &columns);
-    let mut number = |id: &mut Id, ty: &lg_value::Type| {
+    let mut number = |id: &mut Id, ty: &Type| {
         *id = *fresh.entry(*id).or_insert_with(|| names.column("", ty.clone()).id);
     };
     plan.each_op(&mut |op| op.defined_mut().into_iter().for_each(|own| number(&mut own.id, &own.ty)));
@@ -202,36 +218,4 @@ fn numbered_from_zero(Rooted { plan, mut columns }: Rooted) -> (Rooted, Names) {
         })
     });
     (Rooted { plan, columns }, names)
-}
-
-impl Bypass {
-    pub fn of(root: &Rooted, common: &Common, unreadable: &[TableId]) -> Option<Bypass> {
-        if let Some(whole) = Shortcut::of(root, &common.tables, unreadable) {
-            return Some(Bypass::Whole(whole));
-        }
-        let ops = root.plan.ops();
-        let has_index =
-            |op: &&Op| matches!(op, Op::Scan(scan) if !common.tables[scan.table].indexes.is_empty());
-        if ops.len() > MAX_OPERATORS || !ops.iter().any(has_index) {
-            return None;
-        }
-        let mut plan = push(root.plan.clone(), Vec::new());
-        let mut read = expr::ids(plan.ops().into_iter().flat_map(Op::exprs));
-        read.extend(root.columns.iter().map(|column| column.id));
-        let (mut shared, mut pieces) = (common.shared.clone(), Vec::new());
-        plan.each_node(&mut |node| {
-            let columns: Vec<_> = node.columns().into_iter().filter(|own| read.contains(&own.id)).collect();
-            let mut piece = Rooted { plan: node.clone(), columns };
-            let found = Shortcut::of(&piece, &common.tables, unreadable);
-            if let Some(shortcut) = found.filter(|own| !own.only_saves_the_start) {
-                *node = Plan::held(plan::Source::Shared(shared.len()), &piece.columns);
-                pieces.push((shared.len(), shortcut));
-                piece.take();
-                shared.push(piece);
-            }
-        });
-        let common = Arc::new(Common { shared, tables: common.tables.clone(), names: common.names.clone() });
-        let rest = Part { root: Rooted { plan, columns: root.columns.clone() }, common, bypass: None };
-        (!pieces.is_empty()).then(|| Bypass::Pieces { pieces, rest: Arc::new(rest) })
-    }
 }

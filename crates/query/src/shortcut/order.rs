@@ -9,7 +9,7 @@ use lg_value::{Comparison, Expr, Type};
 use super::Step;
 use super::block::{Block, Part};
 use crate::optimize::push;
-use crate::plan::{Aggregate, Ids, JoinKind, Names, Op, Plan, SortKey, expr};
+use crate::plan::{Aggregate, Column, Ids, JoinKind, Names, Op, Plan, SortKey, expr};
 
 /// Of one choice.
 const MAX_WAYS: usize = 4;
@@ -29,6 +29,8 @@ pub(super) struct Demand {
     pub order: Vec<SortKey>,
     /// An offset and a count.
     pub limit: Option<[Expr; 2]>,
+    /// It counts groups of rows, within which `order` has one value.
+    pub grouped: bool,
 }
 
 /// Some steps, and guesses at how many rows they give and read for each that they are given.
@@ -41,7 +43,14 @@ pub(super) struct Way {
 
 impl Demand {
     pub fn first_by(order: Vec<SortKey>) -> Demand {
-        Demand { order, limit: Some([expr::int(0), expr::int(1)]) }
+        Demand { order, limit: Some([expr::int(0), expr::int(1)]), grouped: false }
+    }
+
+    /// The same beneath an operator that defines its columns so.
+    pub fn through(&self, definitions: &[(Column, Expr)]) -> Demand {
+        let mut demand = self.clone();
+        demand.order.iter_mut().for_each(|key| expr::inline(&mut key.expr, definitions));
+        demand
     }
 }
 

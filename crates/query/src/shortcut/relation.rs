@@ -24,7 +24,7 @@ impl Planner<'_> {
         if let Op::Scan(scan) = plan.op {
             // A key that the given row settles decides nothing among that row's matches.
             let order = demand.order.iter().filter(|key| !expr::ids([&key.expr]).is_subset(known)).cloned();
-            let demand = Demand { order: order.collect(), limit: demand.limit.clone() };
+            let demand = Demand { order: order.collect(), ..demand.clone() };
             return Some(self.table(Scan { filter: conditions, ..scan }, &demand));
         }
         let (mut plan, mut after) = (push(plan, conditions), Vec::new());
@@ -32,11 +32,11 @@ impl Planner<'_> {
             after.append(conditions);
             plan = plan.take_input(0);
         }
-        let limit = demand.limit.clone().filter(|_| all_count && after.is_empty() && demand.order.is_empty());
-        Some(vec![self.operator(plan, known, limit)?.then(Way::unless(after))])
+        let demand = if all_count && after.is_empty() { demand } else { &Demand::default() };
+        Some(vec![self.operator(plan, known, demand)?.then(Way::unless(after))])
     }
 
-    fn operator(&mut self, mut plan: Plan, known: &Ids, limit: Option<[Expr; 2]>) -> Option<Way> {
+    fn operator(&mut self, mut plan: Plan, known: &Ids, demand: &Demand) -> Option<Way> {
         let everything = Demand::default();
         Some(match plan.op.clone() {
             Op::Values { columns, rows } => {
@@ -46,21 +46,22 @@ impl Planner<'_> {
             Op::Held(Held { source: Source::System { .. }, .. }) => return None,
             Op::Held(Held { source, columns, .. }) => Way::of(Step::Held { source, columns }, 2.0),
             Op::Sort { keys, .. } => {
+                let limit = demand.limit.clone().filter(|_| demand.order.is_empty() && !demand.grouped);
                 let order = if limit.is_some() { keys } else { Vec::new() };
-                let way = self.plan(plan.take_input(0), known, &Demand { order, limit })?;
+                let way = self.plan(plan.take_input(0), known, &Demand { order, limit, grouped: false })?;
                 let rows = way.rows;
                 way.over(plan.op, rows)
             }
             Op::Limit { offset, count } => {
                 let limit = plan.op.stops_early().then_some([offset, count]);
                 let most = if limit.is_some() { 5.0 } else { f64::MAX };
-                let way = self.plan(plan.take_input(0), known, &Demand { order: Vec::new(), limit })?;
+                let way = self.plan(plan.take_input(0), known, &Demand { limit, ..everything })?;
                 let rows = way.rows.min(most);
                 way.over(plan.op, rows)
             }
             Op::Aggregate(aggregate) => {
                 let input = plan.take_input(0);
-                let all = self.plan(input.clone(), known, &everything)?;
+                let all = self.plan(input.clone(), known, &first_groups(&aggregate, demand))?;
                 let way = match self.extremes(&aggregate, &input, known) {
                     Some(ends) if ends.cost < all.cost || aggregate.calls.len() == 1 => ends,
                     _ => all,
@@ -69,8 +70,10 @@ impl Planner<'_> {
                 way.over(plan.op, rows)
             }
             Op::Union { columns, sources } => {
-                let demand = Demand { order: Vec::new(), limit };
-                let side = |(input, source)| Some(named(self.plan(input, known, &demand)?, &columns, source));
+                let side = |(input, source): (_, Vec<_>)| {
+                    let definitions: Vec<_> = columns.iter().cloned().zip(source.iter().cloned()).collect();
+                    Some(named(self.plan(input, known, &demand.through(&definitions))?, &columns, source))
+                };
                 Way::union(plan.inputs.into_iter().zip(sources).map(side).collect::<Option<_>>()?)
             }
             Op::Recursive(Recursive { table, columns, sources: [start, later], step, distinct }) => {
@@ -132,10 +135,12 @@ impl Planner<'_> {
         demand: &Demand,
     ) -> Way {
         let is_sorted = sorted == demand.order.len();
-        let ties =
-            demand.order[..if is_sorted { 0 } else { sorted }].iter().map(|key| key.expr.clone()).collect();
-        let limit = demand.limit.clone().filter(|_| (is_sorted || directed) && access.reach() != Reach::Rows);
-        let enough = limit.map(|[offset, count]| Enough { offset, count, ties, apart });
+        let tied = if is_sorted && !demand.grouped { 0 } else { sorted };
+        let ties = demand.order[..tied].iter().map(|key| key.expr.clone()).collect();
+        let may_stop = (directed || is_sorted && !demand.grouped) && access.reach() != Reach::Rows;
+        let limit = demand.limit.clone().filter(|_| may_stop);
+        let enough =
+            limit.map(|[offset, count]| Enough { offset, count, ties, apart, grouped: demand.grouped });
         let stops_soon = enough.is_some() && (directed || access.exact);
         let most = match (stops_soon, access.exact) {
             (false, _) => f64::MAX,
@@ -154,6 +159,15 @@ impl Planner<'_> {
         };
         Way::of(Step::Walk(Box::new(walk)), rows)
     }
+}
+
+/// What the rows beneath `aggregate` must give, if its groups are wanted in the order of some of its keys.
+fn first_groups(aggregate: &Aggregate, demand: &Demand) -> Demand {
+    let is_key =
+        |key: &&SortKey| aggregate.keys.iter().any(|(own, _)| Some(own.id) == expr::as_column(&key.expr));
+    let order: Vec<_> = demand.order.iter().take_while(is_key).cloned().collect();
+    let limit = demand.limit.clone().filter(|_| !order.is_empty());
+    Demand { order, limit, grouped: true }.through(&aggregate.keys)
 }
 
 /// Gives `columns` the values of `source`.

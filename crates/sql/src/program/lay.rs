@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use lg_catalog::Table;
 use lg_query::plan::{Column, Id, Ids, Op, Plan, Rooted, Scan, expr};
-use lg_query::shortcut::{Bypass, Shortcut};
+use lg_query::shortcut::Shortcut;
 use lg_query::{Common, Effect, Part};
 use lg_types::{Error, Result, TableId};
-use lg_value::Expr;
+use lg_value::{Expr, Kind, Type};
 
 use super::divide::heads_chain;
 use super::lookup::is_local;
@@ -111,7 +111,7 @@ impl Layer<'_> {
         let of = |source, row| Laid { pipeline: Pipeline { source, steps: Vec::new() }, row };
         if !heads_chain(&plan) && !is_local(&plan) {
             let mut part = self.part(plan, wanted);
-            part.bypass = Bypass::of(&part.root, &self.common, self.unreadable_indexes);
+            part.plan_bypasses(self.unreadable_indexes);
             return Ok(of(Source::Query(Arc::new(part)), wanted.to_vec()));
         }
         Ok(match (plan.op, plan.inputs.pop()) {
@@ -131,7 +131,9 @@ impl Layer<'_> {
                 laid.then(Step::Filter(condition))
             }
             (Op::Limit { offset, count }, Some(input)) => {
-                self.lay(input, wanted)?.then(Step::Limit { offset, count })
+                let mut laid = self.lay(input, wanted)?;
+                self.plan_head(&mut laid.pipeline);
+                laid.then(Step::Limit { offset, count })
             }
             (Op::Compute(computed), Some(input)) => self.compute(&computed, input, wanted)?,
             (Op::Lock(locked), Some(input)) => self.lock(&locked, input, wanted)?,
@@ -140,7 +142,21 @@ impl Layer<'_> {
     }
 
     pub fn part(&self, plan: Plan, columns: &[Column]) -> Part {
-        Part { root: Rooted { plan, columns: columns.to_vec() }, common: self.common.clone(), bypass: None }
+        Part::new(Rooted { plan, columns: columns.to_vec() }, self.common.clone())
+    }
+
+    /// A limit above a lock cannot say how many of the source's rows are needed, so each run must.
+    fn plan_head(&self, pipeline: &mut Pipeline) {
+        if pipeline.lock().is_some()
+            && let Source::Query(part) = &mut pipeline.source
+            && let Some(part) = Arc::get_mut(part)
+        {
+            let count = Expr::new(Kind::Param(self.params), Type::Int8, Vec::new());
+            let plan = part.root.plan.clone().then(Op::Limit { offset: expr::int(0), count });
+            let first = Rooted { plan, columns: part.root.columns.clone() };
+            let head = Shortcut::of(&first, &self.common.tables, self.unreadable_indexes);
+            part.head = head.filter(Shortcut::stops_early).map(|head| (self.params, head));
+        }
     }
 
     /// Gives what the scan's lookup does, as whole rows.

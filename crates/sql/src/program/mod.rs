@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use lg_catalog::Table;
 use lg_query::plan::{Access, JoinKind, OnConflict, Reach, RowLock};
-use lg_query::shortcut::{Bypass, Shortcut};
+use lg_query::shortcut::Shortcut;
 use lg_query::{Bound, Common, Effect, Part, Yields};
 use lg_types::{Result, TableId};
 use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan};
@@ -217,10 +217,7 @@ impl Program {
 
     /// Whether the engine is likely to run some of it.
     pub fn uses_engine(&self) -> bool {
-        self.bodies().any(|body| match &body.source().source {
-            Source::Query(part) => !matches!(&part.bypass, Some(Bypass::Whole(whole)) if whole.is_narrow()),
-            _ => false,
-        })
+        self.bodies().any(|body| matches!(&body.source().source, Source::Query(part) if !part.is_narrow()))
     }
 
     /// Whether [`Session::apply`](crate::session::Session::apply) can run it.

@@ -71,9 +71,16 @@ impl Session {
                 }
                 _ => lines.push(access.describe(&stored.table)),
             },
+            Source::Query(part) if let Some((_, head)) = part.head.as_ref().filter(|_| self.may_bypass()) => {
+                lines.extend(head.describe())
+            }
             // Only trying a shortcut tells whether it would be taken.
             Source::Query(part) => {
-                match (Instant::now(), self.route(part, execution, false).await?, &part.bypass) {
+                match (
+                    Instant::now(),
+                    self.route(part, execution, false).await?,
+                    self.bypass(part, execution).as_deref(),
+                ) {
                     (_, Route::Engine(query, seen), bypass) => {
                         if let Some(Bypass::Pieces { pieces, rest }) = bypass
                             && query.is_of(rest)

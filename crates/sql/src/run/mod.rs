@@ -3,6 +3,8 @@
 mod claim;
 mod eval;
 mod explain;
+mod head;
+mod hints;
 pub mod index;
 mod insert;
 mod lock;
@@ -24,6 +26,7 @@ use lg_types::{Result, error};
 use lg_value::{Context, Inputs, Value};
 
 pub use eval::count_calls;
+pub use hints::Hints;
 use stages::Execution;
 pub use stream::{ALL, Stream};
 pub use write::{Edit, MAX_OWED, check_key_size};

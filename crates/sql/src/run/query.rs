@@ -55,6 +55,15 @@ pub(super) enum Route {
 }
 
 impl Session {
+    /// A lookup would see this statement's own writes.
+    pub(super) fn may_bypass(&self) -> bool {
+        !self.progress.wrote && self.settings.workers.is_none()
+    }
+
+    pub(super) fn bypass(&self, part: &Part, execution: &Execution) -> Option<Arc<Bypass>> {
+        self.may_bypass().then(|| part.bypass(&execution.arguments.over(&[])))?
+    }
+
     /// Tries the part's shortcuts. With `keeps_view`, later queries must see what this one did.
     pub(super) async fn route(
         &mut self,
@@ -63,14 +72,13 @@ impl Session {
         keeps_view: bool,
     ) -> Result<Route> {
         let mut execution = Cow::Borrowed(execution);
-        // A lookup would see this statement's own writes.
-        let bypass = part.bypass.as_ref().filter(|_| !self.progress.wrote && self.settings.workers.is_none());
-        if bypass.is_some_and(|bypass| keeps_view || matches!(bypass, Bypass::Pieces { .. })) {
+        let bypass = self.bypass(part, &execution);
+        if bypass.as_deref().is_some_and(|bypass| keeps_view || matches!(bypass, Bypass::Pieces { .. })) {
             let (_, seen) = Box::pin(self.plan_query(part, &execution)).await?;
             execution.to_mut().seen = Some(seen);
         }
         let mut part = part;
-        match bypass {
+        match bypass.as_deref() {
             Some(Bypass::Whole(whole)) if let Some(rows) = self.try_shortcut(whole, &execution).await? => {
                 return Ok(Route::Found(rows, execution.seen.clone()));
             }
@@ -100,7 +108,11 @@ impl Session {
         Ok((self.node.engine.run(query, seen.clone()), seen))
     }
 
-    async fn plan_query(&mut self, part: &Arc<Part>, execution: &Execution) -> Result<(Query, Arc<Seen>)> {
+    pub(super) async fn plan_query(
+        &mut self,
+        part: &Arc<Part>,
+        execution: &Execution,
+    ) -> Result<(Query, Arc<Seen>)> {
         let query = self.optimize(part, execution).await?;
         let seen = match &execution.seen {
             Some(seen) => seen.clone(),

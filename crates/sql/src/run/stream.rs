@@ -11,6 +11,7 @@ use lg_value::{Expr, Value};
 
 use super::claim::Claim;
 use super::eval::acquires_together;
+use super::head::Head;
 use super::lookup::Cursor;
 use super::query::{Route, Seen, Writes};
 use super::skip::SPARE_CANDIDATES;
@@ -52,6 +53,7 @@ enum Origin {
     Query(lg_query::Rows, vec::IntoIter<Values>),
     /// All that a shortcut found.
     Found(vec::IntoIter<Values>),
+    Head(Box<Head>, vec::IntoIter<Values>),
     Failed(Error),
     Finished,
 }
@@ -203,6 +205,13 @@ impl Session {
                     }
                 };
             }
+            Source::Query(part)
+                if part.head.is_some()
+                    && let demand = progress.demand(0..pipeline.steps.len(), wanted)
+                    && let Some((head, seen)) = Box::pin(self.open_head(part, demand, execution)).await? =>
+            {
+                (progress.origin, progress.seen) = (Origin::Head(head, Default::default()), Some(seen))
+            }
             Source::Query(part) => {
                 let is_ask = |step: &Recheck| matches!(step, Recheck::Ask(_));
                 let asks_again = pipeline.lock().is_some_and(|lock| lock.recheck.iter().any(is_ask));
@@ -328,13 +337,17 @@ impl Session {
             (Origin::Lookup(cursor), Source::Lookup(lookup)) => {
                 self.next_looked_up(lookup, cursor, most, arguments).await?
             }
-            (Origin::Query(_, arrived) | Origin::Found(arrived), _) if arrived.len() > 0 => {
+            (Origin::Query(_, arrived) | Origin::Found(arrived) | Origin::Head(_, arrived), _)
+                if arrived.len() > 0 =>
+            {
                 Some(arrived.take(most).collect())
             }
-            (Origin::Query(rows, arrived), _) => rows.next().await?.map(|batch| {
-                *arrived = batch.into_iter();
-                arrived.take(most).collect()
-            }),
+            (Origin::Query(rows, arrived), _) => {
+                rows.next().await?.map(|batch| first_of(batch, most, arrived))
+            }
+            (Origin::Head(head, arrived), _) => {
+                Box::pin(self.next_of_head(head)).await?.map(|batch| first_of(batch, most, arrived))
+            }
             _ => None,
         };
         match &batch {
@@ -380,6 +393,11 @@ impl Session {
 /// the client fetches at a time.
 fn acquiring_step(pipeline: &Pipeline) -> Option<usize> {
     pipeline.steps.iter().position(|step| matches!(step, Step::Project(exprs) if acquires_together(exprs)))
+}
+
+fn first_of(batch: Vec<Values>, most: usize, rest: &mut vec::IntoIter<Values>) -> Vec<Values> {
+    *rest = batch.into_iter();
+    rest.take(most).collect()
 }
 
 /// What is left of a demand.

@@ -5,7 +5,6 @@ use lg_txn::{Isolation, Snapshot};
 use lg_types::{Error, KeyRange, Result, SqlState};
 use lg_value::Value;
 
-use super::shortcut::Tagged;
 use super::{Execution, Values};
 use crate::session::Session;
 
@@ -62,8 +61,11 @@ impl Trial<'_> {
     }
 
     async fn rows_of(mut self, shortcut: &Shortcut) -> Tried<Vec<Values>> {
-        let rows: Vec<Tagged> =
-            self.run(&shortcut.steps, vec![(0, vec![Value::Null; shortcut.width])]).await?;
+        let mut first = vec![Value::Null; shortcut.width];
+        for (column, call) in &shortcut.told {
+            first[*column] = self.value(call, &[]).map_err(|_| Stop::Hopeless)?;
+        }
+        let rows = self.run(&shortcut.steps, vec![(0, first)]).await?;
         Ok(rows.into_iter().map(|(_, row)| self.values(&shortcut.result, &row)).collect::<Result<_>>()?)
     }
 }

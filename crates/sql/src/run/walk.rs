@@ -2,10 +2,11 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use lg_catalog::{Index, Table};
 use lg_query::shortcut::{Enough, Walk};
-use lg_txn::Reading;
-use lg_types::{HashMap, Key, Result, Span};
-use lg_value::Row;
+use lg_txn::{Isolation, Reading};
+use lg_types::{HashMap, HashSet, Key, Result, Span};
+use lg_value::{Row, Value, key};
 
 use super::lookup::find;
 use super::shortcut::Tagged;
@@ -44,6 +45,13 @@ impl Trial<'_> {
         }
         if let Some(enough) = &walk.enough {
             return self.search(walk, enough, each, rows).await;
+        } else if let (Some(position), [spans], [(tag, row)]) = (walk.access.index, &each[..], &rows[..])
+            && let [Span::Key(entry)] = &spans[..]
+        {
+            let (page, mut joined) =
+                (self.by_unique(walk, &walk.table.indexes[position], entry).await?, Vec::new());
+            self.join_page(walk, &page, (*tag, row), &mut joined)?;
+            return self.run(&walk.then, joined).await;
         }
         let (pages, places) = match &walk.too_large {
             None => self.read_whole(walk, each).await?,
@@ -68,6 +76,27 @@ impl Trial<'_> {
             self.join_page(walk, &pages[place], (*tag, row), &mut joined)?;
         }
         self.run(&walk.then, joined).await
+    }
+
+    /// The row of one entry of a unique index.
+    async fn by_unique(&mut self, walk: &Walk, index: &Index, entry: &Key) -> Tried<Page> {
+        // Reading the wrong row would lease it.
+        let may_guess = self.session.transaction.isolation() != Isolation::Serializable;
+        if may_guess && let Some(hint) = self.session.node.store.hints.get(index, entry) {
+            let page =
+                self.session.txn.get_all(rows_of(&walk.table), vec![hint], self.snapshot.clone()).await?;
+            if let [(_, row)] = &page[..] {
+                let values = index.columns.iter().map(|&column| walk.layout.get(row, column));
+                let values = values.chain([Ok(Value::Null)]).collect::<Result<Vec<_>>>()?;
+                if key::encode(&values) == *entry {
+                    return self.spend(1 + row.0.len() / ROW_BYTES).await.map(|()| page);
+                }
+            }
+        }
+        let (entries, _) = self.read_whole(walk, vec![vec![Span::Key(entry.clone())]]).await?;
+        let page = self.stored_rows(walk, entries).await?.pop().unwrap_or_default();
+        self.session.node.store.hints.set(index, entry, page.first().map(|(key, _)| key));
+        Ok(page)
     }
 
     /// Every row or entry in each list of spans. Equal lists share a page, so it also says which page each has.
@@ -148,9 +177,13 @@ impl Trial<'_> {
 
     fn has_enough(
         &self,
-        Enough { ties, .. }: &Enough,
+        Enough { ties, grouped, .. }: &Enough,
         Search { wanted, found, .. }: &Search,
     ) -> Result<bool> {
+        if *grouped {
+            let values = found.iter().map(|row| Ok(key::encode(&self.values(ties, row)?)));
+            return Ok(values.collect::<Result<HashSet<_>>>()?.len() > *wanted);
+        }
         let (Some(needed), Some(last)) = (found.get(wanted - 1), found.last()) else { return Ok(false) };
         let (needed, last) = (self.values(ties, needed)?, self.values(ties, last)?);
         Ok(ties.is_empty() || needed.iter().zip(&last).any(|(a, b)| a.compare(b).is_ne()))
@@ -185,8 +218,7 @@ impl Trial<'_> {
                 *key = index::row_key(entry)?;
             }
             let keys = pages.iter().flatten().map(|(key, _)| key.clone()).collect();
-            let table = lg_txn::Table::new(walk.table.id, walk.table.version);
-            let rows = self.session.txn.get_all(table, keys, self.snapshot.clone()).await?;
+            let rows = self.session.txn.get_all(rows_of(&walk.table), keys, self.snapshot.clone()).await?;
             for page in &mut pages {
                 page.retain_mut(|(key, entry)| find(&rows, key).map(|row| entry.clone_from(row)).is_some());
             }
@@ -219,7 +251,11 @@ impl Trial<'_> {
     }
 }
 
+fn rows_of(table: &Table) -> lg_txn::Table {
+    lg_txn::Table::new(table.id, table.version)
+}
+
 /// What its spans lie in.
 fn storage(Walk { table, access, .. }: &Walk) -> lg_txn::Table {
-    access.index.map_or(lg_txn::Table::new(table.id, table.version), |at| index::storage(&table.indexes[at]))
+    access.index.map_or(rows_of(table), |at| index::storage(&table.indexes[at]))
 }

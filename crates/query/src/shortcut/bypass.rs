@@ -1,0 +1,130 @@
+//! Which shortcuts a part of a statement has: one for all of it, or some for pieces that the engine then takes in.
+
+use std::sync::Arc;
+
+use lg_types::{HashMap, Result, TableId};
+use lg_value::{Env, Expr, Kind, Type, Value};
+use parking_lot::Mutex;
+
+use super::{MAX_OPERATORS, Shortcut};
+use crate::optimize::push;
+use crate::plan::{Op, Plan, Rooted, Source, expr};
+use crate::{Common, Part};
+
+/// Each may double the plans that are kept.
+const MAX_SWITCHES: usize = 8;
+
+/// A way around the engine, or around its scans.
+pub enum Bypass {
+    Whole(Shortcut),
+    /// The engine runs `rest`, which reads each piece as the shared query of that number.
+    Pieces {
+        pieces: Vec<(usize, Shortcut)>,
+        rest: Arc<Part>,
+    },
+}
+
+/// A part's bypass for each way that its *switches* come out. Those are the conditions that read no row, as in
+/// `$1 IS NULL OR customer = $1`, and they decide which indexes can be used.
+#[derive(Default)]
+pub struct Bypasses {
+    general: Option<Arc<Bypass>>,
+    switches: Vec<Expr>,
+    cases: Mutex<HashMap<Vec<bool>, Option<Arc<Bypass>>>>,
+    unreadable: Vec<TableId>,
+}
+
+impl Bypass {
+    fn of(root: &Rooted, common: &Common, unreadable: &[TableId]) -> Option<Arc<Bypass>> {
+        if let Some(whole) = Shortcut::of(root, &common.tables, unreadable) {
+            return Some(Arc::new(Bypass::Whole(whole)));
+        }
+        let has_index =
+            |op: &Op| matches!(op, Op::Scan(scan) if !common.tables[scan.table].indexes.is_empty());
+        root.plan.ops().into_iter().any(has_index).then_some(())?;
+        let mut plan = push(root.plan.clone(), Vec::new());
+        let mut read = expr::ids(plan.ops().into_iter().flat_map(Op::exprs));
+        read.extend(root.columns.iter().map(|column| column.id));
+        let (mut shared, mut pieces) = (common.shared.clone(), Vec::new());
+        plan.each_node(&mut |node| {
+            let columns: Vec<_> = node.columns().into_iter().filter(|own| read.contains(&own.id)).collect();
+            let mut piece = Rooted { plan: node.clone(), columns };
+            let found = Shortcut::of(&piece, &common.tables, unreadable);
+            if let Some(shortcut) = found.filter(|own| !own.only_saves_the_start) {
+                *node = Plan::held(Source::Shared(shared.len()), &piece.columns);
+                pieces.push((shared.len(), shortcut));
+                piece.take();
+                shared.push(piece);
+            }
+        });
+        let common = Arc::new(Common { shared, tables: common.tables.clone(), names: common.names.clone() });
+        let rest = Arc::new(Part::new(Rooted { plan, columns: root.columns.clone() }, common));
+        (!pieces.is_empty()).then(|| Arc::new(Bypass::Pieces { pieces, rest }))
+    }
+}
+
+/// Puts in each switch's place what `settle` makes of it. NULL is as good as false there.
+fn settle_switches(plan: &mut Plan, settle: &mut impl FnMut(&Expr) -> Option<bool>) {
+    fn visit(condition: &mut Expr, settle: &mut impl FnMut(&Expr) -> Option<bool>) {
+        let truth = |expr: &Expr| expr::as_constant(expr).map(|value| *value == Value::Bool(true));
+        let settled = match condition.kind {
+            Kind::Const(Value::Bool(true)) => None,
+            _ if condition.is_stable() => settle(condition),
+            Kind::And | Kind::Or => {
+                let decisive = condition.kind == Kind::Or;
+                condition.args.iter_mut().for_each(|arg| visit(arg, settle));
+                condition.args.retain(|arg| truth(arg) != Some(!decisive));
+                let is_decided = condition.args.iter().any(|arg| truth(arg).is_some());
+                if is_decided { Some(decisive) } else { condition.args.is_empty().then_some(!decisive) }
+            }
+            _ => None,
+        };
+        if let Some(truth) = settled {
+            *condition = Expr::constant(truth, Type::Bool);
+        }
+    }
+    plan.each_op(&mut |op| {
+        if let Op::Filter(_) | Op::Scan(_) | Op::Join(_) = op {
+            op.exprs_mut().into_iter().for_each(|condition| visit(condition, settle));
+        }
+    });
+}
+
+impl Part {
+    /// They read through none of the `unreadable` indexes.
+    pub fn plan_bypasses(&mut self, unreadable: &[TableId]) {
+        let (ops, mut switches) = (self.root.plan.ops(), Vec::new());
+        if ops.len() > MAX_OPERATORS || !ops.iter().any(|op| matches!(op, Op::Scan(_))) {
+            return;
+        }
+        settle_switches(&mut self.root.plan.clone(), &mut |switch| {
+            switches.extend(
+                (switches.len() < MAX_SWITCHES && !switches.contains(switch)).then(|| switch.clone()),
+            );
+            None
+        });
+        let general = Bypass::of(&self.root, &self.common, unreadable);
+        self.bypasses =
+            Bypasses { general, switches, cases: Mutex::default(), unreadable: unreadable.into() };
+    }
+
+    /// For the parameters of `env`.
+    pub fn bypass(&self, env: &dyn Env) -> Option<Arc<Bypass>> {
+        let Bypasses { general, switches, cases, unreadable } = &self.bypasses;
+        let case = switches.iter().map(|switch| switch.is_true(env)).collect::<Result<Vec<_>>>();
+        let Some(case) = case.ok().filter(|case| !case.is_empty()) else { return general.clone() };
+        let plan = |case: &Vec<bool>| {
+            let mut root = self.root.clone();
+            settle_switches(&mut root.plan, &mut |own| {
+                Some(case[switches.iter().position(|known| known == own)?])
+            });
+            Bypass::of(&root, &self.common, unreadable)
+        };
+        cases.lock().entry(case).or_insert_with_key(plan).clone()
+    }
+
+    /// Whether it is meant for a few rows, whatever its parameters.
+    pub fn is_narrow(&self) -> bool {
+        matches!(self.bypasses.general.as_deref(), Some(Bypass::Whole(whole)) if whole.is_narrow())
+    }
+}

@@ -1,0 +1,89 @@
+//! Finds the rows for a lock under a limit, where no one lookup gives them in order.
+//!
+//! Nobody knows how many the lock will pass over. So it asks a shortcut for the first few, then for more, and at
+//! last the engine for all, always at one snapshot. Each time it leaves out those that it has given already.
+
+use std::sync::Arc;
+
+use lg_query::{Part, Rows};
+use lg_txn::Isolation;
+use lg_types::{HashMap, Key, Result};
+use lg_value::{Value, key};
+
+use super::query::Seen;
+use super::{ALL, Execution, Values};
+use crate::session::Session;
+
+/// Room for the rows that other workers hold.
+const LIKELY_TAKEN: usize = 15;
+const GROWTH: usize = 6;
+
+pub(super) struct Head {
+    part: Arc<Part>,
+    execution: Execution,
+    /// How many to ask for next, unless it has had them all.
+    length: Option<usize>,
+    engine: Option<Rows>,
+    /// For each row: how many like it have been given, and how many of those the present run has repeated.
+    given: HashMap<Key, (usize, usize)>,
+}
+
+impl Head {
+    fn unrepeated(&mut self, mut rows: Vec<Values>) -> Vec<Values> {
+        let remembers = self.engine.is_none();
+        rows.retain(|row| {
+            let key = key::encode(row);
+            if let Some((_, repeated)) = self.given.get_mut(&key).filter(|(given, repeated)| repeated < given)
+            {
+                *repeated += 1;
+                return false;
+            } else if remembers {
+                let (given, repeated) = self.given.entry(key).or_default();
+                (*given, *repeated) = (*given + 1, *repeated + 1);
+            }
+            true
+        });
+        rows
+    }
+}
+
+impl Session {
+    /// `None` if the part must run as a whole. The lock is sure to want `wanted` rows.
+    pub(super) async fn open_head(
+        &mut self,
+        part: &Arc<Part>,
+        wanted: usize,
+        execution: &Execution,
+    ) -> Result<Option<(Box<Head>, Arc<Seen>)>> {
+        // A cursor's later runs would see later writes, and a serializable snapshot leases all that it covers.
+        let is_fit =
+            execution.arguments.wanted.is_none() && self.transaction.isolation() != Isolation::Serializable;
+        if part.head.is_none() || wanted == ALL || !is_fit || !self.may_bypass() {
+            return Ok(None);
+        }
+        let (_, seen) = self.plan_query(part, execution).await?;
+        let head = Head {
+            part: part.clone(),
+            execution: Execution { seen: Some(seen.clone()), ..execution.clone() },
+            length: Some(wanted.saturating_add(LIKELY_TAKEN)),
+            engine: None,
+            given: HashMap::default(),
+        };
+        Ok(Some((Box::new(head), seen)))
+    }
+
+    pub(super) async fn next_of_head(&mut self, head: &mut Head) -> Result<Option<Vec<Values>>> {
+        if let (None, Some(length), Some((param, shortcut))) = (&head.engine, head.length, &head.part.head) {
+            head.given.values_mut().for_each(|(_, repeated)| *repeated = 0);
+            head.execution.arguments.params.resize(*param, Value::Null);
+            head.execution.arguments.params.push(Value::Int(length.try_into().unwrap_or(i64::MAX)));
+            if let Some(rows) = self.try_shortcut(shortcut, &head.execution).await? {
+                head.length = (rows.len() == length).then(|| length.saturating_mul(GROWTH));
+                return Ok(Some(head.unrepeated(rows)));
+            }
+            head.engine = Some(self.start_query(&head.part, &head.execution).await?.0);
+        }
+        let Some(engine) = &mut head.engine else { return Ok(None) };
+        Ok(engine.next().await?.map(|rows| head.unrepeated(rows)))
+    }
+}
