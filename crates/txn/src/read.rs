@@ -148,6 +148,17 @@ impl Session {
         keys: Vec<Key>,
         snapshot: Option<Snapshot>,
     ) -> Result<Vec<(Key, Row)>> {
+        self.get_within(table, keys, snapshot, usize::MAX).await.map(Option::unwrap_or_default)
+    }
+
+    /// As [`Session::get_all`], but it gives up once the rows pass `bytes`.
+    pub async fn get_within(
+        &mut self,
+        table: Table,
+        keys: Vec<Key>,
+        snapshot: Option<Snapshot>,
+        mut bytes: usize,
+    ) -> Result<Option<Vec<(Key, Row)>>> {
         let (spans, mut each) = (normalize(keys.into_iter().map(Span::Key).collect()), Vec::new());
         let mut rest = &spans[..];
         while !rest.is_empty() {
@@ -157,11 +168,15 @@ impl Session {
         let mut scans = self.scans(table, each, Reading { snapshot, ..Reading::default() }).await?;
         let mut rows = Vec::with_capacity(spans.len());
         while !scans.is_empty() {
-            rows.extend(self.next_pages(table, &mut scans, usize::MAX).await?.into_iter().flatten());
+            for (key, row) in self.next_pages(table, &mut scans, usize::MAX).await?.into_iter().flatten() {
+                let Some(left) = bytes.checked_sub(row.0.len()) else { return Ok(None) };
+                bytes = left;
+                rows.push((key, row));
+            }
             scans.retain(|scan| !scan.is_finished());
         }
         rows.sort_by(|a, b| a.0.cmp(&b.0));
-        Ok(rows)
+        Ok(Some(rows))
     }
 
     /// Does what the isolation level and explicit leases ask before a read, and returns its snapshot.

@@ -37,7 +37,7 @@ async fn write(client: &Client, random: &mut fastrand::Rng) -> Option<()> {
 /// A lock under a limit reads through the index however many rows it finds, and here from the entries alone.
 async fn assert_index_agrees(client: &Client, column: &str, index: &str) {
     let through =
-        format!("SELECT id, {column}::bigint FROM parcels ORDER BY {column}, id LIMIT 999999 FOR SHARE");
+        format!("SELECT id, {column}::bigint FROM parcels p ORDER BY p.{column}, id LIMIT 999999 FOR SHARE");
     let plan = client.query(&format!("EXPLAIN {through}"), &[]).await.unwrap();
     assert!(plan.iter().any(|line| line.get::<_, &str>(0).contains(index)));
     let rows = async |query: &str| -> Vec<(i32, i64)> {
@@ -98,6 +98,11 @@ async fn an_index_built_beside_writers_and_a_death_lists_every_row_once() {
         stop.store(true, Relaxed);
     };
     timeout(PATIENCE, async { tokio::join!(writers, changes) }).await.unwrap();
+    // An entry that outlived its row now lists that row a second time.
+    let refill = format!(
+        "INSERT INTO parcels SELECT n, -1, n FROM generate_series(1, {ROWS}) n WHERE NOT EXISTS (SELECT FROM parcels WHERE id = n)"
+    );
+    admin.batch_execute(&refill).await.unwrap();
     assert_index_agrees(&admin, "hub", "by_hub").await;
     assert_index_agrees(&admin, "code", "by_code").await;
 

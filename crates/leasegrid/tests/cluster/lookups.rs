@@ -60,6 +60,7 @@ async fn lookups_take_the_cheapest_way_and_see_whole_transactions() {
             "SELECT FROM orders o JOIN lines l ON l.ord = o.id ORDER BY day LIMIT 1 FOR UPDATE OF o",
             "by_day by_order",
         ),
+        ("SELECT * FROM orders o JOIN lines l ON l.price = o.total WHERE o.buyer = 7", "by_buyer"),
         ("DELETE FROM orders WHERE state = 'done' AND day = 4", "by_day"),
     ] {
         assert_eq!(ways(&client, query, &[]).await, expected, "{query}");

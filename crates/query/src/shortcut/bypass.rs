@@ -1,6 +1,6 @@
 //! Which shortcuts a part of a statement has: one for all of it, or some for pieces that the engine then takes in.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lg_types::{HashMap, Result, TableId};
 use lg_value::{Env, Expr, Kind, Type, Value};
@@ -8,20 +8,24 @@ use parking_lot::Mutex;
 
 use super::{MAX_OPERATORS, Shortcut};
 use crate::optimize::push;
-use crate::plan::{Op, Plan, Rooted, Source, expr};
+use crate::plan::{Op, Plan, Rooted, Scan, Source, expr};
 use crate::{Common, Part};
 
 /// Each may double the plans that are kept.
 const MAX_SWITCHES: usize = 8;
 
-/// A way around the engine, or around its scans.
-pub enum Bypass {
-    Whole(Shortcut),
-    /// The engine runs `rest`, which reads each piece as the shared query of that number.
-    Pieces {
-        pieces: Vec<(usize, Shortcut)>,
-        rest: Arc<Part>,
-    },
+/// The ways around the engine, or around its scans.
+pub struct Bypass {
+    pub whole: Option<Shortcut>,
+    root: Rooted,
+    /// Planned when first needed.
+    pieces: OnceLock<Option<Pieces>>,
+}
+
+/// The engine runs `rest`, which reads each shortcut's rows as the shared query of that number.
+pub struct Pieces {
+    pub shortcuts: Vec<(usize, Shortcut)>,
+    pub rest: Arc<Part>,
 }
 
 /// A part's bypass for each way that its *switches* come out. Those are the conditions that read no row, as in
@@ -30,36 +34,54 @@ pub enum Bypass {
 pub struct Bypasses {
     general: Option<Arc<Bypass>>,
     switches: Vec<Expr>,
-    cases: Mutex<HashMap<Vec<bool>, Option<Arc<Bypass>>>>,
+    cases: Mutex<HashMap<Vec<bool>, Arc<Bypass>>>,
     unreadable: Vec<TableId>,
 }
 
+fn scans(plan: &Plan) -> Vec<&Scan> {
+    plan.ops().into_iter().filter_map(|op| if let Op::Scan(scan) = op { Some(scan) } else { None }).collect()
+}
+
 impl Bypass {
-    fn of(root: &Rooted, common: &Common, unreadable: &[TableId]) -> Option<Arc<Bypass>> {
-        if let Some(whole) = Shortcut::of(root, &common.tables, unreadable) {
-            return Some(Arc::new(Bypass::Whole(whole)));
-        }
-        let has_index =
-            |op: &Op| matches!(op, Op::Scan(scan) if !common.tables[scan.table].indexes.is_empty());
-        root.plan.ops().into_iter().any(has_index).then_some(())?;
-        let mut plan = push(root.plan.clone(), Vec::new());
+    fn of(root: Rooted, common: &Common, unreadable: &[TableId]) -> Arc<Bypass> {
+        Arc::new(Bypass {
+            whole: Shortcut::of(&root, &common.tables, unreadable),
+            root,
+            pieces: OnceLock::new(),
+        })
+    }
+
+    /// For when there is no way for the whole of `part`, or that has read too much.
+    pub fn pieces(&self, part: &Part) -> Option<&Pieces> {
+        self.pieces.get_or_init(|| self.plan_pieces(&part.common, &part.bypasses.unreadable)).as_ref()
+    }
+
+    fn plan_pieces(&self, common: &Common, unreadable: &[TableId]) -> Option<Pieces> {
+        let all = scans(&self.root.plan);
+        let has_index = all.iter().any(|scan| !common.tables[scan.table].indexes.is_empty());
+        (has_index && (self.whole.is_none() || all.len() > 1)).then_some(())?;
+        let mut plan = push(self.root.plan.clone(), Vec::new());
         let mut read = expr::ids(plan.ops().into_iter().flat_map(Op::exprs));
-        read.extend(root.columns.iter().map(|column| column.id));
-        let (mut shared, mut pieces) = (common.shared.clone(), Vec::new());
+        read.extend(self.root.columns.iter().map(|column| column.id));
+        let (mut shared, mut shortcuts) = (common.shared.clone(), Vec::new());
         plan.each_node(&mut |node| {
+            // Its joins by lookup have been tried.
+            if self.whole.is_some() && scans(node).len() > 1 {
+                return;
+            }
             let columns: Vec<_> = node.columns().into_iter().filter(|own| read.contains(&own.id)).collect();
             let mut piece = Rooted { plan: node.clone(), columns };
             let found = Shortcut::of(&piece, &common.tables, unreadable);
             if let Some(shortcut) = found.filter(|own| !own.only_saves_the_start) {
                 *node = Plan::held(Source::Shared(shared.len()), &piece.columns);
-                pieces.push((shared.len(), shortcut));
+                shortcuts.push((shared.len(), shortcut));
                 piece.take();
                 shared.push(piece);
             }
         });
         let common = Arc::new(Common { shared, tables: common.tables.clone(), names: common.names.clone() });
-        let rest = Arc::new(Part::new(Rooted { plan, columns: root.columns.clone() }, common));
-        (!pieces.is_empty()).then(|| Arc::new(Bypass::Pieces { pieces, rest }))
+        let rest = Arc::new(Part::new(Rooted { plan, columns: self.root.columns.clone() }, common));
+        (!shortcuts.is_empty()).then_some(Pieces { shortcuts, rest })
     }
 }
 
@@ -93,17 +115,17 @@ fn settle_switches(plan: &mut Plan, settle: &mut impl FnMut(&Expr) -> Option<boo
 impl Part {
     /// They read through none of the `unreadable` indexes.
     pub fn plan_bypasses(&mut self, unreadable: &[TableId]) {
-        let (ops, mut switches) = (self.root.plan.ops(), Vec::new());
-        if ops.len() > MAX_OPERATORS || !ops.iter().any(|op| matches!(op, Op::Scan(_))) {
+        if self.root.plan.ops().len() > MAX_OPERATORS || scans(&self.root.plan).is_empty() {
             return;
         }
+        let mut switches = Vec::new();
         settle_switches(&mut self.root.plan.clone(), &mut |switch| {
             switches.extend(
                 (switches.len() < MAX_SWITCHES && !switches.contains(switch)).then(|| switch.clone()),
             );
             None
         });
-        let general = Bypass::of(&self.root, &self.common, unreadable);
+        let general = Some(Bypass::of(self.root.clone(), &self.common, unreadable));
         self.bypasses =
             Bypasses { general, switches, cases: Mutex::default(), unreadable: unreadable.into() };
     }
@@ -118,13 +140,13 @@ impl Part {
             settle_switches(&mut root.plan, &mut |own| {
                 Some(case[switches.iter().position(|known| known == own)?])
             });
-            Bypass::of(&root, &self.common, unreadable)
+            Bypass::of(root, &self.common, unreadable)
         };
-        cases.lock().entry(case).or_insert_with_key(plan).clone()
+        Some(cases.lock().entry(case).or_insert_with_key(plan).clone())
     }
 
     /// Whether it is meant for a few rows, whatever its parameters.
     pub fn is_narrow(&self) -> bool {
-        matches!(self.bypasses.general.as_deref(), Some(Bypass::Whole(whole)) if whole.is_narrow())
+        matches!(self.bypasses.general.as_deref(), Some(Bypass { whole: Some(whole), .. }) if whole.is_narrow())
     }
 }

@@ -19,7 +19,7 @@ use lg_catalog::Table;
 use lg_types::{HashMap, TableId};
 use lg_value::{Expr, Kind, Layout, Type};
 
-pub use self::bypass::{Bypass, Bypasses};
+pub use self::bypass::{Bypass, Bypasses, Pieces};
 use self::order::{Demand, Planner};
 use crate::optimize::{prune, push};
 use crate::plan::{Access, Column, Id, JoinKind, Names, Op, Plan, Reach, Rooted, SetCall, Source, expr};

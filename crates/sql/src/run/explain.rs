@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use lg_query::shortcut::Bypass;
+use lg_query::shortcut::Shortcut;
 use lg_types::Result;
 use lg_value::Value;
 
@@ -76,23 +76,23 @@ impl Session {
             }
             // Only trying a shortcut tells whether it would be taken.
             Source::Query(part) => {
-                match (
-                    Instant::now(),
-                    self.route(part, execution, false).await?,
-                    self.bypass(part, execution).as_deref(),
-                ) {
-                    (_, Route::Engine(query, seen), bypass) => {
-                        if let Some(Bypass::Pieces { pieces, rest }) = bypass
-                            && query.is_of(rest)
-                        {
-                            lines.extend(pieces.iter().flat_map(|(_, piece)| piece.describe()));
-                        }
+                let (started, bypass) = (Instant::now(), self.bypass(part, execution));
+                match self.route(part, execution, false).await? {
+                    Route::Engine(query, seen) => {
+                        let pieces = bypass
+                            .as_ref()
+                            .and_then(|own| own.pieces(part))
+                            .filter(|own| query.is_of(&own.rest));
+                        lines.extend(
+                            pieces
+                                .iter()
+                                .flat_map(|own| &own.shortcuts)
+                                .flat_map(|(_, piece)| piece.describe()),
+                        );
                         lines.extend(self.node.engine.explain(*query, seen, analyze).await?)
                     }
-                    (started, Route::Found(rows, _), bypass) => {
-                        if let Some(Bypass::Whole(whole)) = bypass {
-                            lines.extend(whole.describe());
-                        }
+                    Route::Found(rows, _) => {
+                        lines.extend(bypass.iter().flat_map(|own| &own.whole).flat_map(Shortcut::describe));
                         lines.extend(analyze.then(|| timing(started, rows.len() as u64)));
                     }
                 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_query::shortcut::Bypass;
+use lg_query::shortcut::{Bypass, Pieces};
 use lg_query::{Part, Query, Request, Rows};
 use lg_rows::ScanPart;
 use lg_tablet::protocol::PlanScan;
@@ -71,32 +71,31 @@ impl Session {
         execution: &Execution,
         keeps_view: bool,
     ) -> Result<Route> {
-        let mut execution = Cow::Borrowed(execution);
-        let bypass = self.bypass(part, &execution);
-        if bypass.as_deref().is_some_and(|bypass| keeps_view || matches!(bypass, Bypass::Pieces { .. })) {
-            let (_, seen) = Box::pin(self.plan_query(part, &execution)).await?;
-            execution.to_mut().seen = Some(seen);
-        }
-        let mut part = part;
-        match bypass.as_deref() {
-            Some(Bypass::Whole(whole)) if let Some(rows) = self.try_shortcut(whole, &execution).await? => {
+        let (mut execution, bypass) = (Cow::Borrowed(execution), self.bypass(part, execution));
+        if let Some(whole) = bypass.as_ref().and_then(|bypass| bypass.whole.as_ref()) {
+            if keeps_view {
+                let (_, seen) = Box::pin(self.plan_query(part, &execution)).await?;
+                execution.to_mut().seen = Some(seen);
+            }
+            if let Some(rows) = self.try_shortcut(whole, &execution).await? {
                 return Ok(Route::Found(rows, execution.seen.clone()));
             }
-            Some(Bypass::Pieces { pieces, rest }) => {
-                let mut found = Vec::new();
-                for (index, piece) in pieces {
-                    let Some(rows) = self.try_shortcut(piece, &execution).await? else { break };
-                    found.push((*index, Arc::new(rows)));
-                }
-                if found.len() == pieces.len() {
-                    execution.to_mut().results.given.extend(found);
-                    part = rest;
-                }
-            }
-            _ => {}
         }
-        let (query, seen) = Box::pin(self.plan_query(part, &execution)).await?;
+        let (mut query, seen) = Box::pin(self.plan_query(part, &execution)).await?;
+        if let Some(pieces) = bypass.as_ref().and_then(|bypass| bypass.pieces(part)) {
+            let execution = Execution { seen: Some(seen.clone()), ..execution.into_owned() };
+            query = Box::pin(self.after_pieces(pieces, execution)).await?.unwrap_or(query);
+        }
         Ok(Route::Engine(Box::new(query), seen))
+    }
+
+    /// What is left for the engine, unless a piece has too many rows.
+    async fn after_pieces(&mut self, pieces: &Pieces, mut execution: Execution) -> Result<Option<Query>> {
+        for (index, shortcut) in &pieces.shortcuts {
+            let Some(rows) = self.try_shortcut(shortcut, &execution).await? else { return Ok(None) };
+            execution.results.given.insert(*index, Arc::new(rows));
+        }
+        self.optimize(&pieces.rest, &execution).await.map(Some)
     }
 
     pub(super) async fn start_query(

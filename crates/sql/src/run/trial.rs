@@ -52,7 +52,7 @@ impl Trial<'_> {
             return Err(Stop::Spent);
         }
         self.session.venue.heavy_if_rows(self.spent / 2).await;
-        Ok(())
+        Ok(lg_memory::check()?)
     }
 
     /// One more than it may still spend, which is enough to tell that there are too many.

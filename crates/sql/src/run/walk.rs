@@ -83,13 +83,12 @@ impl Trial<'_> {
         // Reading the wrong row would lease it.
         let may_guess = self.session.transaction.isolation() != Isolation::Serializable;
         if may_guess && let Some(hint) = self.session.node.store.hints.get(index, entry) {
-            let page =
-                self.session.txn.get_all(rows_of(&walk.table), vec![hint], self.snapshot.clone()).await?;
+            let page = self.get(rows_of(&walk.table), vec![hint]).await?;
             if let [(_, row)] = &page[..] {
                 let values = index.columns.iter().map(|&column| walk.layout.get(row, column));
                 let values = values.chain([Ok(Value::Null)]).collect::<Result<Vec<_>>>()?;
                 if key::encode(&values) == *entry {
-                    return self.spend(1 + row.0.len() / ROW_BYTES).await.map(|()| page);
+                    return Ok(page);
                 }
             }
         }
@@ -105,7 +104,7 @@ impl Trial<'_> {
         if each.iter().flatten().all(|span| matches!(span, Span::Key(_))) {
             let keys: Vec<_> = each.iter().flatten().map(|span| span.start().clone()).collect();
             self.spend(keys.len()).await?;
-            let rows = self.session.txn.get_all(storage, keys, self.snapshot.clone()).await?;
+            let rows = self.get(storage, keys).await?;
             let with_row = |span: &Span| Some((span.start().clone(), find(&rows, span.start())?.clone()));
             let pages = each.iter().map(|spans| spans.iter().filter_map(with_row).collect()).collect();
             return Ok((pages, (0..each.len()).collect()));
@@ -189,6 +188,17 @@ impl Trial<'_> {
         Ok(ties.is_empty() || needed.iter().zip(&last).any(|(a, b)| a.compare(b).is_ne()))
     }
 
+    async fn get(&mut self, table: lg_txn::Table, keys: Vec<Key>) -> Tried<Page> {
+        let bytes = (keys.len() + self.too_many()) * ROW_BYTES;
+        let rows = self
+            .session
+            .txn
+            .get_within(table, keys, self.snapshot.clone(), bytes)
+            .await?
+            .ok_or(Stop::Spent)?;
+        self.spend(bulk(rows.iter())).await.map(|()| rows)
+    }
+
     async fn open(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<Vec<lg_txn::Scan>> {
         self.spend(REQUEST * each.len()).await?;
         let reading = Reading { reverse: walk.access.reverse, limit: None, snapshot: self.snapshot.clone() };
@@ -207,7 +217,7 @@ impl Trial<'_> {
         let share = self.too_many().div_ceil(open * (1 + usize::from(walk.access.index.is_some())));
         let pages = self.session.txn.next_pages(storage(walk), scans, length.min(share)).await?;
         let read: usize = pages.iter().map(Vec::len).sum();
-        self.spend(read + walk.access.index.map_or(0, |_| read)).await?;
+        self.spend(read + walk.access.index.map_or(0, |_| read) + bulk(pages.iter().flatten())).await?;
         Ok(pages)
     }
 
@@ -218,12 +228,11 @@ impl Trial<'_> {
                 *key = index::row_key(entry)?;
             }
             let keys = pages.iter().flatten().map(|(key, _)| key.clone()).collect();
-            let rows = self.session.txn.get_all(rows_of(&walk.table), keys, self.snapshot.clone()).await?;
+            let rows = self.get(rows_of(&walk.table), keys).await?;
             for page in &mut pages {
                 page.retain_mut(|(key, entry)| find(&rows, key).map(|row| entry.clone_from(row)).is_some());
             }
         }
-        self.spend(pages.iter().flatten().map(|(_, row)| row.0.len() / ROW_BYTES).sum()).await?;
         Ok(pages)
     }
 
@@ -235,6 +244,7 @@ impl Trial<'_> {
         joined: &mut Vec<Tagged>,
     ) -> Result<()> {
         for (_, stored) in page {
+            lg_memory::check()?;
             let mut row = given.clone();
             // Finding one column means passing all before it.
             let mut whole =
@@ -249,6 +259,11 @@ impl Trial<'_> {
         }
         Ok(())
     }
+}
+
+/// What large rows cost beyond their number.
+fn bulk<'a>(rows: impl Iterator<Item = &'a (Key, Row)>) -> usize {
+    rows.map(|(_, row)| row.0.len() / ROW_BYTES).sum()
 }
 
 fn rows_of(table: &Table) -> lg_txn::Table {
