@@ -26,7 +26,7 @@ Every change leases the catalog's version row. Leasing only the names involved w
 sequences and index names make "involved" hard to get right. The one lease also gives a simple rule for storage that a dead node left
 behind: it is made only under that lease, so whatever a committing change finds in the cluster map and not in its catalog is garbage.
 
-The cost is real: a long index build holds up all other changes of definition.
+The cost is real: a long index build holds up all other changes of definition. [index-builds.md](index-builds.md) tells how that was lifted.
 
 ## Sequences and transaction ids
 
