@@ -33,6 +33,10 @@ const STEP_COST: usize = 8;
 /// tablet left idle for longer pays one more fsync on its next grant.
 const CEILING_LEAD: Duration = Duration::from_secs(1);
 
+/// On a busy node that fsync would set the tail, and a record costs little. So there the ceiling is kept ahead for
+/// this long after a tablet's last use.
+const CEILING_UPKEEP: Duration = Duration::from_secs(10);
+
 /// Leases younger than this need no exception from a floor, and most never get older.
 const FLOOR_LAG: Duration = Duration::from_secs(1);
 
@@ -66,6 +70,7 @@ pub struct Tablet {
     pub cannot_flush: bool,
     /// During the flush before a move or split: the [`Saving::appended`] from which writers wait.
     pub write_limit: Option<u64>,
+    pub node_is_busy: bool,
     /// Someone waits for a chore that would otherwise keep until a later tick.
     pub urgent: bool,
     /// Stores may refuse a new lease with a token below this.
@@ -82,6 +87,7 @@ pub struct Tablet {
     saved_ceiling: Timestamp,
     /// At first, the ceiling of the owner before.
     last_issued: Timestamp,
+    issued_at: Option<Instant>,
     /// False until the map names this log, and again once a move or split has begun.
     serving: bool,
     last_tick: Instant,
@@ -125,10 +131,12 @@ impl Tablet {
             flush_after,
             cannot_flush: false,
             write_limit: None,
+            node_is_busy: false,
             urgent: false,
             budget: SLICE,
             expired: BTreeMap::new(),
             floor: Token::default(),
+            issued_at: None,
             serving: false,
             last_tick: Instant::now(),
             last_written: Instant::now(),
@@ -211,6 +219,9 @@ impl Tablet {
         (self.last_tick, self.urgent) = (now, false);
         self.parked.wake_on_change();
         self.load.tick(now);
+        if self.keeps_ceiling_ahead() {
+            self.lead_ceiling(self.host.clock.now());
+        }
         if self.serving {
             self.rest_counters(now);
         }
@@ -232,9 +243,8 @@ impl Tablet {
         let now = self.host.clock.now();
         invariant!(now > self.last_issued, "{now} was issued after {}", self.last_issued);
         self.last_issued = now;
-        if self.ledger.ceiling < now.plus(CEILING_LEAD / 2) {
-            self.raise_ceiling(now);
-        }
+        self.issued_at = Some(self.uptime.instant());
+        self.lead_ceiling(now);
         // A token above the saved ceiling could reach a store in a record that is then dropped, and that
         // fence would refuse the successor's tokens.
         if now <= self.saved_ceiling { Ok(now) } else { Err(Need::Change.into()) }
@@ -408,7 +418,7 @@ impl Tablet {
         if self.ledger.retired && self.is_participant() {
             return self.last_tick + BUSY_TICK / 25;
         }
-        let busy = !self.locks.is_empty() || !self.load.is_idle();
+        let busy = !self.locks.is_empty() || !self.load.is_idle() || self.keeps_ceiling_ahead();
         self.last_tick + if busy { BUSY_TICK } else { IDLE_TICK }
     }
 
@@ -418,6 +428,17 @@ impl Tablet {
             "{issued} is above the saved ceiling, {}",
             self.saved_ceiling
         );
+    }
+
+    fn keeps_ceiling_ahead(&self) -> bool {
+        let is_in_use = |issued: Instant| self.uptime.instant() < issued + CEILING_UPKEEP;
+        self.node_is_busy && self.is_able() && self.issued_at.is_some_and(is_in_use)
+    }
+
+    fn lead_ceiling(&mut self, now: Timestamp) {
+        if self.ledger.ceiling < now.plus(CEILING_LEAD / 2) {
+            self.raise_ceiling(now);
+        }
     }
 
     fn raise_ceiling(&mut self, now: Timestamp) {

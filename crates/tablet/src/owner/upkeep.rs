@@ -51,6 +51,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
     loop {
         let due = |tablet: &mut Tablet, wish: Option<Wish>| {
             tablet.flush_after = node.flush_after();
+            tablet.node_is_busy = node.requests_per_second.load(Relaxed) as f32 > node.config.split_rate;
             let idle = tablet.unwritten_for() > IDLE_FLUSH && tablet.rows.unflushed_bytes() > 0;
             let change = wanted_change(node, slot, tablet, wish.as_ref());
             let is_ending = change.is_some() || matches!(wish, Some(Wish::Join(_)));

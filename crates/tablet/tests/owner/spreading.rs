@@ -50,6 +50,21 @@ async fn a_hot_range_splits_but_a_hot_key_does_not() {
     assert_eq!(total(&c).await.unwrap(), added);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_seldom_used_tablet_of_a_busy_node_grants_without_waiting_for_a_disk() {
+    let c = Cluster::with(Config { split_rate: 500.0, ..Config::default() }).await;
+    c.load(0..10, 0).await;
+    c.control.request_move(c.tablet(OTHER, 0).id, c.owner());
+    tokio::join!(hammer(&c, 5 * SECOND, |_| 5), async {
+        sleep(SECOND).await;
+        c.lock(OTHER, c.txn(), 1).await.unwrap();
+        sleep(3 * SECOND).await;
+        c.stall_disks(true);
+        assert!(!waits(SECOND / 10, c.lock(OTHER, c.txn(), 2)).await);
+        c.stall_disks(false);
+    });
+}
+
 async fn transfer(c: &Cluster, from: i64, to: i64) -> Result<()> {
     let mut session = c.gateway.session("test");
     let locking = Locking::new(Mode::Exclusive, Wait::Forever);
