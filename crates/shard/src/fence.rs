@@ -69,6 +69,10 @@ impl Fences {
         keys.chain(ranges.filter(|fence| fence.token != Token::default()))
     }
 
+    pub fn prefetch(&self) {
+        self.recent.prefetch();
+    }
+
     pub fn allows(&mut self, fence: &Fence) -> bool {
         if matches!(&fence.span, Span::Range(range) if range.is_empty()) {
             return true;

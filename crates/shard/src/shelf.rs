@@ -5,6 +5,7 @@
 //!
 //! Seals need no journal. An epoch names this run of the store, so a restart seals every log.
 
+use lg_threads::prefetch::Lines;
 use lg_types::cluster::ClusterMap;
 use lg_types::{BootId, Epoch, HashMap, TabletId, invariant};
 use serde::{Deserialize, Serialize};
@@ -125,6 +126,16 @@ impl Shelf {
     pub fn confirms(&self, id: LogId) -> bool {
         let tablet = self.tablets.get(&id.tablet);
         tablet.and_then(|tablet| tablet.log(id.epoch)).is_some_and(|log| !log.sealed)
+    }
+
+    /// Asks for the memory that appends to these tablets will touch, a level at a time.
+    pub fn prefetch(&self, ids: &[TabletId]) {
+        let tablets = || ids.iter().filter_map(|id| self.tablets.get(id));
+        tablets().for_each(|tablet| Lines::of(tablet).prefetch());
+        for Tablet { fences, logs, .. } in tablets() {
+            fences.prefetch();
+            logs.iter().for_each(|log| log.tail.prefetch());
+        }
     }
 
     /// The caller acknowledges once the queue's last frame is durable.

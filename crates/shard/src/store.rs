@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::{Net, Responder};
+use lg_threads::prefetch::Lines;
 use lg_types::cluster::ClusterMap;
 use lg_types::{BootId, Host, TabletId, invariant};
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Disk;
+use crate::disk::BLOCK;
 use crate::journal::Queue;
 use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, unpack};
 use crate::ring::{Ring, Spares};
@@ -152,6 +154,17 @@ impl Store {
             responder.reply(&page);
         });
         let disk = scrubber.disk.clone();
+        if std::env::var("LG_PREFETCH").is_ok() {
+            std::thread::spawn(|| {
+                loop {
+                    std::thread::sleep(Duration::from_millis(10));
+                    crate::PREFETCH.store(
+                        std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() % 2 == 1,
+                        std::sync::atomic::Ordering::Relaxed,
+                    );
+                }
+            });
+        }
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
@@ -209,6 +222,15 @@ impl Shared {
         if inbox.len() == 1 {
             self.arrivals.notify_one();
         }
+    }
+
+    /// This thread has slept since it last saw these tablets, and would wait for memory a dozen times for each.
+    fn prefetch(&self, arrived: &[(Appends, Responder<Verdict>)]) {
+        let lists = || arrived.iter().map(|(request, _)| &request.appends[..]);
+        lists().for_each(|list| Lines::of(list).first(BLOCK).prefetch());
+        let tablets: Vec<_> =
+            lists().flat_map(unpack::<Append>).flatten().map(|append| append.log.tablet).collect();
+        self.state.lock().shelf.prefetch(&tablets);
     }
 
     fn append(&self, request: &Appends, responder: Responder<Verdict>) {
@@ -274,6 +296,9 @@ impl Shared {
         let mut arrived = Vec::new();
         loop {
             std::mem::swap(&mut arrived, &mut self.inbox.lock());
+            if crate::prefetches() {
+                self.prefetch(&arrived);
+            }
             arrived.drain(..).for_each(|(request, responder)| self.append(&request, responder));
             let frame = {
                 let State { shelf, writing_since, damaged_through, .. } = &mut *self.state.lock();

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use lg_threads::prefetch::Lines;
+
 use crate::protocol::{Shard, pack, unpack};
 
 const CHUNK_BYTES: usize = 32 << 10;
@@ -35,6 +37,10 @@ impl Tail {
 
     fn chunks(&self) -> impl Iterator<Item = &Chunk> {
         self.full.iter().chain(&self.open)
+    }
+
+    pub fn prefetch(&self) {
+        self.open.iter().for_each(|chunk| Lines::after(&chunk.shards, 192).prefetch());
     }
 
     /// Takes packed shards, of which the highest is of `last_record`.

@@ -17,6 +17,11 @@ impl Lines {
         Lines { address: std::ptr::from_ref(value).addr(), bytes: size_of_val(value) }
     }
 
+    /// Where the next `count` items of a list would go.
+    pub fn after<T>(list: &[T], count: usize) -> Lines {
+        Lines { address: list.as_ptr_range().end.addr(), bytes: count * size_of::<T>() }
+    }
+
     pub fn first(self, bytes: usize) -> Lines {
         Lines { bytes: self.bytes.min(bytes), ..self }
     }

@@ -6,6 +6,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
+use lg_threads::prefetch::Lines;
 use lg_types::{Key, Span, Token};
 
 const GROUP: usize = if cfg!(test) { 3 } else { 28 };
@@ -31,6 +32,11 @@ struct Group {
 impl Recent {
     pub fn iter(&self) -> impl Iterator<Item = (&Key, &Token)> {
         self.keys.iter().map(|(key, token)| (key, token))
+    }
+
+    pub fn prefetch(&self) {
+        Lines::of(&self.groups[self.groups.len().saturating_sub(3)..]).prefetch();
+        Lines::after(&self.keys, 2).prefetch();
     }
 
     pub fn push(&mut self, key: Key, token: Token) {
