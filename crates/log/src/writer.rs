@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use lg_shard::coding::SHARDS;
 use lg_shard::protocol::{Appends, Confirm, LogId, Origin, Refusal, Unable, pack};
-use lg_threads::prefetch::Lines;
 use lg_types::cluster::{ClusterMap, Member};
 use lg_types::{HashMap, NodeId};
 use slab::Slab;
@@ -189,12 +188,6 @@ impl Writer {
             Err(why) => (channel.fail(why, now), None),
         };
         self.ranking += u64::from(was_prompt != channel.is_prompt());
-        if lg_shard::prefetches() {
-            parts
-                .iter()
-                .filter_map(|part| self.logs.get(&part.log))
-                .for_each(|log| Lines::of(log).prefetch());
-        }
         for (index, part) in (0..).zip(parts) {
             let Some(log) = self.logs.get_mut(&part.log) else { continue };
             log.touch(part.log, &mut self.touched);

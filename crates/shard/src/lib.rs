@@ -26,8 +26,3 @@ pub use fence::{Fence, Floor};
 pub use journal::replays;
 pub use scrub::SCRUB_REST;
 pub use store::{Config, Store};
-
-pub static PREFETCH: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(true);
-pub fn prefetches() -> bool {
-    PREFETCH.load(std::sync::atomic::Ordering::Relaxed)
-}

@@ -154,17 +154,6 @@ impl Store {
             responder.reply(&page);
         });
         let disk = scrubber.disk.clone();
-        if std::env::var("LG_PREFETCH").is_ok() {
-            std::thread::spawn(|| {
-                loop {
-                    std::thread::sleep(Duration::from_millis(10));
-                    crate::PREFETCH.store(
-                        std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() % 2 == 1,
-                        std::sync::atomic::Ordering::Relaxed,
-                    );
-                }
-            });
-        }
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().scrub(scrubber, is_damaged));
         tokio::spawn(shared.clone().stop_after(ring.keep_spares()));
@@ -296,9 +285,7 @@ impl Shared {
         let mut arrived = Vec::new();
         loop {
             std::mem::swap(&mut arrived, &mut self.inbox.lock());
-            if crate::prefetches() {
-                self.prefetch(&arrived);
-            }
+            self.prefetch(&arrived);
             arrived.drain(..).for_each(|(request, responder)| self.append(&request, responder));
             let frame = {
                 let State { shelf, writing_since, damaged_through, .. } = &mut *self.state.lock();

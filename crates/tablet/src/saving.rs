@@ -4,15 +4,12 @@ use std::collections::VecDeque;
 
 use lg_lease::Holder;
 use lg_log::{Fence, Floor, Health, Log, Lsn, Progress, Ticket};
-use lg_threads::prefetch::Lines;
 use lg_types::{Key, Timestamp, Token};
 use lg_value::Row;
 use tokio::sync::oneshot;
 
 use crate::job::Job;
 use crate::record::{Entry, Record};
-
-const PREFETCHED: usize = 16;
 
 /// Something to do once everything logged before it is saved.
 pub enum Effect {
@@ -130,26 +127,9 @@ impl Saving {
 
     pub fn observe(&mut self, progress: &Progress) {
         self.progress.clone_from(progress);
-        if lg_shard::prefetches() {
-            self.prefetch_due();
-        }
         while let Some((_, job)) = self.unconfirmed.pop_front_if(|(ticket, _)| *ticket <= progress.confirmed)
         {
             job.answer();
-        }
-    }
-
-    /// They have waited for a turn or more, and so have left the cache.
-    fn prefetch_due(&self) {
-        let Progress { saved, confirmed, .. } = self.progress;
-        let jobs = self.unconfirmed.iter().take_while(|(ticket, _)| *ticket <= confirmed);
-        jobs.take(PREFETCHED).for_each(|(_, job)| Lines::of(&**job).prefetch());
-        for (_, effect) in self.effects.iter().take_while(|(lsn, _)| *lsn <= saved).take(PREFETCHED) {
-            match effect {
-                Effect::Answer(job) | Effect::Confirm(job) => Lines::of(&**job).prefetch(),
-                Effect::Write { rows, .. } => Lines::of(rows.as_slice()).first(128).prefetch(),
-                _ => {}
-            }
         }
     }
 
