@@ -10,8 +10,8 @@ use tokio::time::Instant;
 
 /// A window ends at the first tick after this.
 const LEAST_WINDOW: Duration = Duration::from_millis(100);
-/// Enough to cut 32 pieces within about a third of each other.
-const SAMPLES: usize = 256;
+/// Enough to cut 32 pieces that differ by about a fifth.
+const SAMPLES: usize = 1024;
 const LEAST_SAMPLES: usize = 32;
 /// One request in this many is sampled.
 const STRIDE: usize = 3;
