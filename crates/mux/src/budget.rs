@@ -61,6 +61,8 @@ struct Line {
     flows: HashMap<NodeId, Flow>,
     /// Those that want more, in order of turn.
     waiting: VecDeque<NodeId>,
+    /// Those that want more, and have less than their exempt bytes in flight.
+    exempt: Vec<NodeId>,
     in_flight: u64,
 }
 
@@ -86,6 +88,8 @@ pub(crate) struct News {
     pub idle: u64,
     /// How long this node has worked since it read them.
     pub work: u64,
+    /// What it may have in flight whatever the limit.
+    pub exempt: u64,
 }
 
 #[derive(Default)]
@@ -95,6 +99,7 @@ struct Flow {
     arrived: u64,
     /// The most that this flow alone may have in flight.
     window: u64,
+    exempt: u64,
     /// This flow's part of `in_flight`.
     charged: u64,
     progress_at: u64,
@@ -106,6 +111,15 @@ struct Flow {
 impl Flow {
     fn wants_more(&self) -> bool {
         self.wanted > self.allowed && !self.written_off && self.room() >= MIN_SHARE
+    }
+
+    fn exempt_bytes(&self) -> u64 {
+        let room = self.exempt.saturating_sub(self.outstanding());
+        if self.written_off || room < MIN_SHARE {
+            0
+        } else {
+            room.min(self.wanted.saturating_sub(self.allowed))
+        }
     }
 
     fn outstanding(&self) -> u64 {
@@ -147,7 +161,8 @@ impl Budget {
         if arrived > 0 || news.wanted <= news.arrived {
             (flow.progress_at, flow.written_off) = (now, false);
         }
-        (flow.wanted, flow.arrived) = (news.wanted, news.arrived);
+        (flow.wanted, flow.arrived, flow.exempt) = (news.wanted, news.arrived, news.exempt);
+        line.exempt.extend((flow.exempt_bytes() > 0).then_some(peer));
         line.settle(peer);
     }
 
@@ -162,6 +177,13 @@ impl Budget {
 
     /// Gives the next flow in turn a share, if there is room.
     pub fn allot(&mut self, now: u64) -> Option<Share> {
+        let (class, writers) = (Class::Writers, &mut self.lines[Class::Writers as usize]);
+        while let Some(peer) = writers.exempt.pop() {
+            if let Some(bytes @ 1..) = writers.flows.get(&peer).map(Flow::exempt_bytes) {
+                writers.allow(peer, bytes, now);
+                return Some(Share { peer, class, bytes });
+            }
+        }
         self.is_early = false;
         while self.is_contended() {
             let (limit, share) = (self.limit.bytes(), self.share());
@@ -177,14 +199,10 @@ impl Budget {
             let flow = line.flows.get_mut(&peer)?;
             flow.waiting = false;
             if flow.wants_more() {
-                if flow.charged == 0 {
-                    flow.progress_at = now;
-                }
                 let bytes = share.min(flow.wanted - flow.allowed).min(flow.room());
                 let spacing = bytes.saturating_mul(self.limit.round_trip) / limit;
                 self.pace = self.pace.max(now.saturating_sub(CATCH_UP_MICROS)).saturating_add(spacing);
-                flow.allowed += bytes;
-                line.settle(peer);
+                line.allow(peer, bytes, now);
                 return Some(Share { peer, class, bytes });
             }
         }
@@ -233,6 +251,15 @@ impl Budget {
 }
 
 impl Line {
+    fn allow(&mut self, peer: NodeId, bytes: u64, now: u64) {
+        let Some(flow) = self.flows.get_mut(&peer) else { return };
+        if flow.charged == 0 {
+            flow.progress_at = now;
+        }
+        flow.allowed += bytes;
+        self.settle(peer);
+    }
+
     /// Brings a flow's charge and its place in line up to date.
     fn settle(&mut self, peer: NodeId) {
         let Some(flow) = self.flows.get_mut(&peer) else { return };

@@ -5,6 +5,7 @@
 //! trip, scaling the limit by (cycle + target) / (cycle + measured queueing) moves the queue to its target.
 
 use crate::budget::{News, PACKET_BYTES};
+use crate::frame::MAX_PAYLOAD;
 use crate::switches::switches;
 
 /// The quantile below is held at this, so that nearly all bytes queue for under 2 ms.
@@ -126,7 +127,9 @@ impl Limit {
     /// The most that one peer should get at a time, so that its burst is short. One of many senders
     /// sees only a trickle, and without a floor would swamp their receiver with tiny writes.
     pub fn burst(&self) -> u64 {
-        (self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH)).max(FLOOR) as u64
+        let bytes = self.peak_rate * (BURST_MICROS + self.round_trip as f64 * BURST_OF_PATH);
+        // On a slower link, writes and headers cost more than a burst twice as long does.
+        bytes.max((2.0 * bytes).min(MAX_PAYLOAD as f64)).max(FLOOR) as u64
     }
 
     /// Turns are so long that the bulk of one makes a queue by itself.
@@ -141,17 +144,18 @@ impl Limit {
         self.queueing = round.samples.select_nth_unstable(high).1.0;
         self.round_trip = round.samples.select_nth_unstable_by_key(middle, |sample| sample.1).1.1;
         let (queueing, round_trip) = (self.queueing as f64, self.round_trip as f64);
-        // Bytes wait for a turn at each end, and each turn works before it writes. A third is slack for long turns.
-        let cycle = round_trip + 2.0 * self.idle + 3.0 * self.work;
+        // Bytes wait for a turn at each end, and each turn works before it writes.
+        let cycle = round_trip + 2.0 * (self.idle + self.work);
 
-        let allowed_rate = self.bytes / (cycle + queueing + 1.0);
+        let allowed_rate = self.bytes / (round_trip + queueing + 1.0);
         let base = if self.is_serving { SERVING_TARGET_MICROS } else { TARGET_MICROS };
-        // What leaves in one turn is a burst, of which the average byte waits for half.
+        // What leaves in one turn is a burst, so long turns make some queue at any rate.
         let target = base * (1.0 + FAIRNESS * (FLOOR / self.bytes).sqrt())
             + cycle * TARGET_OF_PATH
             + MAX_NOISE_MICROS / lg_threads::local_nodes() as f64
                 * (1.0 - 1.5 * allowed_rate / self.best_rate).max(0.0)
-            + self.idle / 2.0;
+            + self.idle / 2.0
+            + self.work / 6.0;
         let ideal = (cycle + target) / (cycle + queueing + 1.0);
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;

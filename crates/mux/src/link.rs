@@ -362,7 +362,8 @@ impl Link {
     /// Call once a second. Counting calls, not time, keeps this node's own pause from blaming the peer.
     pub fn tick(&mut self) -> Tick {
         let waiting = !self.is_idle() || self.state.closing == Closing::Offered;
-        let state = &mut self.state;
+        let (commits, state) = (&self.lanes()[Lane::Commit as usize], &mut self.state);
+        state.pacing.count_commits([commits.bytes_received, commits.bytes_sent]);
         if waiting {
             state.silent_seconds += 1;
             state.pacing.ping |= state.silent_seconds > 1;

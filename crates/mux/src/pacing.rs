@@ -13,6 +13,8 @@ use crate::frame::{Counts, Report};
 /// An older lag is not reported, because the clocks have drifted since.
 const FRESH_MICROS: u64 = 100_000;
 const PROBE_MICROS: u64 = 250_000;
+/// As much as the commit lane may queue unpaced.
+const MAX_EXEMPT_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Budgets {
@@ -37,6 +39,8 @@ pub(crate) struct Pacing {
     pub delays: Delays,
     /// By class.
     flows: [Flows; 2],
+    /// Inbound, then outbound.
+    small: [SmallWrites; 2],
     pub ping: bool,
     must_stamp: bool,
     probed_at: u64,
@@ -56,6 +60,15 @@ struct Flows {
     /// The counters that each budget last saw.
     inbound: (u64, u64),
     outbound: (u64, u64),
+}
+
+/// Writers' unpaced bytes, one way. When delay grows for whatever reason, they gather into batches that are
+/// large enough to be paced, just as the limit falls. So that they do not stall, those keep the same rate.
+#[derive(Default)]
+struct SmallWrites {
+    total: u64,
+    /// The most in a second lately.
+    rate: u64,
 }
 
 /// Bytes, by class.
@@ -92,26 +105,36 @@ impl Pacing {
         self.flows[share.class as usize].permitted += share.bytes;
     }
 
+    /// Call once a second, with all the bytes received and sent on the commit lane.
+    pub fn count_commits(&mut self, bytes: [u64; 2]) {
+        let Flows { received, sent, .. } = self.flows[Class::Writers as usize];
+        for ((small, all), paced) in self.small.iter_mut().zip(bytes).zip([received, sent]) {
+            let before = std::mem::replace(&mut small.total, all.saturating_sub(paced));
+            small.rate = (small.rate * 15 / 16).max(small.total.saturating_sub(before));
+        }
+    }
+
     /// Tells the budgets what has changed. `backlog` waits in this process.
     pub fn account(&mut self, peer: NodeId, backlog: ByClass, budgets: &mut Budgets, now: u64) {
         let round_trip = self.delays.round_trip();
         let work = now - self.read_at;
         let idle = (u64::from(self.heard.idle) + self.lag.map_or(0, |(_, idle, _)| idle.into())) / 2;
+        let (queueing, small) = ([self.delays.inbound, self.delays.outbound], &self.small);
+        let there_and_back = queueing.into_iter().fold(round_trip, u64::saturating_add);
         for class in Class::ALL {
-            let update = |budget: &mut Budget, seen: &mut (u64, u64), (wanted, arrived), queueing| {
+            let update = |way: usize, budget: &mut Budget, seen: &mut (u64, u64), (wanted, arrived)| {
                 if std::mem::replace(seen, (wanted, arrived)) != (wanted, arrived) {
-                    budget.update(
-                        peer,
-                        class,
-                        News { wanted, arrived, queueing, round_trip, idle, work },
-                        now,
-                    );
+                    let rate = if class == Class::Writers { small[way].rate } else { 0 };
+                    let exempt = (rate.saturating_mul(there_and_back) / 1_000_000).min(MAX_EXEMPT_BYTES);
+                    let news =
+                        News { wanted, arrived, queueing: queueing[way], round_trip, idle, work, exempt };
+                    budget.update(peer, class, news, now);
                 }
             };
             let (own, heard) = (&mut self.flows[class as usize], self.heard.counts[class as usize]);
-            update(&mut budgets.inbound, &mut own.inbound, (heard.wanted, own.received), self.delays.inbound);
+            update(0, &mut budgets.inbound, &mut own.inbound, (heard.wanted, own.received));
             let outbound = ((own.sent + backlog[class as usize]).min(heard.granted), heard.received);
-            update(&mut budgets.outbound, &mut own.outbound, outbound, self.delays.outbound);
+            update(1, &mut budgets.outbound, &mut own.outbound, outbound);
         }
     }
 

@@ -35,6 +35,8 @@ pub struct Flood {
     pub small: f64,
     /// The part that writers' large messages ask for, and their size.
     pub large: (f64, u64),
+    /// From this time the small messages stop, and only then do the large ones begin.
+    pub batched_from: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -109,6 +111,8 @@ struct Link {
     /// When each large message was ready, in order, and how many of them have arrived.
     large: Vec<u64>,
     arrived: usize,
+    /// Received and sent.
+    small_bytes: [u64; 2],
 }
 
 struct Model {
@@ -133,6 +137,7 @@ impl Flood {
             noise: 0,
             is_serving: false,
             small: 0.0,
+            batched_from: None,
             large,
         }
     }
@@ -226,7 +231,10 @@ impl Model {
                     let arrived = std::mem::replace(&mut sender.arrived, whole as usize)..whole as usize;
                     self.large_delays.extend(sender.large[arrived].iter().map(|ready| now - ready));
                 }
-                Packet::Small(_, sent) => self.queueing.push(time - sent - self.flood.round_trip / 2),
+                Packet::Small(bytes, sent) => {
+                    link.small_bytes[0] += bytes;
+                    self.queueing.push(time - sent - self.flood.round_trip / 2);
+                }
                 Packet::Renewal(sent) => link.unpaced.push(Packet::Answer(sent)),
                 Packet::Answer(sent) => {
                     self.delays.extend((sent >= START).then(|| now - sent - self.flood.round_trip))
@@ -236,7 +244,8 @@ impl Model {
     }
 
     fn make_messages(&mut self, own: usize, now: u64) {
-        let (Flood { small, large, work, .. }, period) = (self.flood, self.flood.wake_every.max(1000));
+        let (Flood { small, large, batched_from, work, .. }, period) =
+            (self.flood, self.flood.wake_every.max(1000));
         let Node { links, due, .. } = &mut self.nodes[own];
         let bytes_a_link = self.wires.bytes_a_micro * period as f64 / links.len() as f64 / 1.07;
         for (&peer, link) in links {
@@ -244,12 +253,18 @@ impl Model {
                 link.pacing.probe(now);
                 link.unpaced.push(Packet::Renewal(now + work));
             }
-            if now >= START && small > 0.0 {
-                link.unpaced
-                    .push(Packet::Small((2.0 * self.rng.f64() * small * bytes_a_link) as u64, now + work));
+            if now % 1_000_000 < period {
+                let Flows { received, sent, .. } = link.pacing.flows[Class::Writers as usize];
+                link.pacing.count_commits([link.small_bytes[0] + received, link.small_bytes[1] + sent]);
             }
-            let is_large_ready =
-                now >= START && large.0 > 0.0 && self.rng.f64() < large.0 * bytes_a_link / large.1 as f64;
+            if (START..batched_from.unwrap_or(u64::MAX)).contains(&now) && small > 0.0 {
+                let bytes = (2.0 * self.rng.f64() * small * bytes_a_link) as u64;
+                link.small_bytes[1] += bytes;
+                link.unpaced.push(Packet::Small(bytes, now + work));
+            }
+            let is_large_ready = now >= batched_from.unwrap_or(START)
+                && large.0 > 0.0
+                && self.rng.f64() < large.0 * bytes_a_link / large.1 as f64;
             link.large.extend(is_large_ready.then_some(now));
             due.extend((is_large_ready || !link.unpaced.is_empty()).then_some(peer));
         }

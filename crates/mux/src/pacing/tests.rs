@@ -76,3 +76,11 @@ fn writers_who_want_the_whole_link_get_most_of_it_and_queries_keep_a_part() {
         );
     }
 }
+
+#[test]
+fn small_writes_that_delay_has_gathered_into_batches_keep_their_rate() {
+    let (large, batched_from) = ((0.03, 32_000), Some(2_000_000));
+    let outcome =
+        Flood { is_serving: true, noise: 40_000, small: 0.04, large, batched_from, ..all_to_all() }.run();
+    assert!(outcome.large_delay < 1_000_000 && outcome.paced[0] >= 0.016, "{outcome:?}");
+}
