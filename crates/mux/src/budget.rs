@@ -12,6 +12,7 @@ use lg_types::{HashMap, NodeId};
 
 use crate::Lane;
 use crate::limit::Limit;
+use crate::ration::Ration;
 
 /// What a full Ethernet packet carries, less all headers.
 pub(crate) const PACKET_BYTES: u64 = 1400;
@@ -69,6 +70,7 @@ struct Line {
 #[derive(Default)]
 pub(crate) struct Budget {
     pub limit: Limit,
+    ration: Ration,
     /// By class.
     lines: [Line; 2],
     /// When the shares given so far would have left, if the limit were spread over a round trip.
@@ -214,21 +216,31 @@ impl Budget {
     fn share(&self) -> u64 {
         let flows = self.lines.iter().map(|line| line.waiting.len() as u64).sum::<u64>();
         let shares = flows.clamp(4, 4 + self.limit.round_trip / PATH_MICROS_A_SHARE);
-        (self.limit.bytes() / shares).min(self.limit.burst()).clamp(MIN_SHARE, MAX_SHARE)
+        let only_others = self.lines[Class::Writers as usize].waiting.is_empty();
+        let bytes = self.limit.bytes().min(if only_others { self.ration.bytes() } else { u64::MAX });
+        (bytes / shares).min(self.limit.burst()).clamp(MIN_SHARE, MAX_SHARE)
     }
 
     /// The class that has a flow waiting, and room for it.
     fn next_class(&self, limit: u64, share: u64) -> Option<Class> {
         let [writers, others] = self.lines.each_ref().map(|line| line.in_flight);
         let kept = share.max(limit / OTHERS_PART);
+        let is_rationed = others >= self.ration.bytes();
         let choices = [
-            (Class::Others, others + share <= kept),
+            (Class::Others, !is_rationed && others + share <= kept),
             (Class::Writers, writers == 0 || writers + others.min(kept) + share <= limit),
-            (Class::Others, writers + others + share <= limit),
+            (Class::Others, !is_rationed && writers + others + share <= limit),
         ];
         let is_due =
             |&(class, has_room): &(Class, bool)| has_room && !self.lines[class as usize].waiting.is_empty();
         choices.into_iter().find(is_due).map(|(class, _)| class)
+    }
+
+    pub fn note_turn(&mut self, micros: u64, now: u64) {
+        match self.limit.is_serving {
+            true => self.ration.note_turn(micros, self.limit.bytes(), self.limit.round_trip, now),
+            false => self.ration = Ration::default(),
+        }
     }
 
     pub fn is_contended(&self) -> bool {

@@ -44,6 +44,7 @@ mod net;
 mod node;
 mod outbox;
 mod pacing;
+mod ration;
 mod reader;
 mod stats;
 mod stream;

@@ -161,6 +161,11 @@ impl Node {
         if !inputs.stopped {
             self.write_all();
         }
+        self.read_clock();
+        for budgets in &mut self.shared.budgets {
+            budgets.inbound.note_turn(self.shared.now - began, self.shared.now);
+            budgets.outbound.note_turn(self.shared.now - began, self.shared.now);
+        }
         if self.is_behind {
             self.behind_since.get_or_insert(began);
         }
