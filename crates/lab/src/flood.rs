@@ -63,7 +63,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
     }
     if options.outside_flow {
         // From a faster link, so that its queue builds up at the first machine's.
-        network.shape(network.machines, &Shape { rate: Rate(None), ..options.shape })?;
+        network.shape(network.machines, &Shape { rate: Rate(None), packets: None, ..options.shape })?;
     }
     let lead = Duration::from_millis(1500);
     let flood = Instant::now() + lead + peer::CONNECT + peer::IDLE;

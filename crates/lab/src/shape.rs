@@ -10,6 +10,9 @@ pub struct Shape {
     /// Each direction's rate, such as 100mbit or 1gbit, or "none"
     #[arg(long, default_value = "1gbit", value_parser = parse_rate)]
     pub rate: Rate,
+    /// Each direction's cap on packets a second, however small they are [default: none]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(100..=1_000_000))]
+    pub packets: Option<u64>,
     /// How long the queue in front of a capped link can get before it drops packets
     #[arg(long, default_value = "500ms", value_parser = parse_duration)]
     pub queue: Duration,
@@ -39,11 +42,16 @@ impl Shape {
 
     /// The `tc` queue for either direction.
     pub fn qdisc(&self) -> String {
-        let Some(bits) = self.rate.0 else { return "pfifo limit 10000".into() };
+        // Packets are capped by charging each at least its share of the rate, which must fit in 16 bits.
+        let of_largest = self.packets.map(|packets| packets * 8 * u64::from(u16::MAX));
+        let Some(bits) = self.rate.0.into_iter().chain(of_largest).min() else {
+            return "pfifo limit 10000".into();
+        };
+        let least = self.packets.map_or(0, |packets| bits / 8 / packets);
         let bytes_in = |time: Duration| (bits as f64 / 8.0 * time.as_secs_f64()) as u64;
-        let burst = bytes_in(Duration::from_micros(500)).max(8192);
+        let burst = bytes_in(Duration::from_micros(500)).max(8192).max(4 * least);
         format!(
-            "tbf rate {bits}bit burst {burst} limit {}",
+            "tbf rate {bits}bit burst {burst} mpu {least} limit {}",
             bytes_in(self.queue).clamp(burst, u32::MAX.into())
         )
     }
@@ -51,7 +59,8 @@ impl Shape {
     /// How many packets the kernel may handle as one, as a network card would. That saves CPU, but they
     /// queue and drop as one, so they must fit the queue's burst.
     pub fn segments(&self) -> u64 {
-        if self.loss > 0.0 { 1 } else { self.rate.0.map_or(44, |bits| (bits / 25_000_000).clamp(1, 44)) }
+        let is_alone = self.loss > 0.0 || self.packets.is_some();
+        if is_alone { 1 } else { self.rate.0.map_or(44, |bits| (bits / 25_000_000).clamp(1, 44)) }
     }
 }
 
@@ -60,6 +69,9 @@ impl fmt::Display for Shape {
         match self.rate.0 {
             Some(bits) => write!(f, "{} Mbit/s, {:?} queue", bits as f64 / 1e6, self.queue)?,
             None => write!(f, "uncapped")?,
+        }
+        if let Some(packets) = self.packets {
+            write!(f, ", {packets} packets a second")?;
         }
         for (name, time) in [("round trip", self.rtt), ("jitter", self.jitter)] {
             if !time.is_zero() {

@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -62,6 +63,12 @@ impl Pace {
 pub struct Outcomes {
     pub elapsed: Duration,
     pub updates: Timings,
+    /// Leased updates that were acknowledged, from when they were sent.
+    pub admitted: Timings,
+    /// Leased updates that ended in `53000`, from when they were sent. `updates` counts them as failed.
+    pub refused: Timings,
+    /// From a leased update's arrival until a connection was free for it.
+    pub pool_waits: Timings,
     pub reads: Timings,
     pub other_writes: Timings,
     /// Leased updates, by the second of their arrival.
@@ -76,6 +83,9 @@ impl Outcomes {
     pub fn add(&mut self, other: Outcomes) {
         self.elapsed = self.elapsed.max(other.elapsed);
         self.updates.add(&other.updates);
+        self.admitted.add(&other.admitted);
+        self.refused.add(&other.refused);
+        self.pool_waits.add(&other.pool_waits);
         self.reads.add(&other.reads);
         self.other_writes.add(&other.other_writes);
         self.updates_in_time += other.updates_in_time;
@@ -173,6 +183,13 @@ impl Drop for Traffic {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Acknowledged,
+    Refused,
+    Failed,
+}
+
 /// One thread's queue and connections.
 struct Pool {
     job: Arc<Shared>,
@@ -240,7 +257,7 @@ impl Pool {
             let sent = Instant::now();
             let mut deadline = sent + DEADLINE;
             if sent >= arrival + DEADLINE {
-                self.record(arrival, order, false);
+                self.record(arrival..sent, order, Fate::Failed);
                 continue;
             }
             if let Order::Insert { id } = &mut order {
@@ -250,20 +267,26 @@ impl Pool {
             let mut acknowledged = false;
             let on_acknowledged = || {
                 acknowledged = true;
-                self.record(arrival, order, true);
+                self.record(arrival..sent, order, Fate::Acknowledged);
             };
-            if timeout_at(deadline, self.fulfil(&mut connection, order, on_acknowledged)).await.is_err() {
+            let fate = timeout_at(deadline, self.fulfil(&mut connection, order, on_acknowledged)).await;
+            if fate.is_err() {
                 self.count_error("timeout");
                 connection.abandon();
             }
             if !acknowledged {
-                self.record(arrival, order, false);
+                self.record(arrival..sent, order, fate.unwrap_or(Fate::Failed));
             }
         }
     }
 
     /// Tries again for as long as that cannot apply the order twice.
-    async fn fulfil(&self, connection: &mut Connection, order: Order, mut on_acknowledged: impl FnMut()) {
+    async fn fulfil(
+        &self,
+        connection: &mut Connection,
+        order: Order,
+        mut on_acknowledged: impl FnMut(),
+    ) -> Fate {
         let mut repeated = false;
         loop {
             let client = connection.open(&self.job).await;
@@ -276,14 +299,14 @@ impl Pool {
             if attempt.clean_up(result.is_err()).await.is_err() {
                 connection.abandon();
             }
-            let Err(error) = result else { return };
+            let Err(error) = result else { return Fate::Acknowledged };
             self.count_error(error.state.as_str());
             let passing = saved_nothing(&error) || PASSING.contains(&error.state);
             self.job.ledger.check(passing, || format!("{order:?} failed with {error}"));
             // Asking an overloaded cluster again would only add to its load.
-            let is_final = unknown || error.state == SqlState::INSUFFICIENT_RESOURCES;
-            if !passing || is_final && !matches!(order, Order::Insert { .. }) {
-                return;
+            let is_refused = error.state == SqlState::INSUFFICIENT_RESOURCES;
+            if !passing || (unknown || is_refused) && !matches!(order, Order::Insert { .. }) {
+                return if is_refused { Fate::Refused } else { Fate::Failed };
             }
             repeated |= unknown;
             sleep(Duration::from_millis(1)).await;
@@ -294,7 +317,8 @@ impl Pool {
         *self.outcomes.borrow_mut().errors.entry(state.into()).or_default() += 1;
     }
 
-    fn record(&self, arrival: Instant, order: Order, acknowledged: bool) {
+    fn record(&self, Range { start: arrival, end: sent }: Range<Instant>, order: Order, fate: Fate) {
+        let acknowledged = fate == Fate::Acknowledged;
         let Some(&since) = self.signals.measuring_since.get() else { return };
         let outcomes = &mut *self.outcomes.borrow_mut();
         let in_time = acknowledged && order.is_leased_update() && !self.signals.stopped.load(Relaxed);
@@ -307,6 +331,12 @@ impl Pool {
                 outcomes.by_second.resize_with(outcomes.by_second.len().max(second + 1), Timings::default);
                 outcomes.by_second[second].record(latency);
                 outcomes.updates.record(latency);
+                outcomes.pool_waits.record(Some(sent - arrival));
+                match fate {
+                    Fate::Acknowledged => outcomes.admitted.record(Some(sent.elapsed())),
+                    Fate::Refused => outcomes.refused.record(Some(sent.elapsed())),
+                    Fate::Failed => {}
+                }
             }
             Order::Track { .. } => outcomes.reads.record(latency),
             Order::Insert { .. } | Order::CountScan { .. } => outcomes.other_writes.record(latency),

@@ -136,6 +136,11 @@ pub struct Trial {
     pub updates_per_second: f64,
     pub updates: Latency,
     pub updates_p99_ms_by_second: Vec<f64>,
+    /// The updates that were acknowledged, and those that were refused, from when they were sent.
+    pub admitted: Latency,
+    pub refused: Latency,
+    /// What `updates` includes and those two leave out: the wait for a free connection.
+    pub pool_waits: Latency,
     pub reads: Latency,
     pub other_writes: Latency,
     pub errors: BTreeMap<String, u64>,
@@ -169,6 +174,9 @@ impl Trial {
                 .iter()
                 .map(|second| second.quantile_ms(0.99))
                 .collect(),
+            admitted: orders.admitted.summary(),
+            refused: orders.refused.summary(),
+            pool_waits: orders.pool_waits.summary(),
             reads: orders.reads.summary(),
             other_writes: orders.other_writes.summary(),
             errors: orders.errors.clone(),
@@ -296,6 +304,20 @@ impl Report {
             trial.updates_per_second, trial.seconds
         )?;
         writeln!(f, "  updates   {}", trial.updates)?;
+        if !trial.meets_limit() && trial.offered_per_second.is_some() || trial.refused.answered > 0 {
+            let Latency { p50_ms, p99_ms, .. } = trial.pool_waits;
+            writeln!(f, "    waits for a connection  p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms")?;
+            for (fate, Latency { answered, p50_ms, p99_ms, .. }) in
+                [("acknowledged", trial.admitted), ("refused", trial.refused)]
+            {
+                if answered > 0 {
+                    writeln!(
+                        f,
+                        "    then {fate:18} p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms ({answered} of them)"
+                    )?;
+                }
+            }
+        }
         writeln!(f, "  reads     {}", trial.reads)?;
         writeln!(f, "  others    {}", trial.other_writes)?;
         if trial.renewals.answered + trial.renewals.failed > 0 {

@@ -72,10 +72,14 @@ pub fn rate(options: &Options) -> u32 {
 }
 
 pub async fn prepare(options: &Options, cluster: &Cluster, seconds: u32) -> Result<MainJob> {
+    MainJob::prepare(&job_options(options, cluster, seconds)).await
+}
+
+pub fn job_options(options: &Options, cluster: &Cluster, seconds: u32) -> main_job::Options {
     let defaults = main_job::Options::new(cluster.urls());
     let (shipments, connections) = (options.rows(), options.connections.unwrap_or(defaults.connections));
     let warmup = WARMUP_SECONDS;
-    MainJob::prepare(&main_job::Options { seconds, warmup, shipments, connections, ..defaults }).await
+    main_job::Options { seconds, warmup, shipments, connections, ..defaults }
 }
 
 pub fn describe(trial: &Trial, report: &mut Report) {

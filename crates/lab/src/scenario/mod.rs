@@ -6,6 +6,7 @@ mod freight;
 mod growth;
 mod holders;
 mod main_job;
+mod overload;
 mod paused_holder;
 mod shuffle_flood;
 mod slow_coordinator;
@@ -40,6 +41,8 @@ enum Scenario {
     Rebuild,
     /// The main job on capped links
     MainJob,
+    /// The main job without joins at its peak, then at two and five times that. Use `--packets` to set the peak
+    Overload,
     /// The main job while a machine and all its nodes are lost for good
     MachineLoss,
     /// The main job until every node is killed; counts the dials and takeovers of the restart
@@ -61,7 +64,7 @@ pub struct Options {
     /// Leased updates a second, in the scenarios that run the main job [default: 2000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     updates: Option<u32>,
-    /// The main job's connections [default: 1024]
+    /// The main job's connections [default: 1024; in `overload`, 512 a node]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     connections: Option<u32>,
     #[arg(long)]
@@ -96,6 +99,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
             | Scenario::Failover
             | Scenario::Rebuild
             | Scenario::MainJob
+            | Scenario::Overload
             | Scenario::MachineLoss
             | Scenario::Restart
     );
@@ -122,6 +126,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::Failover => failover::failover(options, &cluster, &mut report).await,
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,
+                Scenario::Overload => overload::run(options, &cluster, &mut report).await,
                 Scenario::MachineLoss => upheaval::machine_loss(options, &cluster, &mut report).await,
                 Scenario::Restart => upheaval::restart(options, &cluster, &mut report).await,
                 Scenario::Growth => growth::run(options, &cluster, &mut report).await,
