@@ -135,6 +135,11 @@ impl Server {
 }
 
 async fn accept(node: Arc<Node>, listener: TcpListener, home: Home) {
+    let crowd = home.clone();
+    node.gateway.probe_through(move || {
+        let crowd = crowd.clone();
+        Box::pin(async move { crowd.wait_in_line().await })
+    });
     for arrival in 0.. {
         let move_home = |(socket, address): (TcpStream, _)| {
             let _home = home.runtime.enter();

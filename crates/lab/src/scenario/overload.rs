@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 use lg_bench::main_job::{self, MainJob};
+use tokio::task::block_in_place;
 
 use super::Options;
 use super::main_job::{check, job_options};
 use crate::cluster::Cluster;
 use crate::figures::{RENEWAL_LIMIT_MS, Report};
+use crate::shape::Shape;
 
 /// Enough to keep a node busy, and too few to be refused.
 const SMALL_POOL: u32 = 128;
@@ -15,7 +17,12 @@ const LARGE_POOL: u32 = 512;
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
     let (nodes, usual) = (cluster.urls().len() as u32, job_options(options, cluster, options.seconds));
     let small = main_job::Options { analysts: 0, connections: SMALL_POOL * nodes, ..usual };
+    let (network, shape) = (&cluster.network, options.layout.shape);
+    let shape_all = |shape| block_in_place(|| network.all().try_for_each(|m| network.shape(m, &shape)));
+    // Loading is not what is measured, and takes long with few packets.
+    shape_all(Shape { packets: None, ..shape })?;
     let job = MainJob::prepare(&small).await?;
+    shape_all(shape)?;
     let peak = job.trial(None).await?;
     report.figure("peak_updates_a_second", peak.updates_per_second);
     report.figure("peak_update_p99_ms", peak.updates.p99_ms);

@@ -1,0 +1,211 @@
+//! Gateways in front of a model cluster, on a paused clock.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use lg_types::SqlState;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::*;
+
+const WARMUP: Duration = Duration::from_secs(5);
+const MEASURED: Duration = Duration::from_secs(10);
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// First come, first served.
+struct Queue {
+    each: Duration,
+    free_at: Mutex<Instant>,
+}
+
+impl Queue {
+    fn serving(a_second: u32) -> Arc<Queue> {
+        Arc::new(Queue { each: Duration::from_secs(1) / a_second, free_at: Instant::now().into() })
+    }
+
+    /// Nothing is answered for this long.
+    fn pause(&self, time: Duration) {
+        *self.free_at.lock() = Instant::now() + time;
+    }
+
+    async fn pass(&self) {
+        let done = {
+            let mut free_at = self.free_at.lock();
+            *free_at = (*free_at).max(Instant::now()) + self.each;
+            *free_at
+        };
+        sleep_until(done).await;
+    }
+}
+
+/// One kind of client. Each asks again as soon as it is answered or refused.
+#[derive(Clone)]
+struct Clients {
+    count: usize,
+    nodes: usize,
+    owners: std::ops::Range<u16>,
+    queue: Arc<Queue>,
+    /// Probes meet this too.
+    distance: Duration,
+    /// A wait for a key or a disk, which probes do not meet.
+    blocked: Duration,
+}
+
+struct Asking<'a>(&'a Clients, NodeId);
+
+impl Request for Asking<'_> {
+    fn nodes(&self) -> usize {
+        self.0.nodes
+    }
+
+    fn owner(&self) -> NodeId {
+        self.1
+    }
+
+    fn probe(&self) -> Probe {
+        let clients = Arc::new(self.0.clone());
+        let send = move || -> BoxFuture<'static, ()> {
+            let clients = clients.clone();
+            Box::pin(async move { clients.travel().await })
+        };
+        Probe { owner: self.1, send: Box::new(send) }
+    }
+}
+
+#[derive(Debug)]
+struct Seen {
+    a_second: usize,
+    p99: Duration,
+    /// From the start.
+    refused: usize,
+    slowest_refusal: Duration,
+    /// Of a request that needs no place.
+    renewal_p99: Duration,
+}
+
+fn gateways(count: usize) -> Vec<Arc<Admission>> {
+    (0..count).map(|_| Arc::default()).collect()
+}
+
+fn p99(mut times: Vec<Duration>) -> Duration {
+    times.sort();
+    times[times.len() * 99 / 100]
+}
+
+impl Clients {
+    fn new(count: usize, a_second: u32) -> Clients {
+        let queue = Queue::serving(a_second);
+        Clients { count, nodes: 8, owners: 0..8, queue, distance: ms(1), blocked: Duration::ZERO }
+    }
+
+    async fn travel(&self) {
+        self.queue.pass().await;
+        sleep(self.distance).await;
+    }
+
+    async fn run(&self, gateways: &[Arc<Admission>]) -> Seen {
+        let since = Instant::now() + WARMUP;
+        let client = |number: usize| {
+            let (clients, gateway) = (self.clone(), gateways[number % gateways.len()].clone());
+            tokio::spawn(async move {
+                let (mut rng, mut ends) = (fastrand::Rng::with_seed(number as u64), Vec::new());
+                while let (asked, true) = (Instant::now(), since.elapsed() < MEASURED) {
+                    let place = gateway.admit(Asking(&clients, NodeId(rng.u16(clients.owners.clone())))).await;
+                    match &place {
+                        Ok(_) => sleep_until(clients.travel().map(|()| Instant::now()).await + clients.blocked).await,
+                        Err(error) => assert_eq!(error.state, SqlState::INSUFFICIENT_RESOURCES),
+                    }
+                    ends.push((asked, Instant::now(), place.is_ok()));
+                }
+                ends
+            })
+        };
+        let renew = async {
+            sleep_until(since).await;
+            let mut times = Vec::new();
+            while let (asked, true) = (Instant::now(), since.elapsed() < MEASURED) {
+                self.travel().await;
+                times.push(asked.elapsed());
+                sleep(ms(20)).await;
+            }
+            p99(times)
+        };
+        let (ends, renewal_p99) = tokio::join!(join_all((0..self.count).map(client)), renew);
+        let (done, refused): (Vec<_>, Vec<_>) = ends.into_iter().flat_map(Result::unwrap).partition(|end| end.2);
+        let took = |&(asked, ended, _): &(Instant, Instant, bool)| ended - asked;
+        let is_measured = |end: &&(_, Instant, _)| (since..since + MEASURED).contains(&end.1);
+        let times: Vec<_> = done.iter().filter(is_measured).map(took).collect();
+        let seen = Seen {
+            a_second: times.len() / MEASURED.as_secs() as usize,
+            p99: p99(times),
+            refused: refused.len(),
+            slowest_refusal: refused.iter().filter(is_measured).map(took).max().unwrap_or_default(),
+            renewal_p99,
+        };
+        println!("{seen:?}");
+        seen
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_network_stays_full_and_quick_and_the_excess_is_refused() {
+    for (nodes, count, peak) in [(8, 4000, 5000), (50, 20_000, 40_000)] {
+        let clients = Clients { nodes, owners: 0..nodes as u16, ..Clients::new(count, peak) };
+        let seen = clients.run(&gateways(nodes)).await;
+        assert!(seen.a_second > peak as usize * 9 / 10 && seen.refused > 0);
+        assert!(seen.p99 < ms(150) && seen.renewal_p99 < ms(50) && seen.slowest_refusal < ms(1000));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_waits_only_a_little_is_not_refused() {
+    let seen = Clients::new(3000, 40_000).run(&gateways(8)).await;
+    assert!(seen.a_second > 36_000 && seen.refused == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_pool_on_a_slow_machine_is_never_refused() {
+    let seen = Clients::new(refusals::SMALL_POOL, 300).run(&gateways(1)).await;
+    assert!(seen.a_second > 200 && seen.refused == 0 && seen.renewal_p99 < ms(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_owner_of_many_stays_quick_and_holds_up_no_other() {
+    let slow = Clients { nodes: 200, owners: 0..1, ..Clients::new(4000, 3000) };
+    let others = Clients { nodes: 200, owners: 1..200, distance: ms(10), ..Clients::new(400, 1_000_000) };
+    let gateways = gateways(200);
+    let (slow, others) = tokio::join!(slow.run(&gateways), others.run(&gateways));
+    assert!(slow.a_second > 1400 && slow.renewal_p99 < ms(150));
+    assert!(others.p99 < ms(20) && others.refused == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_for_a_key_or_a_disk_is_no_overload() {
+    for blocked in [200, 4000] {
+        let seen = Clients { blocked: ms(blocked), ..Clients::new(10_000, 100_000) }.run(&gateways(1)).await;
+        assert!(seen.refused == 0 && seen.p99 < ms(blocked + blocked / 10 + 50));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_for_an_owner_that_is_away_is_no_overload() {
+    let (away, gateways) = (Clients { owners: 0..1, distance: ms(5), ..Clients::new(1000, 100_000) }, gateways(1));
+    let others = Clients { owners: 1..8, distance: ms(5), ..Clients::new(50, 100_000) };
+    let pause = async {
+        sleep(WARMUP).await;
+        away.queue.pause(ms(5000));
+    };
+    let (away, others, ()) = tokio::join!(away.run(&gateways), others.run(&gateways), pause);
+    assert!(away.refused == 0 && others.refused == 0 && others.p99 < ms(20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn distance_is_not_taken_for_a_queue() {
+    let seen = Clients { distance: ms(80), ..Clients::new(2000, 1_000_000) }.run(&gateways(4)).await;
+    assert!(seen.a_second > 2000 * 1000 / 82 * 9 / 10 && seen.refused == 0);
+}

@@ -1,0 +1,82 @@
+//! How many places a line should have, given how long its probes take.
+
+use std::time::Duration;
+
+use super::places::MOST;
+
+/// Queueing that a probe should meet. A renewal meets it about twice, and a leased update four or five times.
+const TARGET: Duration = Duration::from_millis(15);
+/// The size changes by this power of the target over the delay. More would swing, since a change shows two rounds later.
+const GAIN: f64 = 0.25;
+/// Far past the target, swinging is the lesser harm: rounds are long until the queue is gone, and short afterwards.
+const FAR: f64 = 3.0;
+/// A queue of one's own making is shorter by a third, once the window has been this many times smaller for two rounds.
+const FUTILE_CUT: f64 = 4.0;
+/// Of the delay that cuts did not shorten, this share is doubted again in each round.
+const DOUBT: f64 = 1.0 / 256.0;
+
+pub fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+}
+
+/// Times are in seconds.
+pub struct Window {
+    /// Under one, the place stays empty for the rest of the time.
+    pub size: f64,
+    least: f64,
+    last_probe: f64,
+    shortest: f64,
+    /// Delay that admitting less does not shorten: distance, or somebody else's use of the link or the cores.
+    base: f64,
+    descent: Option<Descent>,
+}
+
+/// A run of cuts that hold requests back.
+struct Descent {
+    from_size: f64,
+    longest_delay: f64,
+    rounds_far_down: u32,
+}
+
+impl Window {
+    pub fn new(size: f64, least: f64) -> Window {
+        Window { size, least, last_probe: 0.0, shortest: f64::INFINITY, base: 0.0, descent: None }
+    }
+
+    /// After a lull, what was measured no longer holds.
+    pub fn restart(&mut self, size: f64) {
+        (self.size, self.last_probe, self.descent) = (self.size.max(size), 0.0, None);
+    }
+
+    /// It grows to `room` at most. `is_full` says that requests are waiting.
+    pub fn observe(&mut self, probe: Duration, room: f64, is_full: bool) {
+        let probe = probe.as_secs_f64();
+        let last = std::mem::replace(&mut self.last_probe, probe);
+        // One slow probe may have met a move, or a lost packet.
+        let delay = probe.min(last);
+        self.shortest = self.shortest.min(probe);
+        self.base = (self.base - (self.base - self.shortest).max(0.0) * DOUBT).min(probe.max(last));
+
+        // A small window bears more delay. So gateways that share a queue come to equal shares of it.
+        let target = knob("LG_T", TARGET.as_secs_f64()) * (1.0 + knob("LG_A", 1.0) / self.size.sqrt());
+        let excess = (delay - self.base).max(0.0) / target;
+        if excess <= 1.0 || !is_full {
+            self.descent = None;
+        } else if self.are_cuts_futile(delay) {
+            self.base = delay;
+            return;
+        }
+        let change = (excess.powf(-knob("LG_G", GAIN)) * (FAR / excess).sqrt().min(1.0)).clamp(0.25, 2.0);
+        self.size = (self.size * change).clamp(self.least, room.max(self.size).min(MOST.into()));
+    }
+
+    fn are_cuts_futile(&mut self, delay: f64) -> bool {
+        let start = Descent { from_size: self.size, longest_delay: delay, rounds_far_down: 0 };
+        let descent = self.descent.get_or_insert(start);
+        descent.longest_delay = descent.longest_delay.max(delay);
+        descent.rounds_far_down += u32::from(self.size <= (descent.from_size / FUTILE_CUT).max(self.least));
+        let judged = self.descent.take_if(|descent| descent.rounds_far_down > 2);
+        judged.is_some_and(|descent| delay > descent.longest_delay * 2.0 / 3.0)
+    }
+    pub fn show(&self) -> String { format!("size {:.1} probe {:.1} base {:.1}", self.size, self.last_probe*1e3, self.base*1e3) }
+}
