@@ -14,7 +14,6 @@ mod refusals;
 mod tests;
 mod window;
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
@@ -22,26 +21,30 @@ use lg_tablet::protocol::Blockers;
 use lg_types::{Key, NodeId, Result, Span, TableId};
 
 use crate::{Gateway, Session, Table};
-use line::{Line, Probe, Size};
+use line::{Common, Line, Probe, Size};
 
 /// Until delay is measured, all gateways together may have about this many requests at one owner.
 const AT_AN_OWNER: usize = 1024;
-/// With fewer requests left behind than this, no owner is slow, and none need be looked up.
-const FEW_STRAGGLERS: usize = 8;
 /// Owners beyond this many share lines.
 const OWNERS: usize = 1024;
 
 pub(crate) struct Admission {
     all: OnceLock<Arc<Line>>,
     owners: Box<[OnceLock<Arc<Line>>]>,
-    crowd: Arc<AtomicUsize>,
+    common: Arc<Common>,
     turn: OnceLock<Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>>,
 }
 
 /// Hold it while the request is under way.
 pub(crate) struct Place {
-    _of_all: line::Place,
-    _at_owner: Option<line::Place>,
+    of_all: line::Place,
+    at_owner: Option<line::Place>,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.at_owner.iter().for_each(|at_owner| self.of_all.blame(at_owner));
+    }
 }
 
 /// What admission needs to know of a request. None of it is asked for on the usual path.
@@ -53,21 +56,21 @@ trait Request {
 
 impl Default for Admission {
     fn default() -> Admission {
-        let (all, crowd, turn) = Default::default();
-        Admission { all, owners: (0..OWNERS).map(|_| OnceLock::new()).collect(), crowd, turn }
+        let (all, common, turn) = Default::default();
+        Admission { all, owners: (0..OWNERS).map(|_| OnceLock::new()).collect(), common, turn }
     }
 }
 
 impl Admission {
     async fn admit(&self, request: impl Request) -> Result<Place> {
         let share = || (AT_AN_OWNER / request.nodes().max(8)).max(4) as u16;
-        let line = |usual, least| Line::new(Size { usual, least }, self.crowd.clone());
-        let (all, mut since) = (self.all.get_or_init(|| line(4 * share(), 2.0)), None);
-        let mut place = Place { _of_all: all.enter(&mut since, || request.probe()).await?, _at_owner: None };
-        if all.stragglers() >= FEW_STRAGGLERS {
-            // With hundreds of gateways, even one request from each is too many for a slow owner.
-            let own = self.owners[usize::from(request.owner().0) % OWNERS].get_or_init(|| line(share(), 0.125));
-            place._at_owner = Some(own.enter(&mut since, || request.probe()).await?);
+        let line = |usual, is_for_all| Line::new(Size { usual, is_for_all }, self.common.clone());
+        let (all, mut since) = (self.all.get_or_init(|| line(4 * share(), true)), None);
+        let mut place = Place { of_all: all.enter(&mut since, || request.probe()).await?, at_owner: None };
+        // Otherwise no owner is slow, and none need be looked up.
+        if all.has_stragglers() {
+            let own = self.owners[usize::from(request.owner().0) % OWNERS].get_or_init(|| line(share(), false));
+            place.at_owner = Some(own.enter(&mut since, || request.probe()).await?);
         }
         Ok(place)
     }

@@ -20,6 +20,9 @@ use super::window::Window;
 
 /// A round ends with the answer to a probe, and lasts at least this.
 const ROUND: Duration = Duration::from_millis(15);
+/// Probes add to the load, so where requests are few and slow, a round lasts long enough for this many.
+const REQUESTS_A_ROUND: f64 = 32.0;
+const LONGEST_ROUND: Duration = Duration::from_millis(500);
 /// One tablet that does not answer must not shut out the others. After the last of these, the round ends anyway.
 const PATIENCE: [Duration; 3] = [Duration::from_millis(100), Duration::from_millis(300), Duration::from_millis(600)];
 /// After this long with no round, a window that had shrunk starts afresh.
@@ -37,16 +40,26 @@ pub struct Probe {
 pub struct Size {
     /// While no probe has been slow.
     pub usual: u16,
-    pub least: f64,
+    pub is_for_all: bool,
+}
+
+/// What a gateway's lines know together.
+#[derive(Default)]
+pub struct Common {
+    /// Those who wait in any of them.
+    crowd: AtomicUsize,
+    /// The delay that the gateway's own line could not shorten. No owner's line need find that out again.
+    base: Mutex<f64>,
 }
 
 pub struct Line {
     places: Places,
     has_waiters: AtomicBool,
     has_rounds: AtomicBool,
+    /// A request took long, so the next one sends a probe, however few there are.
+    is_suspect: AtomicBool,
     size: Size,
-    /// Those waiting in this line and the gateway's others.
-    crowd: Arc<AtomicUsize>,
+    common: Arc<Common>,
     state: Mutex<State>,
 }
 
@@ -74,16 +87,21 @@ pub struct Place {
 }
 
 impl Line {
-    pub fn new(size: Size, crowd: Arc<AtomicUsize>) -> Arc<Line> {
-        let (window, last_round) = (Window::new(size.usual.into(), size.least), Instant::now());
-        let (waiters, refusals, probes, has_waiters, has_rounds) = Default::default();
+    pub fn new(size: Size, common: Arc<Common>) -> Arc<Line> {
+        let (window, last_round) = (Window::new(size.usual.into()), Instant::now());
+        let (waiters, refusals, probes, has_waiters, has_rounds, is_suspect) = Default::default();
         let state = Mutex::new(State { waiters, window, refusals, probes, last_round, has_answers: false });
-        Arc::new(Line { places: Places::new(size.usual), has_waiters, has_rounds, size, crowd, state })
+        Arc::new(Line { places: Places::new(size.usual), has_waiters, has_rounds, is_suspect, size, common, state })
     }
 
-    /// Requests that are still under way though they have lost their places, and those that wait for one.
-    pub fn stragglers(self: &Arc<Self>) -> usize {
-        Arc::strong_count(self).saturating_sub(self.places.taken().into())
+    /// Whether more than a few requests wait for a place, or are still under way though they have lost theirs.
+    pub fn has_stragglers(self: &Arc<Self>) -> bool {
+        self.requests() > usize::from(self.places.taken() + self.size.usual / 32)
+    }
+
+    /// Each holds the line, as do the gateway and the rounds.
+    fn requests(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self).saturating_sub(2)
     }
 
     /// `since` is when the request began to wait in any line. Unless it must wait, or is the one in a round that
@@ -93,7 +111,9 @@ impl Line {
         let Some(round) = free else {
             return Box::pin(self.clone().wait(*since.get_or_insert_with(Instant::now), probe())).await;
         };
-        if !self.has_rounds.load(Relaxed) && self.places.taken() >= FEW.min(self.places.limit() / 2) {
+        let few = FEW.min(self.size.usual / if self.size.is_for_all { 8 } else { 2 });
+        let is_busy = || self.requests() >= few.into() || self.is_suspect.load(Relaxed);
+        if !self.has_rounds.load(Relaxed) && is_busy() {
             self.start_rounds(&mut self.state.lock(), probe());
         }
         Ok(Place { line: self.clone(), round })
@@ -104,7 +124,7 @@ impl Line {
         {
             let state = &mut self.state.lock();
             state.waiters.push_back(Waiter { since, verdict });
-            self.crowd.fetch_add(1, Relaxed);
+            self.common.crowd.fetch_add(1, Relaxed);
             self.has_waiters.store(true, SeqCst);
             self.start_rounds(state, probe);
             self.call_waiters(state);
@@ -129,15 +149,12 @@ impl Line {
                 Err(tell)
             } else if let Some(round) = self.places.take() {
                 state.refusals.admitted += 1.0;
-                if state.window.size < 1.0 {
-                    self.places.set_limit(0);
-                }
                 Ok(round)
             } else {
                 return;
             };
             let _ = state.waiters.pop_front().expect("it is the first").verdict.send(verdict);
-            self.crowd.fetch_sub(1, Relaxed);
+            self.common.crowd.fetch_sub(1, Relaxed);
         }
         self.has_waiters.store(false, SeqCst);
     }
@@ -147,8 +164,9 @@ impl Line {
         state.probes.insert(0, probe);
         state.probes.truncate(2);
         if !self.has_rounds.swap(true, Relaxed) {
+            self.is_suspect.store(false, Relaxed);
             if state.last_round.elapsed() > LULL {
-                state.window.restart(self.size.usual.into());
+                state.window.restart();
                 self.places.set_limit(state.window.size as u16);
             }
             tokio::spawn(self.clone().run_rounds());
@@ -171,9 +189,18 @@ impl Line {
         let mut sent = FuturesUnordered::new();
         for patience in PATIENCE {
             let now = Instant::now();
-            sent.extend(self.state.lock().probes.iter().map(|probe| (probe.send)().map(move |()| now.elapsed())));
-            if let Ok(took) = timeout(patience, sent.next()).await {
-                return took;
+            let send = |probe: &Probe| {
+                let owner = probe.owner;
+                (probe.send)().map(move |()| (owner, now.elapsed()))
+            };
+            sent.extend(self.state.lock().probes.iter().map(send));
+            if let Ok(Some((owner, took))) = timeout(patience, sent.next()).await {
+                let probes = &mut self.state.lock().probes;
+                // A slower owner has enough to do. It is asked again when a request is next for it.
+                if probes.iter().any(|probe| probe.owner == owner) {
+                    probes.retain(|probe| probe.owner == owner);
+                }
+                return Some(took);
             }
         }
         None
@@ -187,15 +214,21 @@ impl Line {
         let is_slow = std::mem::take(&mut state.has_answers);
         let probe = probe.or(is_slow.then(|| PATIENCE.iter().sum()));
         if let Some(probe) = probe {
-            let room = 4.0 * f64::from(self.places.taken()) + state.waiters.len() as f64;
-            state.window.observe(probe, room.max(self.size.usual.into()), is_full);
+            let wanted = 4.0 * f64::from(self.places.taken() + 1) + state.waiters.len() as f64;
+            let mut base = self.common.base.lock();
+            if !self.size.is_for_all {
+                state.window.base = state.window.base.max(*base);
+            }
+            state.window.observe(probe, wanted, is_full);
+            if self.size.is_for_all {
+                *base = state.window.base;
+            }
         }
-        if state.window.size >= 1.0 {
-            self.places.set_limit(state.window.size as u16);
-            self.call_waiters(state);
-        }
-        tracing::debug!(target: "adm", "{} {} wait {} crowd {} adm {:.0} ans {:.0}", if self.size.least < 1.0 { format!("owner{}", state.probes[0].owner) } else { "node".into() }, state.window.show(), state.waiters.len(), self.crowd.load(Relaxed), state.refusals.admitted, state.refusals.answered);
-        probe.unwrap_or_default().div_f64(state.window.size.min(1.0)).clamp(ROUND, LULL)
+        self.places.set_limit(state.window.size as u16);
+        self.call_waiters(state);
+        tracing::debug!(target: "adm", "{} {} wait {} crowd {} adm {:.0} ans {:.0}", if !self.size.is_for_all { format!("owner{}", state.probes[0].owner) } else { "node".into() }, state.window.show(), state.waiters.len(), self.common.crowd.load(Relaxed), state.refusals.admitted, state.refusals.answered);
+        let queued = (probe.unwrap_or_default().as_secs_f64() - state.window.base).max(0.0);
+        Duration::from_secs_f64(queued * REQUESTS_A_ROUND / state.window.size).clamp(ROUND, LONGEST_ROUND)
     }
 
     /// Requests that a probe has overtaken wait for something else than the queue, and lose their places.
@@ -203,13 +236,23 @@ impl Line {
     fn end_round(&self, began: Instant) -> bool {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         self.places.end_round();
-        self.places.set_limit(state.window.size.max(1.0) as u16);
         let oldest = state.waiters.front().map(|first| first.since);
-        state.refusals.end_round(now - began, oldest, self.crowd.load(Relaxed), now);
+        // Until the delay is near its target, it may yet prove to be no queue.
+        let overdue = oldest.filter(|_| !state.window.is_far);
+        state.refusals.end_round(now - began, overdue, self.common.crowd.load(Relaxed), now);
         state.last_round = now;
         self.has_rounds.store(oldest.is_some(), Relaxed);
         self.call_waiters(state);
         oldest.is_some()
+    }
+}
+
+impl Place {
+    /// If this request has taken long, has `other`'s line find out whether that is for a queue.
+    pub fn blame(&self, other: &Place) {
+        if self.line.places.is_long_ago(self.round) {
+            other.line.is_suspect.store(true, Relaxed);
+        }
     }
 }
 

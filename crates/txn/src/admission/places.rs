@@ -11,7 +11,7 @@ pub struct Places {
     limit: AtomicU16,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub struct Round(u32);
 
 #[derive(Clone, Copy)]
@@ -62,6 +62,11 @@ impl Places {
         self.update(|counts| {
             counts.taken.get_mut(counts.round.wrapping_sub(taken_in) as usize).map(|taken| *taken -= 1)
         });
+    }
+
+    /// Whether two whole rounds have passed since then.
+    pub fn is_long_ago(&self, Round(then): Round) -> bool {
+        Counts::unpack(self.counts.load(SeqCst)).round.wrapping_sub(then) > 2
     }
 
     pub fn end_round(&self) {

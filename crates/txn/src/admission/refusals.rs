@@ -8,14 +8,16 @@ use super::window::knob;
 
 /// With the work itself, an update then takes under 200 ms.
 const LONGEST_WAIT: Duration = Duration::from_millis(70);
+/// What the admitted wait once others are refused anyway. Past 40 ms, TCP would spend a packet to acknowledge each.
+const SHORT_WAIT: Duration = Duration::from_millis(20);
 /// A burst that is over sooner is only queued.
 const LASTING: Duration = Duration::from_secs(1);
 /// Fewer than this waiting at a gateway are a pool that limits itself, however slow the machine.
-pub const SMALL_POOL: usize = 256;
+pub const SMALL_POOL: usize = 128;
 /// A refusal and the client's next try cost about a third of what the work would have. So a line tells of only one
 /// for this many admitted, and the others keep their connections quiet meanwhile.
 const ADMITTED_FOR_EACH: f64 = 4.0;
-const LATEST_REFUSAL: Duration = Duration::from_millis(750);
+const LATEST_REFUSAL: Duration = Duration::from_secs(5);
 /// The flow is an average over about eight rounds.
 const MEMORY: f64 = 7.0 / 8.0;
 
@@ -35,7 +37,7 @@ impl Refusals {
     pub fn end_round(&mut self, took: Duration, oldest: Option<Instant>, crowd: usize, now: Instant) {
         self.seconds = self.seconds * MEMORY + took.as_secs_f64();
         (self.admitted, self.answered) = (self.admitted * MEMORY, self.answered * MEMORY);
-        let is_long = crowd >= SMALL_POOL && oldest.is_some_and(|since| now - since > Duration::from_secs_f64(knob("LG_W", LONGEST_WAIT.as_secs_f64())));
+        let is_long = crowd >= knob("LG_S", SMALL_POOL as f64) as usize && oldest.is_some_and(|since| now - since > Duration::from_secs_f64(knob("LG_W", LONGEST_WAIT.as_secs_f64())));
         self.long_since = (is_long && self.is_flowing()).then(|| self.long_since.unwrap_or(now));
         if self.long_since.is_some_and(|since| now - since >= LASTING) {
             self.refusing_until = Some(now + LASTING);
@@ -49,13 +51,19 @@ impl Refusals {
 
     /// When to tell one who has waited `since` then, if they are to be refused.
     pub fn refuse(&mut self, since: Instant, now: Instant) -> Option<Instant> {
-        static K: std::sync::LazyLock<[f64;3]> = std::sync::LazyLock::new(|| [knob("LG_W", LONGEST_WAIT.as_secs_f64()), knob("LG_R", ADMITTED_FOR_EACH), knob("LG_L", LATEST_REFUSAL.as_secs_f64())]);
-        let is_refusing = self.refusing_until.is_some_and(|until| now < until) && self.is_flowing();
-        if !is_refusing || now - since <= Duration::from_secs_f64(K[0]) {
+        if self.refusing_until.is_none_or(|until| until <= now) || !self.is_flowing() {
             return None;
         }
-        let spacing = Duration::from_secs_f64(K[1] * self.seconds / self.admitted.max(1.0));
-        let tell = self.last_told.map_or(now, |last| last + spacing).min(since + Duration::from_secs_f64(K[2])).max(now);
+        let k = |name, default: Duration| Duration::from_secs_f64(knob(name, default.as_secs_f64()));
+        let r = knob("LG_R", ADMITTED_FOR_EACH);
+        let (waited, last_told) = (now - since, self.last_told.map_or(now, |told| told.max(now)));
+        // Had those who are yet to be told stayed in line, they would have added this much.
+        let spared = (last_told - now).div_f64(r);
+        if waited <= k("LG_Q", SHORT_WAIT) || waited + spared <= k("LG_W", LONGEST_WAIT) {
+            return None;
+        }
+        let spacing = Duration::from_secs_f64(r * self.seconds / self.admitted.max(1.0));
+        let tell = (last_told + spacing).min(now + k("LG_L", LATEST_REFUSAL));
         (self.last_told, self.refusing_until) = (Some(tell), Some(now + LASTING));
         Some(tell)
     }

@@ -154,11 +154,11 @@ impl Clients {
 
 #[tokio::test(start_paused = true)]
 async fn a_full_network_stays_full_and_quick_and_the_excess_is_refused() {
-    for (nodes, count, peak) in [(8, 4000, 5000), (50, 20_000, 40_000)] {
+    for (nodes, count, peak) in [(8, 2400, 8000), (50, 12_000, 30_000)] {
         let clients = Clients { nodes, owners: 0..nodes as u16, ..Clients::new(count, peak) };
         let seen = clients.run(&gateways(nodes)).await;
         assert!(seen.a_second > peak as usize * 9 / 10 && seen.refused > 0);
-        assert!(seen.p99 < ms(150) && seen.renewal_p99 < ms(50) && seen.slowest_refusal < ms(1000));
+        assert!(seen.p99 < ms(100) && seen.renewal_p99 < ms(50) && seen.slowest_refusal < ms(2000));
     }
 }
 
@@ -171,16 +171,16 @@ async fn a_crowd_that_waits_only_a_little_is_not_refused() {
 #[tokio::test(start_paused = true)]
 async fn a_small_pool_on_a_slow_machine_is_never_refused() {
     let seen = Clients::new(refusals::SMALL_POOL, 300).run(&gateways(1)).await;
-    assert!(seen.a_second > 200 && seen.refused == 0 && seen.renewal_p99 < ms(100));
+    assert!(seen.a_second > 250 && seen.refused == 0 && seen.renewal_p99 < ms(100));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_owner_of_many_stays_quick_and_holds_up_no_other() {
-    let slow = Clients { nodes: 200, owners: 0..1, ..Clients::new(4000, 3000) };
-    let others = Clients { nodes: 200, owners: 1..200, distance: ms(10), ..Clients::new(400, 1_000_000) };
-    let gateways = gateways(200);
+    let slow = Clients { nodes: 50, owners: 0..1, ..Clients::new(1500, 4000) };
+    let others = Clients { nodes: 50, owners: 1..50, distance: ms(10), ..Clients::new(100, 1_000_000) };
+    let gateways = gateways(50);
     let (slow, others) = tokio::join!(slow.run(&gateways), others.run(&gateways));
-    assert!(slow.a_second > 1400 && slow.renewal_p99 < ms(150));
+    assert!(slow.a_second > 3200 && slow.renewal_p99 < ms(100));
     assert!(others.p99 < ms(20) && others.refused == 0);
 }
 
@@ -202,6 +202,15 @@ async fn waiting_for_an_owner_that_is_away_is_no_overload() {
     };
     let (away, others, ()) = tokio::join!(away.run(&gateways), others.run(&gateways), pause);
     assert!(away.refused == 0 && others.refused == 0 && others.p99 < ms(20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_path_that_grows_longer_is_learnt() {
+    let gateways = gateways(1);
+    Clients { distance: ms(5), ..Clients::new(100, 1_000_000) }.run(&gateways).await;
+    let far = Clients { distance: ms(120), ..Clients::new(100, 1_000_000) };
+    far.run(&gateways).await;
+    assert!(far.run(&gateways).await.a_second > 100 * 1000 / 122 * 9 / 10);
 }
 
 #[tokio::test(start_paused = true)]

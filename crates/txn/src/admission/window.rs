@@ -5,29 +5,39 @@ use std::time::Duration;
 use super::places::MOST;
 
 /// Queueing that a probe should meet. A renewal meets it about twice, and a leased update four or five times.
-const TARGET: Duration = Duration::from_millis(15);
+const TARGET: Duration = Duration::from_millis(20);
 /// The size changes by this power of the target over the delay. More would swing, since a change shows two rounds later.
 const GAIN: f64 = 0.25;
 /// Far past the target, swinging is the lesser harm: rounds are long until the queue is gone, and short afterwards.
-const FAR: f64 = 3.0;
+const FAR: f64 = 2.5;
 /// A queue of one's own making is shorter by a third, once the window has been this many times smaller for two rounds.
 const FUTILE_CUT: f64 = 4.0;
+/// The most seconds, beyond the shortest probe, that are put down to others' use of the link or the cores. They may as
+/// well be other gateways' queue, and with no bound each would learn to bear the last one's.
+const NOISE: f64 = 0.03;
 /// Of the delay that cuts did not shorten, this share is doubted again in each round.
 const DOUBT: f64 = 1.0 / 256.0;
 
 pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+    static K: parking_lot::Mutex<Option<(std::time::Instant, String)>> = parking_lot::Mutex::new(None);
+    let mut k = K.lock();
+    if k.as_ref().is_none_or(|k| k.0.elapsed().as_millis() > 300) {
+        *k = Some((std::time::Instant::now(), std::fs::read_to_string("/tmp/admission-knobs").unwrap_or_default()));
+    }
+    k.as_ref().unwrap().1.split_whitespace().find_map(|w| w.strip_prefix(&name[3..])?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }
 
 /// Times are in seconds.
 pub struct Window {
-    /// Under one, the place stays empty for the rest of the time.
     pub size: f64,
+    usual: f64,
     least: f64,
     last_probe: f64,
     shortest: f64,
     /// Delay that admitting less does not shorten: distance, or somebody else's use of the link or the cores.
-    base: f64,
+    pub base: f64,
+    /// From its target, as of the last probe.
+    pub is_far: bool,
     descent: Option<Descent>,
 }
 
@@ -39,17 +49,18 @@ struct Descent {
 }
 
 impl Window {
-    pub fn new(size: f64, least: f64) -> Window {
-        Window { size, least, last_probe: 0.0, shortest: f64::INFINITY, base: 0.0, descent: None }
+    pub fn new(size: f64) -> Window {
+        let least = (size / 32.0).max(1.0);
+        Window { size, usual: size, least, last_probe: 0.0, shortest: f64::INFINITY, base: 0.0, is_far: false, descent: None }
     }
 
     /// After a lull, what was measured no longer holds.
-    pub fn restart(&mut self, size: f64) {
-        (self.size, self.last_probe, self.descent) = (self.size.max(size), 0.0, None);
+    pub fn restart(&mut self) {
+        (self.size, self.last_probe, self.descent) = (self.size.max(self.usual), 0.0, None);
     }
 
-    /// It grows to `room` at most. `is_full` says that requests are waiting.
-    pub fn observe(&mut self, probe: Duration, room: f64, is_full: bool) {
+    /// It grows past its usual size only as far as is `wanted`. `is_full` says that requests are waiting.
+    pub fn observe(&mut self, probe: Duration, wanted: f64, is_full: bool) {
         let probe = probe.as_secs_f64();
         let last = std::mem::replace(&mut self.last_probe, probe);
         // One slow probe may have met a move, or a lost packet.
@@ -60,14 +71,19 @@ impl Window {
         // A small window bears more delay. So gateways that share a queue come to equal shares of it.
         let target = knob("LG_T", TARGET.as_secs_f64()) * (1.0 + knob("LG_A", 1.0) / self.size.sqrt());
         let excess = (delay - self.base).max(0.0) / target;
+        self.is_far = excess > FAR;
         if excess <= 1.0 || !is_full {
             self.descent = None;
         } else if self.are_cuts_futile(delay) {
-            self.base = delay;
-            return;
+            // Only a longer path explains that nothing at all is quick.
+            if self.size <= self.least && delay > self.shortest + 2.0 * NOISE {
+                self.shortest += NOISE / 4.0;
+            }
+            self.base = delay.min(self.shortest + NOISE);
         }
         let change = (excess.powf(-knob("LG_G", GAIN)) * (FAR / excess).sqrt().min(1.0)).clamp(0.25, 2.0);
-        self.size = (self.size * change).clamp(self.least, room.max(self.size).min(MOST.into()));
+        let most = if self.is_far { wanted } else { wanted.max(self.size).max(self.usual) };
+        self.size = (self.size * change).min(most).clamp(self.least, MOST.into());
     }
 
     fn are_cuts_futile(&mut self, delay: f64) -> bool {
