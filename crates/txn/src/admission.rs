@@ -14,6 +14,7 @@ mod refusals;
 mod tests;
 mod window;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
@@ -71,6 +72,7 @@ impl Admission {
         if all.has_stragglers() {
             let own = self.owners[usize::from(request.owner().0) % OWNERS].get_or_init(|| line(share(), false));
             place.at_owner = Some(own.enter(&mut since, || request.probe()).await?);
+            self.common.admitted.fetch_add(1, Relaxed);
         }
         Ok(place)
     }
@@ -117,6 +119,8 @@ impl Request for ForKey<'_> {
                 let Some(gateway) = gateway else { return };
                 let _ = gateway.ask_each(Table::system(table), &range, |_| Blockers { txns: Vec::new() }).await;
                 if let Some(turn) = gateway.admission.turn.get() {
+                    // A statement waits to be read, and again with its answer.
+                    turn().await;
                     turn().await;
                 }
             })

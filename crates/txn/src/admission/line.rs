@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -46,8 +46,11 @@ pub struct Size {
 /// What a gateway's lines know together.
 #[derive(Default)]
 pub struct Common {
-    /// Those who wait in any of them.
+    /// Those who wait in any of them, or for their refusal.
     crowd: AtomicUsize,
+    /// Counted only while there are stragglers.
+    pub admitted: AtomicU64,
+    refusals: Mutex<Refusals>,
     /// The delay that the gateway's own line could not shorten. No owner's line need find that out again.
     base: Mutex<f64>,
 }
@@ -66,13 +69,39 @@ pub struct Line {
 struct State {
     waiters: VecDeque<Waiter>,
     window: Window,
-    refusals: Refusals,
+    flow: Flow,
     /// For the last two owners that were asked for. The quicker one counts, so that one slow owner does not
     /// pass for a slow gateway.
     probes: Vec<Probe>,
     last_round: Instant,
     /// Since the last probe was answered or given up.
     has_answers: bool,
+}
+
+/// Waiters that were let in, and requests that ended while anyone waited, over the last eight rounds or so.
+#[derive(Default)]
+struct Flow {
+    admitted: f64,
+    answered: f64,
+}
+
+impl Flow {
+    /// A line behind requests that wait for a key, or for an owner that is away, is no sign of overload.
+    fn is_steady(&self) -> bool {
+        self.answered > self.admitted / 2.0
+    }
+
+    fn fade(&mut self, keep: f64) {
+        (self.admitted, self.answered) = (self.admitted * keep, self.answered * keep);
+    }
+}
+
+struct InCrowd<'a>(&'a AtomicUsize);
+
+impl Drop for InCrowd<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
 }
 
 struct Waiter {
@@ -89,8 +118,8 @@ pub struct Place {
 impl Line {
     pub fn new(size: Size, common: Arc<Common>) -> Arc<Line> {
         let (window, last_round) = (Window::new(size.usual.into()), Instant::now());
-        let (waiters, refusals, probes, has_waiters, has_rounds, is_suspect) = Default::default();
-        let state = Mutex::new(State { waiters, window, refusals, probes, last_round, has_answers: false });
+        let (waiters, flow, probes, has_waiters, has_rounds, is_suspect) = Default::default();
+        let state = Mutex::new(State { waiters, window, flow, probes, last_round, has_answers: false });
         Arc::new(Line { places: Places::new(size.usual), has_waiters, has_rounds, is_suspect, size, common, state })
     }
 
@@ -121,17 +150,18 @@ impl Line {
 
     async fn wait(self: Arc<Self>, since: Instant, probe: Probe) -> Result<Place> {
         let (verdict, decided) = oneshot::channel();
+        self.common.crowd.fetch_add(1, Relaxed);
+        let _counted = InCrowd(&self.common.crowd);
         {
             let state = &mut self.state.lock();
             state.waiters.push_back(Waiter { since, verdict });
-            self.common.crowd.fetch_add(1, Relaxed);
             self.has_waiters.store(true, SeqCst);
             self.start_rounds(state, probe);
             self.call_waiters(state);
         }
         // If this is dropped just as it gets a place, the place is lost for two rounds.
         match decided.await.expect("a line answers everyone") {
-            Ok(round) => Ok(Place { line: self, round }),
+            Ok(round) => Ok(Place { line: self.clone(), round }),
             Err(tell) => {
                 sleep_until(tell).await;
                 Err(error!(INSUFFICIENT_RESOURCES, "the cluster is overloaded")
@@ -141,20 +171,20 @@ impl Line {
     }
 
     fn call_waiters(&self, state: &mut State) {
-        let now = Instant::now();
+        let (now, may_refuse) = (Instant::now(), state.has_answers && state.flow.is_steady());
+        let refuse = |since| may_refuse.then(|| self.common.refusals.lock().refuse(since, now)).flatten();
         while let Some(first) = state.waiters.front() {
             let verdict = if first.verdict.is_closed() {
                 Err(now)
-            } else if let Some(tell) = state.refusals.refuse(first.since, now) {
+            } else if let Some(tell) = refuse(first.since) {
                 Err(tell)
             } else if let Some(round) = self.places.take() {
-                state.refusals.admitted += 1.0;
+                state.flow.admitted += 1.0;
                 Ok(round)
             } else {
                 return;
             };
             let _ = state.waiters.pop_front().expect("it is the first").verdict.send(verdict);
-            self.common.crowd.fetch_sub(1, Relaxed);
         }
         self.has_waiters.store(false, SeqCst);
     }
@@ -178,7 +208,7 @@ impl Line {
             let began = Instant::now();
             let length = self.resize(self.probe().await);
             sleep_until(began + length).await;
-            if !self.end_round(began) {
+            if !self.end_round() {
                 return;
             }
         }
@@ -213,6 +243,9 @@ impl Line {
         // An owner that answers nothing at all is away, which says nothing of its load.
         let is_slow = std::mem::take(&mut state.has_answers);
         let probe = probe.or(is_slow.then(|| PATIENCE.iter().sum()));
+        if probe.is_none() {
+            state.flow = Flow::default();
+        }
         if let Some(probe) = probe {
             let wanted = 4.0 * f64::from(self.places.taken() + 1) + state.waiters.len() as f64;
             let mut base = self.common.base.lock();
@@ -226,20 +259,22 @@ impl Line {
         }
         self.places.set_limit(state.window.size as u16);
         self.call_waiters(state);
-        tracing::debug!(target: "adm", "{} {} wait {} crowd {} adm {:.0} ans {:.0}", if !self.size.is_for_all { format!("owner{}", state.probes[0].owner) } else { "node".into() }, state.window.show(), state.waiters.len(), self.common.crowd.load(Relaxed), state.refusals.admitted, state.refusals.answered);
+        tracing::debug!(target: "adm", "{} {} wait {} crowd {} adm {:.0} ans {:.0}", if !self.size.is_for_all { format!("owner{}", state.probes[0].owner) } else { "node".into() }, state.window.show(), state.waiters.len(), self.common.crowd.load(Relaxed), state.flow.admitted, state.flow.answered);
         let queued = (probe.unwrap_or_default().as_secs_f64() - state.window.base).max(0.0);
         Duration::from_secs_f64(queued * REQUESTS_A_ROUND / state.window.size).clamp(ROUND, LONGEST_ROUND)
     }
 
     /// Requests that a probe has overtaken wait for something else than the queue, and lose their places.
     /// Returns whether there is still a line.
-    fn end_round(&self, began: Instant) -> bool {
+    fn end_round(&self) -> bool {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         self.places.end_round();
         let oldest = state.waiters.front().map(|first| first.since);
         // Until the delay is near its target, it may yet prove to be no queue.
-        let overdue = oldest.filter(|_| !state.window.is_far);
-        state.refusals.end_round(now - began, overdue, self.common.crowd.load(Relaxed), now);
+        let overdue = oldest.filter(|_| state.flow.is_steady() && !state.window.is_far);
+        let Common { crowd, admitted, refusals, .. } = &*self.common;
+        refusals.lock().end_round(overdue, crowd.load(Relaxed), admitted.load(Relaxed), now);
+        state.flow.fade(7.0 / 8.0);
         state.last_round = now;
         self.has_rounds.store(oldest.is_some(), Relaxed);
         self.call_waiters(state);
@@ -261,7 +296,7 @@ impl Drop for Place {
         self.line.places.give_back(self.round);
         if self.line.has_waiters.load(SeqCst) {
             let state = &mut self.line.state.lock();
-            state.refusals.answered += 1.0;
+            state.flow.answered += 1.0;
             state.has_answers = true;
             self.line.call_waiters(state);
         }
