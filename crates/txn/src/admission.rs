@@ -14,13 +14,17 @@ mod refusals;
 mod tests;
 mod window;
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 
 use futures::future::BoxFuture;
-use lg_tablet::protocol::Blockers;
+use lg_tablet::protocol::{Blockers, Wait};
 use lg_types::{Key, NodeId, Result, Span, TableId};
+use tokio::time::timeout_at;
 
+use crate::deadline::{Deadline, Overdue};
 use crate::{Gateway, Session, Table};
 use line::{Common, Line, Probe, Size};
 
@@ -70,7 +74,8 @@ impl Admission {
         let mut place = Place { of_all: all.enter(&mut since, || request.probe()).await?, at_owner: None };
         // Otherwise no owner is slow, and none need be looked up.
         if all.has_stragglers() {
-            let own = self.owners[usize::from(request.owner().0) % OWNERS].get_or_init(|| line(share(), false));
+            let own =
+                self.owners[usize::from(request.owner().0) % OWNERS].get_or_init(|| line(share(), false));
             place.at_owner = Some(own.enter(&mut since, || request.probe()).await?);
             self.common.admitted.fetch_add(1, Relaxed);
         }
@@ -84,6 +89,23 @@ impl Session {
         let is_new = table.version.is_some() && !self.holds_leases() && self.attached.len() == 0;
         let Some(key) = first.filter(|_| is_new) else { return Ok(None) };
         self.gateway.admission.admit(ForKey { gateway: &self.gateway, table: table.id, key }).await.map(Some)
+    }
+
+    /// For a request that may `wait` only so long. A line stands still while its owner is away.
+    pub(crate) async fn admit_within(
+        &self,
+        table: Table,
+        first: Option<&Key>,
+        wait: Wait,
+    ) -> Result<Option<Place>> {
+        let mut place = pin!(self.admit(table, first));
+        if let Poll::Ready(place) = futures::poll!(&mut place) {
+            return place;
+        }
+        match Deadline::start(wait).overdue_at() {
+            Some(limit) => Box::pin(timeout_at(limit, place)).await.map_err(|_| Overdue)?,
+            None => place.await,
+        }
     }
 }
 
@@ -117,7 +139,8 @@ impl Request for ForKey<'_> {
             let (gateway, range) = (gateway.upgrade(), Span::Key(key.clone()).to_range());
             Box::pin(async move {
                 let Some(gateway) = gateway else { return };
-                let _ = gateway.ask_each(Table::system(table), &range, |_| Blockers { txns: Vec::new() }).await;
+                let _ =
+                    gateway.ask_each(Table::system(table), &range, |_| Blockers { txns: Vec::new() }).await;
                 if let Some(turn) = gateway.admission.turn.get() {
                     // A statement waits to be read, and again with its answer.
                     turn().await;

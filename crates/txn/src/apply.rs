@@ -37,7 +37,7 @@ impl Session {
         self.attached.check_not_lost(table.id, &spans)?;
         let _place = tokio::select! {
             biased;
-            place = self.admit(table, Some(key)) => place?,
+            place = self.admit_within(table, Some(key), wait) => place?,
             cause = &mut cancel => return Err(cause),
         };
         if !self.attached.unsettled.is_empty() {

@@ -68,7 +68,7 @@ impl Session {
             }
         }
         if let Some(first) = now.first() {
-            let _place = self.admit(first.table, Some(&first.keys[0].0)).await?;
+            let _place = self.admit_within(first.table, Some(&first.keys[0].0), wait).await?;
             occupied.extend(self.take_in_rounds(now, wait, false).await?);
         }
         for Claims { table, rivals, keys } in later {

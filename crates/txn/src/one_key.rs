@@ -76,7 +76,7 @@ impl Session {
         Locking { mode, wait, .. }: Locking,
     ) -> Result<()> {
         let key = span.start();
-        let _place = self.admit(table, Some(key)).await?;
+        let _place = self.admit_within(table, Some(key), wait).await?;
         self.txn.grow(key.len())?;
         let (holder, deadline) = (self.txn.holder(&self.gateway), Deadline::start(wait));
         let lock = |tablet: &_| {

@@ -11,8 +11,8 @@ use crate::figures::{RENEWAL_LIMIT_MS, Report};
 use crate::shape::Shape;
 
 /// Enough to keep a node busy, and too few to be refused.
-const SMALL_POOL: u32 = 128;
-const LARGE_POOL: u32 = 320;
+const SMALL_POOL: u32 = 120;
+const LARGE_POOL: u32 = 512;
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
     let (nodes, usual) = (cluster.urls().len() as u32, job_options(options, cluster, options.seconds));

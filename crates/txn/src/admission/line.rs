@@ -24,7 +24,8 @@ const ROUND: Duration = Duration::from_millis(15);
 const REQUESTS_A_ROUND: f64 = 32.0;
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
 /// One tablet that does not answer must not shut out the others. After the last of these, the round ends anyway.
-const PATIENCE: [Duration; 3] = [Duration::from_millis(100), Duration::from_millis(300), Duration::from_millis(600)];
+const PATIENCE: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_millis(300), Duration::from_millis(600)];
 /// After this long with no round, a window that had shrunk starts afresh.
 const LULL: Duration = Duration::from_secs(1);
 /// Fewer requests than this are not worth a probe.
@@ -40,6 +41,7 @@ pub struct Probe {
 pub struct Size {
     /// While no probe has been slow.
     pub usual: u16,
+    /// Or else for one owner.
     pub is_for_all: bool,
 }
 
@@ -73,9 +75,18 @@ struct State {
     /// For the last two owners that were asked for. The quicker one counts, so that one slow owner does not
     /// pass for a slow gateway.
     probes: Vec<Probe>,
+    starts: u64,
     last_round: Instant,
     /// Since the last probe was answered or given up.
     has_answers: bool,
+}
+
+impl State {
+    fn aim(&mut self, probe: Probe) {
+        self.probes.retain(|other| other.owner != probe.owner);
+        self.probes.insert(0, probe);
+        self.probes.truncate(2);
+    }
 }
 
 /// Waiters that were let in, and requests that ended while anyone waited, over the last eight rounds or so.
@@ -91,11 +102,12 @@ impl Flow {
         self.answered > self.admitted / 2.0
     }
 
-    fn fade(&mut self, keep: f64) {
-        (self.admitted, self.answered) = (self.admitted * keep, self.answered * keep);
+    fn fade(&mut self) {
+        (self.admitted, self.answered) = (self.admitted * 7.0 / 8.0, self.answered * 7.0 / 8.0);
     }
 }
 
+/// Counts a request until it has a place or its refusal, or is dropped.
 struct InCrowd<'a>(&'a AtomicUsize);
 
 impl Drop for InCrowd<'_> {
@@ -119,8 +131,17 @@ impl Line {
     pub fn new(size: Size, common: Arc<Common>) -> Arc<Line> {
         let (window, last_round) = (Window::new(size.usual.into()), Instant::now());
         let (waiters, flow, probes, has_waiters, has_rounds, is_suspect) = Default::default();
-        let state = Mutex::new(State { waiters, window, flow, probes, last_round, has_answers: false });
-        Arc::new(Line { places: Places::new(size.usual), has_waiters, has_rounds, is_suspect, size, common, state })
+        let state =
+            Mutex::new(State { waiters, window, flow, probes, last_round, starts: 0, has_answers: false });
+        Arc::new(Line {
+            places: Places::new(size.usual),
+            has_waiters,
+            has_rounds,
+            is_suspect,
+            size,
+            common,
+            state,
+        })
     }
 
     /// Whether more than a few requests wait for a place, or are still under way though they have lost theirs.
@@ -135,7 +156,11 @@ impl Line {
 
     /// `since` is when the request began to wait in any line. Unless it must wait, or is the one in a round that
     /// sends the probe, this takes no lock and reads no clock.
-    pub async fn enter(self: &Arc<Self>, since: &mut Option<Instant>, probe: impl Fn() -> Probe) -> Result<Place> {
+    pub async fn enter(
+        self: &Arc<Self>,
+        since: &mut Option<Instant>,
+        probe: impl Fn() -> Probe,
+    ) -> Result<Place> {
         let free = if self.has_waiters.load(SeqCst) { None } else { self.places.take() };
         let Some(round) = free else {
             return Box::pin(self.clone().wait(*since.get_or_insert_with(Instant::now), probe())).await;
@@ -143,7 +168,13 @@ impl Line {
         let few = FEW.min(self.size.usual / if self.size.is_for_all { 8 } else { 2 });
         let is_busy = || self.requests() >= few.into() || self.is_suspect.load(Relaxed);
         if !self.has_rounds.load(Relaxed) && is_busy() {
-            self.start_rounds(&mut self.state.lock(), probe());
+            let state = &mut self.state.lock();
+            // Most of these go to the owner that was quickest, or a slow one would get more probes than requests.
+            state.starts += 1;
+            if state.probes.is_empty() || state.starts.is_multiple_of(8) || !self.size.is_for_all {
+                state.aim(probe());
+            }
+            self.start_rounds(state);
         }
         Ok(Place { line: self.clone(), round })
     }
@@ -156,7 +187,8 @@ impl Line {
             let state = &mut self.state.lock();
             state.waiters.push_back(Waiter { since, verdict });
             self.has_waiters.store(true, SeqCst);
-            self.start_rounds(state, probe);
+            state.aim(probe);
+            self.start_rounds(state);
             self.call_waiters(state);
         }
         // If this is dropped just as it gets a place, the place is lost for two rounds.
@@ -189,10 +221,7 @@ impl Line {
         self.has_waiters.store(false, SeqCst);
     }
 
-    fn start_rounds(self: &Arc<Self>, state: &mut State, probe: Probe) {
-        state.probes.retain(|other| other.owner != probe.owner);
-        state.probes.insert(0, probe);
-        state.probes.truncate(2);
+    fn start_rounds(self: &Arc<Self>, state: &mut State) {
         if !self.has_rounds.swap(true, Relaxed) {
             self.is_suspect.store(false, Relaxed);
             if state.last_round.elapsed() > LULL {
@@ -259,7 +288,6 @@ impl Line {
         }
         self.places.set_limit(state.window.size as u16);
         self.call_waiters(state);
-        tracing::debug!(target: "adm", "{} {} wait {} crowd {} adm {:.0} ans {:.0}", if !self.size.is_for_all { format!("owner{}", state.probes[0].owner) } else { "node".into() }, state.window.show(), state.waiters.len(), self.common.crowd.load(Relaxed), state.flow.admitted, state.flow.answered);
         let queued = (probe.unwrap_or_default().as_secs_f64() - state.window.base).max(0.0);
         Duration::from_secs_f64(queued * REQUESTS_A_ROUND / state.window.size).clamp(ROUND, LONGEST_ROUND)
     }
@@ -274,7 +302,7 @@ impl Line {
         let overdue = oldest.filter(|_| state.flow.is_steady() && !state.window.is_far);
         let Common { crowd, admitted, refusals, .. } = &*self.common;
         refusals.lock().end_round(overdue, crowd.load(Relaxed), admitted.load(Relaxed), now);
-        state.flow.fade(7.0 / 8.0);
+        state.flow.fade();
         state.last_round = now;
         self.has_rounds.store(oldest.is_some(), Relaxed);
         self.call_waiters(state);

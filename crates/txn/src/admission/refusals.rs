@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::window::knob;
-
 /// With the work itself, an update then takes under 200 ms.
 const LONGEST_WAIT: Duration = Duration::from_millis(70);
 /// What the admitted wait once others are refused anyway. Past 40 ms, TCP would spend a packet to acknowledge each.
@@ -30,8 +28,6 @@ pub struct Refusals {
     sample: (Instant, u64),
 }
 
-fn k(name: &str, default: Duration) -> Duration { Duration::from_secs_f64(knob(name, default.as_secs_f64())) }
-
 impl Default for Refusals {
     fn default() -> Refusals {
         let now = Instant::now();
@@ -45,10 +41,11 @@ impl Refusals {
         if let (then, before) = self.sample
             && now - then >= SAMPLE
         {
-            self.spacing = (now - then).mul_f64(knob("LG_R", ADMITTED_FOR_EACH) / admitted.saturating_sub(before).max(1) as f64);
+            self.spacing =
+                (now - then).mul_f64(ADMITTED_FOR_EACH / admitted.saturating_sub(before).max(1) as f64);
             self.sample = (now, admitted);
         }
-        if crowd >= knob("LG_S", SMALL_POOL as f64) as usize && oldest.is_some_and(|since| now - since > k("LG_W", LONGEST_WAIT)) {
+        if crowd >= SMALL_POOL && oldest.is_some_and(|since| now - since > LONGEST_WAIT) {
             let goes_on = self.overload.filter(|&(_, until)| now - until < LASTING / 2);
             self.overload = Some((goes_on.map_or(now, |(from, _)| from), now));
         }
@@ -56,11 +53,14 @@ impl Refusals {
 
     /// When to tell one who has waited `since` then, if they are to be refused.
     pub fn refuse(&mut self, since: Instant, now: Instant) -> Option<Instant> {
-        let (_, until) = self.overload.as_mut().filter(|(from, until)| *until - *from >= LASTING && now - *until < LASTING)?;
+        let (_, until) = self
+            .overload
+            .as_mut()
+            .filter(|(from, until)| *until - *from >= LASTING && now - *until < LASTING)?;
         let (waited, last_told) = (now - since, self.last_told.max(now));
         // Had those who are yet to be told stayed in line, they would have added this much.
-        let spared = (last_told - now).div_f64(knob("LG_R", ADMITTED_FOR_EACH));
-        if waited <= k("LG_Q", SHORT_WAIT) || waited + spared <= k("LG_W", LONGEST_WAIT) {
+        let spared = (last_told - now).div_f64(ADMITTED_FOR_EACH);
+        if waited <= SHORT_WAIT || waited + spared <= LONGEST_WAIT {
             return None;
         }
         (self.last_told, *until) = ((last_told + self.spacing).min(now + LATEST_REFUSAL), now);

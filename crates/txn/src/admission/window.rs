@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::places::MOST;
 
-/// Queueing that a probe should meet. A renewal meets it about twice, and a leased update four or five times.
+/// Queueing that a probe should meet. A renewal meets it once, and a leased update about four times. Less would
+/// cost throughput, since requests that queue share their packets.
 const TARGET: Duration = Duration::from_millis(20);
 /// The size changes by this power of the target over the delay. More would swing, since a change shows two rounds later.
 const GAIN: f64 = 0.25;
@@ -17,15 +18,6 @@ const FUTILE_CUT: f64 = 4.0;
 const NOISE: f64 = 0.03;
 /// Of the delay that cuts did not shorten, this share is doubted again in each round.
 const DOUBT: f64 = 1.0 / 256.0;
-
-pub fn knob(name: &str, default: f64) -> f64 {
-    static K: parking_lot::Mutex<Option<(std::time::Instant, String)>> = parking_lot::Mutex::new(None);
-    let mut k = K.lock();
-    if k.as_ref().is_none_or(|k| k.0.elapsed().as_millis() > 300) {
-        *k = Some((std::time::Instant::now(), std::fs::read_to_string("/tmp/admission-knobs").unwrap_or_default()));
-    }
-    k.as_ref().unwrap().1.split_whitespace().find_map(|w| w.strip_prefix(&name[3..])?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
-}
 
 /// Times are in seconds.
 pub struct Window {
@@ -51,7 +43,16 @@ struct Descent {
 impl Window {
     pub fn new(size: f64) -> Window {
         let least = (size / 32.0).max(1.0);
-        Window { size, usual: size, least, last_probe: 0.0, shortest: f64::INFINITY, base: 0.0, is_far: false, descent: None }
+        Window {
+            size,
+            usual: size,
+            least,
+            last_probe: 0.0,
+            shortest: f64::INFINITY,
+            base: 0.0,
+            is_far: false,
+            descent: None,
+        }
     }
 
     /// After a lull, what was measured no longer holds.
@@ -69,19 +70,19 @@ impl Window {
         self.base = (self.base - (self.base - self.shortest).max(0.0) * DOUBT).min(probe.max(last));
 
         // A small window bears more delay. So gateways that share a queue come to equal shares of it.
-        let target = knob("LG_T", TARGET.as_secs_f64()) * (1.0 + knob("LG_A", 1.0) / self.size.sqrt());
+        let target = TARGET.as_secs_f64() * (1.0 + 1.0 / self.size.sqrt());
         let excess = (delay - self.base).max(0.0) / target;
         self.is_far = excess > FAR;
         if excess <= 1.0 || !is_full {
             self.descent = None;
         } else if self.are_cuts_futile(delay) {
             // Only a longer path explains that nothing at all is quick.
-            if self.size <= self.least && delay > self.shortest + 2.0 * NOISE {
-                self.shortest += NOISE / 4.0;
+            if self.size <= self.least && delay > self.shortest + NOISE {
+                self.shortest += NOISE;
             }
             self.base = delay.min(self.shortest + NOISE);
         }
-        let change = (excess.powf(-knob("LG_G", GAIN)) * (FAR / excess).sqrt().min(1.0)).clamp(0.25, 2.0);
+        let change = (excess.powf(-GAIN) * (FAR / excess).sqrt().min(1.0)).clamp(0.25, 2.0);
         let most = if self.is_far { wanted } else { wanted.max(self.size).max(self.usual) };
         self.size = (self.size * change).min(most).clamp(self.least, MOST.into());
     }
@@ -94,5 +95,4 @@ impl Window {
         let judged = self.descent.take_if(|descent| descent.rounds_far_down > 2);
         judged.is_some_and(|descent| delay > descent.longest_delay * 2.0 / 3.0)
     }
-    pub fn show(&self) -> String { format!("size {:.1} probe {:.1} base {:.1}", self.size, self.last_probe*1e3, self.base*1e3) }
 }
