@@ -186,9 +186,9 @@ fn a_flood_stays_under_the_cap_and_fails_when_renewals_do() {
     let mbit_s = capped["figures"]["shuffled_mbit_s"].as_f64().unwrap();
     assert!(mbit_s > 0.0 && mbit_s <= 10.0, "{capped}");
 
-    let few = report("flood incast --workers 8 --packets 500 --seconds 2");
+    let few = report("flood incast --workers 8 --packets 4000 --seconds 2");
     let mbit_s = few["figures"]["shuffled_mbit_s"].as_f64().unwrap();
-    assert!(mbit_s > 0.0 && mbit_s <= 500.0 * 1500.0 * 8.0 / 1e6, "{few}");
+    assert!(mbit_s > 0.0 && mbit_s <= 4000.0 * 1500.0 * 8.0 / 1e6, "{few}");
 
     let lossy = report("flood incast --workers 8 --loss 100 --seconds 1");
     assert!(lossy["figures"]["renewal_p99_ms"].is_null() && !held(&lossy, "under 200 ms"), "{lossy}");
