@@ -74,7 +74,7 @@ impl Session {
         } else if terms.attach && self.attached.len() > FEW_ATTACHED {
             lg_memory::check_holdings()?;
         }
-        let _place = self.admit(table, sorted.first().map(Span::start)).await?;
+        let _place = self.admit_within(table, sorted.first().map(Span::start), Wait::For(terms.wait)).await?;
         let table = self.as_saved(table)?;
         let (identity, deadline) = (Identity::new(&self.gateway), Deadline::start(Wait::For(terms.wait)));
         let mut request = Acquiring { session: self, table, terms, deadline, identity, unanswered: None };

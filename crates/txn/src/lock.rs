@@ -78,7 +78,7 @@ impl Session {
         spans: Vec<Span>,
         locking: Locking,
     ) -> Result<Locked> {
-        let _place = self.admit(table, spans.first().map(Span::start)).await?;
+        let _place = self.admit_within(table, spans.first().map(Span::start), locking.wait).await?;
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }
