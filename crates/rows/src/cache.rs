@@ -27,7 +27,8 @@ type Bucket = [u64; 8];
 
 pub(crate) struct RowCache {
     buckets: Vec<Bucket>,
-    ring: Vec<[u8; UNIT]>,
+    ring: Vec<u8>,
+    units: usize,
     /// The next place. Places go on rising from lap to lap, which tells those that have been overwritten.
     head: u64,
 }
@@ -43,17 +44,19 @@ struct Header {
 
 impl RowCache {
     pub fn new(bytes: usize) -> RowCache {
-        let ring = vec![[0; UNIT]; (bytes / UNIT).max(1)];
+        // Zeroed bytes take no memory until they are written, but a vector of long arrays would be filled at once.
+        let units = (bytes / UNIT).max(1);
+        let ring = vec![0; units * UNIT];
         let buckets = vec![Bucket::default(); (bytes / BYTES_PER_SLOT / Bucket::default().len()).max(1)];
         // An empty slot then names a place that is long gone.
-        RowCache { buckets, head: 2 * ring.len() as u64, ring }
+        RowCache { buckets, ring, units, head: 2 * units as u64 }
     }
 
     pub fn get(&mut self, lineage: u64, key: &Key) -> Option<Version> {
         let (bucket, tag) = self.locate(lineage, key);
         let place = place_of(*self.buckets[bucket].iter().find(|&&slot| tag_of(slot) == tag)?);
-        let entry = self.ring[self.offset(place)..].as_flattened();
-        let header = (self.age(place) <= self.ring.len()).then(|| Header::read(entry))?;
+        let entry = self.entry(place);
+        let header = (self.age(place) <= self.units).then(|| Header::read(entry))?;
         let (own_key, rest) = entry[UNIT..].split_at(header.key_len as usize);
         if header.lineage != lineage || *own_key != **key {
             return None;
@@ -69,14 +72,14 @@ impl RowCache {
     pub fn put(&mut self, lineage: u64, key: &Key, newest: Timestamp, row: Option<&Row>) {
         let bytes = row.map_or(&[][..], |row| &row.0);
         let needed = 1 + (key.len() + bytes.len()).div_ceil(UNIT);
-        if needed > (self.ring.len() / 4).min(LARGEST_ENTRY / UNIT) {
+        if needed > (self.units / 4).min(LARGEST_ENTRY / UNIT) {
             return self.remove(lineage, key);
         }
         let (bucket, tag) = self.locate(lineage, key);
         let slots = self.buckets[bucket].into_iter().enumerate();
         let (nth, slot) =
             slots.min_by_key(|&(_, slot)| (tag_of(slot) != tag, place_of(slot))).expect("a bucket has slots");
-        let room = |place| Header::read(&self.ring[self.offset(place)]).units as usize;
+        let room = |place| Header::read(self.entry(place)).units as usize;
         let (place, units) = match place_of(slot) {
             place if tag_of(slot) == tag && !self.is_old(place) && needed <= room(place) => {
                 (place, room(place))
@@ -86,9 +89,10 @@ impl RowCache {
         self.buckets[bucket][nth] = tag << PLACE_BITS | place;
 
         let (offset, row_len) = (self.offset(place), row.map_or(NO_ROW, |_| bytes.len() as u32));
-        self.ring[offset] =
-            Header { lineage, newest, key_len: key.len() as u32, row_len, units: units as u32 }.bytes();
-        let (own_key, rest) = self.ring[offset + 1..].as_flattened_mut().split_at_mut(key.len());
+        let (header, rest) = self.ring[offset * UNIT..].split_at_mut(UNIT);
+        let (key_len, units) = (key.len() as u32, units as u32);
+        header.copy_from_slice(&Header { lineage, newest, key_len, row_len, units }.bytes());
+        let (own_key, rest) = rest.split_at_mut(key.len());
         own_key.copy_from_slice(key);
         rest[..bytes.len()].copy_from_slice(bytes);
     }
@@ -106,15 +110,20 @@ impl RowCache {
 
     /// Takes a place for an entry, which never goes round the ring's end.
     fn advance(&mut self, units: usize) -> u64 {
-        if self.offset(self.head) + units > self.ring.len() {
-            self.head = self.head.next_multiple_of(self.ring.len() as u64);
+        if self.offset(self.head) + units > self.units {
+            self.head = self.head.next_multiple_of(self.units as u64);
         }
         self.head += units as u64;
         self.head - units as u64
     }
 
+    /// With all that follows it.
+    fn entry(&self, place: u64) -> &[u8] {
+        &self.ring[self.offset(place) * UNIT..]
+    }
+
     fn offset(&self, place: u64) -> usize {
-        (place % self.ring.len() as u64) as usize
+        (place % self.units as u64) as usize
     }
 
     fn age(&self, place: u64) -> usize {
@@ -122,7 +131,7 @@ impl RowCache {
     }
 
     fn is_old(&self, place: u64) -> bool {
-        self.age(place) > self.ring.len() / 2
+        self.age(place) > self.units / 2
     }
 }
 
@@ -191,6 +200,17 @@ mod tests {
             }
         }
         assert!(hits > 20_000, "{hits}");
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn an_empty_cache_takes_no_memory() {
+        let cache = std::hint::black_box(RowCache::new(1 << 30));
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let kib: u64 =
+            status.split_once("VmRSS:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+        assert!(kib < 256 << 10, "{kib} KiB");
+        drop(cache);
     }
 
     #[test]
