@@ -18,10 +18,10 @@ These entries overrule each other in places. This is what stands.
 | Naps | Up to 0.2 ms, after a turn of over 0.1 ms, with under eight cores a node. A node of one thread naps only if it has no more than one core | [hot-path](hot-path.md), [the-tail](the-tail.md), [threads](threads.md) |
 | Seats | For the core thread alone. The generator knows nothing of them | [the-tail](the-tail.md), [threads](threads.md) |
 | Huge pages, other allocators, link-time optimization | None | [hot-path](hot-path.md), [the-tail](the-tail.md) |
-| Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md) |
+| Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md), [the-owner](the-owner.md) |
 | A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md) |
 | Joins beside updates | Idle-class threads; a shorter queue on the links while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md) |
-| Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [cold-lookups](cold-lookups.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
+| Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
 | The figures of 0.1.0 | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
 
 ## The rest

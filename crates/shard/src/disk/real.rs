@@ -120,7 +120,7 @@ impl Disk for RealDisk {
         let asked = Once::new();
         let fill = |file: &File, buffer: &mut [u8], offset| {
             read_cached(file, buffer, offset).or_else(|_| {
-                // A row's pages lie far apart. Asked for together, they cost one wait for the device.
+                // A row's bands lie far apart. Asked for together, they cost one wait for the device.
                 asked.call_once(|| ranges.iter().for_each(|range| read_ahead(file, range)));
                 file.read_exact_at(buffer, offset)
             })
