@@ -107,7 +107,7 @@ fn step(sql: &str, params: &[&str]) -> Vec<u8> {
 }
 
 #[test]
-fn inserts_that_run_together_answer_as_if_one_by_one() {
+fn writes_that_run_together_answer_as_if_one_by_one() {
     let cluster = Cluster::start();
     let (mut client, mut other) = (Raw::log_in(&cluster, 1), Raw::log_in(&cluster, 2));
     let table =
@@ -147,6 +147,22 @@ fn inserts_that_run_together_answer_as_if_one_by_one() {
     assert_eq!(client.ask(&[query("COMMIT")]), "[COMMIT] ZI");
     assert_eq!(other.ask(&[insert("h"), sync()]), "23505 ZI");
     assert_eq!(other.ask(&[query(rows)]), "8 [SELECT 1] ZI");
+
+    // Each write by key sees the last, and frees or takes a unique value in its turn.
+    let rename = |id, code| step("UPDATE t SET code = $2, n = n + 1 WHERE id = $1 RETURNING n", &[id, code]);
+    let replies =
+        client.ask(&[rename("2", "t"), rename("1", "b"), rename("7", "u"), rename("2", "a"), sync()]);
+    assert_eq!(replies, "1 [UPDATE 1] 1 [UPDATE 1] [UPDATE 0] 2 [UPDATE 1] ZI");
+    assert_eq!(
+        client.ask(&[rename("3", "v"), rename("1", "a"), rename("2", "w"), sync()]),
+        "1 [UPDATE 1] 23505 ZI"
+    );
+    let upsert = "INSERT INTO t VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = t.n + 1 RETURNING n";
+    let upserts = |rows: [[&str; 2]; 3]| rows.map(|row| step(upsert, &row)).concat();
+    assert_eq!(client.ask(&[upserts([["8", "k"], ["2", "l"], ["8", "m"]]), sync()]), done(&[0, 3, 1]) + "ZI");
+    assert_eq!(client.ask(&[upserts([["8", "k"], ["9", "a"], ["6", "n"]]), sync()]), done(&[2]) + "23505 ZI");
+    let indexed = "SELECT code FROM t WHERE n IN (1, 2, 3) ORDER BY n, id";
+    assert_eq!(other.ask(&[query(indexed)]), "b k a [SELECT 3] ZI");
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Connection {
                 None if !self.skipping
                     && self.one_by_one == 0
                     && self.socket.reader.steps().nth(1).is_some()
-                    && let Some(result) = Box::pin(self.run_inserts_ahead()).await =>
+                    && let Some(result) = Box::pin(self.run_writes_ahead()).await =>
                 {
                     (result, false)
                 }

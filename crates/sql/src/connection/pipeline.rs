@@ -1,4 +1,6 @@
-//! Runs the inserts that a client has sent ahead as one: they share their rounds to sequences and to owners.
+//! Runs the writes that a client has sent ahead as one: they share their rounds to sequences and to owners.
+//!
+//! They are any plain inserts, or else runs of one statement that names a row by its key.
 //!
 //! No answer is written until all have their leases. If any fails, all are undone and run again one by one,
 //! so that the error comes from its own statement.
@@ -18,7 +20,7 @@ use crate::session::{Later, Progress, State};
 use crate::statement::{Bound, Kind, Purpose, Statement};
 use crate::watch::{Deadline, Watch};
 
-/// One insert whose messages are still in the reader.
+/// One write whose messages are still in the reader.
 struct Ahead {
     bound: Bound<'static>,
     formats: Formats,
@@ -31,33 +33,31 @@ struct Ahead {
 
 impl Connection {
     /// `None` if the next messages are still to be handled.
-    pub(super) async fn run_inserts_ahead(&mut self) -> Option<Result<()>> {
-        if self.inserts_ahead(2).len() < 2 {
+    pub(super) async fn run_writes_ahead(&mut self) -> Option<Result<()>> {
+        if self.writes_ahead(2).len() < 2 {
             return None;
         }
         self.session.venue.heavy_if(self.socket.reader.unread_bytes() > crate::heavy::LIGHT_TEXT_BYTES).await;
         // Whoever reads next finds out if the client has gone.
         let _ = poll_fn(|context| Poll::Ready(self.socket.poll_closed(context))).await;
-        let mut inserts = self.inserts_ahead(usize::MAX);
-        self.start_statement(inserts.first()?.bound.statement.shown.clone());
+        let mut writes = self.writes_ahead(usize::MAX);
+        self.start_statement(writes.first()?.bound.statement.shown.clone());
         self.session.node.store.mark_in_use();
         self.session.granted = Default::default();
         let (bookmark, was_blank) = (self.session.bookmark(), self.session.transaction.is_blank());
         let (savepoint, rows_written) = (self.session.txn.savepoint(), self.session.transaction.rows_written);
-        let length = inserts.iter().map(|insert| insert.length).sum();
+        let length = writes.iter().map(|write| write.length).sum();
         let is_whole = self.session.transaction.is_idle() && self.socket.reader.sync_is_after(length);
-        let error = match self.run_together(&mut inserts, is_whole).await {
-            Ok(outputs) => return Some(self.answer_each(inserts, outputs).await),
+        let error = match self.run_together(&mut writes, is_whole).await {
+            Ok(outputs) => return Some(self.answer_each(writes, outputs).await),
             Err(error) => error,
         };
         // The others are no statement's own fault. They may have cost a wait, or left the outcome unknown.
         let again = [SqlState::CONTENDED, SqlState::STALE_PLAN, SqlState::SERIALIZATION_FAILURE];
-        let is_own = ["0A", "22", "23", "25", "42", "54", "55"].contains(&&error.state.as_str()[..2]);
-        if error.state == SqlState::LOCK_NOT_AVAILABLE
-            || is_fatal(&error)
-            || !is_own && !again.contains(&error.state)
-        {
-            self.acknowledge(&inserts[0]);
+        let may_pass = again.contains(&error.state) || was_blank && error.state == SqlState::DEADLOCK;
+        let is_own = ["0A", "21", "22", "23", "25", "42", "54", "55"].contains(&&error.state.as_str()[..2]);
+        if error.state == SqlState::LOCK_NOT_AVAILABLE || is_fatal(&error) || !is_own && !may_pass {
+            self.acknowledge(&writes[0]);
             return Some(Err(error));
         } else if was_blank {
             self.session.restart_transaction().await;
@@ -66,14 +66,16 @@ impl Connection {
         }
         self.session.transaction.rows_written = rows_written;
         self.session.return_to(&bookmark);
-        self.one_by_one = inserts.len();
+        self.one_by_one = writes.len();
         None
     }
 
     /// Up to the first step that is anything else, or unusual in any way.
-    fn inserts_ahead(&mut self, most: usize) -> Vec<Ahead> {
-        let (session, mut inserts) = (&mut self.session, Vec::new());
+    fn writes_ahead(&mut self, most: usize) -> Vec<Ahead> {
+        let (session, mut writes) = (&mut self.session, Vec::new());
         let mut unnamed = session.statements.get("").cloned();
+        // `Some(None)` among plain inserts.
+        let mut kind = None;
         let mut bind = |Step { parse, bind, describe, length }: Step| {
             if let Some((text, oids)) = &parse {
                 let declared = oids.iter().map(|&oid| super::declared_type(oid).ok());
@@ -85,30 +87,39 @@ impl Connection {
             };
             let Kind::Planned(planning) = &statement.kind else { return None };
             let is_usual = matches!(planning.purpose, Purpose::Send) && session.plans_from(&planning.catalog);
-            if !is_usual || !planning.program.inserts_values() {
+            let own_kind = match planning.program.inserts_values() {
+                true => None,
+                false => Some(planning.program.writes_one_key().map(|_| Arc::as_ptr(&statement))?),
+            };
+            if !is_usual || *kind.get_or_insert(own_kind) != own_kind {
                 return None;
             }
             statement.columns.iter().try_for_each(|own| bind.result_formats.check_count(own.len())).ok()?;
             let (bound, formats) = (session.bind(statement, &bind).ok()?, bind.result_formats);
             Some(Ahead { bound, formats, parses: parse.is_some(), describes: describe, length, repeats: 0 })
         };
-        inserts.extend(self.socket.reader.steps().take(most).map_while(&mut bind));
+        writes.extend(self.socket.reader.steps().take(most).map_while(&mut bind));
         let mut counts = HashMap::<*const Statement, usize>::default();
-        for insert in inserts.iter_mut().rev() {
-            let count = counts.entry(Arc::as_ptr(&insert.bound.statement)).or_default();
-            (insert.repeats, *count) = (*count, *count + 1);
+        for write in writes.iter_mut().rev() {
+            let count = counts.entry(Arc::as_ptr(&write.bound.statement)).or_default();
+            (write.repeats, *count) = (*count, *count + 1);
         }
-        inserts
+        writes
     }
 
     /// If they are a whole transaction, this may commit it.
-    async fn run_together(&mut self, inserts: &mut [Ahead], is_whole: bool) -> Result<Vec<Output>> {
+    async fn run_together(&mut self, writes: &mut [Ahead], is_whole: bool) -> Result<Vec<Output>> {
         let (mut outputs, limit) =
-            (Vec::with_capacity(inserts.len()), self.session.settings.statement_timeout);
-        for insert in inserts {
+            (Vec::with_capacity(writes.len()), self.session.settings.statement_timeout);
+        for next in 1..=writes.len() {
+            let (write, rest) = writes[next - 1..].split_first_mut().expect("within the list");
             self.session.progress =
-                Progress { later: Later::All, repeats: insert.repeats, ..Progress::default() };
-            outputs.push(self.session.try_plan(&mut insert.bound, &mut watch!(self)).await?);
+                Progress { later: Later::All, repeats: write.repeats, ..Progress::default() };
+            outputs.push(self.session.try_plan(&mut write.bound, &mut watch!(self)).await?);
+            if let (1, Kind::Planned(planning)) = (next, &write.bound.statement.kind) {
+                let runs: Vec<_> = rest.iter().map(|later| &later.bound.arguments).collect();
+                watch!(self).over(self.session.lease_ahead(&planning.program, &runs)).await?;
+            }
             self.deadline = Deadline::after(limit);
             self.session.venue.work().set_timeout(limit);
             watch!(self).check()?;
@@ -123,25 +134,25 @@ impl Connection {
         Ok(outputs)
     }
 
-    fn acknowledge(&mut self, insert: &Ahead) {
-        if insert.parses {
-            self.session.statements.insert("", insert.bound.statement.clone());
+    fn acknowledge(&mut self, write: &Ahead) {
+        if write.parses {
+            self.session.statements.insert("", write.bound.statement.clone());
             self.writer.parse_complete();
         }
         self.writer.bind_complete();
-        if insert.describes {
-            results::describe(&mut self.writer, insert.bound.statement.columns.as_deref(), &insert.formats);
+        if write.describes {
+            results::describe(&mut self.writer, write.bound.statement.columns.as_deref(), &write.formats);
         }
-        self.socket.reader.skip(insert.length);
+        self.socket.reader.skip(write.length);
     }
 
-    async fn answer_each(&mut self, inserts: Vec<Ahead>, outputs: Vec<Output>) -> Result<()> {
-        for (insert, mut output) in inserts.into_iter().zip(outputs) {
-            self.acknowledge(&insert);
-            let columns = insert.bound.statement.columns.clone();
-            self.finish(&mut output, columns.as_deref(), &insert.formats, None, false).await?;
+    async fn answer_each(&mut self, writes: Vec<Ahead>, outputs: Vec<Output>) -> Result<()> {
+        for (write, mut output) in writes.into_iter().zip(outputs) {
+            self.acknowledge(&write);
+            let columns = write.bound.statement.columns.clone();
+            self.finish(&mut output, columns.as_deref(), &write.formats, None, false).await?;
             if self.session.transaction.started {
-                self.session.portals.open("", State::Running(output), columns, insert.formats, false)?;
+                self.session.portals.open("", State::Running(output), columns, write.formats, false)?;
             }
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! Runs programs inside a session's transaction.
 
+mod ahead;
 mod claim;
 mod eval;
 mod explain;
