@@ -5,11 +5,11 @@ use std::vec;
 use lg_query::plan::RowLock;
 use lg_txn::{Reading, Scan};
 use lg_types::{Key, Result};
-use lg_value::Row;
+use lg_value::{Kind, Row, Value};
 
 use super::claim::Candidates;
 use super::{ALL, Arguments, Execution, Held, Values};
-use crate::program::Lookup;
+use crate::program::{Lock, Lookup};
 use crate::session::Session;
 
 /// The stored rows that a lookup reaches, before its filter.
@@ -81,10 +81,12 @@ impl Session {
         Ok(Cursor::of_rows(rows))
     }
 
-    /// The next rows that pass the filter: `most` at most, and perhaps none.
+    /// The next rows that pass the filter: `most` at most, and perhaps none. If they go straight to a `lock`,
+    /// which reads them again, only the columns that it needs are filled.
     pub(super) async fn next_looked_up(
         &mut self,
         lookup: &Lookup,
+        lock: Option<&Lock>,
         cursor: &mut Cursor,
         most: usize,
         arguments: &Arguments,
@@ -93,11 +95,29 @@ impl Session {
             let Some(page) = self.next_page(cursor).await? else { return Ok(None) };
             cursor.read = page.into_iter();
         }
+        // A lock that skips also compares the columns of the index.
+        let (lock, mut tested) = (lock.filter(|_| lookup.access.index.is_none()), Vec::new());
+        if let Some(filter) = lock.and(lookup.filter.as_ref()) {
+            filter.any(&mut |part| {
+                tested.extend(if let Kind::Column(column) = part.kind { Some(column) } else { None });
+                false
+            });
+        }
         let mut rows = Vec::with_capacity(most.min(cursor.read.len()));
         while rows.len() < most
             && let Some((_, row)) = cursor.read.next()
         {
-            let row = lookup.stored.layout.decode(&row)?;
+            let layout = &lookup.stored.layout;
+            let row = match lock {
+                None => layout.decode(&row)?,
+                Some(lock) => {
+                    let mut values = vec![Value::Null; layout.columns.len()];
+                    for &column in layout.key.iter().chain(&lock.targets[0].watched).chain(&tested) {
+                        values[column] = layout.get(&row, column)?;
+                    }
+                    values
+                }
+            };
             rows.extend(self.passes(lookup.filter.as_ref(), &row, arguments)?.then_some(row));
         }
         Ok(Some(rows))

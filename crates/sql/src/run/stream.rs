@@ -335,7 +335,8 @@ impl Session {
                 Some(batch)
             }
             (Origin::Lookup(cursor), Source::Lookup(lookup)) => {
-                self.next_looked_up(lookup, cursor, most, arguments).await?
+                let lock = pipeline.locked_lookup().and(pipeline.lock()).filter(|_| !progress.leased);
+                self.next_looked_up(lookup, lock, cursor, most, arguments).await?
             }
             (Origin::Query(_, arrived) | Origin::Found(arrived) | Origin::Head(_, arrived), _)
                 if arrived.len() > 0 =>
