@@ -1,4 +1,4 @@
-# Restarting a sequence under load
+# Sequences: restarts under load, and values without an fsync
 
 ## The problem
 
@@ -34,3 +34,20 @@ an insert that waited for it drew 1, met the new storage, ran again and stored 2
 gets them again, if the sequence is unchanged.
 
 With 16 callers on eight nodes, and eight restarts (two rolled back) each during a node's pause, none of 10,816 values came twice and no call failed.
+
+## Values without an fsync
+
+Each `nextval` was a saved write of one row. Callers shared an fsync, but each waited for about one and a half.
+
+| Option | Verdict |
+|---|---|
+| Each node keeps a block of values | The only one with no round at all. But `setval` and `RESTART` must take the blocks back, and from a node that is silent only a timer can. A right answer would rest on clocks. Values would also no longer rise across sessions, as they did in 0.1.0 |
+| Blocks, with a check that runs beside the statement's lease round | No clock, and no round in a transaction. An insert by itself must still check before it commits, and the order is lost as well |
+| One request at a time from each node, shared by its callers | Saves requests, but adds half a round to each |
+| **The owner saves a number ahead, and counts in memory** | Chosen. A confirmation takes the place of the fsync, and order and `setval` are as they were |
+
+Only the last was built. It still costs a round for each statement, or each pipeline. `CACHE n` is the first option with PostgreSQL's own caveats, for those who want it.
+
+What is in memory stands only while the row is the very version that the counter wrote. Comparing numbers would miss a `setval` to the number that was saved ahead.
+So `setval`, a restart's freeze and a successor need know nothing of it. A counter goes ahead only from its 16th request without a break, and saves its true number after 0.2 s of rest.
+Light use therefore skips nothing, even across a crash. A move of a busy counter's tablet does skip.

@@ -25,12 +25,15 @@ class Router:
         self.table = table
         self.urls = {"{host}:{port}".format_map(conninfo_to_dict(url)): url for url in urls}
         self.connections: dict[str, psycopg.Connection] = {}
-        self.routes: list[tuple[float, str]] = []
+        self.starts: list[float] = []
+        self.owners: list[str] = []
         self.read_at = float("-inf")
 
     def connection(self, address: str | None = None) -> psycopg.Connection:
         """To the node at `address` if it answers, and otherwise to any other."""
-        for node in sorted(self.urls, key=lambda node: (node != address, node not in self.connections, random.random())):
+        for node in sorted(
+            self.urls, key=lambda node: (node != address, node not in self.connections, random.random())
+        ):
             with contextlib.suppress(psycopg.OperationalError):
                 if node not in self.connections or self.connections[node].closed:
                     self.connections[node] = psycopg.connect(self.urls[node], autocommit=True, connect_timeout=2)
@@ -45,9 +48,10 @@ class Router:
                 " WHERE table_name = %s AND coalesce(start_key, '0') ~ '^-?[0-9]+$'",
                 (self.table,),
             )
-            self.routes = sorted((float("-inf") if start is None else start, owner) for start, owner in tablets)
+            routes = sorted((float("-inf") if start is None else start, owner) for start, owner in tablets)
+            self.starts, self.owners = [start for start, _ in routes], [owner for _, owner in routes]
             self.read_at = time.monotonic()
-        return self.connection(self.routes[bisect.bisect_right(self.routes, key, key=lambda route: route[0]) - 1][1])
+        return self.connection(self.owners[bisect.bisect_right(self.starts, key) - 1])
 
 
 def count_scan(db: psycopg.Connection, parcel: int) -> int:
