@@ -35,6 +35,19 @@ a commit sweeps only while there is none. A guard can be lost like any lease. Th
 A load holds its table and then wants the catalog, and `ALTER TABLE` takes them in the other order. It would have blocked everyone while it waited, and then deadlocked with the load. So
 it first waits at a *gate* with the table's name, holding nothing.
 
+## What it came to
+
+Eight clients updated indexed columns of random rows among 600,000, in a lightly optimized build at a load average near 70. Each index was then compared with its table for the changed rows.
+
+| Build | Took, s | Longest write, s |
+|---|--:|--:|
+| Plain | 13 | 0.12 |
+| Unique | 20 | 0.22 |
+| Plain, with an owner of the table killed 2 s in | 29 | 0.39 |
+| Unique, the same | 29 | 0.65 |
+
+One of the last two lost its snapshot and started again. A build itself is no faster than before: entries that do not rise still go through small transactions.
+
 ## What went wrong
 
 The first version asked the tablets to confirm their layout before the last step, to notice rows that were given up after a loss. That made `REINDEX`, which is the cure for such a loss, fail with

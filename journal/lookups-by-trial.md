@@ -61,6 +61,17 @@ value. The row is its own proof, so nothing needs invalidating, and a wrong hint
 A limit above a lock does not say how many candidates are needed. Where one index gives the order, it is read a page at a time, and from its entries alone, since
 the grant brings the row. Otherwise, as over a join, the shortcut runs for the first 16 rows, then for six times as many, at one snapshot.
 
+## What it came to
+
+On 22 cores and a million orders, in one run of two seconds each, the three statements reached 1.03, 0.52 and 0.66 of PostgreSQL's rate (the manual has the table). The first is
+uncertain: half a minute later the same build read 123,000 a second, not 57,000, and PostgreSQL's 55,000 was below its own rate for the join. The changes were not timed one by one. In a profile of the last 20 orders,
+core threads have 52% and sessions 44%, and no function has over 3.2%: the cost is a request to each of the rows' tablets.
+
+The join could take two round trips, by asking for the order and the index together. That saves no request, and was not built.
+
+Random queries found no wrong answer of ours in about 70 seeds of 150 statements. They found one of PostgreSQL's. A `timestamp` in the hour that the clocks skip is cast to a later instant than the times just after it, so its index misses rows
+that its scan returns. Our range takes in every offset that the zone has around then, and the filter decides. The test now gives PostgreSQL no such index.
+
 ## What the hunt found
 
 Eighty-five statements in the manner of ORMs were timed at 40,000 and 600,000 rows. After the first version these still grew with the table, and no longer do:

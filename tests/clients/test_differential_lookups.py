@@ -190,9 +190,10 @@ def test_lookups(db, postgres_url, seed):
     level = rng.choice(["READ COMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
     queries = [Queries(rng).query() for _ in range(QUERIES)]
     with psycopg.connect(postgres_url, autocommit=True) as postgres:
-        for connection in db, postgres:
+        # PostgreSQL's own index on a timestamp misses rows around the hour that the clocks skip.
+        for connection, own in (db, indexes), (postgres, ["CREATE INDEX ON lk_order (buyer)"]):
             connection.prepare_threshold = None
-            connection.execute(";".join([TABLES.format(rows=rows), *indexes]))
+            connection.execute(";".join([TABLES.format(rows=rows), *own]))
             connection.execute("SET lk.buyer = 6")
             connection.execute(f"SET default_transaction_isolation = '{level}'; SET TimeZone = 'America/New_York'")
         for number, query in enumerate(queries):
