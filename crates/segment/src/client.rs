@@ -36,8 +36,6 @@ pub struct Segments {
     pub(crate) hedges: Semaphore,
     /// When each store last answered a lookup.
     pub(crate) last_answers: parking_lot::Mutex<HashMap<NodeId, Instant>>,
-    /// When each store that has not answered since was last found silent.
-    pub(crate) silences: parking_lot::Mutex<HashMap<NodeId, Instant>>,
     /// A segment always takes the same one of these turns.
     pub(crate) restores: [Mutex<()>; MAX_RESTORES],
     /// Apart from the store's, so that no lookup waits for a lock that a low-priority thread holds.
@@ -88,7 +86,6 @@ impl Segments {
             store,
             hedges,
             last_answers: Default::default(),
-            silences: Default::default(),
             restores: Default::default(),
             copying: Default::default(),
             destinations: Default::default(),
@@ -134,7 +131,6 @@ impl Segments {
         let direct = async {
             let found = self.ask(segment.stores[file], Lane::Commit, &lookup).await?;
             self.last_answers.lock().insert(segment.stores[file], Instant::now());
-            self.silences.lock().remove(&segment.stores[file]);
             found
         };
         let access = segment.access(file, Lane::Commit);

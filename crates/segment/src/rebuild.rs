@@ -104,20 +104,9 @@ impl Segments {
             let is_silent = |store| {
                 self.last_answers.lock().get(store).is_none_or(|at| at.elapsed() >= self.config.hedge_after)
             };
-            let was_silent = |store| {
-                self.silences.lock().get(store).is_some_and(|at| at.elapsed() < Duration::from_millis(200))
-            };
-            static ON: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("LG_SKIP").is_ok());
-            if *ON && stores.iter().any(was_silent) {
-                return;
-            }
             for _ in 0..BUSY_STORE_PATIENCE {
                 sleep(self.config.hedge_after).await;
                 if stores.iter().any(is_silent) {
-                    if let [store] = stores {
-                        self.silences.lock().insert(*store, Instant::now());
-                    }
                     break;
                 }
             }
