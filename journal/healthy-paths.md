@@ -41,3 +41,21 @@ two rules did alike.
 
 Our first full-size runs at 21,000 a second used 1,024 connections, which cannot carry much more than that, so the job ran seconds behind throughout.
 Even so, saturated, the 12 faults gave 12 to 30 ms in the first 0.2 s, 28 to 89 at any time, and a healthy p99 of 50 to 69. A rebuild there moved 411 MB in 15 s.
+
+## A second look
+
+We looked for something that healthy paths wait for only while a node is away. `lab run failover --seconds 8 --size 3000000` ran on 8-core virtual
+machines, which eight nodes and their clients nearly fill, in a build that left out the joins. Each row is one run, and gives healthy p99 in ms.
+
+| Updates a second | Cold lookups at a silent store | No fault | Killed | Paused |
+|--:|---|--:|--:|--:|
+| 4,000 | Wait 15 ms, as ever | 99 | 85, 89 | 70, 187 |
+| 4,000 | The same | 53 | 62, 75 | 56, 44 |
+| 9,000, overloaded | The same | 211 | 182, 175 | 138, 168 |
+| 4,000 | Are rebuilt at once | 83 | 75, 82 | 77, 59 |
+| 4,000 | The same | 307 | 305, 364 | 245, 293 |
+| 9,000 | The same | 105 | 84, 116 | 92, 79 |
+
+Runs differ far more than a fault does, and no run was under 50 ms without one, so this neither meets nor refutes the goal. Rebuilding at once showed no gain, and was removed.
+The slowest healthy updates often took 2 to 3 s, the term of a lease held by one of the failed node's clients. Ending that node's transactions at its verdict would free
+only the rows without explicit leases, and would make a false alarm dearer; we did not build it.

@@ -32,4 +32,5 @@ last write, beats included, and the table suggests that it would not help under 
 
 At 100 Mbit/s with a 10 ms round trip and a 50 ms queue (`--size 5000`), the detour gave 60, **569**, 66, 60 and 112. Following gave 63, **268**, 58, 64 and 127,
 and neither gave 63, 78, 68, 149 and 108. The miss is in a five-second `COPY`, whose client overfills the queue in front of its node, which the renewing
-clients' own connections share. We suspect those, but have not shown it.
+clients' own connections share. We suspect those, but have not shown it. A later build, whose budget had changed too, gave 54, 75, 65, 59 and 101 there; with the
+8 ms timeout it gave 51, 79, 55, 53 and 96. One earlier run with 20,000 rows failed its `COPY` with `40003`.

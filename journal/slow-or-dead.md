@@ -13,11 +13,11 @@ slow node among prompt witnesses.
 | The kernel's account of time spent waiting for a core | It tells a stop from starvation only afterwards, and misses a thread that is busy or blocked. Argued |
 | **The node says in each beat how late it has been** | Built |
 
-The old measure was the lateness of the last 2 s, each stall capped at 0.2 s. Stalls that come seconds apart fall out of it. So the allowance is now also eight times the
+The old measure was the lateness of the last 2 s, each stall capped at 0.2 s. Stalls that come seconds apart fall out of it. So a node now asks for eight times the
 second-longest stall of 10 s. Leaving out the longest means that a node which was paused once is not excused the next time. The price is that one paused twice within
 10 s may take 3.6 s to replace at a third.
 
-The leader adds a quarter of its own allowance to its probes. It had also evicted tablets from owners that all stalled alike, 24 times in one starved run. It now
+The leader adds a quarter of that to its probes. It had also evicted tablets from owners that all stalled alike, 24 times in one starved run. It now
 waits 15 s when three members of a group stall.
 
 ## What the simulator found
@@ -26,4 +26,8 @@ waits 15 s when three members of a group stall.
 every seventh beat, and a node counted only the beats that it was awake for, so seven beats took seven stalls. Skipped beats now count.
 
 Real spinning processes did not reproduce the fault: with 60 and 200 of them on the two cores of eight nodes, neither the old nor the new program convicted a node.
-All were late alike there, which the old rule covered.
+All were late alike there, which the old rule covered. One node at nice 10, put on a core with 25 spinners for 24 s, did reproduce it: the old program convicted
+a node six times, and the new one once. The starvation began at full strength, so we take that one to be the first stall.
+
+That build also advertised the old measure. On a saturated machine a paused owner's keys then took up to 0.84 s and a cut-off one's 0.99 s, too near the limit,
+so a node that is merely busy now asks for nothing.

@@ -140,6 +140,11 @@ impl Feed {
         self.lateness.lock().allowance()
     }
 
+    /// The part of that which repeated stalls explain. A node that is merely busy has none.
+    pub fn stall_allowance(&self) -> Duration {
+        self.lateness.lock().for_stalls()
+    }
+
     /// Sends a committed delta to every live node. An empty one only announces the leader.
     pub fn spread(&self, reign: Reign, delta: Arc<Delta>) {
         let map = self.map();

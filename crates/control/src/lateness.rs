@@ -34,9 +34,13 @@ impl Lateness {
         }
     }
 
-    /// The longest stall is left out, since one pause says nothing of the next.
+    /// What this node asks of others. The longest stall is left out, since one pause says nothing of the next.
+    pub fn for_stalls(&self) -> Duration {
+        self.stalls.get(1).map_or(Duration::ZERO, |(_, stall)| stall.saturating_mul(MARGIN).min(MOST))
+    }
+
+    /// What it grants to others, who may share its machine.
     pub fn allowance(&self) -> Duration {
-        let repeated = self.stalls.get(1).map_or(Duration::ZERO, |(_, stall)| *stall);
-        (self.average * 16).max(repeated.min(MOST) * MARGIN).min(MOST)
+        self.for_stalls().max(self.average * 16)
     }
 }

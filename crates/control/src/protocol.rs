@@ -136,7 +136,7 @@ pub struct Pong {
     pub boot: BootId,
     pub version: u64,
     pub reign: Option<Reign>,
-    /// How much longer to wait for it, since it has been running late.
+    /// How much longer to wait for it, since it has been stalling.
     pub allowance: Duration,
 }
 

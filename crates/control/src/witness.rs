@@ -46,8 +46,12 @@ const IGNORED: Duration = Duration::from_secs(3);
 /// Answers pings, from before the node has joined.
 pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
     let (boot, timed) = (host.boot, feed.clone());
-    let pong =
-        move || Pong { boot, version: feed.version(), reign: feed.reign(), allowance: feed.allowance() };
+    let pong = move || Pong {
+        boot,
+        version: feed.version(),
+        reign: feed.reign(),
+        allowance: feed.stall_allowance(),
+    };
     let waiting = Arc::new(Mutex::new(Vec::<(u8, Responder<Pong>)>::new()));
     let (held, pong_now) = (waiting.clone(), pong.clone());
     net.serve::<Ping>(move |_, ping, responder| match ping.beats {

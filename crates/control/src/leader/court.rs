@@ -103,7 +103,7 @@ impl Court {
 
     /// The next node to declare down, and why. The most accused goes first, since the word of a node
     /// that is down no longer counts: when two sides accuse each other, the smaller one loses.
-    /// A leader that runs late itself waits longer by `allowance`.
+    /// A leader that has been stalling itself waits longer by `allowance`.
     pub fn verdict(
         &mut self,
         map: &ClusterMap,

@@ -326,7 +326,7 @@ impl Term {
     }
 
     fn pass_verdicts(&mut self) {
-        let allowance = self.leader.feed.allowance();
+        let allowance = self.leader.feed.stall_allowance();
         while let Some((node, reason)) = self.court.verdict(self.planner.map(), allowance, Instant::now()) {
             let tablets = self.planner.owned_by(node);
             tracing::warn!("node {node} is down: {reason}; others take over its {tablets} tablets");
