@@ -74,9 +74,10 @@ impl Session {
         } else if terms.attach && self.attached.len() > FEW_ATTACHED {
             lg_memory::check_holdings()?;
         }
-        let _place = self.admit_within(table, sorted.first().map(Span::start), Wait::For(terms.wait)).await?;
+        let mut wait = Wait::For(terms.wait);
+        let _place = self.admit_within(table, sorted.first().map(Span::start), &mut wait).await?;
         let table = self.as_saved(table)?;
-        let (identity, deadline) = (Identity::new(&self.gateway), Deadline::start(Wait::For(terms.wait)));
+        let (identity, deadline) = (Identity::new(&self.gateway), Deadline::start(wait));
         let mut request = Acquiring { session: self, table, terms, deadline, identity, unanswered: None };
         let tokens = match (&sorted[..], deadline.overdue_at()) {
             ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => match row {

@@ -91,21 +91,25 @@ impl Session {
         self.gateway.admission.admit(ForKey { gateway: &self.gateway, table: table.id, key }).await.map(Some)
     }
 
-    /// For a request that may `wait` only so long. A line stands still while its owner is away.
+    /// For a request that may `wait` only so long, since a line stands still while its owner is away.
+    /// It is left with the rest of that time.
     pub(crate) async fn admit_within(
         &self,
         table: Table,
         first: Option<&Key>,
-        wait: Wait,
+        wait: &mut Wait,
     ) -> Result<Option<Place>> {
         let mut place = pin!(self.admit(table, first));
         if let Poll::Ready(place) = futures::poll!(&mut place) {
             return place;
         }
-        match Deadline::start(wait).overdue_at() {
+        let deadline = Deadline::start(*wait);
+        let place = match deadline.overdue_at() {
             Some(limit) => Box::pin(timeout_at(limit, place)).await.map_err(|_| Overdue)?,
             None => place.await,
-        }
+        };
+        *wait = deadline.left();
+        place
     }
 }
 

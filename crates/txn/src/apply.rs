@@ -29,7 +29,7 @@ impl Session {
         table: Table,
         key: Key,
         change: &Change,
-        wait: Wait,
+        mut wait: Wait,
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
         let (spans, mut cancel) = ([Span::Key(key)], pin!(cancel));
@@ -37,7 +37,7 @@ impl Session {
         self.attached.check_not_lost(table.id, &spans)?;
         let _place = tokio::select! {
             biased;
-            place = self.admit_within(table, Some(key), wait) => place?,
+            place = self.admit_within(table, Some(key), &mut wait) => place?,
             cause = &mut cancel => return Err(cause),
         };
         if !self.attached.unsettled.is_empty() {

@@ -68,7 +68,8 @@ impl Session {
             }
         }
         if let Some(first) = now.first() {
-            let _place = self.admit_within(first.table, Some(&first.keys[0].0), wait).await?;
+            let mut wait = wait;
+            let _place = self.admit_within(first.table, Some(&first.keys[0].0), &mut wait).await?;
             occupied.extend(self.take_in_rounds(now, wait, false).await?);
         }
         for Claims { table, rivals, keys } in later {

@@ -76,9 +76,9 @@ impl Session {
         &mut self,
         table: Table,
         spans: Vec<Span>,
-        locking: Locking,
+        mut locking: Locking,
     ) -> Result<Locked> {
-        let _place = self.admit_within(table, spans.first().map(Span::start), locking.wait).await?;
+        let _place = self.admit_within(table, spans.first().map(Span::start), &mut locking.wait).await?;
         if !self.attached.unsettled.is_empty() {
             Box::pin(self.settle(table.id)).await?;
         }

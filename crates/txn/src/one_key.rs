@@ -73,10 +73,10 @@ impl Session {
         &mut self,
         table: Table,
         span: Span,
-        Locking { mode, wait, .. }: Locking,
+        Locking { mode, mut wait, .. }: Locking,
     ) -> Result<()> {
         let key = span.start();
-        let _place = self.admit_within(table, Some(key), wait).await?;
+        let _place = self.admit_within(table, Some(key), &mut wait).await?;
         self.txn.grow(key.len())?;
         let (holder, deadline) = (self.txn.holder(&self.gateway), Deadline::start(wait));
         let lock = |tablet: &_| {

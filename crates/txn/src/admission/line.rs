@@ -23,9 +23,11 @@ const ROUND: Duration = Duration::from_millis(15);
 /// Probes add to the load, so where requests are few and slow, a round lasts long enough for this many.
 const REQUESTS_A_ROUND: f64 = 32.0;
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
-/// One tablet that does not answer must not shut out the others. After the last of these, the round ends anyway.
-const PATIENCE: [Duration; 3] =
-    [Duration::from_millis(100), Duration::from_millis(300), Duration::from_millis(600)];
+/// One tablet that does not answer must not shut out the others, so more probes follow after each of these waits, in
+/// milliseconds. After the last the round ends anyway. An owner's line is slower to add to what may be a queue.
+const PATIENCE_FOR_ALL: &[u64] = &[40, 40, 60, 80, 80, 100, 100, 200, 300];
+const PATIENCE_FOR_OWNER: &[u64] = &[100, 300, 600];
+const UNANSWERED: Duration = Duration::from_secs(1);
 /// After this long with no round, a window that had shrunk starts afresh.
 const LULL: Duration = Duration::from_secs(1);
 /// Fewer requests than this are not worth a probe.
@@ -243,17 +245,20 @@ impl Line {
         }
     }
 
-    /// How long the first probe to be answered took. While none is, more go to the latest arrivals' keys.
+    /// How long the first probe to be answered took. Once they are overdue, more go to the latest arrivals' keys.
     async fn probe(&self) -> Option<Duration> {
-        let mut sent = FuturesUnordered::new();
-        for patience in PATIENCE {
+        let (mut sent, began) = (FuturesUnordered::new(), Instant::now());
+        let overdue = began + Duration::from_secs_f64(2.0 * self.state.lock().window.last_probe);
+        for &patience in if self.size.is_for_all { PATIENCE_FOR_ALL } else { PATIENCE_FOR_OWNER } {
             let now = Instant::now();
             let send = |probe: &Probe| {
                 let owner = probe.owner;
                 (probe.send)().map(move |()| (owner, now.elapsed()))
             };
-            sent.extend(self.state.lock().probes.iter().map(send));
-            if let Ok(Some((owner, took))) = timeout(patience, sent.next()).await {
+            if sent.is_empty() || now >= overdue {
+                sent.extend(self.state.lock().probes.iter().map(send));
+            }
+            if let Ok(Some((owner, took))) = timeout(Duration::from_millis(patience), sent.next()).await {
                 let probes = &mut self.state.lock().probes;
                 // A slower owner has enough to do. It is asked again when a request is next for it.
                 if probes.iter().any(|probe| probe.owner == owner) {
@@ -271,7 +276,7 @@ impl Line {
         let is_full = !state.waiters.is_empty();
         // An owner that answers nothing at all is away, which says nothing of its load.
         let is_slow = std::mem::take(&mut state.has_answers);
-        let probe = probe.or(is_slow.then(|| PATIENCE.iter().sum()));
+        let probe = probe.or(is_slow.then_some(UNANSWERED));
         if probe.is_none() {
             state.flow = Flow::default();
         }

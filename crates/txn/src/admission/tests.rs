@@ -81,6 +81,7 @@ impl Request for Asking<'_> {
 struct Seen {
     a_second: usize,
     p99: Duration,
+    slowest: Duration,
     /// From the start.
     refused: usize,
     slowest_refusal: Duration,
@@ -147,6 +148,7 @@ impl Clients {
         let times: Vec<_> = done.iter().filter(is_measured).map(took).collect();
         let seen = Seen {
             a_second: times.len() / MEASURED.as_secs() as usize,
+            slowest: *times.iter().max().unwrap(),
             p99: p99(times),
             refused: refused.len(),
             slowest_refusal: refused.iter().filter(is_measured).map(took).max().unwrap_or_default(),
@@ -208,7 +210,7 @@ async fn waiting_for_an_owner_that_is_away_is_no_overload() {
         away.queue.pause(ms(5000));
     };
     let (away, others, ()) = tokio::join!(away.run(&gateways), others.run(&gateways), pause);
-    assert!(away.refused == 0 && others.refused == 0 && others.p99 < ms(20));
+    assert!(away.refused == 0 && others.refused == 0 && others.p99 < ms(20) && others.slowest < ms(200));
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,7 +24,7 @@ pub struct Window {
     pub size: f64,
     usual: f64,
     least: f64,
-    last_probe: f64,
+    pub last_probe: f64,
     shortest: f64,
     /// Delay that admitting less does not shorten: distance, or somebody else's use of the link or the cores.
     pub base: f64,
