@@ -22,6 +22,8 @@ These entries overrule each other in places. This is what stands.
 | A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md) |
 | Joins beside updates | Idle-class threads; a shorter queue on the links while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
+| Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [cold-lookups](cold-lookups.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
+| Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |
 | The figures of 0.1.0 | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
 
 ## The rest
