@@ -1,7 +1,7 @@
 //! A node's busy threads: the core thread, and those that take SQL sessions off it where cores allow.
 //!
 //! The core thread has every connection to a peer, so each of its turns writes to all of them at once.
-//! Sessions gain nothing from sharing a thread, and are about half of the work.
+//! Sessions are about half of the work. They have the second thread, and any more are [spares](Home).
 //!
 //! A turn of the loop costs much the same for one request as for twenty: a wake-up, a read and a write
 //! for each peer, and an fsync. So a busy thread that shares its machine naps before it waits for more.
@@ -52,22 +52,20 @@ pub fn run<F: Future<Output: Send + 'static>>(
     serve: impl FnOnce(Home) -> F + Send + 'static,
 ) -> io::Result<F::Output> {
     share_cores_among(config.local_nodes);
-    let (core, mut seated) = (build(&config)?, Vec::new());
+    let core = build(&config)?;
     let home = match config.threads {
         1 => Home::start(core.handle().clone(), 0)?,
         threads => {
             let runtime = build(&config)?;
             let home = Home::start(runtime.handle().clone(), threads - 2)?;
-            seated.push(start("sessions", runtime, std::future::pending::<()>)?.0);
+            start("sessions", runtime, std::future::pending::<()>)?;
             home
         }
     };
     let (core, ended) = start("core", core, || serve(home))?;
-    seated.insert(0, core);
-    seated.truncate(seat::most_seats(cores()) / config.local_nodes);
-    if config.seat && !seated.is_empty() {
+    if config.seat && seat::most_seats(cores()) >= config.local_nodes {
         // It gives up where the kernel keeps no figures for threads.
-        std::thread::Builder::new().name("seats".into()).spawn(move || seat::keep(&seated))?;
+        std::thread::Builder::new().name("seats".into()).spawn(move || seat::keep(core))?;
     }
     Ok(ended.join().expect("a panic aborts"))
 }

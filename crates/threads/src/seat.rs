@@ -1,4 +1,4 @@
-//! Gives a busy thread a core to itself: its *seat*.
+//! Gives a busy core thread a core to itself: its *seat*.
 //!
 //! Left alone, the kernel moves a thread to cores where nothing is cached, and runs whatever it wakes
 //! in its place. Each hop of a request then waits for that too. Nodes that share a machine claim seats by
@@ -51,20 +51,20 @@ struct Watched {
     crowded_periods: u32,
 }
 
-/// Seats each of `threads` whenever it is busy, and returns when one has ended.
-pub fn keep(threads: &[Pid]) -> io::Result<()> {
+/// Seats `thread` whenever it is busy, and returns when it has ended.
+pub fn keep(thread: Pid) -> io::Result<()> {
     let all = sched_getaffinity(Some(getpid()))?;
     let (mut seats, mut period) = (quietest_first(&all)?, PERIOD);
     seats.truncate(most_seats(seats.len()));
-    let watch = |&thread| Watched { thread, times: [Duration::ZERO; 2], seat: None, crowded_periods: 0 };
-    let (mut watched, mut was_seated) = (Vec::from_iter(threads.iter().map(watch)), false);
+    let mut watched = Watched { thread, times: [Duration::ZERO; 2], seat: None, crowded_periods: 0 };
     loop {
         std::thread::sleep(period);
-        let ran: f64 = watched.iter_mut().map(|one| one.review(period, &mut seats)).sum::<io::Result<_>>()?;
-        let seated = Vec::from_iter(watched.iter().filter(|one| one.seat.is_some()).map(|one| one.thread));
-        if std::mem::replace(&mut was_seated, !seated.is_empty()) || was_seated {
-            let free = |mark| if seated.is_empty() { all } else { without(mark, all) };
-            confine_others(&seated, &free(Mark::Taken), &free(Mark::Full))?;
+        let was_seated = watched.seat.is_some();
+        let ran = watched.review(period, &mut seats)?;
+        let seated = watched.seat.as_ref().map(|_| thread);
+        if was_seated || seated.is_some() {
+            let free = |mark| if seated.is_none() { all } else { without(mark, all) };
+            confine_others(seated, &free(Mark::Taken), &free(Mark::Full))?;
         }
         period = if ran < IDLE { IDLE_PERIOD } else { PERIOD };
     }
@@ -127,10 +127,10 @@ fn without(mark: Mark, mut all: CpuSet) -> CpuSet {
 }
 
 /// The main thread is left alone, since it remembers which cores the process has.
-fn confine_others(seated: &[Pid], cores: &CpuSet, idle_class_cores: &CpuSet) -> io::Result<()> {
+fn confine_others(seated: Option<Pid>, cores: &CpuSet, idle_class_cores: &CpuSet) -> io::Result<()> {
     let threads = fs::read_dir("/proc/self/task")?.flatten();
     let threads = threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
-    for thread in threads.filter(|thread| !seated.contains(thread) && *thread != getpid()) {
+    for thread in threads.filter(|thread| seated != Some(*thread) && *thread != getpid()) {
         // SAFETY: the call takes no pointer.
         let is_idle_class = unsafe { libc::sched_getscheduler(thread.as_raw_pid()) } == libc::SCHED_IDLE;
         // It fails if the thread has just ended.
