@@ -95,3 +95,5 @@ A first run also crashed three nodes: a probe that lost its race gave back a tur
   50 machines 82 of 7,300 openings did. The balancer should rest while its owners are overloaded, or a move's bytes should not be paced. Neither is built.
 - **A gateway's lag** still counts against its leases. No long lease was lost in any run but with a crashed node, so we did not build that. A few short ones
   were, 20 in 670,000 updates at 90,000 a second.
+- **Bystanders of a paused node** had a p99 of 94 and 114 ms in one run of `lab run failover`, against 42 with no fault, and 42 and 55 after kills. We have no run of the
+  same build without admission, so we do not know its share.
