@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use async_stream::try_stream;
 use bytes::Bytes;
+use lg_memory::Charged;
 use lg_mux::Receiver;
 use lg_types::{Error, NodeId, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -115,6 +116,7 @@ impl Inbox {
         let mut symbols = Arc::default();
         loop {
             let message = stream.recv().await.map_err(|cause| lost(from, cause))?;
+            let message = message.map(|bytes| Bytes::from_owner(Charged::new(bytes)));
             for Frame { kind, consumer, rows, body } in message.and_then(frame::split).ok_or_else(broken)? {
                 match kind {
                     Kind::Rows if consumer < self.queues.len() => {
