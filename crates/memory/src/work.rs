@@ -172,32 +172,6 @@ pub fn uncharged<T>(step: impl FnOnce() -> T) -> T {
     step()
 }
 
-/// Bytes that another thread allocated, and that this thread's work pays for while they live.
-pub struct Charged<T> {
-    bytes: T,
-    charge: Option<(Arc<Account>, isize)>,
-}
-
-impl<T: AsRef<[u8]>> Charged<T> {
-    pub fn new(bytes: T) -> Charged<T> {
-        let charge = with_current(|work| (work.account.clone(), bytes.as_ref().len() as isize));
-        charge.iter().for_each(|(account, length)| account.add(*length));
-        Charged { bytes, charge }
-    }
-}
-
-impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
-    fn as_ref(&self) -> &[u8] {
-        self.bytes.as_ref()
-    }
-}
-
-impl<T> Drop for Charged<T> {
-    fn drop(&mut self) {
-        self.charge.iter().for_each(|(account, length)| account.add(-length));
-    }
-}
-
 /// The bytes on this thread's account.
 pub fn held() -> usize {
     with_current(|work| work.account.held() as usize).unwrap_or(0)

@@ -4,7 +4,6 @@ mod forfeit;
 mod gateways;
 mod lifecycle;
 mod recut;
-mod replies;
 mod resolve;
 mod slot;
 mod upkeep;
@@ -24,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::Config;
+use crate::guests;
 use crate::job::{self, Serve};
 use crate::protocol::{self, Op, Refusal, Request, Response};
 use crate::time::BUSY_TICK;
@@ -114,7 +114,7 @@ impl Node {
             let heard = host.clock.hear(request.clock);
             let is_saved = request.op.once().is_some();
             let reply = move |result| {
-                replies::send(responder, Response { clock: host.clock.now(), result }, is_saved)
+                guests::reply(responder, Response { clock: host.clock.now(), result }, is_saved)
             };
             if let Err(error) = heard {
                 return reply(Err(Refusal::Failed(error)));
