@@ -35,5 +35,5 @@ These entries overrule each other in places. This is what stands.
 | Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md) |
 | Storage | [row-encoding](row-encoding.md), [row-versions](row-versions.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md) |
 | SQL | [grammar](grammar.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [index-builds](index-builds.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md) |
-| Queries | [query-planner](query-planner.md), [lookups-by-trial](lookups-by-trial.md), [query-exchange](query-exchange.md), [copies-in-plans](copies-in-plans.md) |
+| Queries | [query-planner](query-planner.md), [lookups-by-trial](lookups-by-trial.md), [query-exchange](query-exchange.md), [copies-in-plans](copies-in-plans.md), [quadratic-operators](quadratic-operators.md), [memory-budget](memory-budget.md) |
 | Checking | [simulator](simulator.md), [invariants](invariants.md), [outside-check](outside-check.md), [large-clusters](large-clusters.md), [separate-machines](separate-machines.md) |

@@ -53,7 +53,7 @@ pub struct NodeArgs {
     /// Threads for requests: the first for leases and writes, and any others for SQL sessions. Queries have their own [default: 1 to 3, by cores]
     #[arg(long, env = "LEASEGRID_THREADS")]
     threads: Option<usize>,
-    /// How many nodes share this machine's cores. Each sizes itself to its share [default: 1]
+    /// How many nodes share this machine's cores and memory. Each sizes itself to its share [default: 1]
     #[arg(long, env = "LEASEGRID_LOCAL_NODES")]
     local_nodes: Option<usize>,
     /// While busy, keep the thread for leases and writes on a core of its own [default: true]
