@@ -9,7 +9,7 @@ range of a 20 MB table, took a node past 4 GB, and the second ignored its timeou
 
 | Option | Outcome |
 |---|---|
-| Reservations by hand, wherever something grows | Argued only. That was the design that had failed: a list of places is never complete, and the hunt below found thirty |
+| Reservations by hand, wherever something grows | Argued only. That was the design that had failed: a list of places is never complete, as the hunt below shows |
 | jemalloc's counters for each thread, read around each poll | Argued only. Free, but rows and frames are allocated on one thread and freed on another, so a shuffle of 5 GB would drift by gigabytes |
 | A header with the account on every block | Argued only. Exact, but 16 bytes and a store for every allocation of the main job |
 | An arena for each account | Argued only. There are at most 4,096, and thread caches mix them |
@@ -50,8 +50,8 @@ resident memory, and includes what the case before left behind. A node was kille
 | A column added with a default of 10 MB | 1.5 cores busy after the timeout | Every scan, and every compaction, would repeat it. Such a default is now written | Refused |
 | 200,000 conditions joined by `AND` | Busy after the timeout | Each was compared with all before it | Stops |
 | `EXPLAIN` with a constant of 50 MB | 6.5 s | It was escaped and printed | 0.0 s |
-| 300 clients on six gateways read one 15 MB row | Killed | The owner's answers, and its reads from stores, were nobody's | READERS |
-| 24 clients on six gateways commit 60 MB each | Killed | Commits waited at the owner | WRITERS |
+| 300 clients on six gateways read one 15 MB row | Killed | The owner's answers were nobody's. Once it fetched only a few at a time, every fetch seemed late and was hedged, and the stores reached 1,727 | 567 |
+| 24 clients on six gateways commit 60 MB each | Killed | Commits waited at the owner | 1,385 |
 
 Text can be far larger than its value: `char(10000000)` is stored without padding, `1e-16000` as one digit, and forty nested `ROW`s double their quotes
 forty times. Writing cannot fail, so its size is estimated first.
@@ -65,6 +65,9 @@ back to whole rows, operators with costly calls work in slices, and a window pas
 230 MiB until its timeout: its output is quadratic on any system.
 
 ## Not done
+
+A large commit is counted at its owner only once it has arrived and been decoded, so each link can add twice its message. That is most of the 1,385 MiB above.
+The cost to the main job was argued and not measured.
 
 Leases are charged at their gateway, and not at their owner. Ten sessions taking 500,000 explicit leases each brought a node to 1,328 MiB on a large machine,
 where only the limit on the whole process would have stopped them. Charging the lock table needs its growth kept apart from the writes that a grant wakes.

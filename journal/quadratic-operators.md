@@ -44,7 +44,25 @@ its correlation although it also read the outermost row, and so made all its gro
 
 ## Figures
 
-FIGURES
+Milliseconds at 20,000 rows a table, one run each on a busy machine, with a limit of 3 s. *Before* is an optimized build and *after* a lightly optimized one, so
+only the orders of magnitude count. PostgreSQL ran beside *after*.
+
+| Query | Before | After | PostgreSQL |
+|---|--:|--:|--:|
+| Average of 1,000 rows before | Over 3,000 | 153 | 31 |
+| Sum of all later rows | Over 3,000 | 64 | 8 |
+| Join within a band | Over 3,000 | 120 | Over 3,000 |
+| Join to a calendar of 30 days | 518 | 129 | 89 |
+| `EXISTS` another row with one of ten keys | 2,509 | 95 | 11 |
+| `NOT IN` on two columns | 2,619 | 115 | 18 |
+| `LATERAL` latest row for a key | Over 3,000 | 144 | Over 3,000 |
+| The same, as of each row's time | Over 3,000 | 306 | Over 3,000 |
+| Count within a range, for each row | Over 3,000 | 306 | Over 3,000 |
+| The next row by primary key | Over 3,000 | 179 | 61 |
+| Two levels of correlation | Over 3,000 | 353 | Over 3,000 |
+| `IN` 10,000 numerics | Over 3,000 | 96 | 14 |
+
+None of 497 random queries, drawn with more inequalities and correlated limits than usual, differed from PostgreSQL.
 
 ## Still slow
 

@@ -12,8 +12,7 @@ use crate::{Rows, Storage};
 
 /// Of each run. Later spans wait for another fetch.
 const MAX_FILES: usize = 32;
-/// Any number of clients may ask for such rows at once, so only this much of them is fetched at a time.
-const LONG_ROW_BYTES: u32 = 64 << 10;
+/// Any number of clients may ask for long rows at once, so only this much of them is fetched at a time.
 pub(crate) const LONG_LOOKUP_BYTES: u32 = 32 << 20;
 
 pub struct Fetch {
@@ -164,11 +163,9 @@ impl Storage {
     /// A file's filter is loaded only once a lookup there has been in vain.
     async fn lookup(self: &Arc<Self>, source: Source, spans: Vec<Span>, limit: Limit) -> Result<Found> {
         let keys = spans.iter().filter(|span| matches!(span, Span::Key(_))).count();
-        let row_bytes = (source.file().bytes / source.file().rows.max(1)).min(LONG_LOOKUP_BYTES);
-        let _turn = if row_bytes > LONG_ROW_BYTES {
-            self.long_lookups.acquire_many(row_bytes).await.ok()
-        } else {
-            None
+        let _turn = match source.file().long_row_bytes() {
+            Some(bytes) => self.long_lookups.acquire_many(bytes.min(LONG_LOOKUP_BYTES)).await.ok(),
+            None => None,
         };
         let found = self.segments.lookup(&source.segment, source.position, spans, limit).await?;
         if found.entries.len() < keys && !self.filters.contains_key(&source.segment.shard(source.position)) {

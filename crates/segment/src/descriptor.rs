@@ -53,6 +53,13 @@ pub struct File {
     pub(crate) bounds: Extent,
 }
 
+impl File {
+    /// What its rows take on average, if that is so much that reading one is a transfer and no lookup.
+    pub fn long_row_bytes(&self) -> Option<u32> {
+        Some(self.bytes / self.rows.max(1)).filter(|&bytes| bytes > 64 << 10)
+    }
+}
+
 impl Segment {
     pub fn shard(&self, position: usize) -> ShardRef {
         ShardRef { segment: self.id, position: position as u8 }

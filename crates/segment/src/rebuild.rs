@@ -5,9 +5,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use lg_mux::Lane;
 use lg_shard::coding::{self, DATA, SHARDS};
 use lg_types::{Error, NodeId, Result, error};
@@ -27,6 +27,8 @@ pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
 /// gets this many times as long.
 const BUSY_STORE_PATIENCE: usize = 32;
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
+/// Without this a long row would always seem late, and the answers that lost each race would pile up on their stores.
+const LONG_ROW_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One shard of a segment, and the lane to read it on.
 #[derive(Clone, Copy)]
@@ -73,6 +75,7 @@ impl Segments {
         rebuild: impl FnOnce() -> F,
     ) -> Result<T> {
         let patience = if lane == Lane::Commit { LOOKUP_PATIENCE } else { BULK_PATIENCE };
+        let is_long = || segment.files.get(position).is_some_and(|file| file.long_row_bytes().is_some());
         // Boxed, so that the common case does not carry its size.
         let rebuild = || Box::pin(rebuild());
         let attempts = async {
@@ -80,8 +83,13 @@ impl Segments {
                 return or_else(rebuild().await, direct).await;
             }
             let mut direct = pin!(direct);
-            let late =
-                self.until_late(&segment.stores[position..=position], lane).then(|()| self.hedges.acquire());
+            let late = async {
+                self.until_late(&segment.stores[position..=position], lane).await;
+                if lane == Lane::Commit && is_long() {
+                    sleep(LONG_ROW_PATIENCE).await;
+                }
+                self.hedges.acquire().await
+            };
             let _permit = tokio::select! { biased;
                 result = &mut direct => return match result {
                     Ok(value) => Ok(value),

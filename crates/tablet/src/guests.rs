@@ -15,6 +15,9 @@ use crate::protocol::{Refusal, Response};
 /// A write or an answer up to this long goes on however many are waiting.
 const SMALL_BYTES: usize = 64 << 10;
 
+/// A write is in its request, its record and that record's shards at once.
+const COPIES: usize = 3;
+
 static GUESTS: LazyLock<Work> = LazyLock::new(|| lg_memory::uncharged(Work::default));
 
 fn full() -> Error {
@@ -23,7 +26,8 @@ fn full() -> Error {
 
 /// For writes of this size, until they are answered.
 pub fn make_room(bytes: usize) -> Result<Option<Charge>> {
-    let charge = || if lg_memory::has_room(bytes) { Ok(Charge::new(bytes)) } else { Err(full()) };
+    let held = COPIES * bytes;
+    let charge = || if lg_memory::has_room(held) { Ok(Charge::new(held)) } else { Err(full()) };
     (bytes > SMALL_BYTES).then(|| GUESTS.run(charge)).transpose()
 }
 

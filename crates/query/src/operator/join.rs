@@ -11,7 +11,7 @@ use async_stream::try_stream;
 use datafusion_execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 use lg_types::Result;
-use lg_value::Expr;
+use lg_value::{Expr, Kind, Type};
 
 use super::ranges::{self, Limits, Tree, Walk};
 use super::spill::{self, Gathered, Shape, Spill};
@@ -245,7 +245,12 @@ impl Joiner {
 
     fn passing(&self, sides: [&Batch; 2], pairs: [UInt32Array; 2]) -> Result<[UInt32Array; 2]> {
         let Some(condition) = &self.condition else { return Ok(pairs) };
-        let mask = self.worker.site.eval.mask(condition, &combine(sides, &self.tested, &pairs)?)?;
+        let (eval, both) = (&self.worker.site.eval, combine(sides, &self.tested, &pairs)?);
+        // `AND` goes on past a NULL, but a pair has failed there, and the later parts must raise no error for it.
+        let or_false =
+            |part: &Expr| expr::test(Kind::Coalesce, vec![part.clone(), Expr::constant(false, Type::Bool)]);
+        let guarded = || expr::all(condition.conjuncts().into_iter().map(or_false).collect());
+        let mask = eval.mask(condition, &both).or_else(|_| eval.mask(&guarded(), &both))?;
         Ok(table::retain(pairs, &mask))
     }
 
