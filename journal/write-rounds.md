@@ -64,6 +64,17 @@ tablets one prepare, or to keep an index beside its rows.
 It decoded each row to find it, again with its lease, and a third time from the form in which it was held until all were found. Now the change is computed as the row
 is leased, and held instead. A lookup whose rows go straight to a lock decodes only what that compares.
 
+Three clusters took turns at updating 100,000 rows of six columns. These are the gateway's microseconds of CPU for each row: the median of five, and the least.
+
+| Build | Whole table | A range of keys |
+|---|--:|--:|
+| 0.1.0 | 2.7 (2.4) | 1.4 (1.0) |
+| Before | 3.4 (3.0) | 1.7 (1.6) |
+| Now | 2.8 (2.7) | 1.4 (1.2) |
+
+Holding the change mended only the range, which is leased outright. The whole table needed the second step. Its first version left out the index's columns,
+which `SKIP LOCKED` also compares, so a queue found no job. Two tests caught that.
+
 ## Not done: spreading a rising index
 
 Inserts still meet at one tablet of an index on a time, or on a constant beside a serial key. Both options were only argued.
