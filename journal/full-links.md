@@ -79,8 +79,27 @@ One mistake was landed for half an hour. With the cycle in the estimate of the a
 On the real machine, with settings changed every 0.45 s beside 12,000 updates a second, the new budget moved 52 to 57 MB/s a node against 42, updates
 included. A probing transaction's median rose from 21 to 26 ms. That followed the cores that the join used, in every such trial, and the machine had none to spare.
 
+**The model misled us here.** Its turns have a fixed length. On a quiet machine at 25,000 updates a second, bulk lengthened the core thread's turns, which lengthened
+the cycle and so raised the limit. With work counted three times, as first landed, p50 and p99 were 63 and 183 ms. With neither that term nor the second write they were 32 and 82,
+for a tenth less bulk. Work now counts twice, and `ration.rs` caps queries' bytes by the length of turns. The model has neither that feedback nor that cap.
+
 Idle-class threads also piled up on the seats of napping core threads, seven on one, while other cores were a third idle. Barring them gave a join 5.2 cores for 3.8.
 Running them at nice 3, 10 or 19, with long slices or without, gave it no more than the idle class: 4.1 to 5.0 cores against 5.2.
+
+## On twelve machines
+
+Four cores each, tunnels capped at 200 Mbit/s, 2 million shipments and 5,000 updates a second; one run of 15 s a row. The later builds have many other changes.
+A bare program that sends the same messages, with no joins, had a p50 of 36 ms and a p99 of 72.
+
+| Build | Updates: p50, p99 in ms | A join alone, s | Beside updates, s |
+|---|--:|--:|--:|
+| Before; loaded uncapped, then capped | 74, 183 | 1.39 | 4.30, 32% |
+| After; the same | 68, 137 | 1.26 | 1.85, 68% |
+| After; restarted under the cap | 62, 156 | 2.03 | 5.94, 34% |
+| The same without `ration.rs`, twice | 56, 111; 53, 109 | 1.89; 1.79 | 4.17, 45%; 3.59, 50% |
+
+The second row flatters us. Its budgets were 160 to 310 kB, and the last row's 40 to 70. Our reading is that a node which has seen the uncapped rate bears 8 ms of
+noise, while one that knows only the capped rate takes the tunnels' own delay for a queue. That is not solved, and we did not run the old build in that state.
 
 ## Writers first
 
@@ -95,6 +114,8 @@ kept only one share for the rest, which on the model left them 9% of a short pat
 | Updates of rows up to 32 kB, 640 a second: p50 and p99, ms | 14, 69; 30, 98 | 9, 41; 14, 63 |
 | `COPY` into an empty table, MB/s | 9.7; 0.9 | 10.3; 10.6 |
 | `COPY` into a table with rows | 6.2; 1.5 | 6.2; 4.0 |
+
+A later build, on quiet cores, gave 7, 26; 10, 29 ms, and 9.6; 8.7 and 6.3; 7.5 MB/s. At a load average of 75 the same build fell behind its schedule, and broke both promises of speed.
 
 Two timers could fail a `COPY` on a slow link. A commit was given up after 40 s whatever its size, which we reproduced at 20 Mbit/s. It now waits longer
 for each 256 KiB, while the map shows six live stores. And a segment failed after eight late stores, which we only read in the code. A late store now loses its shard only to one that has
