@@ -32,6 +32,8 @@ These entries overrule each other in places. This is what stands.
 |---|---|
 | Leases | [lock-table](lock-table.md), [waiting](waiting.md), [fencing-at-the-store](fencing-at-the-store.md), [tablet-owner](tablet-owner.md), [lost-leases](lost-leases.md), [lost-transaction-leases](lost-transaction-leases.md) |
 | Transactions | [true-errors](true-errors.md), [serializable-reads](serializable-reads.md), [sequences](sequences.md), [write-rounds](write-rounds.md), [rights](rights.md) |
+| Leases | [lock-table](lock-table.md), [waiting](waiting.md), [queues-and-hot-keys](queues-and-hot-keys.md), [fencing-at-the-store](fencing-at-the-store.md), [tablet-owner](tablet-owner.md), [lost-leases](lost-leases.md), [lost-transaction-leases](lost-transaction-leases.md) |
+| Transactions | [true-errors](true-errors.md), [serializable-reads](serializable-reads.md), [sequences](sequences.md), [rights](rights.md) |
 | Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md) |
 | Storage | [row-encoding](row-encoding.md), [row-versions](row-versions.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md) |
 | SQL | [grammar](grammar.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [index-builds](index-builds.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md) |

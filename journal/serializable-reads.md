@@ -30,3 +30,12 @@ taken out, 3 of 100 seeds show a torn total.
 
 A grant brings its row, and the transaction keeps it. A grant that showed a conflict was kept too, so after `ROLLBACK TO SAVEPOINT` the next
 try found the row in hand, asked nobody, and overwrote the other writer. Such a row is no longer kept. Without that, 39 of 100 seeds lose an update.
+
+## How much to lease
+
+A query with an aggregate went to the engine, which leases what it scans: the table. Small queries now run as lookups, which lease their
+index range. That still leased the whole range for `ORDER BY … LIMIT 1` or `max`, and for every way that a trial gave up.
+
+So a scan first looks, without a lease, at how far its next page reaches. It leases that much, and reads it again. If rows went meanwhile, it
+goes on. That is one more round trip for each page. Letting the owner pick the extent would save it, but the owner would have to shrink or
+extend a claim that had waited. That was only argued.

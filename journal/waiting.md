@@ -29,6 +29,29 @@ and a grant that meets nobody does the same two lookups as before.
 
 What is left: many short ranges ahead, mixed by key with many long ones behind, defeat both bounds. Then one look can visit every waiter.
 
+## Ranges that cross tablets
+
+With all that in place, 10,000 clients on one hot row did 522 a second to 64 clients' 535. But mixed ranges fell from 18,100 to 2,800, and the profile was flat.
+We had guessed at the tree. In fact load had cut the table into 14 tablets, and a range that crossed a cut went to the back of the second line
+while it held its part of the first.
+
+Giving it the place of its first arrival brought mixed ranges to 10,100 against 10,700. Exclusive ones then showed 325 against 2,800, in 24 tablets.
+On the tests' simulated network, where a rate counts only round trips, for ranges of 200 of 5,000 keys:
+
+| A second, with 32, 200 and 3,000 clients | 1 tablet | 24 | 60 |
+|---|---|---|---|
+| Keeps its place, but joins each line only when it gets there | 1,071; 1,183; 1,247 | 674; 751; 883 | 290; 219; 65 |
+| Reserves the later lines at once, unless the tablet must first save a ceiling | The same | 641; 672; 510 | 391; 32; 24 |
+| Always reserves, and a reservation that is in someone's way is dropped | The same | 659; 708; 714 | 392; 435; 252 |
+| **A reservation goes back into the line instead** | The same | 654; 655; 717 | 388; 416; 441 |
+
+Without reservations, a later request takes the far end of an earlier one, and then waits with that in hand, so all holders form one chain. Taking the
+leases themselves at once would deadlock clients that keep an order. The two middle rows show how little disorder it takes: each lost reservation caused
+more, 2,450 in that run.
+
+A cut through ranges costs round trips whatever we do: 2,560 a second with 10,000 clients, where 64 did 4,490 on the fresh table. So load no longer splits a tablet
+whose claims are mostly waiting ranges. The figures from clusters are single runs of pgbench on 22 quiet cores.
+
 ## Deadlocks
 
 A chain of waiters always ends at a holder, so a cycle is a cycle of holders. The waiters between them never need a name.

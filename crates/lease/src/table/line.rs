@@ -18,6 +18,8 @@ pub const FIRST_ARRIVAL: Place = Place(0);
 /// Places below this wait for holders alone.
 pub const PASSING: Place = Place(i128::MIN / 2);
 
+const CROWD: usize = 16;
+
 #[derive(Default)]
 pub struct Line {
     pub claims: Trees,
@@ -84,6 +86,11 @@ impl LockTable {
         if std::mem::take(&mut self.claims[id].is_reserved) {
             self.note_change(id);
         }
+    }
+
+    /// Whether most claims are ranges that wait. Their line then sets the pace, and a cut through them would slow it.
+    pub fn is_crowded_with_ranges(&self) -> bool {
+        self.line.ranges > CROWD.max(self.claims.len() / 2)
     }
 
     /// The holders whose turn has come since the last call, in order.

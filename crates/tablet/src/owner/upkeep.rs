@@ -197,6 +197,7 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
     // Pieces of half or less let control even out the nodes.
     let busy = !matches!(wish, Some(Wish::Keep(_)))
         && rate > node.config.split_rate
+        && !tablet.locks.is_crowded_with_ranges()
         && 2.0 * rate > node_rate
         && map.tables[&info.table].len() < MAX_LOAD_SPLITS * nodes_up(&map);
     // Each round of cuts and moves takes most of a second, so one round should do. The node's other load tells

@@ -129,13 +129,13 @@ async fn a_request_for_keys_of_several_tablets_queues_only_once() {
     assert_eq!(served.take()[0], 0);
 }
 
-/// How many times a second `clients` lease 200 of 5,000 keys, which lie in three or four tablets.
-async fn range_rate(clients: u64) -> u32 {
-    let c = Cluster::with(Config { split_rate: f32::MAX, ..Config::default() }).await;
+/// How many times a second `clients` lease 200 of 5,000 keys, in a table that starts with so many tablets.
+async fn range_rate(clients: u64, tablets: i64) -> u32 {
+    let c = Cluster::with(Config { split_rate: 500.0, ..Config::default() }).await;
     c.load(0..5000, 0).await;
-    c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, (1..60).map(|nth| key(nth * 83)).collect()));
-    sleep(SECOND).await;
-    assert_eq!(c.tablets().len(), 60);
+    let cuts = (1..tablets).map(|nth| key(nth * 5000 / tablets)).collect();
+    c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, cuts));
+    sleep(3 * SECOND).await;
     let (count, from) = (Cell::new(0), Instant::now() + 2 * SECOND);
     let client = async |seed| {
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -146,13 +146,15 @@ async fn range_rate(clients: u64) -> u32 {
         }
     };
     assert!(waits(4 * SECOND, join_all((0..clients).map(client))).await);
+    assert_eq!(c.tablets().len() as i64, tablets);
     count.get() / 2
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_crowd_of_ranges_across_tablets_keeps_its_rate() {
-    let (few, many) = (range_rate(32).await, range_rate(1000).await);
+    let (few, many) = (range_rate(32, 60).await, range_rate(1000, 60).await);
     assert!(few > 100 && 10 * many >= 8 * few, "{few} and {many} a second");
+    assert!(range_rate(100, 1).await > 2 * few, "ranges are faster whole, so their load cuts no tablet");
 }
 
 /// Forty clients each take three leases at a time, while a tablet keeps moving. Returns how often one deadlocked.

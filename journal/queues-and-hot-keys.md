@@ -1,0 +1,49 @@
+# Queues and hot keys
+
+Both goals were missed. Figures are from 8 nodes and PostgreSQL on one virtual machine with one disk, in runs of 2 to 3 s.
+
+## A `SKIP LOCKED` queue
+
+Sixteen workers did 0.04 times what one PostgreSQL server does. With the index walked in order, a claim still waited in sequence for:
+
+| Before | Now |
+|---|---|
+| A page for each 2,048 finished jobs, and a fetch from a store | One page, from a remembered head |
+| Other workers' prepared deletions, which a read must wait for | Only a prepared insertion within that page |
+| A round trip for each row that another worker holds | One request for all candidates that lie in one tablet |
+| One more, and a useless lease, for each that was finished meanwhile | None: the owner compares the values that were read |
+| One round of prepares | The same |
+
+These were built together, so we have no figure for each. Only argued:
+
+- **Skipping rows newer than the statement,** in place of comparing values. A clock that is ahead would hide a job that was acknowledged first.
+- **Remembering stretches of deleted keys,** in place of the live rows behind them. The jobs themselves would still be fetched for each claim.
+- **Compacting sooner.** At 10,000 jobs a second the pile is back in 200 ms.
+
+A head cannot say exactly when its keys were last written, so reads that check for conflicts do not use it.
+
+Counting requests showed 4.5 pages for each job where we expected one. A range's read counted as load at its first key, far behind the commits. So a cut
+between the two always seemed to share the load, and each left a drained tablet for every later claim to visit. It now counts at the first row found.
+
+QUEUE
+
+What is left is two round trips with their confirmations, and prepares at two or three tablets, whose stores share one disk. PostgreSQL alone does one
+local fsync, and its whole statement takes 1.1 ms. Candidates that alternate between tablets still cost a request for each run.
+
+## A hot key under `FOR UPDATE`
+
+Under zipf 0.99 the hottest key has about 6.5% of all transactions, so its hand-over sets the rate. That waits in sequence for:
+
+| Step | Could it go? |
+|---|---|
+| The commit's shards reach six stores, are synced and acknowledged | No: nobody is shown a value before it is saved |
+| The grant reaches the next gateway, with the row | No. Its confirmation was asked for while it waited |
+| The client reads it, sends `UPDATE`, and sends `COMMIT` | Only if the client sends them together |
+| The commit reaches the owner | No |
+
+So the chain is already the shortest. Eight clients on one key handed over every 2.5 ms, and PostgreSQL with two standbys every 3.2 ms. With `ROLLBACK` in place of the
+write it was about 1 ms, and 0.4 for PostgreSQL. Under zipf, in four alternating pairs of runs with 16 and 64 clients, we did 3,100 to 4,200 a second, and
+PostgreSQL 2,400 to 4,400: ratios of 1.0, 1.5, 1.3 and 1.0, on a disk that builds were using too.
+
+Sending the row ahead to the next gateway saves nothing, since word that it is saved must make the same trip. Stores could send that word
+themselves and save one hop of eight, but gateways would then have to know the log's rules. Neither was built.
