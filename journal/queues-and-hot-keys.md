@@ -24,6 +24,7 @@ A head cannot say exactly when its keys were last written, so reads that check f
 
 Counting requests showed 4.5 pages for each job where we expected one. A range's read counted as load at its first key, far behind the commits. So a cut
 between the two always seemed to share the load, and each left a drained tablet for every later claim to visit. It now counts at the first row found.
+That was half of it. Entries rise in two places, `ready` and `done`, and a split into many pieces cut through both. Each piece must now have had a share in two windows.
 
 QUEUE
 

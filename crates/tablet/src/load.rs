@@ -25,6 +25,8 @@ pub struct Load {
     candidate: Option<Key>,
     /// The last window's samples, sorted.
     last_samples: Vec<Key>,
+    /// Those of the window before.
+    earlier_samples: Vec<Key>,
     requests: usize,
     /// The window's latest keys.
     samples: Vec<Key>,
@@ -37,6 +39,7 @@ impl Load {
             per_second,
             rates: [0.0; 2],
             last_samples: Vec::new(),
+            earlier_samples: Vec::new(),
             cut: None,
             candidate: None,
             requests: 0,
@@ -82,7 +85,7 @@ impl Load {
         let enough = samples.len() >= LEAST_SAMPLES;
         self.cut = self.candidate.take().filter(|cut| enough && 4 * smaller_side(cut) >= samples.len());
         self.candidate = samples.iter().max_by_key(|cut| smaller_side(cut)).cloned();
-        self.last_samples = samples;
+        self.earlier_samples = std::mem::replace(&mut self.last_samples, samples);
     }
 
     /// Requests a second that were no passing burst.
@@ -104,7 +107,16 @@ impl Load {
     pub fn cuts(&self, pieces: usize) -> Option<Vec<Key>> {
         let cut = self.cut.clone()?;
         let quantile = |nth: usize| self.last_samples[self.last_samples.len() * nth / pieces].clone();
-        Some(if pieces > 2 { (1..pieces).map(quantile).collect() } else { vec![cut] })
+        // Keys that rise in two places pass the test of `cut`. A piece that only one window used would soon be idle.
+        let (earlier, mut before) = (&self.earlier_samples, 0);
+        let lasts = |cut: &Key| {
+            let below = earlier.partition_point(|key| key < cut);
+            let lasts = 4 * pieces * (below - before).min(earlier.len() - below) >= earlier.len();
+            before = if lasts { below } else { before };
+            lasts
+        };
+        let lasting: Vec<_> = (1..pieces).map(quantile).filter(lasts).collect();
+        Some(if lasting.len() > 1 { lasting } else { vec![cut] })
     }
 }
 
@@ -112,7 +124,7 @@ impl Load {
 mod tests {
     use super::*;
 
-    fn cut_for(mut key: impl FnMut(u32) -> u32) -> Option<u32> {
+    fn load_of(mut key: impl FnMut(u32) -> u32) -> Load {
         let mut load = Load::new(0.0);
         let start = load.since;
         for n in 1..=3000 {
@@ -121,7 +133,11 @@ mod tests {
                 load.tick(start + LEAST_WINDOW * (n / 1000));
             }
         }
-        load.cuts(2).map(|cuts| u32::from_be_bytes(cuts[0][..].try_into().unwrap()))
+        load
+    }
+
+    fn cut_for(key: impl FnMut(u32) -> u32) -> Option<u32> {
+        load_of(key).cuts(2).map(|cuts| u32::from_be_bytes(cuts[0][..].try_into().unwrap()))
     }
 
     #[test]
@@ -130,5 +146,7 @@ mod tests {
         assert!(cut_for(|_| rng.u32(9900..10_000)).is_some_and(|cut| (9925..9975).contains(&cut)));
         assert_eq!(cut_for(|_| if rng.u8(..10) == 0 { rng.u32(..10_000) } else { 5000 }), None);
         assert_eq!(cut_for(|n| n), None);
+        assert_eq!(load_of(|_| rng.u32(..10_000)).cuts(8).unwrap().len(), 7);
+        assert_eq!(load_of(|n| n + n % 2 * 10_000).cuts(8).unwrap().len(), 1);
     }
 }
