@@ -26,7 +26,11 @@ Counting requests showed 4.5 pages for each job where we expected one. A range's
 between the two always seemed to share the load, and each left a drained tablet for every later claim to visit. It now counts at the first row found.
 That was half of it. Entries rise in two places, `ready` and `done`, and a split into many pieces cut through both. Each piece must now have had a share in two windows.
 
-QUEUE
+| 16 workers, a second; p50 in ms | Leasegrid | One PostgreSQL server |
+|---|--:|--:|
+| The four changes | 1,860; 7.9 | 13,800; 1.1 |
+| And a read counted at its first row | 2,280; 6.6 | 12,600; 1.2 |
+| And no pieces for rising keys | 2,460; 4.1 | 9,900; 1.3 |
 
 What is left is two round trips with their confirmations, and prepares at two or three tablets, whose stores share one disk. PostgreSQL alone does one
 local fsync, and its whole statement takes 1.1 ms. Candidates that alternate between tablets still cost a request for each run.

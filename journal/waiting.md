@@ -50,7 +50,8 @@ leases themselves at once would deadlock clients that keep an order. The two mid
 more, 2,450 in that run.
 
 A cut through ranges costs round trips whatever we do: 2,560 a second with 10,000 clients, where 64 did 4,490 on the fresh table. So load no longer splits a tablet
-whose claims are mostly waiting ranges. The figures from clusters are single runs of pgbench on 22 quiet cores.
+whose claims are mostly waiting ranges.
+That gave 6,670 with 10,000 clients and 8,790 with 64: 76%, where the goal is 80. The figures from clusters are single runs of pgbench on 22 quiet cores.
 
 ## Deadlocks
 
