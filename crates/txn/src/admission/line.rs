@@ -151,6 +151,12 @@ impl Line {
         self.requests() > usize::from(self.places.taken() + self.size.usual / 32)
     }
 
+    /// The places that are taken here, and the requests that wait in any of the gateway's lines.
+    #[cfg(test)]
+    pub fn occupancy(&self) -> (u16, usize) {
+        (self.places.taken(), self.common.crowd.load(Relaxed))
+    }
+
     /// Each holds the line, as do the gateway and the rounds.
     fn requests(self: &Arc<Self>) -> usize {
         Arc::strong_count(self).saturating_sub(2)

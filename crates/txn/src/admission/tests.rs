@@ -183,6 +183,26 @@ async fn a_small_pool_on_a_slow_machine_is_never_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_pool_at_one_quick_owner_is_never_refused() {
+    let clients = Clients { owners: 0..1, blocked: ms(10), ..Clients::new(1024, 1_000_000) };
+    assert_eq!(clients.run(&gateways(1)).await.refused, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_refusals_nor_long_waits_leave_a_place_taken() {
+    let (overload, blocked) = (Clients::new(2000, 4000), ms(1500));
+    for (clients, refuses) in
+        [(overload, true), (Clients { blocked, ..Clients::new(10_000, 100_000) }, false)]
+    {
+        let gateways = gateways(1);
+        assert_eq!(clients.run(&gateways).await.refused > 0, refuses);
+        for line in gateways[0].owners.iter().chain([&gateways[0].all]).filter_map(OnceLock::get) {
+            assert_eq!(line.occupancy(), (0, 0));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_owner_of_many_stays_quick_and_holds_up_no_other() {
     let slow = Clients { nodes: 50, owners: 0..1, ..Clients::new(1500, 4000) };
     let others = Clients { nodes: 50, owners: 1..50, distance: ms(10), ..Clients::new(100, 1_000_000) };
