@@ -213,6 +213,31 @@ async fn a_slow_owner_of_many_stays_quick_and_holds_up_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_owner_has_under_128_requests_of_a_gateway_in_its_queue_and_holds_up_no_other() {
+    let (slow, gateways) = (Clients { owners: 0..1, ..Clients::new(1024, 640) }, gateways(1));
+    let other = Clients { owners: 1..2, ..Clients::new(1, 1_000_000) };
+    let (slow, other) = tokio::join!(slow.run(&gateways), other.run(&gateways));
+    assert!(slow.a_second > 640 * 9 / 10 && slow.renewal_p99 < ms(128 * 1000 / 640));
+    // Two ticks of the timer are its own way there and back.
+    assert!(other.refused == 0 && other.p99 <= ms(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_leave_when_refused_are_refused_only_down_to_a_pool_that_fits() {
+    let (admission, clients) = (Admission::default(), Clients::new(2024, 4000));
+    let began = Instant::now();
+    let stays = async |_| {
+        while began.elapsed() < MEASURED {
+            let Ok(_place) = admission.admit(Asking(&clients, NodeId(1))).await else { return false };
+            clients.travel().await;
+        }
+        true
+    };
+    let left = join_all((0..clients.count).map(stays)).await.into_iter().filter(|&stays| stays).count();
+    assert!((refusals::SMALL_POOL..1024).contains(&left), "{left} are left");
+}
+
+#[tokio::test(start_paused = true)]
 async fn waiting_for_a_key_or_a_disk_is_no_overload() {
     for blocked in [200, 4000] {
         let seen = Clients { blocked: ms(blocked), ..Clients::new(10_000, 100_000) }.run(&gateways(1)).await;
