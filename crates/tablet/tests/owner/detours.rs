@@ -1,5 +1,6 @@
 //! A gateway that is cut off from an owner whom everyone else reaches.
 
+use lg_tablet::protocol::{LeaseHolder, ListLeases, Revoke, Unlock};
 use lg_txn::{LeaseName, Locking, Table, Terms};
 use lg_types::cluster::NodeState;
 use lg_types::{Mode, NodeId, SqlState};
@@ -87,7 +88,8 @@ async fn one_slow_owner_does_not_cost_a_holder_its_leases_at_the_others() {
     assert_eq!(state(session.renew_all().await), SqlState::LEASE_LOST);
 }
 
-/// Lets what the gateway has sent into a cut link arrive, although it has since gone another way.
+/// Lets what the gateway has sent into a cut link arrive. A detour may have replaced that connection, so each test
+/// also sends the late copy itself.
 async fn deliver_strays(c: &Cluster) {
     c.network.heal();
     sleep(SECOND).await;
@@ -100,7 +102,7 @@ async fn a_late_copy_of_a_revocation_spares_the_next_lease() {
     let terms = Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: SECOND, attach: true, name: None };
     // Whichever of the revocation's messages the cut catches.
     for cut_after in 0..12 {
-        first.acquire(table, vec![at(9)], &terms).await.unwrap();
+        let tokens = first.acquire(table, vec![at(9)], &terms).await.unwrap();
         let (revoked, ()) = tokio::join!(first.revoke(TABLE, at(9)), async {
             sleep(cut_after * SECOND / 1000).await;
             c.network.partition(&[c.gateway.host.node], &[c.owner()]);
@@ -108,6 +110,7 @@ async fn a_late_copy_of_a_revocation_spares_the_next_lease() {
         assert!(revoked.unwrap(), "a retry must still say that there was a lease");
         next.acquire(table, vec![at(9)], &terms).await.unwrap();
         deliver_strays(&c).await;
+        c.ask(TABLE, 9, Revoke { tokens }).await.unwrap();
         assert_eq!(next.release_all().await.unwrap(), 1, "cut after {cut_after} ms");
     }
 }
@@ -126,6 +129,10 @@ async fn a_late_cancellation_does_not_fail_the_transactions_next_wait() {
     let (granted, ()) = tokio::join!(waiter.lock(table, vec![at(1)], locking), async {
         sleep(5 * SECOND / 2).await;
         deliver_strays(&c).await;
+        let leases = c.ask(TABLE, 1, ListLeases { limit: 9 }).await.unwrap();
+        let waiting = leases.into_iter().find(|lease| lease.token.is_none()).unwrap();
+        let LeaseHolder::Txn(txn) = waiting.holder else { panic!("{waiting:?}") };
+        c.ask(TABLE, 1, Unlock { txn, keep_leases: true }).await.unwrap();
         holder.rollback().await;
     });
     granted.unwrap();
