@@ -264,7 +264,16 @@ impl LockTable {
 
     /// The pinned holders that may have written in `span`: each with its time, and whether it is prepared.
     pub fn pinned_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = (Holder, Timestamp, bool)> {
-        self.held.conflicting(span, Mode::Shared).filter_map(|claim| {
+        self.pinned_against(span, Mode::Shared)
+    }
+
+    /// The same for all whose leases conflict with `mode`.
+    pub fn pinned_against<'a>(
+        &'a self,
+        span: &'a Span,
+        mode: Mode,
+    ) -> impl Iterator<Item = (Holder, Timestamp, bool)> {
+        self.held.conflicting(span, mode).filter_map(|claim| {
             let holding = self.holding_of(claim);
             let Term::Pinned { at, prepared } = holding.term else { return None };
             Some((holding.holder, at, prepared))

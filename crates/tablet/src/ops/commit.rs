@@ -117,8 +117,8 @@ impl Tablet {
                 writes.rows.get(position as usize).ok_or_else(|| Error::internal("a lease has no row"))?;
             let span = Span::Key(row.0.clone());
             self.check_inside(std::iter::once(&span))?;
-            let is_leaving = self.locks.pinned_in(&span).next().is_some();
-            let wait = Wait::For(if is_leaving { TAKING_PATIENCE } else { Duration::ZERO });
+            let may_wait = progress.deadline.is_some() || self.locks.pinned_in(&span).next().is_some();
+            let wait = Wait::For(if may_wait { TAKING_PATIENCE } else { Duration::ZERO });
             match self.take(Want { txn, mode: Mode::Exclusive, wait, fresh }, &span, progress) {
                 Err(Stop::Fail(error)) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
                     return Err(contended().into());

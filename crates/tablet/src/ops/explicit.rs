@@ -131,6 +131,7 @@ impl Acquire {
                 if let Some(name) = &self.name {
                     tablet.locks.label(Holder::Txn(self.txn), label(name, whole));
                 }
+                tablet.await_decisions(want, &span, progress)?;
                 tablet.take(want, &span, progress)?;
             }
         }

@@ -27,6 +27,9 @@ impl Serve for Lock {
         while let Some(span) = self.spans.get(progress.cursor) {
             let taken = progress.cursor - progress.skipped.len();
             let enough = self.wait == Wait::Skip && taken >= self.max_spans as usize;
+            if !enough {
+                tablet.await_decisions(want, span, progress)?;
+            }
             if enough || !tablet.take(want, span, progress)? {
                 progress.skipped.push(progress.cursor as u32);
             }

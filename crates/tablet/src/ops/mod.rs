@@ -25,6 +25,8 @@ pub use count::Counter;
 
 /// How long a write may wait for room in the log before it is refused.
 const MAX_THROTTLE: Duration = Duration::from_secs(10);
+/// How long a request that does not queue waits for a decision. One that is on its way takes a round trip.
+const DECISION_PATIENCE: Duration = Duration::from_millis(500);
 /// A request for this many is served however short of memory the node is.
 const FEW_SPANS: usize = 16;
 
@@ -75,12 +77,26 @@ impl Tablet {
         Ok(since)
     }
 
+    /// A prepared transaction's client may have been told that it has committed. So a request that does not queue
+    /// must not take its leases for a rival's.
+    fn await_decisions(&self, want: Want, span: &Span, progress: &mut Progress) -> Step<()> {
+        let (Wait::Skip | Wait::For(Duration::ZERO)) = want.wait else { return Ok(()) };
+        let (arrived, now) = (*progress.arrived.get_or_insert(want.fresh), self.uptime.instant());
+        let mut pinned = self.locks.pinned_against(span, want.mode);
+        match pinned.find(|&(_, at, prepared)| prepared && at <= arrived) {
+            Some((holder, ..)) if now < *progress.deadline.get_or_insert(now + DECISION_PATIENCE) => {
+                Err(Need::Holder(holder).into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Takes a transaction lease. `false` means that it is taken, and `wait` says to skip it.
     fn take(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<bool> {
         let now = self.uptime.instant();
         let queue = match want.wait {
             Wait::Forever => true,
-            Wait::For(limit) => progress.deadline.map_or(!limit.is_zero(), |deadline| now < deadline),
+            Wait::For(limit) => !limit.is_zero() && progress.deadline.is_none_or(|deadline| now < deadline),
             Wait::Skip => false,
         };
         let turn =

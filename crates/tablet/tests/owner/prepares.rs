@@ -44,6 +44,30 @@ async fn with_all_votes_saved_it_commits_at_the_highest_even_if_both_owners_die(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_does_not_queue_waits_a_little_for_a_decision() {
+    let c = Cluster::start().await;
+    let at_once = Wait::For(Default::default());
+    for way in 0..3 {
+        let [first, second] = begin(&c).await;
+        let commit = Some(vote(&c, TABLE, &first).await.max(vote(&c, OTHER, &second).await));
+        let (txn, decide) = (c.txn(), Decide { id: first.once.id, txn: first.txn, commit });
+        let is_granted = async || match way {
+            0 => c.ask(TABLE, 1, Lock { wait: at_once, ..lock(txn, 1) }).await.is_ok(),
+            1 => c.ask(TABLE, 1, Lock { wait: Wait::Skip, ..lock(txn, 1) }).await.unwrap().skipped.is_empty(),
+            _ => c.ask(TABLE, 1, Acquire { wait: at_once, ..c.acquiring(at(1)) }).await.is_ok(),
+        };
+        assert!(!is_granted().await, "it gives up before the participants ask each other");
+        // The client has been told by now, and the decision is on its way.
+        let (is_granted, _) = tokio::join!(is_granted(), async {
+            sleep(SECOND / 10).await;
+            tokio::join!(c.ask(TABLE, 1, decide.clone()), c.ask(OTHER, 1, decide.clone()))
+        });
+        assert!(is_granted, "way {way}");
+        c.ask(TABLE, 1, Unlock { txn, keep_leases: false }).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn with_a_vote_missing_it_aborts_and_the_late_prepare_is_refused() {
     let c = Cluster::start().await;
     let [first, late] = begin(&c).await;
