@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use lg_tablet::protocol::Wait;
-use lg_types::{Error, error};
+use lg_types::{Error, SqlState, error};
 use tokio::time::Instant;
 
 /// How long past the limit an owner has to answer.
 const GRACE: Duration = Duration::from_secs(1);
 /// A request that does not queue sets no time of its own, so it gets enough for a takeover.
 const UNQUEUED: Duration = Duration::from_secs(3);
+const UNANSWERED: &str = "could not obtain the lease in time: its owner did not answer";
 
 #[derive(Clone, Copy)]
 pub(crate) struct Deadline {
@@ -41,6 +42,11 @@ impl Deadline {
 
 impl From<Overdue> for Error {
     fn from(_: Overdue) -> Error {
-        error!(LOCK_NOT_AVAILABLE, "could not obtain the lease in time: its owner did not answer")
+        error!(LOCK_NOT_AVAILABLE, "{UNANSWERED}")
     }
+}
+
+/// Whether a wait ended with no word from the owner, which says nothing of who holds the lease.
+pub fn went_unanswered(error: &Error) -> bool {
+    error.state == SqlState::LOCK_NOT_AVAILABLE && error.message == UNANSWERED
 }

@@ -36,6 +36,7 @@ mod vouch;
 
 pub use acquire::Terms;
 pub use claim::{Claims, Rivals};
+pub use deadline::went_unanswered;
 pub use explicit::LeaseName;
 pub use first_free::Candidates;
 pub use gateway::Gateway;

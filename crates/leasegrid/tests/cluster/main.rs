@@ -25,6 +25,7 @@ mod protocol;
 mod queries;
 mod retries;
 mod rights;
+mod silence;
 mod sockets;
 mod sql_files;
 mod storage;

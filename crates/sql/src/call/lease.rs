@@ -183,6 +183,9 @@ impl Session {
 
     pub(super) async fn acquire_one(&mut self, request: &Request) -> Result<Value> {
         match self.acquire_all(std::slice::from_ref(request)).await {
+            Err(silence) if lg_txn::went_unanswered(&silence) && request.is_try() => {
+                Err(error!(SYSTEM_ERROR, "{}", silence.message))
+            }
             Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && request.is_try() => Ok(Value::Null),
             tokens => Ok(tokens?.pop().unwrap_or(Value::Null)),
         }

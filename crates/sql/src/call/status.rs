@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
-use lg_txn::{Locking, Reading, Wait};
+use lg_txn::{Locking, Reading, Wait, went_unanswered};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, Timestamp, error};
 use lg_value::Value;
-use tokio::time::timeout;
 
 use crate::server::Node;
 use crate::session::Session;
@@ -20,9 +19,6 @@ const REMEMBERED: Duration = Duration::from_secs(26 * 3600);
 
 /// No node's clock is this far ahead of another's.
 const MARGIN: Duration = Duration::from_secs(3600);
-
-/// How long a question waits for a transaction that has prepared.
-const DECISION_WAIT: Duration = Duration::from_secs(1);
 
 /// Each id has one chance in this many of starting a sweep, which removes up to ten times as many rows.
 const SWEEP_EVERY: u64 = 100;
@@ -57,17 +53,19 @@ impl Session {
         let given = Timestamp(id.max(0) as u64);
         let mut apart = self.node.gateway.session(&self.role);
         let locking = Locking::new(Mode::Shared, Wait::For(Duration::ZERO));
-        let status = match apart.lock(store::TABLE, vec![Span::Key(key(given.0))], locking).await {
-            Ok(locked) if locked.rows.is_empty() => "aborted",
-            Ok(_) => "committed",
-            Err(held) if held.state == SqlState::LOCK_NOT_AVAILABLE => {
-                // A commit is acknowledged before its tablets free their leases. A read waits for just that.
-                match timeout(DECISION_WAIT, apart.get(store::TABLE, key(given.0))).await {
-                    Ok(Ok(Some(_))) => "committed",
-                    _ => "in progress",
+        let status = loop {
+            match apart.lock(store::TABLE, vec![Span::Key(key(given.0))], locking).await {
+                Ok(locked) => break if locked.rows.is_empty() { "aborted" } else { "committed" },
+                Err(refusal) if refusal.state == SqlState::LOCK_NOT_AVAILABLE => {
+                    // A read waits for an owner that is away, and for the decision on a commit that may be acknowledged.
+                    if apart.get(store::TABLE, key(given.0)).await?.is_some() {
+                        break "committed";
+                    } else if !went_unanswered(&refusal) {
+                        break "in progress";
+                    }
                 }
+                Err(error) => return Err(error),
             }
-            Err(error) => return Err(error),
         };
         // Read only now that the row's owner has answered, so it is past that of any sweep which took the row.
         let now = self.node.host.clock.now();
