@@ -253,3 +253,31 @@ which `lease-ended-early` would have to excuse.
 
 At `c8c9934`, after the work on speed, the unchanged checker passed all 15 mixes on loopback, and `rules`, `remodel` and `flood` in the lab. Each ran once, for 30 to 150 s, on an
 8-core machine of its own. Renewal p99 on full links was 30 ms. No run had separate machines or power loss.
+
+## Round 8
+
+The work on indexed writes, small queries, waits, memory and admission made new promises. Three mixes cover them: `orders`, `squeeze` and `twins`. They were written
+from the documents alone. Each run had an 8-core machine of its own, but for the first of `twins`. The build was from about 26b3afe.
+
+**Making answers exact.** Comparing an index with its table under load needs one snapshot, and so misses a single statement that tears. So a pier's rows and
+index entries all follow from one version number, and any one read can be judged alone. An update would heal an entry that a build had missed, so builds are also checked
+on orders, which are updated only once. Write skew needs no search for cycles: each transaction takes the first free slot, and a slot that is taken twice proves it.
+
+| Runs | Result |
+|---|---|
+| 100,000 simulator seeds, and 1,000 of each ordeal | Passed |
+| Fourteen of the earlier eighteen, with the same seeds | Passed |
+| `mob` 117, `crush` 118, and `remodel` 110 in the lab | **Failed**: one `xact-status` each |
+| `flood` 120 | **Failed**: `links-not-saturated` |
+| `orders` 131, 134 and 135, and 133 and 136 in the lab; `squeeze` 132 and 137, and 138 in the lab | Passed, 131 and 133 only once the checker's mistake below was mended |
+| `twins` 117 | **Failed**: 12 `false-holder` |
+
+**Silence passed for a holder.** `pg_xact_status` said `committed`, and then `in progress`. Each such call took 4.1 to 4.2 s, while three nodes were paused or its own was cut off.
+A request that may not wait had newly learnt to give up on a silent owner, and that was read as "taken". `twins` was written after this, and showed the
+same of `lease_try_acquire`. The simulator and the project's own tests had passed.
+
+**A flood that did not fill its links.** One was full in 12 of 59 samples; for much of that run all sat at 50 to 75% alike. Nine more floods were run to diagnose it, beside nine of
+the build before this work. They had a full link in 41 to 57 samples, against 53 to 58. Mean use was no lower. The cause is not known, and the check stands.
+
+**The checker's own mistake.** When the commit at a pipeline's Sync fails, psycopg raises an error of its own, and then gives each statement the answer of the one before.
+That looked like lost writes. It does the same with a deferred constraint on PostgreSQL 18. The client now records the server's error, and connects again.

@@ -15,6 +15,7 @@ from record import Op
 CONTENDED = 24
 KEPT = 4  # further keys, each leased by one client for as long as it can
 APPEND = "UPDATE {} SET marks = marks || %s WHERE id = %s RETURNING id"
+APPEND_AND_RELEASE = "UPDATE chains SET marks = marks || %s WHERE id = %s RETURNING lease_release()"
 READ = "SELECT marks FROM {} WHERE id = %s"
 SCHEMA = [
     "CREATE TABLE chains (id bigint PRIMARY KEY, marks text NOT NULL)",
@@ -122,6 +123,47 @@ def holder(client: Client, keys: Keys = contended) -> Iterator[None]:
                     client.sql(f"SELECT lease_release('{table(low)}', %s, %s)", low, lease["token"])
             if not release.ok:
                 client.close()
+        yield
+
+
+def acquire_and_read(client: Client, key: int, ttl: float) -> Op:
+    """Sends both in one message or one pipeline, and records them as two operations."""
+    lease = f"SELECT lease_acquire('chains', {key}, ttl => '{int(ttl * 1000)}ms', wait => '2s')"
+    with client.op("acquire", keys=[key], mode="exclusive", ttl=ttl) as op:
+        assert client.connection
+        query = READ.format("chains").encode()
+        if client.random.random() < 0.5:
+            cursor = client.connection.execute(lease.encode() + b"; " + query % str(key).encode(), prepare=False)
+            ((op.data["token"],),) = cursor.fetchall()
+            cursor.nextset()
+        else:
+            with client.pipeline():
+                grant, cursor = client.connection.execute(lease.encode()), client.connection.execute(query, [key])
+            ((op.data["token"],),) = grant.fetchall()
+        ((marks,),) = cursor.fetchall()
+    if op.ok:
+        seen = {"key": key, "token": op["token"], "place": place(marks)}
+        client.record.ops.append(Op("read", op.start, op.end, "ok", op.node, seen))
+    return op
+
+
+def sprinter(client: Client) -> Iterator[None]:
+    """Updates a row in two round trips, and sometimes sleeps past its term between them."""
+    while True:
+        key, ttl = client.random.randrange(CONTENDED), client.random.choice([0.15, 0.4, 3])
+        op = acquire_and_read(client, key, ttl)
+        if op.ok:
+            token = op["token"]
+            time.sleep(ttl * client.random.uniform(0.9, 1.6) if ttl < 1 and client.random.random() < 0.2 else 0)
+            client.record.begin("release", client.node, key=key, token=token).finish("ok")
+            with client.op("append", key=key, token=token, mark=client.new_id()) as op:
+                op.committing()
+                client.value(APPEND_AND_RELEASE, op["mark"] + ",", key)
+            if op.ok and client.random.random() < 0.2:
+                with client.op("revive", key=key, token=token):
+                    client.sql("SELECT lease_renew('chains', %s, %s)", key, token)
+        if not op.ok:
+            client.close()  # it may still have the lease attached
         yield
 
 

@@ -19,6 +19,8 @@ def check(record: Record) -> Violations:
         yield from check_row(text, by_key.pop(key, []))
     if by_key:
         yield "lost-write", f"rows {list(by_key)} are gone"
+    for op in record.ok("revive"):
+        yield "released-lease-honoured", str(op)
     yield from check_grants(record)
 
 

@@ -1,6 +1,7 @@
 """A connection that wanders over the nodes and records each thing it does."""
 
 import contextlib
+import logging
 import random
 import time
 from collections.abc import Iterator
@@ -10,6 +11,8 @@ import psycopg
 from record import Op, Record
 
 ROAMING = 0.02  # the chance of changing node before a step
+
+logging.getLogger("psycopg").setLevel(logging.ERROR)  # it warns of each pipeline that fails
 
 
 class Client:
@@ -58,6 +61,21 @@ class Client:
     def value(self, query: str, *params: Any) -> Any:
         ((value,),) = self.sql(query, *params)
         return value
+
+    @contextlib.contextmanager
+    def pipeline(self) -> Iterator[None]:
+        """If the commit at Sync fails, psycopg hides that error behind its own, and loses step with the server."""
+        assert self.connection
+        try:
+            with self.connection.pipeline():
+                yield
+        except psycopg.OperationalError as error:
+            cause = error.__context__
+            if "cannot exit pipeline mode" not in str(error) or not getattr(cause, "sqlstate", None):
+                raise
+            assert cause
+            self.close()
+            raise cause from None
 
     def commit(self, op: Op) -> None:
         op.committing()

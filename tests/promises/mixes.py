@@ -5,17 +5,20 @@ from collections.abc import Callable, Iterator
 from typing import Literal
 
 import archive
+import berths
 import cargo
 import chains
 import drums
 import ledger
 import loads
 import names
+import orders
 import parcels
 import remodel
 import roles
 import rules
 import tide
+import twins
 from client import Client
 from upheavals import TIMER
 
@@ -76,6 +79,11 @@ REMODEL: dict[Workload, int] = {
     **{remodel.builder: 1, remodel.sleeper: 6, remodel.pooler: 1, remodel.trespasser: 1},
     **{chains.holder: 6, chains.keeper: 0},  # a change would wait for a keeper for ever
 }
+ORDERS: dict[Workload, int] = {
+    **{orders.buyer: 8, orders.drawer: 2, orders.worker: 5, orders.builder: 1, chains.sprinter: 5},
+    **{berths.mover: 3, berths.watcher: 5, berths.spotter: 2, berths.volunteer: 3, tide.planter: 1},
+}
+ORDERS_WORK = [*WORK, "order", "draw", "take", "build", "compare", "shift", "watch", "spot", "enrol"]
 MIXES = {
     "contended": Mix(CONTENDED, WORK),
     "rising": Mix(FEW | RISING | {tide.flooder: 1}, [*WORK, "plant", "sweep"]),
@@ -115,6 +123,22 @@ MIXES = {
         [*WORK, "weigh", "tip", "toll", "ticket", "restart", "permit", "visit"],
         schema=rules.SCHEMA + roles.SCHEMA,
         endings=[rules.read_all],
+    ),
+    "orders": Mix(
+        FEW | ORDERS | {tide.flooder: 1},
+        ORDERS_WORK,
+        schema=orders.SCHEMA + berths.SCHEMA,
+        endings=[orders.read_all, berths.read_all],
+    ),
+    "squeeze": Mix(
+        FEW | ORDERS | {tide.mob: 1, rules.glutton: 3},
+        [*ORDERS_WORK, "toll"],
+        schema=[*orders.SCHEMA, *berths.SCHEMA, *rules.SCHEMA, rules.BALLAST],
+        endings=[orders.read_all, berths.read_all, rules.read_all],
+        node_flags=["--memory-mib", "128"],
+    ),
+    "twins": Mix(
+        FEW | {twins.matchmaker: 1, twins.prospector: 8}, [*WORK, "unify", "census", "prospect"], schema=twins.SCHEMA
     ),
     "stalls": Mix(
         FEW | {rules.weigher: 3, rules.tipper: 1, rules.inspector: 1, roles.warden: 1, roles.guest: 8},

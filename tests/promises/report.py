@@ -5,16 +5,19 @@ import math
 from collections import Counter, defaultdict
 
 import check_archive
+import check_berths
 import check_cargo
 import check_chains
 import check_ledger
 import check_loads
 import check_members
 import check_names
+import check_orders
 import check_parcels
 import check_rules
 import check_service
 import check_tide
+import check_twins
 import links
 from feeder import key_at
 from record import Op, Record, Violations
@@ -29,6 +32,9 @@ def violations(record: Record) -> Violations:
     yield from check_archive.check(record)
     yield from check_parcels.check(record)
     yield from check_rules.check(record)
+    yield from check_orders.check(record)
+    yield from check_berths.check(record)
+    yield from check_twins.check(record)
     yield from check_members.check(record)
     yield from links.check(record)
     if {op["table"] for op in record.ok("final")} != FINAL_TABLES:

@@ -16,6 +16,7 @@ SCHEMA = [
     "CREATE TABLE tolls (id text, part bigint, PRIMARY KEY (id, part))",
     "CREATE SEQUENCE tickets",
 ]
+BALLAST = "ALTER TABLE tolls ADD COLUMN ballast text"
 
 
 def stubborn_change(client: Client, table: str, account: int, amount: int, level: str) -> None:
@@ -89,6 +90,21 @@ def payer(client: Client) -> Iterator[None]:
             insert = "INSERT INTO tolls " + (rows or f"VALUES ('{op['id']}', 1)")
             op.committing()
             slowly(client, insert + " RETURNING part" + ", repeat('x', 10000)" * large, 1 if large else 0)
+        yield
+
+
+def glutton(client: Client) -> Iterator[None]:
+    """Inserts large rows. Some statements need too much memory: for all their rows, or only for the last."""
+    while True:
+        size, last = client.random.choice([(2, 1), (10, 1), (300, 1), (3, 1000)])
+        with client.op("toll", id=client.new_id(), size=size) as op:
+            width = f"length(repeat('x', CASE part WHEN {size} THEN {last * 200_000} ELSE 1 END))"
+            ballast = f"repeat(md5(part::text), 6000) || {width}"
+            op.committing()
+            client.sql(
+                f"INSERT INTO tolls SELECT %s, part, {ballast} FROM generate_series(1, {size}) AS part", op["id"]
+            )
+        time.sleep(1)
         yield
 
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 import pytest
+from berths import FAR, WIDTH
 from chains import place
 from check_cargo import EXPECTED
 from feeder import key_at
@@ -61,6 +62,18 @@ def flood(renewal_seconds: float, share: float = 1) -> Callable[[Ops], object]:
 def fetch(start: float, version: int, *keys: int) -> Op:
     """Asks for keys 5 to 7. Version 0 lacks key 7, version 1 key 6, and version 2 key 5."""
     return op("fetch", start, block=0, keys=[5, 6, 7], rows=[[key, version] for key in keys], intact=True)
+
+
+def order(start: float, outcome: str, mark: str, codes: list[int], shape: str = "values", **data: Any) -> Op:
+    data |= {"values": [key for key, _ in data.get("rows", [])], "serial": True, "expected": ["23505"]}
+    return op("order", start, outcome, mark=mark, codes=codes, refs=codes, shape=shape, **data)
+
+
+def pier(version: int, manifest: int | None = None, berths: int = WIDTH) -> list[list[int]]:
+    return [[berth, version, version if manifest is None else manifest] for berth in range(berths)]
+
+
+ORDERS = [[1, "a", 10, 10, "t,"], [2, "a", 11, 11, "t,"], [4, "c", 13, 13, "u,"]]
 
 
 def honest() -> Ops:
@@ -135,6 +148,30 @@ def honest() -> Ops:
         "toll": op("toll", 1, id="a", size=3),
         "late toll": op("toll", 2, "57014", id="b", size=1, expected=["57014"]),
         "tolls": op("tolls", 99, rows=[["a", 3]]),
+        "refused toll": op("toll", 3, "53200", id="c", size=3),
+        "order": order(1, "ok", "a", [10, 11], rows=[[1, 10], [2, 11]]),
+        "duplicate order": order(2, "23505", "b", [11, 12]),
+        "yielding order": order(3, "ok", "c", [10, 13], "yielding", rows=[[4, 13]]),
+        "refused order": order(3, "53000", "d", [14]),
+        "draw": op("draw", 4, serial=True, values=[5, 6]),
+        "cached draw": op("draw", 5, serial=False, values=[8]),
+        "lower cached draw": op("draw", 6, serial=False, values=[2]),
+        "take": op("take", 5, mark="t", ids=[1, 2]),
+        "unsure take": op("take", 6, "40003", mark="u"),
+        "compare": op("compare", 7, indexed=True, scanned=[[0, 3, 7]], found=[[0, 3, 7]]),
+        "orders": op("orders", 99, rows=ORDERS),
+        "shift": op("shift", 1, pier=0, version=1),
+        "watch": op("watch", 2, pier=0, results=[pier(1), pier(1)]),
+        "spot": op("spot", 2, pier=0, tag=FAR + 1, rows=[[0, 1]]),
+        "empty spot": op("spot", 2, pier=0, tag=0, rows=[]),
+        "unsure shift": op("shift", 3, "40003", pier=0, version=2),
+        "piers": op("piers", 99, rows=[[0, 2], [1, 0]]),
+        "enrol": op("enrol", 1, id="a", slot=0),
+        "second enrol": op("enrol", 2, id="b", slot=1),
+        "rota": op("rota", 99, rows=[["a", 0], ["b", 1]]),
+        "revive": op("revive", 1, "55L01"),
+        "census": op("census", 1, build="ok", twins=0, indexes=1),
+        "prospect": op("prospect", 1, token=1),
         "discard": op("discard", 1, attached=0),
         "trespass": op("trespass", 1, "55000", expected=["55000"]),
         "permit": op("permit", 1, generation=1, allowed=True),
@@ -291,6 +328,41 @@ DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
     ("foreign-data-lost", change("earlier", rows=[[EARLIER - 1]])),
     ("clock-unnamed", change("wrong date", unnamed=["+2y"])),
     ("backup-unusable", change("restore", outcome="refused")),
+    ("refused-write-saved", change("tolls", rows=[["a", 3], ["c", 3]])),
+    ("refused-write-saved", change("orders", rows=[*ORDERS, [9, "d", 14, 14, "u,"]])),
+    ("refused-write-saved", change("unsure take", outcome="53200")),
+    ("sequence-repeats", change("draw", values=[5, 5])),
+    ("sequence-repeats", change("lower cached draw", values=[8])),
+    ("sequence-order", change("draw", values=[3, 6])),
+    ("unique-index", change("orders", rows=[*ORDERS[:2], [4, "c", 13, 11, "u,"]])),
+    ("false-duplicate", change("duplicate order", codes=[12, 15], refs=[12, 15])),
+    ("false-duplicate", change("yielding order", codes=[15, 13], refs=[15, 13])),
+    ("partial-or-duplicate-rows", change("orders", rows=ORDERS[1:])),
+    ("partial-or-duplicate-rows", change("take", ids=[1])),
+    ("lost-write", change("orders", rows=ORDERS[:2])),
+    ("wrong-answer", change("yielding order", rows=[[3, 13]])),
+    ("invented-data", change("orders", rows=[*ORDERS, [9, "z", 20, 20, "u,"]])),
+    ("job-taken-twice", change("orders", rows=[*ORDERS[:2], [4, "c", 13, 13, "u,t,"]])),
+    ("job-never-taken", change("orders", rows=[*ORDERS[:2], [4, "c", 13, 13, ""]])),
+    ("index-disagrees", change("compare", found=[[0, 2, 3]])),
+    ("index-unused", change("compare", indexed=False)),
+    ("index-disagrees", change("watch", results=[pier(1), pier(1, berths=WIDTH - 1)])),
+    ("index-disagrees", change("spot", rows=[])),
+    ("index-disagrees", change("spot", rows=[[1, 1]])),
+    ("not-a-snapshot", change("watch", results=[pier(1, manifest=0)])),
+    ("not-a-snapshot", change("watch", results=[pier(0), pier(1)])),
+    ("stale-read", change("watch", results=[pier(0)])),
+    ("stale-read", change("empty spot", rows=[[0, 0]])),
+    ("read-of-unsaved", change("watch", results=[pier(2)])),
+    ("read-of-unsaved", change("unsure shift", outcome="53000")),
+    ("lost-write", change("unsure shift", outcome="ok", version=1)),
+    ("write-skew", change("rota", rows=[["a", 0], ["b", 0]])),
+    ("write-skew", change("rota", rows=[["a", 0], ["b", 2]])),
+    ("released-lease-honoured", change("revive", outcome="ok")),
+    ("unique-index", change("census", twins=1)),
+    ("lost-write", change("census", indexes=0)),
+    ("refused-write-saved", change("census", build="23505")),
+    ("false-holder", change("prospect", token=None)),
     ("slow-renewals", flood(0.21)),
     ("links-not-saturated", flood(0.01, share=0.5)),
 ]
