@@ -281,3 +281,11 @@ the build before this work. They had a full link in 41 to 57 samples, against 53
 
 **The checker's own mistake.** When the commit at a pipeline's Sync fails, psycopg raises an error of its own, and then gives each statement the answer of the one before.
 That looked like lost writes. It does the same with a deferred constraint on PostgreSQL 18. The client now records the server's error, and connects again.
+
+### The repeat on 4e107b4
+
+With silence no longer read as a holder, all 28 runs above and of `twins` passed, and so did four more floods. The five floods had a full link in 35 to 57 of 59 samples.
+Nothing was changed for them, so that failure may return. Each ordeal passed its 1,000 seeds. No run had separate machines or power loss.
+
+**One of 120,000 simulator seeds failed.** In seed 17822, on six nodes with links cut, two snapshots each had a write that the other lacked. Both had run for over 6 s, across two
+takeovers. One saw a row's move but not a later write to another row, and the other the reverse. The seed replays on that build, and had passed on the one before. The outside checker has not met this.
