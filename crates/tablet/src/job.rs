@@ -79,6 +79,8 @@ pub struct Progress {
     pub throttled_since: Option<Instant>,
     /// Writes admitted after this are not its concern.
     pub arrived: Option<Timestamp>,
+    /// When a read of the latest rows chose to become a snapshot.
+    pub cut: Option<Timestamp>,
     pub skipped: Vec<u32>,
     pub fences: Vec<Fence>,
     pub fetched: Option<Fetched>,

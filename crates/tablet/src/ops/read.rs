@@ -38,6 +38,21 @@ impl Tablet {
         Ok(Page { rows: page.rows, rest: page.rest, newest })
     }
 
+    /// The latest rows, unless they show a write and lack an undecided one that may get an earlier time. Snapshots
+    /// would order those two the other way, so it then reads as one does.
+    fn latest_cut(&mut self, spans: &[Span], window: Window, progress: &mut Progress) -> Step<Page> {
+        if progress.cut.is_none() {
+            let page = self.page(spans, None, window, progress)?;
+            let lacks_earlier = |span| self.locks.pinned_in(span).any(|(_, at, _)| at <= page.newest);
+            if matches!(spans, [Span::Key(_)]) || !spans.iter().any(lacks_earlier) {
+                return Ok(page);
+            }
+        }
+        let at = *progress.cut.get_or_insert_with(|| self.host.clock.now());
+        self.fix_snapshot(at, spans)?;
+        self.page(spans, Some(at), window, progress)
+    }
+
     /// Once this succeeds, every write in `spans` at or below `at` is visible, and neither this owner nor a
     /// successor will add one.
     fn fix_snapshot(&mut self, at: Timestamp, spans: &[Span]) -> Step<()> {
@@ -79,7 +94,10 @@ impl Serve for Read {
                 tablet.await_writes(span, |at, prepared| at <= arrived && (prepared || leased))?;
             }
         }
-        let mut page = tablet.page(&self.spans, self.at, self.window, progress)?;
+        let mut page = match self.at {
+            Some(_) => tablet.page(&self.spans, self.at, self.window, progress)?,
+            None => tablet.latest_cut(&self.spans, self.window, progress)?,
+        };
         // A reader of ranges may count on later writes having later times. Until a ceiling is saved, a
         // successor's might not, so the page must not look old.
         let has_range = self.spans.iter().any(|span| matches!(span, Span::Range(_)));

@@ -147,3 +147,28 @@ async fn a_split_carries_open_prepares_and_both_kinds_of_lease() {
     c.kill(c.owner());
     assert_eq!(both(&c).await, (Some(5), Some(5)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_a_range_shows_no_write_without_those_of_earlier_times() {
+    let c = Cluster::start().await;
+    let prepare = async |id| {
+        let txn = c.txn();
+        let Commit { once, writes, .. } = c.commit(txn, &c.lock(TABLE, txn, id).await.unwrap().0, id, 5);
+        let participants = vec![(TABLE, KeyRange::default()), (OTHER, KeyRange::default())];
+        let time = vote(&c, TABLE, &Prepare { once, txn, writes, participants }).await;
+        Decide { id: once.id, txn, commit: Some(time) }
+    };
+    let first = prepare(1).await;
+    // These arrive while the read waits for the first.
+    let writes = async {
+        sleep(SECOND / 50).await;
+        let second = prepare(2).await;
+        c.load(3..4, 5).await;
+        c.ask(TABLE, 1, first).await.unwrap();
+        sleep(SECOND / 50).await;
+        c.ask(TABLE, 2, second).await.unwrap();
+    };
+    let (page, ()) =
+        tokio::join!(c.ask(TABLE, 1, Read { spans: vec![between(0, 9)], ..read(1, None) }), writes);
+    assert_eq!(Vec::from_iter(page.unwrap().rows.into_iter().map(|(key, _)| key)), [1, 2, 3].map(key));
+}
