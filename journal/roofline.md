@@ -68,3 +68,13 @@ So that work did not cause it, nor help. It did make renewals slower, perhaps be
 
 The release itself, on that machine and with today's generator, did 24,000 and 18,600 of 30,000 offered, with about 14 cores idle. So its published figures do not repeat here, whether
 because of their generator or of a slower host. Minutes later today's build also fell behind, at 27,600 with 11 cores idle. We have not found what they wait for, and it is the first thing to look at.
+
+## After the stages
+
+The idle cores were two things: core threads that are the limit, and idle-class threads that took their cores ([joins-and-the-core-thread.md](joins-and-the-core-thread.md)).
+Taking a batch through each stage was built for [sessions](sessions-in-batches.md), where it gains 7 to 9%, and for [owners](the-owner.md), where it gained 1 to 2% and was removed.
+
+**The peak did not move.** It is 1.24 times the release's, as it was 1.25, and an update takes 0.80 of its CPU, as it took 0.83. That is 4.0 times the floor. Admission by delay, the memory budget and
+new lock tables arrived in the same round, and may have taken what the stages gave; we did not time them apart. What changed is the full-size run beside joins, which fell behind at 30,000 a second and now keeps up with 45,000.
+
+Against PostgreSQL, 0.1.0 had 2.7 and 5 times on 12 shared cores with up to 1,024 clients. The manual now has 32 cores and up to 256, so the two are not comparable.

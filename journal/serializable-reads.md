@@ -39,3 +39,10 @@ index range. That still leased the whole range for `ORDER BY … LIMIT 1` or `ma
 So a scan first looks, without a lease, at how far its next page reaches. It leases that much, and reads it again. If rows went meanwhile, it
 goes on. That is one more round trip for each page. Letting the owner pick the extent would save it, but the owner would have to shrink or
 extend a claim that had waited. That was only argued.
+
+## A read of the latest rows was no cut either
+
+One seed in 120,000 showed two reads that each had a write that the other lacked. A read of one tablet takes no snapshot, and waits only for prepares that came before it, so that it cannot starve. While it waited, another
+prepare came, and then a plain commit with a later time. The read showed the commit alone. A snapshot whose time fell between the two showed the prepare alone.
+
+Waiting for the newer prepares too could go on for ever. So such a read now takes a time of its own and reads as a snapshot, but only if an undecided write in its keys has a time below something that it would show.
