@@ -289,3 +289,10 @@ Nothing was changed for them, so that failure may return. Each ordeal passed its
 
 **One of 120,000 simulator seeds failed.** In seed 17822, on six nodes with links cut, two snapshots each had a write that the other lacked. Both had run for over 6 s, across two
 takeovers. One saw a row's move but not a later write to another row, and the other the reverse. The seed replays on that build, and had passed on the one before. The outside checker has not met this.
+It was a fault of the product, and [is fixed](serializable-reads.md#a-read-of-the-latest-rows-was-no-cut-either).
+
+### The repeat with that fix
+
+100,000 seeds passed, and so did 25 of 26 runs. **`crush` with seed 118 reported a doubled grant.** A range of three keys, with a term of 150 ms and no renewal, lay in two tablets. It expired at one, where
+its last key was granted again. 70 ms later its holder read its first key at the other tablet, and was not refused. No key had two holders. The manual allows this for a range that is left to expire, and the check
+does not, since it takes any use of a range as a use of all its keys. Neither has been changed: one of the two must be.
