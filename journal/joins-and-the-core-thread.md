@@ -66,7 +66,7 @@ A second seat crowds an ordinary client, and is removed. The first is not proved
 
 ## Wrong guesses
 
-- For four runs our script pinned one core thread to the core that takes the disk's interrupts, which [an earlier entry](the-tail.md) warns of and the product avoids. That node set the p99 and held every join to its floor,
+- For six runs our script pinned one core thread to the core that takes the disk's interrupts, which [an earlier entry](the-tail.md) warns of and the product avoids. That node set the p99 and held every join to its floor,
   and the ration seemed not to respond to its target. The timer's rows had no pinning; the table of caps did, so it shows the shape and not the level.
 - We took the cores that stand idle for a lost wake-up. They are what is left when eight core threads are the limit.
 - We expected low-numbered cores to draw other threads, and to make bad seats. They did not.

@@ -32,7 +32,7 @@ So stages gain 7 to 9% at the peak. At 25,000 a second they save 3% of the CPU a
 | **One, and a spare that joins in when 40 are in line** | 17, 43, in a later run with [the ration](joins-and-the-core-thread.md) | 5.4 | 54,000, on a noisier host, where one thread did 48,000 |
 
 Two half-busy threads have smaller batches, and waited 1.5 cores' worth for a processor, where one waited 0.2. The spare keeps the first row's cost and most of the second's peak.
-The latencies of this table were taken with the mistake that [the next entry](joins-and-the-core-thread.md#wrong-guesses) describes, so compare only its first two rows.
+All of this table was taken with the mistake that [the next entry](joins-and-the-core-thread.md#wrong-guesses) describes, so compare only its first two rows.
 
 ## What did not help
 
@@ -43,6 +43,8 @@ The latencies of this table were taken with the mistake that [the next entry](jo
 | No naps | p50 1 to 2 ms better in two runs and worse in one, for a core more. They stay |
 | A slice of 0.1 ms for busy threads, set from outside | Nothing |
 | Moving the lab router's work to other cores with RPS | Worse: p50 17 against 12 ms. The cores chosen may have been seats, so this says little |
+
+The runs with huge pages, and two of those without naps, had the same mistake on both sides. It may have hidden a small gain.
 
 Handing calls and replies between threads in batches was only argued: channels, oneshots and wakers are under 5% of either thread.
 
