@@ -1,4 +1,4 @@
-//! Data that an earlier build wrote still opens. `tests/formats/make` wrote the archive.
+//! Data that an earlier build wrote still opens. `tests/formats/make` wrote the archives.
 
 use std::fs;
 
@@ -9,6 +9,7 @@ use crate::common::Cluster;
 use crate::queries::lines;
 
 pub const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-1.tar.gz");
+pub const VERSION_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-2.tar.gz");
 
 fn recorded(archive: &Cluster, name: &str) -> String {
     fs::read_to_string(archive.dir().join(name)).unwrap().trim().into()
@@ -20,7 +21,16 @@ async fn refusal(client: &Client, sql: &str) -> SqlState {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_of_version_1_opens_whole() {
-    let cluster = Cluster::start_from(VERSION_1, 6);
+    check_cluster(VERSION_1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_version_2_opens_whole() {
+    check_cluster(VERSION_2).await;
+}
+
+async fn check_cluster(archive: &str) {
+    let cluster = Cluster::start_from(archive, 6);
     let client = cluster.connect(1).await;
 
     let lease = recorded(&cluster, "lease.txt");
@@ -47,7 +57,16 @@ async fn a_cluster_of_version_1_opens_whole() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_of_version_1_restores_whole() {
-    let (archive, cluster) = (Cluster::start_from(VERSION_1, 6), Cluster::start_with(6, &[]));
+    check_backup(VERSION_1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_version_2_restores_whole() {
+    check_backup(VERSION_2).await;
+}
+
+async fn check_backup(archive: &str) {
+    let (archive, cluster) = (Cluster::start_from(archive, 6), Cluster::start_with(6, &[]));
     cluster.succeed("restore", &[archive.dir().join("backup").to_str().unwrap()]);
     check_contents(&cluster, &archive).await;
 }
