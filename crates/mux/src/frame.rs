@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Lane;
 
 /// Covers the frames, and every message that nodes send inside them.
-pub(crate) const VERSION: u16 = 3;
+pub(crate) const VERSION: u16 = 4;
 const MAGIC: [u8; 4] = *b"LGMX";
 /// A higher lane waits for at most one frame: 1.3 ms at 100 Mbit/s.
 pub(crate) const MAX_PAYLOAD: usize = 16 << 10;
