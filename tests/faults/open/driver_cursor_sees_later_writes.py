@@ -11,6 +11,9 @@ import asyncpg
 from lib import cluster, verdict
 
 
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
 async def main():
     bad = 0
     with cluster("--memory-mib 256 --row-cache-mib 16") as c:
@@ -22,7 +25,7 @@ async def main():
             )
             query = "SELECT id FROM orders WHERE status = 'pending' ORDER BY id"
             async with db.transaction(isolation=isolation):
-                if os.environ.get("CONTROL"):
+                if CONTROL:
                     await db.execute("DECLARE c CURSOR FOR " + query)
                 else:
                     cursor = await db.cursor(query)
