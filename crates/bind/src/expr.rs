@@ -193,7 +193,16 @@ impl Binder<'_> {
             return Ok(Expr::new(Kind::List, to.clone(), items.collect::<Result<_>>()?));
         }
         let value = self.bind(operand)?;
-        self.typer().coerce(value, &to, Coercion::Explicit)
+        let value = self.typer().coerce(value, &to, Coercion::Explicit)?;
+        // Even a cast that changes nothing stays, to show that this precision or length was declared.
+        Ok(match (&to, &value.kind) {
+            (Type::Numeric(Some(_)) | Type::Varchar(Some(_)), kind)
+                if *kind != Kind::Cast(Coercion::Explicit) =>
+            {
+                Expr::new(Kind::Cast(Coercion::Explicit), to, vec![value])
+            }
+            _ => value,
+        })
     }
 
     fn chain(&mut self, kind: Kind, clause: &str, parts: &[ast::Expr]) -> Result<Expr> {
@@ -248,9 +257,12 @@ impl Binder<'_> {
         // `CASE random(1, 3) WHEN ..` must draw one number, not one for each branch.
         let (kind, mut args, tests) = match operand {
             Some(operand)
-                if may_vary(&operand) && operand.ty.is_ordered() && operand.ty != Type::Reference =>
+                if may_vary(&operand)
+                    && (operand.ty.is_ordered() || operand.ty.holds(&Type::Jsonb))
+                    && operand.ty != Type::Reference =>
             {
-                let mut operand = typer.unify([vec![operand], tests].concat(), "CASE/WHEN")?.0;
+                let all = typer.unify([vec![operand], tests].concat(), "CASE/WHEN")?.0;
+                let mut operand = typer.compared(Comparison::Eq, all)?;
                 let choices = operand.split_off(1);
                 (Kind::Switch, operand, choices)
             }

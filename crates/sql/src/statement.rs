@@ -19,7 +19,7 @@ use crate::program::{Columns, Insert, Point, Program};
 use crate::run::{Arguments, count_calls};
 use crate::session::Session;
 use crate::settings;
-use crate::syntax::{self, Command, CopyOption, Shape};
+use crate::syntax::{self, Command, CopyOption};
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// A plan takes at least this many times as much as its text.
@@ -66,8 +66,6 @@ pub struct Planning {
     pub columns: Arc<Columns>,
     /// It reads views or the catalog itself, where no tablet could refuse a stale plan.
     pub needs_fresh_catalog: bool,
-    /// See [`lg_query::Bound::param_for_position`].
-    param_for_position: bool,
     /// About how much memory it took to bind. A short text may name a large view.
     bytes: usize,
 }
@@ -99,16 +97,13 @@ impl Bound<'_> {
     }
 }
 
-/// The text, the declared types, the role, and whether the text is a [`Shape`].
-type Request<'a> = (&'a str, &'a [Type], &'a str, bool);
+/// The text, the declared types and the role.
+type Request<'a> = (&'a str, &'a [Type], &'a str);
 
 struct Entry {
-    text: Arc<str>,
     declared: Vec<Type>,
     role: Arc<str>,
-    shape: bool,
-    /// `None` for a shape that needs its literals.
-    statement: Option<Arc<Statement>>,
+    statement: Arc<Statement>,
 }
 
 #[derive(Clone)]
@@ -116,11 +111,8 @@ struct ByMemory;
 
 impl Weighter<u64, Arc<Entry>> for ByMemory {
     fn weight(&self, _: &u64, entry: &Arc<Entry>) -> u64 {
-        let measured = match entry.statement.as_ref().map(|statement| &statement.kind) {
-            Some(Kind::Planned(planning)) => planning.bytes,
-            _ => 0,
-        };
-        measured.max((100 + entry.text.len()) * PLAN_BYTES_PER_CHARACTER) as u64
+        let measured = if let Kind::Planned(planning) = &entry.statement.kind { planning.bytes } else { 0 };
+        measured.max((100 + entry.statement.text.len()) * PLAN_BYTES_PER_CHARACTER) as u64
     }
 }
 
@@ -139,15 +131,13 @@ fn hash(request: Request) -> u64 {
 }
 
 impl Plans {
-    fn get(&self, request: Request) -> Option<Option<Arc<Statement>>> {
-        let entry = self.0.get(&hash(request))?;
-        ((&*entry.text, &entry.declared[..], &*entry.role, entry.shape) == request)
-            .then(|| entry.statement.clone())
+    fn get(&self, request: Request) -> Option<Arc<Statement>> {
+        let Entry { declared, role, statement } = &*self.0.get(&hash(request))?;
+        ((&*statement.text, &declared[..], &**role) == request).then(|| statement.clone())
     }
 
-    fn insert(&self, request @ (text, declared, role, shape): Request, statement: Option<Arc<Statement>>) {
-        let entry =
-            Entry { text: text.into(), declared: declared.into(), role: role.into(), shape, statement };
+    fn insert(&self, request @ (_, declared, role): Request, statement: Arc<Statement>) {
+        let entry = Entry { declared: declared.into(), role: role.into(), statement };
         self.0.insert(hash(request), Arc::new(entry));
     }
 }
@@ -166,29 +156,14 @@ fn text_column(name: &str) -> (String, Type) {
 impl Session {
     /// `declared` has `Type::Unknown` for the parameters whose types are left to us.
     pub async fn prepare(&mut self, text: &str, declared: &[Type]) -> Result<Arc<Statement>> {
-        if let Some(Some(statement)) = self.cached(text, declared, false) {
+        if let Some(statement) = self.cached(text, declared) {
             return Ok(statement);
         }
         Box::pin(self.prepare_anew(text, declared)).await
     }
 
-    /// A statement of the simple protocol. It shares one plan with all that differ only in their literals.
+    /// A statement of the simple protocol.
     pub async fn prepare_simple<'a>(&mut self, text: &'a str) -> Result<Bound<'a>> {
-        if let Some(shape) = shape_of(text) {
-            let statement = match self.cached(&shape.text, &shape.types, true) {
-                Some(known) => known,
-                None => Box::pin(self.prepare_shape(&shape)).await,
-            };
-            if let Some(statement) = statement {
-                let context = self.context();
-                let values = shape
-                    .literals()
-                    .zip(&statement.params)
-                    .map(|(text, ty)| Value::parse(&text, ty, &context));
-                let arguments = Arguments::new(values.collect::<Result<_>>()?, context);
-                return Ok(Bound { statement, arguments, simple: Some(text) });
-            }
-        }
         let statement = self.prepare(text, &[]).await?;
         if !statement.params.is_empty() {
             return Err(error!(UNDEFINED_PARAMETER, "there is no parameter ${}", statement.params.len()));
@@ -221,9 +196,7 @@ impl Session {
 
     /// So that a script with a mistake in it runs none of its statements.
     pub async fn check_syntax(&self, text: &str) -> Result<()> {
-        let known_shape =
-            |shape: Shape| matches!(self.cached(&shape.text, &shape.types, true), Some(Some(_)));
-        if self.cached(text, &[], false).is_none() && !shape_of(text).is_some_and(known_shape) {
+        if self.cached(text, &[]).is_none() {
             self.parse(text).await?;
         }
         Ok(())
@@ -231,13 +204,10 @@ impl Session {
 
     /// Plans `bound` again, for the session's present catalog.
     pub async fn rebind(&mut self, bound: &mut Bound<'_>) -> Result<()> {
-        match bound.simple {
-            Some(text) => {
-                let Bound { statement, arguments, .. } = self.prepare_simple(text).await?;
-                (bound.statement, bound.arguments.params) = (statement, arguments.params);
-            }
-            None => bound.statement = self.prepare_again(&bound.statement).await?,
-        }
+        bound.statement = match bound.simple {
+            Some(text) => self.prepare_simple(text).await?.statement,
+            None => self.prepare_again(&bound.statement).await?,
+        };
         Ok(())
     }
 
@@ -254,43 +224,22 @@ impl Session {
         }
     }
 
-    pub fn cached(&self, text: &str, declared: &[Type], shape: bool) -> Option<Option<Arc<Statement>>> {
+    pub fn cached(&self, text: &str, declared: &[Type]) -> Option<Arc<Statement>> {
         let known = self.node.store.known();
         let usable = text.len() <= MAX_CACHED_BYTES && self.plans_from(&known.catalog);
-        usable.then(|| known.plans.get((text, declared, &self.role, shape)))?
+        usable.then(|| known.plans.get((text, declared, &self.role)))?
     }
 
-    fn cache(
-        &self,
-        catalog: &Arc<Catalog>,
-        text: &str,
-        declared: &[Type],
-        shape: bool,
-        statement: Option<Arc<Statement>>,
-    ) {
+    fn cache(&self, catalog: &Arc<Catalog>, text: &str, declared: &[Type], statement: Arc<Statement>) {
         let known = self.node.store.known();
         if text.len() <= MAX_CACHED_BYTES && Arc::ptr_eq(&known.catalog, catalog) {
-            known.plans.insert((text, declared, &self.role, shape), statement);
+            known.plans.insert((text, declared, &self.role), statement);
         }
     }
 
     async fn parse(&self, text: &str) -> Result<Command> {
         self.venue.heavy_if(text.len() > LIGHT_TEXT_BYTES).await;
         syntax::parse(text)
-    }
-
-    async fn prepare_shape(&mut self, shape: &Shape<'_>) -> Option<Arc<Statement>> {
-        let catalog = self.catalog();
-        let statement = match self.parse(&shape.text).await {
-            Ok(command) => self.statement(&shape.text, command, &shape.types, &catalog).await.ok(),
-            Err(_) => None,
-        };
-        // The engine does better with the literals, whose types say more than a parameter's.
-        let needs_literals = |own: &Planning| own.param_for_position || own.program.uses_engine();
-        let statement =
-            statement.filter(|own| !matches!(&own.kind, Kind::Planned(own) if needs_literals(own)));
-        self.cache(&catalog, &shape.text, &shape.types, true, statement.clone());
-        statement
     }
 
     async fn prepare_anew(&mut self, text: &str, declared: &[Type]) -> Result<Arc<Statement>> {
@@ -301,7 +250,7 @@ impl Session {
             self.check_not_failed(&command)?;
             match self.statement(text, command, declared, &catalog).await {
                 Ok(statement) if keep => {
-                    self.cache(&catalog, text, declared, false, Some(statement.clone()));
+                    self.cache(&catalog, text, declared, statement.clone());
                     return Ok(statement);
                 }
                 Err(error) if self.may_be_outdated(&error, &catalog).await? => {}
@@ -392,7 +341,6 @@ impl Session {
             _ => None,
         };
         let planning = Planning {
-            param_for_position: bound.param_for_position,
             program: Program::new(bound, self.unreadable_indexes())?,
             purpose,
             catalog: catalog.clone(),
@@ -403,8 +351,4 @@ impl Session {
         lg_memory::reserve(0)?;
         Ok(Statement::new(text, params, columns, Kind::Planned(planning)))
     }
-}
-
-fn shape_of(text: &str) -> Option<Shape<'_>> {
-    (text.len() <= MAX_CACHED_BYTES / 2).then(|| Shape::of(text))?
 }

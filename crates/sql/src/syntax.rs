@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 pub use lg_syntax::ast::{Admin, Command, CopyOption, Grant, GrantOn, Modes, RoleOption, TransactionControl};
-pub use lg_syntax::{Shape, parse, statements};
+pub use lg_syntax::{parse, statements};
 use lg_types::{Error, Result};
 
 /// A relation's name as a function's argument spells it: `Orders`, `public."Orders"`.

@@ -1,5 +1,5 @@
 //! Cuts text into tokens by PostgreSQL's rules. It allocates nothing and never fails, so it also serves to
-//! split scripts and to lift literals. A malformed token is left for the parser to report.
+//! split scripts. A malformed token is left for the parser to report.
 
 const MAX_OPERATOR_BYTES: usize = 63;
 

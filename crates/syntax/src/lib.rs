@@ -11,7 +11,6 @@ mod legacy_backup;
 mod lexer;
 mod literal;
 mod parse;
-mod shape;
 
 use lg_types::{Result, error};
 
@@ -20,7 +19,6 @@ pub use self::legacy::modernized;
 pub use self::legacy_backup::restorable;
 pub use self::lexer::statements;
 use self::parse::Parser;
-pub use self::shape::Shape;
 
 /// Parses at most one statement.
 pub fn parse(text: &str) -> Result<Command> {

@@ -1,8 +1,7 @@
-//! What the oracle cannot judge: scripts, shapes, limits, the words of errors, and older definitions.
+//! What the oracle cannot judge: scripts, limits, the words of errors, and older definitions.
 
-use lg_syntax::{Shape, expression, modernized, parse, query, statements};
+use lg_syntax::{expression, modernized, parse, query, statements};
 use lg_types::SqlState;
-use lg_value::Type;
 use proptest::prelude::*;
 
 #[test]
@@ -10,16 +9,6 @@ fn semicolons_in_quotes_and_comments_do_not_split() {
     let script = "; a ';''' \";\" E'\\';' $x$;$$$x$ /* ; /* ; */ ; */ b -- ;\n ;; c$1 $1;-- end";
     let first = "a ';''' \";\" E'\\';' $x$;$$$x$ /* ; /* ; */ ; */ b";
     assert_eq!(statements(script).collect::<Vec<_>>(), [first, "c$1 $1"]);
-}
-
-#[test]
-fn a_shape_keeps_what_a_parameter_cannot_stand_for() {
-    let shape = Shape::of("UPDATE t2 SET a='it''s', b=1.5, c=0x10, d='x'\n'y' WHERE id>-3000000000").unwrap();
-    assert_eq!(shape.text, "UPDATE t2 SET a= $1 , b=1.5, c=0x10, d='x'\n'y' WHERE id>- $2 ");
-    assert_eq!(shape.types, [Type::Unknown, Type::Int8]);
-    assert_eq!(shape.literals().collect::<Vec<_>>(), ["it's", "3000000000"]);
-    assert_eq!(Shape::of("SELECT 1, $1"), None);
-    assert_eq!(Shape::of("SELECT '{1}'[1]"), None);
 }
 
 /// On a stack an eighth the size of a node's.
@@ -125,11 +114,7 @@ proptest! {
     fn any_text_is_cut_into_parts_of_itself(text in "(select |[$'\"eu&\\\\;/*()é1. \n-]){0,30}") {
         for statement in statements(&text) {
             prop_assert!(text.contains(statement));
-            let valid = parse(statement).is_ok();
-            if let Some(shape) = Shape::of(statement) {
-                prop_assert_eq!(shape.literals().count(), shape.types.len());
-                prop_assert!(valid || parse(&shape.text).is_err());
-            }
+            prop_assert!(parse(statement).err().is_none_or(|error| error.state != SqlState::INTERNAL_ERROR));
         }
     }
 }

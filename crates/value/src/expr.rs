@@ -49,6 +49,8 @@ pub enum Kind {
     Call(Function),
     /// As `Case`, after an operand that is computed once, and with values to equal it in place of conditions.
     Switch,
+    /// The first argument, or NULL if a cast to the type of the second makes them equal.
+    NullIf,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -265,6 +267,15 @@ impl Expr {
                     }
                 }
                 otherwise.eval(env)?
+            }
+            (Kind::NullIf, [left, right]) => {
+                let value = left.eval(env)?;
+                let widened = value.clone().cast(&left.ty, &right.ty, Coercion::Implicit, env.context())?;
+                if Comparison::Eq.test(&widened, &right.eval(env)?) == Some(true) {
+                    Value::Null
+                } else {
+                    value
+                }
             }
             (Kind::Coalesce, args) => {
                 let mut values = args.iter().map(|arg| arg.eval(env));

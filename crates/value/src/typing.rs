@@ -259,14 +259,14 @@ impl Typer {
 
     fn comparable(&mut self, op: Comparison, left: Expr, right: Expr) -> Result<Vec<Expr>> {
         let (a, b) = operand_types(op.symbol(), &left.ty, &right.ty)?;
-        let operands = [self.operand(left, &a)?, self.operand(right, &b)?];
+        let operands = vec![self.operand(left, &a)?, self.operand(right, &b)?];
         self.compared(op, operands)
     }
 
     /// `jsonb` is held as text, which has not its order, and has its equality only in one spelling.
-    fn compared(&mut self, op: Comparison, operands: [Expr; 2]) -> Result<Vec<Expr>> {
+    pub fn compared(&mut self, op: Comparison, operands: Vec<Expr>) -> Result<Vec<Expr>> {
         match op {
-            _ if !operands[0].ty.holds(&Type::Jsonb) => Ok(operands.into()),
+            _ if !operands[0].ty.holds(&Type::Jsonb) => Ok(operands),
             Comparison::Eq | Comparison::Ne => {
                 operands.into_iter().map(|operand| self.resolved("comparable", vec![operand])).collect()
             }
@@ -330,8 +330,7 @@ impl Typer {
         let (a, b) = operand_types("=", &left.ty, &right.ty)?;
         // PostgreSQL compares these with wider types as they are, and a cast there and back could change them.
         if matches!(left.ty, Type::Float4 | Type::Date | Type::Timestamp) && left.ty != a {
-            let (equal, ty) = (self.compare(Comparison::Eq, left.copy()?, right)?, left.ty.clone());
-            return Ok(Expr::new(Kind::Case, ty.clone(), vec![equal, Expr::constant(Value::Null, ty), left]));
+            return Ok(Expr::new(Kind::NullIf, left.ty.clone(), vec![left, self.operand(right, &b)?]));
         }
         let shared = std::cmp::max_by_key(&a, &b, |ty| rank(ty));
         let left = self.operand(left, &a)?;
@@ -354,7 +353,7 @@ impl Typer {
             }
         };
         let (a, b) = operand_types(op.symbol(), &left.ty, element)?;
-        let operands = [self.operand(left, &a)?, self.coerce(array, &b.array(), Coercion::Assignment)?];
+        let operands = vec![self.operand(left, &a)?, self.coerce(array, &b.array(), Coercion::Assignment)?];
         Ok(Expr::new(Kind::Quantified { op, any }, Type::Bool, self.compared(op, operands)?))
     }
 
@@ -362,7 +361,9 @@ impl Typer {
     pub fn in_list(&mut self, left: Expr, items: Vec<Expr>) -> Result<Expr> {
         match common_type([&left].into_iter().chain(&items).map(|expr| &expr.ty), "IN").map(|ty| ty.base()) {
             Ok(ty)
-                if items.len() > 1 && ty.is_ordered() && !matches!(ty, Type::Record(_) | Type::Array(_)) =>
+                if items.len() > 1
+                    && (ty.is_ordered() || ty == Type::Jsonb)
+                    && !matches!(ty, Type::Record(_) | Type::Array(_)) =>
             {
                 let items = items.into_iter().map(|item| self.coerce(item, &ty, Coercion::Implicit));
                 let list = Expr::new(Kind::List, ty.clone().array(), items.collect::<Result<_>>()?);

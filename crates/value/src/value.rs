@@ -1,6 +1,7 @@
 //! Values, owned and borrowed, and their order.
 
 use std::cmp::Ordering;
+use std::mem::discriminant;
 
 use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// A value of some [`Type`](crate::Type). Types that are held alike share a variant.
 ///
 /// `==` compares representations. SQL's order and equality are [`Value::compare`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Value {
     #[default]
     Null,
@@ -29,6 +30,20 @@ pub enum Value {
     Interval(Interval),
     Uuid([u8; 16]),
     Array(Vec<Value>),
+}
+
+/// Equal values can stand for each other: NaN equals itself, but -0 is not 0, and 1.5 is not 1.50.
+impl PartialEq for Value {
+    fn eq(&self, other: &Value) -> bool {
+        use Value::*;
+        match (self, other) {
+            (Float(a), Float(b)) => a.to_bits() == b.to_bits() || (a.is_nan() && b.is_nan()),
+            (Numeric(a), Numeric(b)) => a.as_bigint_and_scale() == b.as_bigint_and_scale(),
+            (Interval(a), Interval(b)) => a == b,
+            (Array(a), Array(b)) => a == b,
+            _ => discriminant(self) == discriminant(other) && self.compare(other).is_eq(),
+        }
+    }
 }
 
 /// A value that is read in place, so that converting a row needs no allocation.

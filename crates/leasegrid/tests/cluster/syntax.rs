@@ -19,7 +19,7 @@ async fn tokens_and_operators_mean_what_they_do_in_postgresql() {
         ("'one'\n'two', E'\\x41\\u00e9', U&'!0042' UESCAPE '!'", "onetwo|Aé|B"),
         (r#"'{"a":{"b":3}}'::jsonb->'a'->>'b' || '!'"#, "3!"),
     ] {
-        // The first is a lookup, whose literals are lifted.
+        // The first is a lookup.
         for filter in ["id = 1", "n > 9"] {
             let sql = format!("SELECT {outputs} FROM t WHERE {filter}");
             assert_eq!(lines(&client, &sql).await.unwrap(), [row], "{sql}");

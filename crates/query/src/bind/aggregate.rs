@@ -285,12 +285,15 @@ impl Binder<'_> {
             separator =
                 Expr::new(Kind::Case, Type::Text, vec![expr::is_null(arg.clone()), separator, text(", \n ")]);
         }
-        let mut call = call.clone();
-        // `DISTINCT` sorts by the values, not by their text.
-        if call.template.distinct && call.template.order.is_empty() {
-            call.template.order.push(SortKey::ascending(guarded(arg.clone(), &call.template.filter)));
+        let (mut call, mut args) = (call.clone(), vec![item, separator]);
+        // `DISTINCT` compares and sorts the values, not their text.
+        if call.template.distinct {
+            args.push(arg.clone());
+            if call.template.order.is_empty() {
+                call.template.order.push(SortKey::ascending(guarded(arg.clone(), &call.template.filter)));
+            }
         }
-        let items = self.reduce(&call, Reduce::Concat, vec![item, separator], Type::Text);
+        let items = self.reduce(&call, Reduce::Concat, args, Type::Text);
         let opened = self.typer.call("||", vec![text("["), items])?;
         Ok(expr::cast(self.typer.call("||", vec![opened, text("]")])?, &ty))
     }

@@ -116,7 +116,6 @@ impl Binder<'_> {
             }
             return Ok(Some(first));
         }
-        self.note_position(item);
         ordinal(item, "GROUP BY", outputs.len())
     }
 

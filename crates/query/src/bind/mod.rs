@@ -66,7 +66,6 @@ struct Binder<'a> {
     effort: Effort,
     relation_count: usize,
     in_view: bool,
-    param_for_position: bool,
     /// Names the clause, while it is one whose columns are positions in a row. It allows no subquery.
     over_one_row: Option<&'static str>,
     /// The enclosing `SELECT`s, outermost first.
@@ -168,7 +167,6 @@ impl<'a> Binder<'a> {
             effort: Effort::Full,
             relation_count: 0,
             in_view: false,
-            param_for_position: false,
             over_one_row: None,
             levels: Vec::new(),
             ctes: Vec::new(),

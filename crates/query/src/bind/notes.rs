@@ -11,7 +11,7 @@ use lg_types::Result;
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type};
 
-use super::types::is_declared;
+use super::types::declared_columns;
 use super::{Binder, Field, Namespace};
 use crate::System;
 use crate::plan::{Id, expr};
@@ -51,7 +51,8 @@ pub fn take_notes(
     let mut binder = Binder { typer: Typer::noting_literals(), ..Binder::new(Namespace { catalog, system }) };
     binder.notes = Some(Notes::default());
     let (headings, root) = binder.settled_query(query)?;
-    let declared = root.columns.iter().map(|column| is_declared(&root.plan, column.id)).collect();
+    let declared = declared_columns(&root.plan, &binder.shared);
+    let declared = root.columns.iter().map(|column| declared.contains(&column.id)).collect();
     let columns = headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty)).collect();
     let literals = binder.typer.literals.unwrap_or_default();
     Ok((columns, Notes { literals, declared, ..binder.notes.unwrap_or_default() }))

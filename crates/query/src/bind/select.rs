@@ -218,7 +218,6 @@ impl Binder<'_> {
 
     /// The target that an item of `ORDER BY` or `DISTINCT ON` stands for. It adds one if need be.
     fn target<'q>(&mut self, item: &'q ast::Expr, clause: &str, targets: &mut Targets<'q>) -> Result<usize> {
-        self.note_position(item);
         if let Some(index) = ordinal(item, clause, targets.shown)? {
             return Ok(index);
         }
@@ -245,12 +244,6 @@ impl Binder<'_> {
             targets.written.push(Some(item));
             targets.all.len() - 1
         }))
-    }
-
-    /// In this place a literal would be an output's position, or else a mistake.
-    pub(super) fn note_position(&mut self, item: &ast::Expr) {
-        let unsigned = if let ast::Expr::Operator { left: None, right, .. } = item { right } else { item };
-        self.param_for_position |= matches!(unsigned, ast::Expr::Param(_));
     }
 
     /// `ORDER BY` on anything but a `SELECT`: it sees only the result's columns.

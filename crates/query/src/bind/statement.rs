@@ -30,8 +30,6 @@ pub struct Bound {
     pub relations: Vec<String>,
     /// What else its role must be allowed.
     pub privileges: Vec<(String, Privilege)>,
-    /// A parameter stands where a literal would not be a value, as in `ORDER BY 1`.
-    pub param_for_position: bool,
 }
 
 /// What names can mean.
@@ -79,17 +77,7 @@ impl<'a> Namespace<'a> {
 impl Binder<'_> {
     fn finish(mut self, relation: Relation, returns: bool) -> Result<Bound> {
         let (headings, mut root) = self.settle(relation)?;
-        let Binder {
-            typer,
-            names,
-            tables,
-            mut shared,
-            firsts,
-            relations,
-            privileges,
-            param_for_position,
-            ..
-        } = self;
+        let Binder { typer, names, tables, mut shared, firsts, relations, privileges, .. } = self;
         let params = typer.finish();
         for rooted in shared.iter_mut().chain([&mut root]).filter(|_| !firsts.is_empty()) {
             rooted.plan.each_expr(&mut |expr| {
@@ -102,17 +90,6 @@ impl Binder<'_> {
         }
         let types = root.columns.iter().map(|column| column.ty.clone());
         let columns = returns.then(|| headings.into_iter().zip(types).collect());
-        Ok(Bound {
-            root,
-            columns,
-            params,
-            shared,
-            firsts,
-            tables,
-            names,
-            relations,
-            privileges,
-            param_for_position,
-        })
+        Ok(Bound { root, columns, params, shared, firsts, tables, names, relations, privileges })
     }
 }

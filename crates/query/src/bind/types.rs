@@ -1,11 +1,15 @@
 //! What only the catalog or a plan can tell about a type.
 
+use std::collections::BTreeMap;
+
 use lg_catalog::Catalog;
 use lg_syntax::ast;
 use lg_types::{Error, Result};
-use lg_value::{Coercion, Kind, Type};
+use lg_value::{Coercion, Expr, Kind, Type};
 
-use crate::plan::{Id, Op, Plan, expr};
+use super::Bound;
+use crate::plan::expr::ONLY_ROW;
+use crate::plan::{Aggregate, Column, Held, Id, Ids, Op, Plan, Reduce, Rooted, Source};
 
 /// As [`lg_bind::data_type`]. In PostgreSQL each table and view also names a type, which is refused here.
 pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
@@ -17,14 +21,63 @@ pub fn data_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Type> {
     })
 }
 
-/// Whether a table or a cast gave the column its type, so that any precision was not worked out from operands.
-pub(super) fn is_declared(plan: &Plan, column: Id) -> bool {
-    plan.ops().into_iter().any(|op| match op {
-        Op::Scan(scan) => scan.columns.iter().any(|(own, _)| own.id == column),
-        Op::Compute(computed) => computed.iter().filter(|(own, _)| own.id == column).any(|(_, value)| {
-            value.kind == Kind::Cast(Coercion::Explicit)
-                || expr::as_column(value).is_some_and(|copied| is_declared(plan, copied))
-        }),
-        _ => false,
+/// The columns that have their types from a table or a cast, so that any precision was not worked out from operands.
+pub(super) fn declared_columns(root: &Plan, shared: &[Rooted]) -> Ids {
+    let mut sources: BTreeMap<Id, Vec<Expr>> = BTreeMap::new();
+    let mut define = |column: &Column, from: Vec<Expr>| drop(sources.insert(column.id, from));
+    for op in shared.iter().map(|rooted| &rooted.plan).chain([root]).flat_map(Plan::ops) {
+        let across = |rows: &[Vec<Expr>], at: usize| rows.iter().map(|row| row[at].clone()).collect();
+        match op {
+            Op::Scan(scan) => scan.columns.iter().for_each(|(column, _)| define(column, Vec::new())),
+            Op::Held(Held { source: Source::Shared(index), columns, .. }) => columns
+                .iter()
+                .for_each(|(column, at)| define(column, vec![shared[*index].columns[*at].expr()])),
+            Op::Compute(computed) => {
+                computed.iter().for_each(|(column, value)| define(column, vec![value.clone()]))
+            }
+            Op::Aggregate(Aggregate { keys, calls, .. }) => {
+                keys.iter().for_each(|(column, key)| define(column, vec![key.clone()]));
+                let kept = calls.iter().filter(|(_, call)| call.reduce == Reduce::Any);
+                kept.for_each(|(column, call)| define(column, call.args.clone()));
+            }
+            Op::Values { columns, rows } | Op::Union { columns, sources: rows } => {
+                columns.iter().enumerate().for_each(|(at, column)| define(column, across(rows, at)))
+            }
+            _ => {}
+        }
+    }
+    // A column has a higher number than those that it is made from.
+    sources.into_iter().fold(Ids::default(), |mut declared, (id, from)| {
+        declared.extend(from.iter().all(|source| is_declared(source, &declared)).then_some(id));
+        declared
     })
+}
+
+fn is_declared(value: &Expr, columns: &Ids) -> bool {
+    let declared = |arg| is_declared(arg, columns);
+    match (&value.kind, &value.args[..]) {
+        (Kind::Cast(how), _) => *how == Coercion::Explicit,
+        (Kind::Column(id), _) => columns.contains(id),
+        (Kind::External(ONLY_ROW), [_, only]) => declared(only),
+        (Kind::Coalesce | Kind::List, args) => args.iter().all(declared),
+        (Kind::Case, [branches @ .., otherwise]) | (Kind::Switch, [_, branches @ .., otherwise]) => {
+            branches.iter().skip(1).step_by(2).chain([otherwise]).all(declared)
+        }
+        _ => false,
+    }
+}
+
+impl Bound {
+    /// The columns of a table that is made to hold the result. A precision that nobody declared would round later writes.
+    pub fn table_columns(&self) -> Vec<(String, Type)> {
+        let declared = declared_columns(&self.root.plan, &self.shared);
+        // A `char(n)` needs its length, since it is held without its padding.
+        let keeps = |column: &Column| {
+            declared.contains(&column.id)
+                || matches!(column.ty.element().unwrap_or(&column.ty), Type::Char(_))
+        };
+        (self.columns.iter().flatten().zip(&self.root.columns))
+            .map(|((name, ty), column)| (name.clone(), if keeps(column) { ty.clone() } else { ty.base() }))
+            .collect()
+    }
 }

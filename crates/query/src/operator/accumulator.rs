@@ -278,10 +278,12 @@ impl Accumulator for General {
     fn finish(mut self: Box<Self>, count: usize) -> Result<ArrayRef> {
         self.states.resize(count, Value::Null);
         let Call { args, order, distinct, .. } = &self.call;
+        let spellings = if args.len() == 3 && self.call.reduce == Reduce::Concat { 2 } else { 0 };
         let by_args = |a: &[Value], b: &[Value]| {
             let orders = args
                 .iter()
                 .enumerate()
+                .skip(spellings)
                 .map(|(at, arg)| a[at].comparable(&arg.ty).compare(&b[at].comparable(&arg.ty)));
             orders.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then)
         };

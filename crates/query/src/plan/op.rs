@@ -223,7 +223,7 @@ pub enum Reduce {
     /// The first value that is not NULL.
     Any,
     Array,
-    /// Text, with a separator.
+    /// Text, with a separator. A third argument is the value that the text spells, which `DISTINCT` then compares.
     Concat,
     /// Of sorted values, at a fraction.
     Percentile {

@@ -144,9 +144,4 @@ impl Part {
         };
         Some(cases.lock().entry(case).or_insert_with_key(plan).clone())
     }
-
-    /// Whether it is meant for a few rows, whatever its parameters.
-    pub fn is_narrow(&self) -> bool {
-        matches!(self.bypasses.general.as_deref(), Some(Bypass { whole: Some(whole), .. }) if whole.is_narrow())
-    }
 }

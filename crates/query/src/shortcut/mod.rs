@@ -163,13 +163,6 @@ impl Shortcut {
     pub fn stops_early(&self) -> bool {
         walks(&self.steps).iter().any(|walk| walk.enough.is_some())
     }
-
-    /// Whether it is meant for a few rows of any table, and not merely worth a try.
-    fn is_narrow(&self) -> bool {
-        walks(&self.steps)
-            .iter()
-            .any(|walk| walk.access.index.is_some() || walk.access.reach() <= Reach::ClosedRange)
-    }
 }
 
 /// A call such as `current_setting('app.tenant')` has one value for the statement, and so may be a key.

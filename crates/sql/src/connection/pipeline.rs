@@ -79,7 +79,7 @@ impl Connection {
         let mut bind = |Step { parse, bind, describe, length }: Step| {
             if let Some((text, oids)) = &parse {
                 let declared = oids.iter().map(|&oid| super::declared_type(oid).ok());
-                unnamed = session.cached(text, &declared.collect::<Option<Vec<Type>>>()?, false)?;
+                unnamed = Some(session.cached(text, &declared.collect::<Option<Vec<Type>>>()?)?);
             }
             let statement = match bind.statement {
                 "" => unnamed.clone()?,

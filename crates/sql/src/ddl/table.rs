@@ -92,8 +92,8 @@ impl Editor<'_> {
     ) -> Result<Output> {
         let bound = self.session.bound_query(query).await?;
         refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
-        for (name, ty) in bound.columns.iter().flatten() {
-            plain_column(&mut table, name.clone(), ty.clone())?;
+        for (name, ty) in bound.table_columns() {
+            plain_column(&mut table, name, ty)?;
         }
         row_id_column(&mut table);
         // Its first rows are part of its creation.

@@ -215,11 +215,6 @@ impl Program {
         self.stages.iter().map(|stage| &stage.body).chain([&self.body])
     }
 
-    /// Whether the engine is likely to run some of it.
-    pub fn uses_engine(&self) -> bool {
-        self.bodies().any(|body| matches!(&body.source().source, Source::Query(part) if !part.is_narrow()))
-    }
-
     /// Whether [`Session::apply`](crate::session::Session::apply) can run it.
     pub fn runs_at_owner(&self) -> bool {
         match (&self.point, &self.body) {

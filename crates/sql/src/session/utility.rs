@@ -36,7 +36,8 @@ impl Session {
             Command::Reset(None) => self.reset_all().map(|()| "RESET")?,
             Command::Show(name) => return self.show(name.as_deref()),
             Command::Prepare { name, types, text } => {
-                let types: Vec<_> = types.iter().map(lg_bind::data_type).collect::<Result<_>>()?;
+                let types: Vec<_> =
+                    types.iter().map(|ty| Ok(lg_bind::data_type(ty)?.base())).collect::<Result<_>>()?;
                 let statement = self.prepare(text, &types).await?;
                 self.keep_statement(name, statement).map(|()| "PREPARE")?
             }
