@@ -10,7 +10,6 @@ import sys
 import asyncpg
 from lib import cluster, verdict
 
-
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
