@@ -79,10 +79,12 @@ impl Identity {
     }
 }
 
+/// A file with a bad sector counts as missing too. What could be read of it would pass for an older file.
 pub async fn read_if_present(disk: &dyn Disk, file: &str) -> io::Result<Bytes> {
-    match disk.read(file, 0, usize::MAX).await {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
-        result => result,
+    match lg_shard::disk::salvage(disk, file).await {
+        Ok(found) if found.unreadable.is_empty() => Ok(found.data),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(Bytes::new()),
     }
 }
 
@@ -180,5 +182,22 @@ mod tests {
         let mut file = encode(ClusterId(77)).repeat(COPIES);
         (0..COPIES).for_each(|copy| file[copy * COPY_BYTES + copy % COPY_BYTES] ^= 4);
         assert_eq!(decode(&file), Some(ClusterId(77)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_start_reads_only_what_the_device_has() {
+        let disk = lg_shard::MemoryDisk::new(1);
+        disk.replace(FILE, "synced".into()).await.unwrap();
+        disk.write(FILE, 6, " written".into()).await.unwrap();
+        disk.put_in_cache(FILE, 14, " failed".into());
+        assert_eq!(read_if_present(&*disk, FILE).await.unwrap(), "synced written");
+        disk.crash();
+        assert_eq!(disk.read(FILE, 0, usize::MAX).await.unwrap(), "synced written");
+
+        disk.set_unreadable(true);
+        assert!(read_if_present(&*disk, FILE).await.is_err());
+        disk.set_unreadable(false);
+        disk.spoil(FILE, 3);
+        assert_eq!(read_if_present(&*disk, FILE).await.unwrap(), "");
     }
 }

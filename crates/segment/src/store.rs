@@ -3,10 +3,14 @@
 //! Every copy that is ever written gets a file name of its own. So deleting a copy that nobody wanted
 //! a moment ago cannot remove one that a repair has written since.
 
+mod verify;
+
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -69,17 +73,39 @@ impl Store {
         let (released, released_queue) = mpsc::channel(MAX_NOTICES);
         let indexes = crate::cache(config.index_cache_bytes, 4);
         let store = Arc::new(Store { host, disk, control, files: ArcSwap::default(), indexes, suspects });
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
         for file in store.disk.list(DIR).await.map_err(disk_error)? {
             let name = format!("{DIR}/{}", file.name);
             if name.ends_with(".new") {
-                store.disk.remove(&name).await.map_err(disk_error)?;
+                store.delete(&name).await;
             } else if let Some((table, shard)) = parse_name(&file.name) {
-                store.add(Stored { name, table, shard, damaged: false.into(), range: OnceLock::new() }).await;
+                let file = Stored { name, table, shard, damaged: false.into(), range: OnceLock::new() };
+                copies.entry(shard).or_default().push(file);
             }
+        }
+        for copies in copies.into_values() {
+            store.add(store.choose(copies).await?).await;
         }
         store.serve(net);
         net.serve(move |_, Released(shards), _| drop(released.try_send(shards)));
         Ok((store, Notices { suspects: suspects_queue, released: released_queue }))
+    }
+
+    /// A crash can bring back the damaged file that a repair replaced. None is deleted unless a sound one stays.
+    async fn choose(&self, mut copies: Vec<Stored>) -> Result<Stored> {
+        if copies.len() > 1 {
+            for copy in &copies {
+                copy.damaged.store(copy.verify(&*self.disk, Duration::ZERO).await.is_err(), Relaxed);
+            }
+            copies.sort_by_key(|copy| copy.damaged.load(Relaxed));
+        }
+        let kept = copies.remove(0);
+        for other in copies.iter().filter(|_| !kept.damaged.load(Relaxed)) {
+            // A killed process may not have synced its name.
+            self.disk.sync(&kept.name).await.map_err(disk_error)?;
+            self.delete(&other.name).await;
+        }
+        Ok(kept)
     }
 
     fn serve(self: &Arc<Self>, net: &Net) {
@@ -167,7 +193,11 @@ impl Store {
             _ => files.clone(),
         });
         self.indexes.remove(&file.shard);
-        if let Err(error) = self.disk.remove(&file.name).await {
+        self.delete(&file.name).await;
+    }
+
+    async fn delete(&self, name: &str) {
+        if let Err(error) = self.disk.remove(name).await {
             tracing::warn!("an unused shard could not be deleted: {error}");
         }
     }

@@ -11,20 +11,18 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lg_mux::{Lane, Net};
+use lg_types::KeyRange;
 use lg_types::cluster::Control;
-use lg_types::{KeyRange, Result, error};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::format::Label;
 use crate::protocol::{Damaged, InUse};
-use crate::store::{Store, Stored, checksum_error, disk_error};
-use crate::{Config, ShardRef};
+use crate::store::{Store, Stored};
+use crate::{Config, SegmentId, ShardRef};
 
-/// A scrub reads one chunk each pause: 20 MiB a second at most.
-const SCRUB_CHUNK_BYTES: usize = 512 << 10;
+/// After each chunk, which makes 20 MiB a second at most.
 const SCRUB_PAUSE: Duration = Duration::from_millis(25);
-/// What seems to take longer has met a pause or a leap of the clock, which must not put the next pass off for years.
+/// What seems to take longer has met a pause or a leap of the clock, which must not put the next sweep off for years.
 const LONGEST_STEP: Duration = Duration::from_secs(60);
 
 /// Gathers released files into one question, and spaces out retries.
@@ -42,66 +40,70 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    /// Rests twenty times as long as it works, so a large store's scrubs are days apart.
     pub async fn scrub_forever(&self) {
-        let mut rest = self.config.scrub_rest / 6;
-        loop {
-            sleep(rest).await;
-            let mut worked = Duration::ZERO;
-            for shard in self.store.files.load_full().keys() {
-                let started = Instant::now();
-                self.scrub(*shard, SCRUB_PAUSE).await;
-                worked += started.elapsed().min(LONGEST_STEP);
+        let passes = async {
+            sleep(self.config.scrub_rest / 6).await;
+            // Or a node that restarts more often than a pass takes would never reach its last files.
+            let start = ShardRef { segment: SegmentId(self.store.host.random()), position: 0 };
+            loop {
+                let files = self.store.files.load_full();
+                for (&shard, _) in files.range(start..).chain(files.range(..start)) {
+                    self.scrub(shard, SCRUB_PAUSE).await;
+                }
+                sleep(self.config.scrub_rest).await;
             }
-            rest = self.config.scrub_rest.max(20 * worked);
+        };
+        futures::future::join(passes, self.check_damaged_forever()).await;
+    }
+
+    /// What made a file unreadable may have passed, and a segment that lacks three shards gets no repair.
+    async fn check_damaged_forever(&self) {
+        loop {
+            sleep(self.config.scrub_rest / 12).await;
+            for (count, file) in (1..).zip(self.store.files.load_full().values()) {
+                if file.damaged.load(Relaxed) {
+                    self.scrub(file.shard, SCRUB_PAUSE).await;
+                } else if count % FILES_A_TURN == 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
         }
     }
 
     pub async fn scrub_suspects(&self, mut suspects: mpsc::Receiver<ShardRef>) {
         while let Some(shard) = suspects.recv().await {
-            self.scrub(shard, Duration::ZERO).await;
+            if self.store.files.load().get(&shard).is_some_and(|file| !file.damaged.load(Relaxed)) {
+                self.scrub(shard, Duration::ZERO).await;
+            }
         }
     }
 
     /// A damaged file stays until a repair replaces it, since its other pages may still be needed.
     async fn scrub(&self, shard: ShardRef, pause: Duration) {
-        let sound =
-            || self.store.files.load().get(&shard).filter(|file| !file.damaged.load(Relaxed)).cloned();
-        let Some(file) = sound() else { return };
-        let Err(error) = self.verify(&file, pause).await else { return };
-        if sound().is_some_and(|current| Arc::ptr_eq(&current, &file)) {
-            tracing::warn!("{} is damaged and will be rebuilt: {}", file.name, error.message);
-            file.damaged.store(true, Relaxed);
-            self.store.host.meters.shards_damaged.add(1);
-            let (map, range) = (self.control.map(), self.range(&file).await);
-            let owners: BTreeSet<_> =
-                map.tablets_in(file.table, &range).map(|tablet| tablet.owner.node).collect();
-            owners.into_iter().for_each(|owner| self.net.notify(owner, Lane::Commit, &Damaged));
+        let current = || self.store.files.load().get(&shard).cloned();
+        let Some(file) = current() else { return };
+        let verdict = file.verify(&*self.store.disk, pause).await;
+        let is_current = current().is_some_and(|current| Arc::ptr_eq(&current, &file));
+        if !is_current || file.damaged.swap(verdict.is_err(), Relaxed) == verdict.is_err() {
+            return;
         }
-    }
-
-    async fn verify(&self, file: &Stored, pause: Duration) -> Result<()> {
-        let Label { body, .. } = self.label(file).await?;
-        let mut crc = crc32fast::Hasher::new();
-        for offset in body.range().step_by(SCRUB_CHUNK_BYTES) {
-            let chunk =
-                self.store.disk.read(&file.name, offset, SCRUB_CHUNK_BYTES).await.map_err(disk_error)?;
-            crc.update(&chunk);
-            sleep(pause).await;
+        match verdict {
+            Ok(()) => tracing::info!("{} can be read again, and is sound", file.name),
+            Err(error) => {
+                tracing::warn!("{} is damaged and will be rebuilt: {}", file.name, error.message);
+                self.store.host.meters.shards_damaged.add(1);
+            }
         }
-        if crc.finalize() == body.crc { Ok(()) } else { Err(checksum_error()) }
-    }
-
-    async fn label(&self, file: &Stored) -> Result<Label> {
-        let label =
-            Label::decode(&self.store.disk.read(&file.name, 0, Label::BYTES).await.map_err(disk_error)?)?;
-        if label.shard == file.shard { Ok(label) } else { Err(error!(DATA_CORRUPTED, "it is another shard")) }
+        let (map, range) = (self.control.map(), self.range(&file).await);
+        let owners: BTreeSet<_> =
+            map.tablets_in(file.table, &range).map(|tablet| tablet.owner.node).collect();
+        owners.into_iter().for_each(|owner| self.net.notify(owner, Lane::Commit, &Damaged));
     }
 
     /// A file whose label is damaged could belong anywhere in its table.
     async fn range(&self, file: &Stored) -> KeyRange {
         if file.range.get().is_none()
-            && let Ok(label) = self.label(file).await
+            && let Ok(label) = file.label(&*self.store.disk).await
         {
             file.range.get_or_init(|| label.range);
         }

@@ -27,31 +27,41 @@ pub(crate) struct Frame {
     len: usize,
 }
 
-impl Frame {
-    /// The frame that `data` starts with, if it is whole.
-    pub fn parse(data: &Bytes) -> io::Result<Option<Frame>> {
-        let Some(header) = data.first_chunk::<HEADER_BYTES>().filter(|header| header.starts_with(&MAGIC))
-        else {
-            return Ok(None);
-        };
+/// What a block claims, with nothing checked.
+pub(crate) struct Header {
+    checksum: u32,
+    len: usize,
+    version: u32,
+    pub salt: u64,
+    pub number: u64,
+    oldest: u64,
+}
+
+impl Header {
+    pub fn of(data: &[u8]) -> Option<Header> {
+        let header = data.first_chunk::<HEADER_BYTES>().filter(|header| header.starts_with(&MAGIC))?;
         let word = |at: usize| u32::from_le_bytes(std::array::from_fn(|byte| header[at + byte]));
         let long = |at: usize| u64::from(word(at)) | u64::from(word(at + 4)) << 32;
-        let len = word(8) as usize;
+        let (checksum, len, version) = (word(4), word(8) as usize, word(12));
+        Some(Header { checksum, len, version, salt: long(16), number: long(24), oldest: long(32) })
+    }
+}
+
+impl Frame {
+    /// The frame that `data` starts with, if it is whole. Its version is heeded, so it must be no client's bytes.
+    pub fn parse(data: &Bytes) -> io::Result<Option<Frame>> {
+        let Some(Header { checksum, len, version, salt, number, oldest }) = Header::of(data) else {
+            return Ok(None);
+        };
         let size = (HEADER_BYTES + len).next_multiple_of(BLOCK);
-        if size > data.len() || crc32fast::hash(&data[8..HEADER_BYTES + len]) != word(4) {
+        if size > data.len() || crc32fast::hash(&data[8..HEADER_BYTES + len]) != checksum {
             return Ok(None);
         }
-        if word(12) != VERSION {
-            let message = format!("the journal has format {}, and this program reads {VERSION}", word(12));
+        if version != VERSION {
+            let message = format!("the journal has format {version}, and this program reads {VERSION}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        Ok(Some(Frame {
-            salt: long(16),
-            number: long(24),
-            oldest: long(32),
-            blocks: data.slice(..size),
-            len,
-        }))
+        Ok(Some(Frame { salt, number, oldest, blocks: data.slice(..size), len }))
     }
 
     pub fn entries(&self) -> &[u8] {

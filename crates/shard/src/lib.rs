@@ -6,7 +6,7 @@
 //! - [`protocol`] is what owners send.
 //! - `shelf` decides, with `fence` for tokens and `tail` for each log's shards. It does no I/O.
 //! - `journal` turns the shelf's changes into checksummed frames, and `ring` keeps those in files.
-//! - `scrub` rereads those files.
+//! - `scan` finds the frames in those files, and `scrub` rereads them.
 //! - `store` joins them to the network and the [`Disk`].
 
 pub mod coding;
@@ -15,6 +15,7 @@ mod fence;
 mod journal;
 pub mod protocol;
 mod ring;
+mod scan;
 mod scrub;
 mod shelf;
 mod store;

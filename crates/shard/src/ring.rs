@@ -6,14 +6,14 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lg_types::Host;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::Disk;
-use crate::disk::BLOCK;
+use crate::disk::{BLOCK, salvage};
 use crate::journal::Frame;
+use crate::scan::Scanned;
 
 pub(crate) const DIR: &str = "journal";
 const FULL_RETRY: Duration = Duration::from_millis(250);
@@ -48,8 +48,9 @@ pub(crate) struct Spares {
 }
 
 impl Spares {
-    pub fn contains(&self, name: &str) -> bool {
-        self.names.iter().any(|spare| spare == name)
+    /// Whether it was a spare, which it is no longer.
+    pub fn retire(&mut self, name: &str) -> bool {
+        self.names.extract_if(.., |spare| spare == name).count() > 0
     }
 
     /// The journal has no file to go on to, and cannot make one.
@@ -62,46 +63,52 @@ impl Spares {
 pub(crate) struct Found {
     /// The needed frames, in order.
     pub frames: Vec<Frame>,
-    /// A frame is missing before the last. A torn write can only cost the last one.
+    /// A frame is missing before the last, or one after it may be unreadable. A torn write can only cost the last one.
     pub damaged: bool,
 }
 
 impl Ring {
     pub async fn open(host: &Host, disk: Arc<dyn Disk>, file_bytes: usize) -> io::Result<(Ring, Found)> {
-        let (mut files, mut spares) = (Vec::new(), Spares::default());
+        let (mut names, mut contents, mut spares) = (Vec::new(), Vec::new(), Spares::default());
         for file in disk.list(DIR).await? {
             let Ok(number) = file.name.parse::<u64>() else { continue };
             spares.next_number = spares.next_number.max(number + 1);
             let name = format!("{DIR}/{}", file.name);
-            let data = disk.read(&name, 0, usize::MAX).await?;
-            files.push((name, file.len as usize, host.blocking(move || scan(&data)).await?));
+            contents.push(salvage(&*disk, &name).await?);
+            names.push(name);
         }
-        let all = || files.iter().flat_map(|(_, _, frames)| frames);
-        // The first block of a file is never inside another frame, so its salt is the true one.
-        let salt = all().min_by_key(|(offset, _)| *offset).map(|(_, frame)| frame.salt);
-        let genuine = || all().map(|(_, frame)| frame).filter(|frame| Some(frame.salt) == salt);
-        let (oldest, last) =
-            genuine().max_by_key(|frame| frame.number).map_or((1, 0), |last| (last.oldest, last.number));
-        let is_needed = |frame: &Frame| Some(frame.salt) == salt && frame.number >= oldest;
+        let files = host.blocking(move || Scanned::all(contents)).await?;
+        let all = || files.iter().flat_map(|file| &file.frames).map(|(_, frame)| frame);
+        let newest = all().max_by_key(|frame| frame.number);
+        let (oldest, last) = newest.map_or((1, 0), |last| (last.oldest, last.number));
 
         let (mut used, mut unfinished, mut frames) = (Vec::new(), Vec::new(), Vec::new());
-        for (name, len, found) in &files {
-            let needed: Vec<Frame> = found.iter().map(|(_, frame)| frame.clone()).filter(is_needed).collect();
-            // A killed process may have left a file that was never synced.
-            disk.sync(name).await?;
-            match needed.iter().map(|frame| frame.number).max() {
-                Some(last_frame) => used.push(UsedFile { name: name.clone(), last_frame }),
-                None if *len >= file_bytes => spares.names.push(name.clone()),
-                None => unfinished.push(name.clone()),
+        let (mut offset, mut may_hide_next) = (file_bytes, false);
+        for (name, file) in names.into_iter().zip(&files) {
+            let needed = || file.frames.iter().filter(|(_, frame)| frame.number >= oldest);
+            match needed().max_by_key(|(_, frame)| frame.number) {
+                Some((start, frame)) => {
+                    used.push(UsedFile { name, last_frame: frame.number });
+                    if frame.number == last {
+                        let end = start + frame.blocks.len();
+                        may_hide_next |= file.may_hide(last + 1, end);
+                        // Goes on in the same file, so that a restart needs no free space.
+                        offset = if file.is_readable() { end } else { file_bytes };
+                    }
+                }
+                // It is deleted after the first write, which records any loss.
+                None if !file.is_readable() => {
+                    used.push(UsedFile { name, last_frame: 0 });
+                    may_hide_next |= file.may_hide(last + 1, 0);
+                }
+                None if file.len() >= file_bytes => spares.names.push(name),
+                None => unfinished.push(name),
             }
-            frames.extend(needed);
+            frames.extend(needed().map(|(_, frame)| frame.clone()));
         }
         used.sort_by_key(|file| file.last_frame);
         frames.sort_by_key(|frame| frame.number);
-        let damaged = !frames.iter().map(|frame| frame.number).eq(oldest..=last);
-        // Goes on in the same file, so that a restart needs no free space.
-        let newest = all().find(|(_, frame)| is_needed(frame) && frame.number == last);
-        let offset = newest.map_or(file_bytes, |(offset, frame)| offset + frame.blocks.len());
+        let damaged = may_hide_next || !frames.iter().map(|frame| frame.number).eq(oldest..=last);
         let ring = Ring {
             disk,
             file_bytes,
@@ -121,8 +128,8 @@ impl Ring {
         Ok(())
     }
 
-    pub fn spares(&self) -> watch::Receiver<Spares> {
-        self.spares.subscribe()
+    pub fn spares(&self) -> watch::Sender<Spares> {
+        self.spares.clone()
     }
 
     /// If the files are much larger than what is needed of them, the last frame of the oldest.
@@ -142,7 +149,9 @@ impl Ring {
 
     /// Returns once the frame is durable. On a full disk it waits.
     pub async fn write(&mut self, frame: Frame) -> io::Result<()> {
-        if self.offset + frame.blocks.len() > self.file_bytes {
+        let is_suspect = self.used.back().is_some_and(|file| file.last_frame <= self.suspect_through);
+        let can_leave = || !self.spares.borrow().names.is_empty();
+        if self.offset + frame.blocks.len() > self.file_bytes || is_suspect && can_leave() {
             let _ = self.spares.subscribe().wait_for(|spares| !spares.names.is_empty()).await;
             let Some(name) = take_spare(&self.spares) else { return Box::pin(self.write(frame)).await };
             self.used.push_back(UsedFile { name, last_frame: 0 });
@@ -216,19 +225,7 @@ fn take_spare(spares: &watch::Sender<Spares>) -> Option<String> {
 
 fn has_room(written: io::Result<()>) -> io::Result<bool> {
     match written {
-        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(false),
+        Err(error) if error.kind() == ErrorKind::StorageFull => Ok(false),
         other => other.map(|()| true),
     }
-}
-
-/// Every whole frame in a file, with its offset: also those after a bad one, and those of earlier laps.
-pub(crate) fn scan(data: &Bytes) -> io::Result<Vec<(usize, Frame)>> {
-    let (mut frames, mut offset) = (Vec::new(), 0);
-    while offset < data.len() {
-        let frame = Frame::parse(&data.slice(offset..))?;
-        let size = frame.as_ref().map_or(BLOCK, |frame| frame.blocks.len());
-        frames.extend(frame.map(|frame| (offset, frame)));
-        offset += size;
-    }
-    Ok(frames)
 }

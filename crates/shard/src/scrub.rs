@@ -11,7 +11,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::Disk;
-use crate::ring::{DIR, Spares, scan};
+use crate::ring::{DIR, Spares};
+use crate::scan::scan;
 
 /// The least time between two scrubs of a journal, the store's or control's.
 pub const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -21,7 +22,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub(crate) struct Scrubber {
     pub host: Arc<Host>,
     pub disk: Arc<dyn Disk>,
-    pub spares: watch::Receiver<Spares>,
+    pub spares: watch::Sender<Spares>,
     pub salt: u64,
 }
 
@@ -39,14 +40,20 @@ impl Scrubber {
         // What cannot be read counts as missing.
         for file in self.disk.list(DIR).await.unwrap_or_default() {
             let name = format!("{DIR}/{}", file.name);
-            if !self.spares.borrow().contains(&name)
-                && let Ok(data) = self.disk.reread(&name).await
-            {
-                let frames = self.host.blocking(move || scan(&data)).await.unwrap_or_default();
-                let genuine = frames.iter().filter(|(_, frame)| frame.salt == self.salt);
-                found.extend(genuine.map(|(_, frame)| frame.number));
-                sleep(PAUSE).await;
+            match self.disk.reread(&name).await {
+                Ok(data) => {
+                    let salt = self.salt;
+                    let frames = self.host.blocking(move || scan(&data, salt)).await.unwrap_or_default();
+                    found.extend(frames.iter().map(|(_, frame)| frame.number));
+                }
+                // A start could not tell a spare that it cannot read from a file that has the newest frames.
+                Err(error) if self.spares.send_if_modified(|spares| spares.retire(&name)) => {
+                    tracing::warn!("a spare journal file is given up: {error}");
+                    let _ = self.disk.remove(&name).await;
+                }
+                Err(_) => {}
             }
+            sleep(PAUSE).await;
         }
         // Those released meanwhile may rightly have been overwritten.
         (*needed().start()..=last).all(|frame| found.contains(&frame))

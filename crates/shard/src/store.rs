@@ -116,7 +116,8 @@ impl Store {
             waiting: VecDeque::new(),
         });
         let (inbox, arrivals, work, failure) = Default::default();
-        let (spares, opened) = (ring.spares(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
+        let (spares, opened) =
+            (ring.spares().subscribe(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
         Ok(Store(Arc::new(Shared {
             boot,
             config,

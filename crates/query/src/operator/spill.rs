@@ -138,7 +138,9 @@ impl Spill {
 
 fn failed(cause: io::Error) -> Error {
     match cause.kind() {
-        io::ErrorKind::StorageFull => error!(DISK_FULL, "could not spill to disk: {cause}"),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            error!(DISK_FULL, "could not spill to disk: {cause}")
+        }
         _ => error!(IO_ERROR, "could not spill to disk: {cause}"),
     }
 }

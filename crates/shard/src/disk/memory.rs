@@ -1,6 +1,6 @@
 //! A disk in memory that fails in the ways real ones do, as a seed decides.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,6 +29,7 @@ struct State {
     rng: fastrand::Rng,
     sync_time: Duration,
     full: bool,
+    reads_fail: bool,
     fail_next_sync: bool,
     stopped: bool,
 }
@@ -38,6 +39,10 @@ struct File {
     /// `None` until the first sync.
     durable: Option<Arc<Vec<u8>>>,
     unsynced: Vec<(usize, Bytes)>,
+    /// What the cache has, and the device never will.
+    cached: Vec<(usize, Bytes)>,
+    /// Reads that include one of these offsets fail.
+    unreadable: BTreeSet<usize>,
 }
 
 impl MemoryDisk {
@@ -47,6 +52,7 @@ impl MemoryDisk {
             rng: fastrand::Rng::with_seed(seed),
             sync_time: Duration::ZERO,
             full: false,
+            reads_fail: false,
             fail_next_sync: false,
             stopped: false,
         };
@@ -59,6 +65,7 @@ impl MemoryDisk {
         *stopped = false;
         files.retain(|_, file| file.durable.is_some() || rng.bool());
         for file in files.values_mut() {
+            file.cached.clear();
             let contents = Arc::make_mut(file.durable.get_or_insert_default());
             for (mut offset, mut data) in file.unsynced.drain(..) {
                 let kept_of_two = rng.u8(0..=2);
@@ -76,7 +83,7 @@ impl MemoryDisk {
     pub fn image(&self) -> Image {
         let files = &self.state.lock().files;
         let synced = files.iter().filter(|(_, file)| file.durable.is_some());
-        let copy = |file: &File| File { durable: file.durable.clone(), unsynced: Vec::new() };
+        let copy = |file: &File| File { durable: file.durable.clone(), ..File::default() };
         Image(synced.map(|(name, file)| (name.clone(), copy(file))).collect())
     }
 
@@ -110,6 +117,21 @@ impl MemoryDisk {
                 }
             }
         }
+    }
+
+    /// Makes one byte of a file unreadable for good, as a bad sector does.
+    pub fn spoil(&self, name: &str, offset: usize) {
+        self.state.lock().file(name).expect("the file exists").unreadable.insert(offset);
+    }
+
+    /// Reads see `data` until the file leaves the cache, as after a failed sync, or rot under a cached page.
+    pub fn put_in_cache(&self, name: &str, offset: usize, data: Bytes) {
+        self.state.lock().file(name).expect("the file exists").cached.push((offset, data));
+    }
+
+    /// While so, every read fails as if at a bad sector.
+    pub fn set_unreadable(&self, unreadable: bool) {
+        self.state.lock().reads_fail = unreadable;
     }
 
     /// While stalled, no sync returns.
@@ -160,6 +182,16 @@ impl State {
     fn file(&mut self, name: &str) -> io::Result<&mut File> {
         self.files.get_mut(name).ok_or_else(|| io::Error::new(ErrorKind::NotFound, name))
     }
+
+    /// The whole file, if these ranges of it can be read.
+    fn readable(&mut self, name: &str, ranges: &[Range<u64>]) -> io::Result<Arc<Vec<u8>>> {
+        let (all_fail, file) = (self.reads_fail, self.file(name)?);
+        let is_read = |&offset: &usize| ranges.iter().any(|range| range.contains(&(offset as u64)));
+        match all_fail || file.unreadable.iter().any(is_read) {
+            true => Err(io::Error::new(ErrorKind::InvalidData, format!("{name} cannot be read"))),
+            false => Ok(file.contents()),
+        }
+    }
 }
 
 impl File {
@@ -170,7 +202,8 @@ impl File {
 
     fn contents(&self) -> Arc<Vec<u8>> {
         let mut contents = self.durable.clone().unwrap_or_default();
-        self.unsynced.iter().for_each(|(offset, data)| put(Arc::make_mut(&mut contents), *offset, data));
+        let writes = self.cached.iter().chain(&self.unsynced);
+        writes.for_each(|(offset, data)| put(Arc::make_mut(&mut contents), *offset, data));
         contents
     }
 }
@@ -192,13 +225,18 @@ impl Disk for MemoryDisk {
     }
 
     async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
-        let contents = self.state.lock().file(name)?.contents();
+        let range = offset..offset.saturating_add(len as u64);
+        let contents = self.state.lock().readable(name, &[range])?;
         let rest = contents.get(offset as usize..).unwrap_or_default();
         Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
     }
 
+    async fn uncache(&self, name: &str) -> io::Result<()> {
+        self.state.lock().file(name).map(|file| file.cached.clear())
+    }
+
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
-        let contents = self.state.lock().file(name)?.contents();
+        let contents = self.state.lock().readable(name, ranges)?;
         let parts = ranges.iter().map(|range| contents.get(range.start as usize..range.end as usize));
         Ok(parts.collect::<Option<Vec<_>>>().ok_or(ErrorKind::UnexpectedEof)?.concat())
     }

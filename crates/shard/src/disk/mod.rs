@@ -2,9 +2,13 @@
 //!
 //! A write is durable only after a sync. A failed sync is never retried, since the kernel may have
 //! dropped the pages and would report success: from then on, every change to the disk fails.
+//!
+//! Bytes that the device cannot read give `InvalidData`, and a disk that is full, also by a quota, `StorageFull`.
+//! A want of file descriptors says nothing about the disk, so the asynchronous methods wait for it to end.
 
 mod memory;
 mod real;
+mod salvage;
 
 use std::io;
 use std::ops::Range;
@@ -13,6 +17,7 @@ use std::pin::Pin;
 use bytes::Bytes;
 pub use memory::{Image, MemoryDisk};
 pub use real::RealDisk;
+pub use salvage::{Salvaged, salvage};
 use tokio::time::{Instant, sleep_until};
 
 /// The unit of [`Disk::overwrite`].
@@ -36,9 +41,17 @@ pub trait Disk: Send + Sync + 'static {
     /// Up to `len` bytes; fewer only at the file's end. `usize::MAX` reads to the end.
     async fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
 
-    /// The whole file as the device has it, since a cache would hide damage.
+    /// Makes the next reads of a synced file come from the device, since a cache would hide damage.
+    async fn uncache(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// The whole file as the device has it.
     async fn reread(&self, name: &str) -> io::Result<Bytes> {
-        self.read(name, 0, usize::MAX).await
+        self.uncache(name).await?;
+        let data = self.read(name, 0, usize::MAX).await?;
+        // Reading caches it in huge pages, which make every `overwrite` slow.
+        self.uncache(name).await.map(|()| data)
     }
 
     /// The ranges end to end, or `UnexpectedEof`. Call it inside `Host::blocking` or `Host::background`.

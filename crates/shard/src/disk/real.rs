@@ -9,19 +9,21 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lg_types::directory;
 use parking_lot::Mutex;
-use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Disk, FileInfo, Writer};
 
 /// Several times what the journals of a busy node take.
 const RESERVE: u64 = 1 << 30;
+const DESCRIPTOR_RETRY: Duration = Duration::from_millis(50);
 
 thread_local! {
     /// This thread is one writer's own. See [`Disk::host`].
@@ -50,35 +52,45 @@ impl RealDisk {
         }))))
     }
 
+    /// `work` is repeated while it lacks a file descriptor.
     async fn run<T: Send + 'static>(
         &self,
         name: &str,
-        work: impl FnOnce(&Root, &Path) -> io::Result<T> + Send + 'static,
+        work: impl Fn(&Root, &Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (root, path) = (self.0.clone(), self.0.dir.join(name));
-        let work = move || work(&root, &path).map_err(|error| naming(&path, error));
-        if MAY_BLOCK.get() { work() } else { tokio::task::spawn_blocking(work).await? }
+        let mut attempt = move || match work(&root, &path) {
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => None,
+            result => Some(result.map_err(|error| explain(&path, error))),
+        };
+        loop {
+            let once = move || (attempt(), attempt);
+            let outcome;
+            (outcome, attempt) =
+                if MAY_BLOCK.get() { once() } else { tokio::task::spawn_blocking(once).await? };
+            match outcome {
+                Some(result) => return result,
+                None => sleep(DESCRIPTOR_RETRY).await,
+            }
+        }
     }
 
     async fn change(
         &self,
         name: &str,
-        work: impl FnOnce(&Root, &Path) -> io::Result<()> + Send + 'static,
+        work: impl Fn(&Root, &Path) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        if self.0.stopped.load(SeqCst) {
-            return Err(super::stopped());
-        }
-        self.run(name, work).await
+        let unless_stopped = move |root: &Root, path: &Path| match root.stopped.load(SeqCst) {
+            true => Err(super::stopped()),
+            false => work(root, path),
+        };
+        self.run(name, unless_stopped).await
     }
 }
 
 impl Root {
     fn stop_unless(&self, synced: io::Result<()>) -> io::Result<()> {
         synced.inspect_err(|_| self.stopped.store(true, SeqCst))
-    }
-
-    fn sync_name(&self, path: &Path) -> io::Result<()> {
-        self.stop_unless(File::open(parent(path))?.sync_all())
     }
 }
 
@@ -104,15 +116,8 @@ impl Disk for RealDisk {
         self.run(name, move |_, path| read(path, offset, len)).await
     }
 
-    async fn reread(&self, name: &str) -> io::Result<Bytes> {
-        self.run(name, |_, path| {
-            let file = File::open(path)?;
-            uncache(&file)?;
-            let data = read(path, 0, usize::MAX)?;
-            // Reading caches huge pages too, as `overwrite` explains.
-            uncache(&file).map(|()| data)
-        })
-        .await
+    async fn uncache(&self, name: &str) -> io::Result<()> {
+        self.run(name, |_, path| uncache(&File::open(path)?)).await
     }
 
     fn read_ranges_blocking(&self, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
@@ -125,7 +130,7 @@ impl Disk for RealDisk {
                 file.read_exact_at(buffer, offset)
             })
         };
-        read_ranges(&path, ranges, fill).map_err(|error| naming(&path, error))
+        read_ranges(&path, ranges, fill).map_err(|error| explain(&path, error))
     }
 
     fn read_ranges_cached(&self, name: &str, ranges: &[Range<u64>]) -> Option<Vec<u8>> {
@@ -143,7 +148,7 @@ impl Disk for RealDisk {
     async fn sync(&self, name: &str) -> io::Result<()> {
         self.change(name, |root, path| {
             root.stop_unless(File::open(path)?.sync_data())?;
-            root.sync_name(path)
+            root.stop_unless(File::open(parent(path))?.sync_all())
         })
         .await
     }
@@ -196,7 +201,13 @@ impl Disk for RealDisk {
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let from = self.0.dir.join(from);
-        self.change(to, move |root, to| fs::rename(from, to).and_then(|()| root.sync_name(to))).await
+        self.change(to, move |root, to| {
+            // Opened first, since the renaming cannot be repeated.
+            let dir = File::open(parent(to))?;
+            fs::rename(&from, to)?;
+            root.stop_unless(dir.sync_all())
+        })
+        .await
     }
 
     async fn is_nearly_full(&self) -> io::Result<bool> {
@@ -262,6 +273,13 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn naming(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+/// Names the file, and gives the error the kind that [`Disk`] promises.
+fn explain(path: &Path, error: io::Error) -> io::Error {
+    let kind = match Errno::from_io_error(&error) {
+        // The last two are a file system's own failed checks.
+        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => ErrorKind::InvalidData,
+        Some(Errno::DQUOT) => ErrorKind::StorageFull,
+        _ => error.kind(),
+    };
+    io::Error::new(kind, format!("{}: {error}", path.display()))
 }

@@ -1,0 +1,103 @@
+//! Stores that find two copies of a shard, or cannot read their files for a while.
+
+#[allow(dead_code)]
+#[path = "rows/cluster.rs"]
+mod cluster;
+
+use bytes::Bytes;
+use lg_rows::Config;
+use lg_shard::{Disk, MemoryDisk};
+use lg_types::NodeId;
+
+use crate::cluster::{Cluster, SECOND, Table};
+
+const STORE: NodeId = NodeId(2);
+
+/// One segment, which nothing rewrites, and three nodes but node 1 that have a shard of it.
+async fn loaded() -> (Cluster, Table, Vec<NodeId>) {
+    let config = Config { segment_bytes: 1 << 20, tidy_after: 1000 * SECOND, ..Config::tiny() };
+    let (cluster, mut table) = (Cluster::start(9, config).await, Table::new());
+    cluster.load(0..1600, &mut table).await;
+    cluster.settle(2).await;
+    assert_eq!(cluster.trouble(), None);
+    let mut holders = Vec::new();
+    for node in (STORE.0..=8).map(NodeId) {
+        holders.extend((cluster.disk_bytes(node).await > 0).then_some(node));
+    }
+    (cluster, table, holders[..3].to_vec())
+}
+
+async fn files(disk: &MemoryDisk) -> Vec<String> {
+    disk.list("segments").await.unwrap().iter().map(|file| format!("segments/{}", file.name)).collect()
+}
+
+/// Puts a damaged copy beside the disk's only shard, and returns that shard's name.
+async fn add_damaged_copy(disk: &MemoryDisk, copy: &str) -> String {
+    let [sound] = files(disk).await.try_into().unwrap();
+    let mut bytes = disk.reread(&sound).await.unwrap().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    let name = format!("{}-{copy}.parquet", sound.rsplit_once('-').unwrap().0);
+    disk.replace(&name, Bytes::from(bytes)).await.unwrap();
+    sound
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_copies_a_start_keeps_the_sound_one() {
+    let (mut cluster, _, holders) = loaded().await;
+    for copy in ["00000000", "ffffffff"] {
+        cluster.kill(holders[0]);
+        let sound = add_damaged_copy(&cluster.disks[&holders[0]], copy).await;
+        cluster.boot(holders[0]).await;
+        assert_eq!(files(&cluster.disks[&holders[0]]).await, [sound]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_that_can_check_neither_copy_deletes_neither() {
+    let (mut cluster, _, holders) = loaded().await;
+    let disk = cluster.disks[&holders[0]].clone();
+    cluster.kill(holders[0]);
+    add_damaged_copy(&disk, "ffffffff").await;
+    disk.set_unreadable(true);
+    cluster.boot(holders[0]).await;
+    assert_eq!(files(&disk).await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_that_can_be_read_again_count_again() {
+    let (cluster, table, holders) = loaded().await;
+    holders.iter().for_each(|node| cluster.disks[node].set_unreadable(true));
+    cluster.settle(8).await;
+    assert!(cluster.trouble().unwrap().contains("cannot be read"));
+    holders.iter().for_each(|node| cluster.disks[node].set_unreadable(false));
+    cluster.settle(3).await;
+    assert_eq!(cluster.trouble(), None);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_store_rests_no_longer_between_scrubs_than_a_small_one() {
+    let (cluster, mut table) = (Cluster::start(9, Config::tiny()).await, Table::new());
+    cluster.load(0..8000, &mut table).await;
+    cluster.settle(20).await;
+    let (disk, meters) = (&cluster.disks[&STORE], &cluster.nodes[&STORE].0.meters);
+    let pass = SECOND / 40 * files(disk).await.len() as u32;
+    assert!(pass > SECOND, "it takes {pass:?}");
+    for found in 1..=3 {
+        disk.corrupt("segments/").unwrap();
+        cluster.settle(4 + 2 * pass.as_secs_f64().ceil() as u32).await;
+        assert_eq!(meters.shards_damaged.get(), found);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_finds_rot_under_the_cache() {
+    let (cluster, _, holders) = loaded().await;
+    let disk = &cluster.disks[&holders[0]];
+    let [name] = files(disk).await.try_into().unwrap();
+    let sound = disk.reread(&name).await.unwrap();
+    disk.corrupt(&name).unwrap();
+    disk.put_in_cache(&name, 0, sound);
+    cluster.settle(5).await;
+    assert_eq!((cluster.nodes[&holders[0]].0.meters.shards_damaged.get(), cluster.trouble()), (1, None));
+}
