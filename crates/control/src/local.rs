@@ -83,6 +83,14 @@ impl LocalCluster {
         self.change(|planner| planner.set_state(node, state));
     }
 
+    pub fn set_machine(&self, node: NodeId, machine: &str) {
+        self.change(|planner| planner.update_node(node, |node| node.machine = machine.into()));
+    }
+
+    pub fn set_plan(&self, node: NodeId, plan: NodePlan) {
+        self.change(|planner| planner.set_plan(node, plan));
+    }
+
     /// Sets `move_to`, as the balancer would. [`Command::Reassign`] moves a tablet by force.
     pub fn request_move(&self, tablet: TabletId, to: NodeId) {
         self.change(|planner| planner.request_move(tablet, Some(to)));

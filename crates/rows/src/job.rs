@@ -17,6 +17,7 @@ use crate::manifest::Run;
 use crate::memtable::{self, Memtable};
 use crate::redundancy::{Audit, Findings, Repair};
 use crate::rows::State;
+use crate::spread::Spreading;
 use crate::{Rows, Storage};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -39,6 +40,7 @@ pub(crate) enum Work {
     Compact(Compaction),
     Audit(Audit),
     Repair(Repair),
+    Spread(Spreading),
 }
 
 /// What a [`Job`] did.
@@ -100,26 +102,31 @@ impl Rows {
         let (manifest, is_undisturbed) = (self.manifest(), self.is_undisturbed(map));
         let work =
             self.redundancy.next(&self.storage, &manifest, map, now, is_undisturbed).or_else(|| {
-                let (runs, layout) = (&manifest.runs, self.layout.as_ref()?);
-                let segment_bytes = self.storage.config.segment_bytes as u64;
-                if self.sheds && !manifest.is_within(&self.range) {
-                    return Some(Work::Compact(Compaction::of_everything(
-                        runs,
-                        &self.range,
-                        layout,
-                        segment_bytes,
-                    )));
-                }
-                Compaction::pick(runs, &self.range, layout, segment_bytes, is_quiet).map(Work::Compact)
+                // Spreading and compaction take turns, since either can go on for hours.
+                let compaction = self.next_compaction(is_quiet);
+                let is_due = compaction.is_none() || !self.redundancy.has_spread;
+                let spread = is_due.then(|| self.next_spreading(map, now)).flatten();
+                self.redundancy.has_spread = spread.is_some();
+                spread.map(Work::Spread).or(compaction.map(Work::Compact))
             })?;
         let job = self.job(work);
         (self.maintaining, self.maintain_at) = (Arc::downgrade(&job.claim), now + RETRY_AFTER);
         Some(job)
     }
 
+    fn next_compaction(&self, is_quiet: bool) -> Option<Compaction> {
+        let (manifest, layout) = (&self.current().manifest, self.layout.as_ref()?);
+        let segment_bytes = self.storage.config.segment_bytes as u64;
+        if self.sheds && !manifest.is_within(&self.range) {
+            return Some(Compaction::of_everything(&manifest.runs, &self.range, layout, segment_bytes));
+        }
+        Compaction::pick(&manifest.runs, &self.range, layout, segment_bytes, is_quiet)
+    }
+
     pub(crate) fn job(&self, work: Work) -> Job {
         let segments = match &work {
             Work::Repair(repair) => repair.segments().map(|id| id.0..=id.0).collect(),
+            Work::Spread(spreading) => spreading.segments().map(|id| id.0..=id.0).collect(),
             _ => {
                 let first = self.storage.host.random() >> 2;
                 vec![first..=first + u64::from(u32::MAX)]
@@ -159,6 +166,7 @@ impl Rows {
                 self.redundancy.audited(findings);
                 return false;
             }
+            Change::Repaired(repaired) if repaired.is_empty() => return false,
             Change::Repaired(repaired) => {
                 for (segment, positions) in repaired {
                     self.redundancy.repaired(&segment, &positions, &map);
@@ -210,6 +218,7 @@ impl Job {
             Work::Compact(compaction) => compaction.run(&range, &mut out).await?,
             Work::Audit(audit) => Change::Audited(audit.run(&storage).await),
             Work::Repair(repair) => Change::Repaired(repair.run(&storage, &group, &claim.sent).await?),
+            Work::Spread(spreading) => Change::Repaired(spreading.run(&storage, &group, &claim.sent).await?),
         };
         let filters = out.filters;
         Ok(Edit { claim, map, filters, change })

@@ -21,6 +21,7 @@ mod recut;
 mod redundancy;
 mod rows;
 mod scan;
+mod spread;
 mod storage;
 mod tally;
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_segment::{Destinations, Segment, SegmentId, ShardRef};
+use lg_segment::{Aim, Destinations, Segment, SegmentId, ShardRef};
 use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::cluster::{ClusterMap, NodeState};
 use lg_types::{BootId, NodeId, Result, list};
@@ -14,7 +14,7 @@ use crate::job::Work;
 use crate::{Manifest, Rows, Storage};
 
 /// A job's progress is saved only when it ends, and others wait for their turn meanwhile.
-const SEGMENTS_PER_REPAIR: usize = 4;
+pub(crate) const SEGMENTS_PER_REPAIR: usize = 4;
 
 const AUDIT_PAUSE: Duration = Duration::from_secs(1);
 
@@ -24,10 +24,16 @@ pub(crate) struct Redundancy {
     /// The run of each store that is known to have its shards, but for `lost`.
     /// After a restart it may have an old or empty disk.
     vouched: BTreeMap<NodeId, Option<BootId>>,
+    /// Likewise for the shards that were added since the last audit began, which it did not ask about.
+    added: BTreeMap<NodeId, Option<BootId>>,
     lost: BTreeSet<ShardRef>,
     down_since: BTreeMap<NodeId, Instant>,
     damage_reports: u64,
     audited_at: Option<Instant>,
+    /// Holds back spreading, after a try that moved nothing.
+    pub spread_at: Option<Instant>,
+    /// The last job was one of spreading.
+    pub has_spread: bool,
 }
 
 /// Asks these runs of stores for their shards.
@@ -47,6 +53,12 @@ pub(crate) struct Repair {
     is_urgent: bool,
 }
 
+/// Only a run that has all of a store's shards is vouched for.
+fn agree(runs: &mut BTreeMap<NodeId, Option<BootId>>, store: NodeId, boot: Option<BootId>) {
+    let known = runs.entry(store).or_insert(boot);
+    *known = known.filter(|&known| Some(known) == boot);
+}
+
 fn live_boot(map: &ClusterMap, store: NodeId) -> Option<BootId> {
     map.nodes.get(&store).filter(|node| node.state.is_live()).map(|node| node.boot)
 }
@@ -60,37 +72,37 @@ impl Redundancy {
 
     /// These stores took shards, nobody here knows when.
     pub fn doubt(&mut self, stores: impl Iterator<Item = NodeId>) {
-        self.vouched.extend(stores.map(|store| (store, None)));
+        stores.for_each(|store| self.add(store, None));
+    }
+
+    fn add(&mut self, store: NodeId, boot: Option<BootId>) {
+        agree(&mut self.vouched, store, boot);
+        agree(&mut self.added, store, boot);
     }
 
     /// Adds what a neighbour knows of its own segments.
     pub fn absorb(&mut self, other: &Redundancy) {
-        for (&store, &boot) in &other.vouched {
-            let vouched = self.vouched.entry(store).or_insert(boot);
-            *vouched = vouched.filter(|&vouched| Some(vouched) == boot);
-        }
+        other.vouched.iter().for_each(|(&store, &boot)| self.add(store, boot));
         self.lost.extend(&other.lost);
         self.down_since.extend(&other.down_since);
     }
 
     /// These stores took shards, at some time after `map`.
     pub fn wrote(&mut self, stores: impl Iterator<Item = NodeId>, map: &ClusterMap) {
-        for store in stores {
-            let boot = live_boot(map, store);
-            let vouched = self.vouched.entry(store).or_insert(boot);
-            *vouched = vouched.filter(|&vouched| Some(vouched) == boot);
-        }
+        stores.for_each(|store| self.add(store, live_boot(map, store)));
     }
 
     pub fn repaired(&mut self, segment: &Segment, positions: &[usize], map: &ClusterMap) {
         self.wrote(positions.iter().map(|&position| segment.stores[position]), map);
         positions.iter().for_each(|&position| _ = self.lost.remove(&segment.shard(position)));
+        self.spread_at = None;
     }
 
     pub fn audited(&mut self, Findings { audit, answers }: Findings) {
         (self.damage_reports, self.audited_at) = (audit.damage_reports, Some(Instant::now()));
         for (((store, boot), asked), answer) in audit.shards.into_iter().zip(answers) {
             self.vouched.insert(store, answer.is_some().then_some(boot));
+            self.added.get(&store).into_iter().for_each(|&added| agree(&mut self.vouched, store, added));
             if let Some(lost) = answer {
                 asked.iter().for_each(|shard| _ = self.lost.remove(shard));
                 self.lost.extend(lost);
@@ -125,8 +137,12 @@ impl Redundancy {
         is_undisturbed: bool,
     ) -> Option<Work> {
         self.down_since.retain(|&store, _| live_boot(map, store).is_none());
-        for &store in self.vouched.keys().filter(|&&store| live_boot(map, store).is_none()) {
+        for (&store, vouched) in
+            self.vouched.iter_mut().filter(|(store, _)| live_boot(map, **store).is_none())
+        {
             self.down_since.entry(store).or_insert(now);
+            // Audits pass it over meanwhile, and its word of any damage may not arrive.
+            *vouched = None;
         }
         if is_undisturbed && self.audited_at.is_some_and(|audited| now - audited < storage.config.audit_every)
         {
@@ -136,8 +152,8 @@ impl Redundancy {
             let current: BTreeSet<_> = manifest.segments().map(|segment| segment.id).collect();
             self.lost.retain(|shard| current.contains(&shard.segment));
         }
-        let audit = self.audit(storage, manifest, map, now).map(Work::Audit);
-        audit.or_else(|| self.repair(storage, manifest, map, now).map(Work::Repair))
+        let audit = self.audit(storage, manifest, map, now).inspect(|_| self.added.clear());
+        audit.map(Work::Audit).or_else(|| self.repair(storage, manifest, map, now).map(Work::Repair))
     }
 
     /// Audits are spaced out, so that a store that never answers cannot hold up repair and compaction.
@@ -227,7 +243,7 @@ impl Repair {
         let _turn = if self.is_urgent { &storage.urgent_repairs } else { &storage.repairs }.acquire().await;
         let (mut repaired, mut failure) = (Vec::new(), None);
         for (segment, positions) in self.segments {
-            match storage.segments.repair(&segment, &positions, group, sent).await {
+            match storage.segments.repair(&segment, &positions, Aim::Durable, group, sent).await {
                 Ok(segment) => repaired.push((segment, positions)),
                 Err(error) => failure = Some(error),
             }

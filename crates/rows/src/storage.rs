@@ -85,6 +85,7 @@ pub struct Storage {
     pub(crate) compactions: Semaphore,
     pub(crate) repairs: Semaphore,
     pub(crate) urgent_repairs: Semaphore,
+    pub(crate) spreads: Arc<Semaphore>,
     /// Has a permit for each byte of long rows that may be on their way from stores.
     pub(crate) long_lookups: Semaphore,
 }
@@ -108,6 +109,7 @@ impl Storage {
             memtables,
             flushes: Semaphore::new(4),
             compactions: Semaphore::new(2),
+            spreads: Arc::new(Semaphore::new(2)),
             repairs: Semaphore::new(1),
             long_lookups: Semaphore::new(crate::fetch::LONG_LOOKUP_BYTES as usize),
             urgent_repairs: Semaphore::new(3),

@@ -8,6 +8,7 @@ use lg_types::NodeId;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
 use crate::Rows;
+use crate::spread::Spread;
 
 pub(crate) struct Tally {
     /// Of the oldest manifest and the current one.
@@ -17,6 +18,7 @@ pub(crate) struct Tally {
     pub shared_bytes: u64,
     /// For older snapshots too.
     pub stores: BTreeSet<NodeId>,
+    pub spread: Option<Spread>,
 }
 
 impl Rows {
@@ -32,6 +34,7 @@ impl Rows {
                 Tally {
                     shared_bytes: shared.map(|source| u64::from(source.file().bytes)).sum(),
                     revisions,
+                    spread: None,
                     flushed_bytes: self.sources().map(|source| u64::from(source.file().bytes)).sum(),
                     stores: segments.flat_map(|segment| segment.stores).collect(),
                 }

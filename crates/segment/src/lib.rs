@@ -28,9 +28,11 @@ pub use client::Segments;
 pub use descriptor::{File, Segment, SegmentId, ShardRef};
 pub use destinations::Destinations;
 pub use format::{Builder, ColumnBounds, Encoded, Filter, Found, Limit};
+pub use placement::{Machines, crowding};
 pub use protocol::InUse;
 pub use rebuild::BULK_PATIENCE;
 pub use scan::{Projection, Scan};
+pub use writer::Aim;
 
 #[derive(Clone, Debug)]
 pub struct Config {

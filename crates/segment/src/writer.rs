@@ -26,6 +26,15 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_SECONDS: u32 = 60;
 const MAX_FAILURES: usize = 8;
 
+/// Which stores will do for a shard.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Aim {
+    /// The best that takes it.
+    Durable,
+    /// Only one on a machine that holds fewer of the other shards than its present one does.
+    Spread,
+}
+
 impl Segments {
     /// Returns once all six shards are durable. `id` must already count as in use.
     pub async fn write(
@@ -41,8 +50,8 @@ impl Segments {
         let files = encoded.files.as_slice().into();
         let segment = Segment { id, table, stores: [NodeId(0); SHARDS], bodies, files };
         self.host.meters.segment_bytes_written.add(segment.stored_bytes());
-        self.place(segment, encoded.bodies.iter().cloned().map(Some).enumerate().collect(), group, sent, lane)
-            .await
+        let bodies = encoded.bodies.iter().cloned().map(Some).enumerate().collect();
+        self.place(segment, bodies, Aim::Durable, group, sent, lane).await
     }
 
     /// Copies or rebuilds the shards at `positions` onto sound stores. The segment must count as in use
@@ -51,6 +60,7 @@ impl Segments {
         &self,
         segment: &Segment,
         positions: &[usize],
+        aim: Aim,
         group: &[NodeId],
         sent: &Destinations,
     ) -> Result<Segment> {
@@ -58,7 +68,7 @@ impl Segments {
         // once for all of them. Otherwise the owner does it, which spares those stores' links.
         if self.control.map().tablets_in(segment.table, &segment.range()).nth(1).is_some() {
             let bodies = positions.iter().map(|&position| (position, None)).collect();
-            return self.place(segment.clone(), bodies, group, sent, Lane::Background).await;
+            return self.place(segment.clone(), bodies, aim, group, sent, Lane::Background).await;
         }
         let read = |&position: &usize| async move {
             let body =
@@ -68,7 +78,7 @@ impl Segments {
         let bodies = futures::future::try_join_all(positions.iter().map(read)).await?;
         let bytes = bodies.iter().map(|(_, body)| body.len() as u64).sum();
         let bodies = bodies.into_iter().map(|(position, body)| (position, Some(body))).collect();
-        let repaired = self.place(segment.clone(), bodies, group, sent, Lane::Background).await?;
+        let repaired = self.place(segment.clone(), bodies, aim, group, sent, Lane::Background).await?;
         self.host.meters.segment_bytes_repaired.add(bytes);
         Ok(repaired)
     }
@@ -93,6 +103,7 @@ impl Segments {
         &self,
         mut segment: Segment,
         mut bodies: BTreeMap<usize, Option<Bytes>>,
+        aim: Aim,
         group: &[NodeId],
         sent: &Destinations,
         lane: Lane,
@@ -117,14 +128,25 @@ impl Segments {
                 let group = if body.is_some() { group } else { &labelled.stores[position..=position] };
                 shunned.extend(late);
                 let store = sent.add(|| {
-                    let best = placement::choose(&self.control.map(), segment.id, group, &holders, &shunned);
+                    let map = self.control.map();
+                    let sharing = |store| placement::sharing(&map, &holders, store);
+                    let best =
+                        placement::choose(&map, segment.id, group, &holders, &shunned).filter(|&best| {
+                            aim == Aim::Durable || sharing(best) < sharing(labelled.stores[position])
+                        });
                     best.filter(|best| late.is_none_or(|late| !shunned.contains(best) || !self.is_live(late)))
                 });
                 if store.is_none() && late.is_some_and(|late| self.is_live(late)) {
                     continue;
                 }
                 let store = store.filter(|_| failures < MAX_FAILURES).ok_or_else(|| {
-                    Error::new(state, format!("fewer than six nodes can store a segment{cause}"))
+                    Error::new(
+                        state,
+                        match aim {
+                            Aim::Durable => format!("fewer than six nodes can store a segment{cause}"),
+                            Aim::Spread => format!("no other machine takes a crowded shard{cause}"),
+                        },
+                    )
                 })?;
                 (stores[position], segment.stores[position]) = (Some(store), store);
                 let put = match body.clone() {

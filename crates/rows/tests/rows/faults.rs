@@ -46,6 +46,28 @@ async fn any_two_disks_may_be_wiped_again_and_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_audit_does_not_vouch_for_a_segment_that_was_added_while_it_ran() {
+    let (mut cluster, mut table) = (Cluster::start(1, Config::tiny()).await, Table::new());
+    [7, 8].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    cluster.load(0..10, &mut table).await;
+    cluster.settle(2).await;
+    let old_disk = cluster.disks[&NodeId(2)].image();
+    let (start, group) = (Key::default(), Vec::from_iter(cluster.disks.keys().copied()));
+    cluster.put(1, cluster.now(), None);
+    let flushed = cluster.with(&start, Rows::flush).unwrap().run(group.clone()).await.unwrap();
+
+    cluster.kill(NodeId(2));
+    cluster.disks[&NodeId(2)].restore(old_disk);
+    cluster.boot(NodeId(2)).await;
+    let audit = cluster.with(&start, |rows| rows.maintain(&cluster.control.map())).unwrap();
+    let audited = audit.run(group).await.unwrap();
+    cluster.with(&start, |rows| [flushed, audited].map(|edit| rows.install(edit)));
+    assert_eq!(cluster.trouble().unwrap(), "its shards on nodes 2 have yet to be checked");
+    cluster.settle(3).await;
+    assert_eq!(cluster.trouble(), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_many_tablets_share_is_rebuilt_once() {
     for stores_return in [true, false] {
         // One segment, which no tablet rewrites.

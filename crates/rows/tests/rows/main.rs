@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod machines;
 mod model;
 mod queues;
 mod space;
