@@ -13,7 +13,7 @@ use super::census::{Census, INSPECT_TIMEOUT};
 use super::departure::Finding;
 use crate::placement::Ring;
 use crate::protocol::{Answer, Inspected, Outcome, Recency, Request};
-use crate::raft::VOTERS;
+use crate::raft::{VOTERS, voters_of};
 use crate::{MIN_NODES, vitals};
 
 /// Past this many kinds of problem, the rest are only counted.
@@ -22,7 +22,13 @@ const MAX_PROBLEMS: usize = 20;
 impl Leader {
     pub(super) async fn inspect(self: Arc<Self>, request: Request, responder: Responder<Outcome>) {
         let recency = if let Request::Survey(recency) = request { recency } else { Recency::SinceVersion };
-        let census = self.take_census(recency).await;
+        let voters = voters_of(&self.raft);
+        let lagging = async {
+            let map = self.feed.map();
+            let is_asked = |node: &NodeId| matches!(request, Request::Health) && map.state(*node).is_live();
+            self.lagging(&voters.iter().copied().filter(is_asked).collect(), INSPECT_TIMEOUT).await
+        };
+        let (census, lagging) = futures::future::join(self.take_census(recency), lagging).await;
         // A leader that has lost its majority must not report an old map as healthy.
         if timeout(INSPECT_TIMEOUT, self.confirm()).await.is_err() {
             return;
@@ -32,6 +38,7 @@ impl Leader {
             Request::Survey(_) => Answer::Survey(census.survey()),
             _ => {
                 let mut health = assess(this.host.node, &census);
+                health.problems.extend(weak_voters(&census, voters, &lagging));
                 let vitals = census.answers.iter().map(|(node, answer)| (*node, answer.vitals)).collect();
                 vitals::assess(&this.host, &vitals, &mut health);
                 health.notes.extend(this.absences(&census).chain(crowding(&census.map)));
@@ -110,14 +117,27 @@ fn assess(leader: NodeId, census: &Census) -> Health {
     } else if map.tables.is_empty() {
         problems.push("the cluster is still being founded".into());
     }
-    let behind = answered.iter().filter(|(_, answer)| answer.is_behind);
-    problems
-        .extend(behind.map(|(node, _)| format!("voter {node} has yet to catch up with the cluster's map")));
     let unlisted: usize = troubled.values().skip(MAX_PROBLEMS).sum();
     problems
         .extend(troubled.iter().take(MAX_PROBLEMS).map(|(why, count)| format!("{}: {why}", tablets(*count))));
     problems.extend((unlisted > 0).then(|| format!("{} with other problems", tablets(unlisted))));
     Health { leader, problems, troubled_tablets: troubled.values().sum(), notes: disks }
+}
+
+/// The map survives two more losses only if all five voters have it. The map's list of them follows Raft's.
+fn weak_voters(
+    census: &Census,
+    mut voters: BTreeSet<NodeId>,
+    lagging: &BTreeSet<NodeId>,
+) -> impl Iterator<Item = String> {
+    voters.extend(&census.map.voters);
+    voters.into_iter().filter_map(|node| match census.answers.get(&node) {
+        None => Some(format!("voter {node} is away, and has yet to be replaced")),
+        Some(answer) if answer.is_behind || lagging.contains(&node) => {
+            Some(format!("voter {node} has yet to catch up with the cluster's map"))
+        }
+        Some(_) => None,
+    })
 }
 
 fn crowding(map: &ClusterMap) -> Option<String> {

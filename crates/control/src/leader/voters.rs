@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::cluster::{ClusterMap, Member, NodeState};
+use lg_types::{BootId, NodeId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
 use tokio::time::{Instant, sleep, timeout};
@@ -17,16 +17,49 @@ use crate::raft::{VOTERS, voters_of};
 const REPLACE_AFTER: Duration = Duration::from_secs(5);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a node that did not save the map is passed over, once it is no longer sent any.
+const SHUN_FOR: Duration = Duration::from_secs(300);
+
+/// The nodes that are up and lack some of the log: which run, how much it has, and since when.
+/// One that gets no further has a full or hung disk, or no link to the leader.
+#[derive(Default)]
+struct Stragglers(BTreeMap<NodeId, (BootId, Option<u64>, Instant)>);
+
+impl Stragglers {
+    fn review(&mut self, map: &ClusterMap, saved: &Saved, last: Option<u64>, now: Instant) {
+        self.0.retain(|node, (boot, had, since)| {
+            let is_unchanged = saved.get(node).map_or(now - *since < SHUN_FOR, |has| has == had);
+            is_unchanged && map.is_live(Member { node: *node, boot: *boot })
+        });
+        for (node, has) in saved.iter().filter(|(node, has)| **has < last && map.state(**node).is_live()) {
+            self.0.entry(*node).or_insert((map.nodes[node].boot, *has, now));
+        }
+    }
+
+    fn stuck(&self, now: Instant) -> BTreeSet<NodeId> {
+        let stuck = self.0.iter().filter(|(_, (.., since))| now - *since >= REPLACE_AFTER);
+        stuck.map(|(node, _)| *node).collect()
+    }
+}
+
+/// The last entry that each voter and learner has saved.
+type Saved = BTreeMap<NodeId, Option<u64>>;
 
 /// The leader, then those of `keep` that are worth keeping, then new ones. `None` if there are too few.
-fn choose(map: &ClusterMap, leader: NodeId, keep: impl Iterator<Item = NodeId>) -> Option<BTreeSet<NodeId>> {
+fn choose(
+    map: &ClusterMap,
+    leader: NodeId,
+    keep: impl Iterator<Item = NodeId>,
+    shunned: &BTreeSet<NodeId>,
+) -> Option<BTreeSet<NodeId>> {
     let ring = Ring::new(map);
     let complete = |mut voters: Vec<NodeId>| {
         voters.truncate(VOTERS);
-        ring.extend(&mut voters, VOTERS, |_, state| state == NodeState::Up);
+        ring.extend(&mut voters, VOTERS, |node, state| state == NodeState::Up && !shunned.contains(&node));
         voters
     };
-    let kept = complete([leader].into_iter().chain(keep.filter(|node| *node != leader)).collect());
+    let keep = keep.filter(|node| *node != leader && !shunned.contains(node));
+    let kept = complete([leader].into_iter().chain(keep).collect());
     let fresh = complete(vec![leader]);
     let better =
         if fresh.len() == VOTERS && ring.crowding(&fresh) < ring.crowding(&kept) { fresh } else { kept };
@@ -36,16 +69,20 @@ fn choose(map: &ClusterMap, leader: NodeId, keep: impl Iterator<Item = NodeId>) 
 impl Leader {
     pub(super) async fn keep_voters(&self) {
         let (me, mut maps) = (self.host.node, self.feed.watch());
-        let mut down_since = BTreeMap::new();
+        let (mut down_since, mut stragglers, mut announced) = (BTreeMap::new(), Stragglers::default(), None);
         loop {
             let nodes = maps.borrow().nodes.clone();
             let _ = timeout(REVIEW_EVERY, maps.wait_for(|map| !map.nodes.ptr_eq(&nodes))).await;
             let (map, voters, now) = (self.feed.map(), voters_of(&self.raft), Instant::now());
             let Some(own) = map.nodes.get(&me).filter(|own| own.boot == self.host.boot) else { continue };
             let state = |node: &NodeId| map.nodes.get(node).map_or(NodeState::Down, |node| node.state);
+            let last = self.raft.metrics().borrow_watched().last_log_index;
+            stragglers.review(&map, &self.saved(), last, now);
+            let stuck = stragglers.stuck(now);
             // Only a voter can take over. If none is up, a leader that is on its way out first brings some in.
             if own.state != NodeState::Up
-                && let Some(heir) = voters.iter().find(|node| state(node) == NodeState::Up)
+                && let Some(heir) =
+                    voters.iter().find(|node| state(node) == NodeState::Up && !stuck.contains(node))
             {
                 let _ = self.raft.trigger().transfer_leader(*heir).await;
                 sleep(REVIEW_EVERY).await;
@@ -57,16 +94,41 @@ impl Leader {
                 NodeState::Down => now - *down_since.entry(*node).or_insert(now) < REPLACE_AFTER,
                 NodeState::Draining | NodeState::Lost | NodeState::Removed => false,
             });
-            let Some(wanted) = choose(&map, me, keep) else { continue };
+            let keep: Vec<_> = keep.collect();
+            // With nobody better, one that is stuck goes on being sent the log, and may recover.
+            let choices =
+                [&stuck, &BTreeSet::new()].map(|shunned| choose(&map, me, keep.iter().copied(), shunned));
+            let Some(wanted) = choices.into_iter().flatten().next() else { continue };
             let membership = self.raft.metrics().borrow_watched().membership_config.membership().clone();
             if *membership.get_joint_config() != [wanted.clone()]
                 || membership.non_write_voter_ids().next().is_some()
             {
                 let names = |nodes: &BTreeSet<NodeId>| nodes.iter().map(|node| node.0).collect::<Vec<_>>();
-                tracing::info!("changing the voters from {:?} to {:?}", names(&voters), names(&wanted));
+                if announced.replace(wanted.clone()).as_ref() != Some(&wanted) {
+                    tracing::info!("changing the voters from {:?} to {:?}", names(&voters), names(&wanted));
+                }
                 let _ = timeout(CHANGE_TIMEOUT, self.change_voters(&map, &voters, wanted)).await;
             }
         }
+    }
+
+    fn saved(&self) -> Saved {
+        let replication = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+        replication.into_iter().map(|(node, last)| (node, last.map(|last| last.index))).collect()
+    }
+
+    /// Those of `nodes` that have not saved the log as far as it is now applied, after waiting up to `patience`.
+    pub(super) async fn lagging(&self, nodes: &BTreeSet<NodeId>, patience: Duration) -> BTreeSet<NodeId> {
+        let (applied, mut metrics) =
+            (self.voter.machine.applied().map(|last| last.index), self.raft.metrics());
+        let lagging = || -> BTreeSet<NodeId> {
+            let saved = self.saved();
+            nodes.iter().copied().filter(|node| saved.get(node).is_none_or(|has| *has < applied)).collect()
+        };
+        let _ =
+            timeout(patience, async { while !lagging().is_empty() && metrics.changed().await.is_ok() {} })
+                .await;
+        lagging()
     }
 
     /// A failure at any step is made good by the next review.
@@ -76,8 +138,12 @@ impl Leader {
         old: &BTreeSet<NodeId>,
         new: BTreeSet<NodeId>,
     ) -> Option<()> {
-        for node in new.difference(old) {
-            self.raft.add_learner(*node, BasicNode::new(&map.nodes[node].peer_addr), true).await.ok()?;
+        let (newcomers, learning) = (&new - old, self.saved());
+        for node in newcomers.iter().filter(|node| !learning.contains_key(node)) {
+            self.raft.add_learner(*node, BasicNode::new(&map.nodes[node].peer_addr), false).await.ok()?;
+        }
+        if !self.lagging(&newcomers, REVIEW_EVERY).await.is_empty() {
+            return None;
         }
         let changed = self.raft.change_membership(new, false).await.ok()?;
         let learners: BTreeSet<_> = changed.membership?.non_write_voter_ids().collect();

@@ -92,6 +92,51 @@ async fn once_a_wiped_voter_counts_as_healthy_two_others_can_be_lost() {
     cluster.settle().await;
 }
 
+async fn is_healthy(cluster: &Cluster) -> bool {
+    cluster.plane(*cluster.nodes().last().unwrap()).health().await.unwrap().problems.is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_voter_is_a_problem_until_a_node_that_can_save_the_map_has_replaced_it() {
+    for (history, is_full) in [(1, false), (150, false), (150, true)] {
+        let mut cluster = Cluster::start(9).await;
+        for table in 0..history {
+            cluster
+                .plane(9)
+                .propose(Command::CreateTable { table: TableId(9 + table), seen: u64::MAX })
+                .await
+                .unwrap();
+        }
+        let set_broken = |cluster: &Cluster, node, broken| match is_full {
+            true => cluster.disks[&node].set_full(broken),
+            false => cluster.disks[&node].set_stalled(broken),
+        };
+        (6..=9).for_each(|node| set_broken(&cluster, node, true));
+        let dead = cluster.leader().await % 5 + 1;
+        cluster.kill(dead);
+        sleep(ms(60_000)).await;
+        let problems = cluster.plane(9).health().await.unwrap().problems;
+        assert_eq!(problems, [format!("voter {dead} is away, and has yet to be replaced")]);
+
+        set_broken(&cluster, 8, false);
+        sleep(ms(30_000)).await;
+        assert!(is_healthy(&cluster).await && cluster.map().voters.contains(&NodeId(8)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_whose_disk_hangs_is_a_problem_and_is_replaced() {
+    let cluster = Cluster::start(8).await;
+    let hung = cluster.leader().await % 5 + 1;
+    cluster.disks[&hung].set_stalled(true);
+    cluster.create_tables(2..=3).await;
+    assert!(!is_healthy(&cluster).await);
+    let took = cluster.until("its replacement", |map| !map.voters.contains(&NodeId(hung))).await;
+    assert!(took < ms(8000), "{took:?}");
+    sleep(ms(1000)).await;
+    assert!(is_healthy(&cluster).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn three_empty_voters_wait_for_an_operator() {
     let mut cluster = Cluster::start(8).await;
