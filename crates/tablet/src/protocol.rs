@@ -112,6 +112,8 @@ ops! {
     0x413 OpenPrepares => Vec<RequestId>,
     0x414 Retire => (),
     0x415 FindLeases => Vec<(Token, Span)>,
+    0x416 FindNamed => Vec<Option<(Token, RequestId)>>,
+    0x417 AreLive => Vec<(Token, Span)>,
     0x41e Vouch => (),
     0x440 Count => Option<i64>,
     0x441 AcquireRow => (Vec<Token>, Option<Option<Row>>),
@@ -435,13 +437,23 @@ pub struct Acquire {
     pub wait: Wait,
     pub role: String,
     /// The client's name for this acquire. A live lease with the same name, role and span is renewed
-    /// and returned, and `once.id` becomes its user.
+    /// and returned, with the longer of the two terms. It keeps its user, since this try may be one that its
+    /// client gave up on long ago.
     pub name: Option<String>,
 }
 
 /// An [`Acquire`] of one key, which also answers with its row or its absence, if that is at hand.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AcquireRow(pub Acquire);
+
+/// For each span, the live lease that an [`Acquire`] with this name would return, and its user. It renews none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindNamed {
+    pub spans: Vec<Span>,
+    pub mode: Mode,
+    pub role: String,
+    pub name: String,
+}
 
 /// A lease's role is a name, and after a NUL perhaps a number that tells it from its namesakes.
 pub fn role_name(role: &str) -> &str {
@@ -462,6 +474,10 @@ pub struct Renew {
     pub leases: Vec<LeaseRef>,
     pub role: String,
 }
+
+/// Answers as a [`Renew`] would, but starts no term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AreLive(pub Renew);
 
 /// Ends leases, durably, and lists those that were live with their whole spans.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,20 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Wait};
-use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, Token, TxnId, error};
+use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Unlock, Wait};
+use lg_types::{
+    Error, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId, error,
+};
 use lg_value::Row;
 use tokio::time::{Instant, timeout_at};
 
 use crate::attached::Lease;
 use crate::deadline::{Deadline, Overdue};
-use crate::explicit::NO_ROWS;
+use crate::explicit::{Errand, NO_ROWS};
 use crate::footprint::normalize;
 use crate::holder::Holder;
 use crate::lost::lost;
+use crate::named::Found;
 use crate::once::Identity;
 use crate::route::{Leg, Route};
 use crate::{Session, Table};
@@ -60,7 +64,7 @@ impl Session {
         table: Table,
         spans: Vec<Span>,
         terms: &Terms,
-        row: Option<&mut Option<Option<Row>>>,
+        mut row: Option<&mut Option<Option<Row>>>,
     ) -> Result<Vec<Token>> {
         let sorted = normalize(spans.clone());
         if sorted.len() != spans.len() {
@@ -80,7 +84,7 @@ impl Session {
         let (identity, deadline) = (Identity::new(&self.gateway), Deadline::start(wait));
         let mut request = Acquiring { session: self, table, terms, deadline, identity, unanswered: None };
         let tokens = match (&sorted[..], deadline.overdue_at()) {
-            ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => match row {
+            ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => match row.as_deref_mut() {
                 None => request.one_key(key, |acquire| acquire).await?,
                 Some(row) => {
                     let tokens;
@@ -94,14 +98,24 @@ impl Session {
                 Box::pin(timeout_at(overdue, request.in_steps(&sorted))).await.map_err(|_| Overdue)??
             }
         };
-        let (mode, user) = (terms.mode, request.identity.once.id);
+        let own = request.identity.once.id;
         drop(request);
+        // Only a new grant brings its row.
+        let may_be_old = terms.name.is_some() && terms.attach && row.is_none_or(|row| row.is_none());
+        let found =
+            if may_be_old { Box::pin(self.find_named(table.id, &sorted, terms)).await? } else { Vec::new() };
         let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
         let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
-        for (span, token) in sorted.iter().cloned().zip(tokens) {
+        for (at, (span, token)) in sorted.iter().cloned().zip(tokens).enumerate() {
+            // The client counts on it again.
+            self.txn.releases.remove(&token);
             if terms.attach {
-                self.attached.insert(Lease { table: table.id, span, mode, token, user, borrowed: false });
-            } else {
+                let found = found.get(at).copied().flatten().filter(|found| found.token == token);
+                let user = found.map_or(Some(own), |found| found.user);
+                let lease =
+                    Lease { table: table.id, span, mode: terms.mode, token, user: own, borrowed: false };
+                if user == Some(own) { self.attached.insert(lease) } else { self.attach_found(lease, user) }
+            } else if self.attached.get(token).is_none() {
                 self.attached.displace(table.id, &span);
             }
         }
@@ -109,11 +123,18 @@ impl Session {
         Ok(in_given_order)
     }
 
+    /// It is taken over from its present `user` only at its first use, which an abandoned try never comes to.
+    fn attach_found(&mut self, lease: Lease, user: Option<RequestId>) {
+        let held = self.txn.hold(lease.table, lease.token).and_then(|hold| hold.user);
+        self.attached.insert(Lease { user: held.or(user).unwrap_or(lease.user), ..lease });
+        self.attached.unsettled.insert(lease.token, user.is_none());
+    }
+
     /// A change to a table's definition would wait for the connection's own leases on it.
     pub async fn refuse_any_attached(&self, table: TableId) -> Result<()> {
         let all = Span::Range(KeyRange::default());
         match self.attached.overlapping(table, &all).next() {
-            Some(lease) if self.is_live(lease).await? => Err(error!(
+            Some(lease) if self.is_usable(lease).await? => Err(error!(
                 NOT_IN_PREREQUISITE_STATE,
                 "this connection must release its leases on the table before changing it"
             )),
@@ -127,7 +148,7 @@ impl Session {
     }
 
     /// Waiting for a lease of one's own would never end well.
-    async fn refuse_own_leases(&self, table: TableId, spans: &[Span]) -> Result<()> {
+    async fn refuse_own_leases(&self, table: TableId, spans: &[Span], found: &[Option<Found>]) -> Result<()> {
         let refuse =
             |what| error!(NOT_IN_PREREQUISITE_STATE, "this connection already holds {what} on these keys");
         if let Some(footprint) = self.txn.tables.get(&table) {
@@ -139,9 +160,13 @@ impl Session {
                 return Err(refuse("a transaction lease"));
             }
         }
-        let own: Vec<_> = spans.iter().flat_map(|span| self.attached.overlapping(table, span)).collect();
+        let found: HashSet<_> = found.iter().flatten().map(|found| found.token).collect();
+        let own = spans.iter().flat_map(|span| self.attached.overlapping(table, span));
+        let own: Vec<_> = own.filter(|lease| !found.contains(&lease.token)).collect();
         if !own.is_empty()
-            && Box::pin(try_join_all(own.into_iter().map(|lease| self.is_live(lease)))).await?.contains(&true)
+            && Box::pin(try_join_all(own.into_iter().map(|lease| self.is_usable(lease))))
+                .await?
+                .contains(&true)
         {
             return Err(refuse("a lease"));
         }
@@ -161,7 +186,7 @@ struct Acquiring<'a> {
 /// What an owner may have granted, though the caller has not heard.
 enum Unanswered<'a> {
     Key(TxnId, &'a Span),
-    Leases(Vec<(Span, Token)>),
+    Leases(TxnId, Vec<(Span, Token)>),
 }
 
 /// A caller that was interrupted believes that it holds nothing, so what it was granted is given back. Leases
@@ -172,22 +197,22 @@ impl Drop for Acquiring<'_> {
         let session = self.session.gateway.session(&self.session.role);
         let (table, terms, deadline) = (Table::system(self.table.id), self.terms.clone(), self.deadline);
         let identity = std::mem::replace(&mut self.identity, Identity::new(&session.gateway));
-        let (txn, mut leases) = match unanswered {
-            Unanswered::Key(txn, key) => (Some(txn), self.with_new_tokens(std::slice::from_ref(key))),
-            Unanswered::Leases(leases) => (None, leases),
+        let (txn, mut leases, is_key) = match unanswered {
+            Unanswered::Key(txn, key) => (txn, self.with_new_tokens(std::slice::from_ref(key)), true),
+            Unanswered::Leases(txn, leases) => (txn, leases, false),
         };
         self.session.gateway.runtime.spawn(async move {
             let request =
                 Acquiring { session: &session, table, terms: &terms, deadline, identity, unanswered: None };
             // The same request again gets the same answer. As a conversion, it takes nothing anew.
-            if let Some(txn) = txn {
+            if is_key {
                 let again = |_: &Leg<_>| {
                     request.request(txn, vec![(leases[0].0.clone(), Some(leases[0].1))], AT_ONCE)
                 };
                 let tokens = session.gateway.each(Route::saving(table), &leases, again).await?.remove(0).1;
                 leases[0].1 = tokens[0];
             }
-            session.release_in(table.id, &leases, &Identity::new(&session.gateway)).await
+            request.give_back(txn, &leases).await
         });
     }
 }
@@ -209,30 +234,36 @@ impl<'a> Acquiring<'a> {
     }
 
     async fn in_steps(&mut self, spans: &'a [Span]) -> Result<Vec<Token>> {
-        match (self.session.refuse_own_leases(self.table.id, spans).await, spans) {
-            (Err(refusal), _) => self.find_named(spans).await?.ok_or(refusal),
-            (Ok(()), [key @ Span::Key(_)]) => self.one_key(key, |acquire| acquire).await,
-            (Ok(()), _) => match self.find_named(spans).await? {
-                Some(tokens) => Ok(tokens),
-                None => {
-                    // Owners remember the search's failure under its identity.
-                    self.identity = Identity::new(&self.session.gateway);
-                    self.hold_then_convert(spans).await
-                }
-            },
+        let found = self.session.find_named(self.table.id, spans, self.terms).await?;
+        self.session.refuse_own_leases(self.table.id, spans, &found).await?;
+        if let [key @ Span::Key(_)] = spans {
+            return self.one_key(key, |acquire| acquire).await;
         }
+        let missing = spans.iter().zip(found).filter(|(_, found)| found.is_none());
+        self.hold_then_convert(spans, &missing.map(|(span, _)| span.clone()).collect::<Vec<_>>()).await
     }
 
-    async fn one_key<O: Op>(&mut self, span: &'a Span, op: impl Fn(Acquire) -> O) -> Result<O::Output> {
-        let (holder, deadline) = (self.holder(), self.deadline);
+    async fn one_key<O: Op<Output: HasTokens>>(
+        &mut self,
+        span: &'a Span,
+        op: impl Fn(Acquire) -> O,
+    ) -> Result<O::Output> {
+        let (holder, deadline, copies) = (self.holder(), self.deadline, AtomicUsize::new(0));
         self.unanswered = Some(Unanswered::Key(holder.id, span));
         let acquire = |tablet: &_| {
             holder.visit(tablet);
+            copies.fetch_add(1, Relaxed);
             op(self.request(holder.id, vec![(span.clone(), None)], deadline.left()))
         };
         let (gateway, number) = (&self.session.gateway, self.session.number);
         let answer =
             holder.wait(number, deadline, pin!(gateway.ask(self.route(), span.start(), acquire))).await?;
+        // The answer may be that of an earlier copy, whose term began long ago.
+        if let Ok((_, granted)) = &answer
+            && copies.load(Relaxed) > 1
+        {
+            Box::pin(self.renew(&[(span.clone(), granted.tokens()[0])])).await?;
+        }
         // This error alone says that no owner answered.
         self.unanswered
             .take_if(|_| !answer.as_ref().is_err_and(|error| error.state == SqlState::SYSTEM_ERROR));
@@ -242,8 +273,8 @@ impl<'a> Acquiring<'a> {
     }
 
     /// Holds everything under transaction leases first. Only then is a token sure to be above all earlier
-    /// ones in each tablet, and only then does any term begin.
-    async fn hold_then_convert(&mut self, spans: &[Span]) -> Result<Vec<Token>> {
+    /// ones in each tablet, and only then does any term begin. An earlier try has all but `missing`.
+    async fn hold_then_convert(&mut self, spans: &[Span], missing: &[Span]) -> Result<Vec<Token>> {
         let (gateway, holder, deadline) = (&self.session.gateway, self.holder(), self.deadline);
         let lock = |leg: &Leg<Span>| {
             let (mode, wait) = (self.terms.mode, deadline.left());
@@ -254,37 +285,31 @@ impl<'a> Acquiring<'a> {
                 wait,
                 max_spans: u32::MAX,
                 window: NO_ROWS,
-                began: holder.line_up(leg, spans, mode, wait, holder.id.0),
+                began: holder.line_up(leg, missing, mode, wait, holder.id.0),
             }
         };
         let (route, number) = (Route::reading(self.table), self.session.number);
         // The caller keeps the time, with an allowance for the size of the batch.
-        let locks = pin!(gateway.in_order(route, spans, KeyRange::default(), &lock));
+        let locks = pin!(gateway.in_order(route, missing, KeyRange::default(), &lock));
         holder.wait(number, Deadline::start(Wait::Forever), locks).await??;
         let leases = self.with_new_tokens(spans);
-        self.unanswered = Some(Unanswered::Leases(leases.clone()));
+        self.unanswered = Some(Unanswered::Leases(holder.id, leases.clone()));
         let converted = self.convert(holder.id, &leases).await;
-        self.unanswered = None;
-        match converted {
-            // A span keeps its token if an earlier try's lease on it is still live.
-            Ok(tokens) => Ok(spans.iter().map(|span| tokens[span.start()]).collect()),
-            Err(error) => {
-                let _ = self.session.release_in(self.table.id, &leases, &Identity::new(gateway)).await;
-                Err(error)
-            }
+        if converted.is_err() {
+            let _ = self.give_back(holder.id, &leases).await;
         }
+        self.unanswered = None;
+        // A span keeps its token if an earlier try's lease on it is still live.
+        converted.map(|tokens| spans.iter().map(|span| tokens[span.start()]).collect())
     }
 
-    /// The leases of an earlier try with the same name. A conversion that holds nothing can only find.
-    async fn find_named(&self, spans: &[Span]) -> Result<Option<Vec<Token>>> {
-        if self.terms.name.is_none() {
-            return Ok(None);
-        }
-        let found = match self.convert(self.holder().id, &self.with_new_tokens(spans)).await {
-            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => return Ok(None),
-            found => found?,
-        };
-        Ok(spans.iter().map(|span| found.get(span.start()).copied()).collect())
+    /// A conversion may still be waiting at an owner. Once `txn` has ended there, it can grant nothing.
+    async fn give_back(&self, txn: TxnId, leases: &[(Span, Token)]) -> Result<()> {
+        let (gateway, table) = (&self.session.gateway, self.table.id);
+        let route = Route { table: Table::system(table), ..self.route() };
+        let ended = gateway.each(route, leases, |_| Unlock { txn, keep_leases: false }).await;
+        self.session.ask_about(table, leases, Errand::Release(&Identity::new(gateway))).await?;
+        ended.map(drop)
     }
 
     fn with_new_tokens(&self, spans: &[Span]) -> Vec<(Span, Token)> {
@@ -299,7 +324,8 @@ impl<'a> Acquiring<'a> {
         };
         let started = Instant::now();
         let answers = self.session.gateway.each(self.route(), leases, acquire).await?;
-        let mut tokens = BTreeMap::new();
+        let (mut tokens, parts) =
+            (BTreeMap::new(), answers.iter().map(|(_, tokens)| tokens.len()).sum::<usize>());
         for (leg, answer) in answers {
             for ((span, _), token) in leg.items.iter().zip(answer) {
                 if tokens.insert(span.start().clone(), token).is_some_and(|other| other != token) {
@@ -307,14 +333,18 @@ impl<'a> Acquiring<'a> {
                 }
             }
         }
-        let granted = leases.iter().map(|(span, _)| (span.clone(), tokens[span.start()]));
-        self.restart_terms(&granted.collect::<Vec<_>>(), started).await?;
+        let granted: Vec<_> = leases.iter().map(|(span, _)| (span.clone(), tokens[span.start()])).collect();
+        if parts > leases.len() {
+            // A revocation between two grants of a range has missed the later part, which this then ends.
+            self.session.ask_about(self.table.id, &granted, Errand::Nothing).await?;
+        }
+        self.restart_terms(&granted, started, parts).await?;
         Ok(tokens)
     }
 
     /// Each tablet starts its term when it answers, so one may run out while another is slow. Renews until
     /// all have answered within a small part of the term.
-    async fn restart_terms(&self, leases: &[(Span, Token)], mut asked: Instant) -> Result<()> {
+    async fn restart_terms(&self, leases: &[(Span, Token)], mut asked: Instant, parts: usize) -> Result<()> {
         let prompt = (self.terms.ttl / 8).max(PROMPT);
         for restarts in 0..=MAX_RESTARTS {
             // A large batch is never prompt, and it is enough that most of its term is left.
@@ -322,10 +352,38 @@ impl<'a> Acquiring<'a> {
                 return Ok(());
             }
             asked = Instant::now();
-            if self.session.renew_in(self.table.id, leases).await?.len() < leases.len() {
-                break;
+            self.renew(leases).await?;
+            // It has waited for no other.
+            if parts == 1 {
+                return Ok(());
             }
         }
-        Err(error!(SERIALIZATION_FAILURE, "some of the leases ran out before all were granted"))
+        Err(ran_out())
+    }
+
+    async fn renew(&self, leases: &[(Span, Token)]) -> Result<()> {
+        let live = self.session.ask_about(self.table.id, leases, Errand::Renew).await?;
+        if live.len() == leases.len() { Ok(()) } else { Err(ran_out()) }
+    }
+}
+
+fn ran_out() -> Error {
+    error!(SERIALIZATION_FAILURE, "some of the leases ran out before all were granted")
+}
+
+/// An owner's answer to an acquire.
+trait HasTokens {
+    fn tokens(&self) -> &[Token];
+}
+
+impl HasTokens for Vec<Token> {
+    fn tokens(&self) -> &[Token] {
+        self
+    }
+}
+
+impl<Row> HasTokens for (Vec<Token>, Row) {
+    fn tokens(&self) -> &[Token] {
+        &self.0
     }
 }

@@ -20,7 +20,8 @@ use crate::{Gateway, Session, Table};
 const CANCEL_GRACE: Duration = Duration::from_secs(1);
 
 impl Session {
-    /// Saves `change` at once, apart from the current transaction, which must hold nothing.
+    /// Saves `change` at once, apart from the current transaction, which must hold nothing. Only the key's owner
+    /// is asked as it is saved, so a write under a range belongs in a transaction, whose commit asks all.
     ///
     /// When `cancel` yields an error the statement leaves the queue and fails with it, unless it is
     /// already being saved.
@@ -40,10 +41,10 @@ impl Session {
             place = self.admit_within(table, Some(key), &mut wait) => place?,
             cause = &mut cancel => return Err(cause),
         };
-        if !self.attached.unsettled.is_empty() {
+        if !self.attached.unsettled.is_empty() || self.has_ranges() {
             tokio::select! {
                 biased;
-                settled = Box::pin(self.settle(table.id)) => settled?,
+                checked = Box::pin(self.check_fences(table.id, &spans)) => checked?,
                 cause = &mut cancel => return Err(cause),
             }
         }

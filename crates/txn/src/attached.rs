@@ -18,6 +18,10 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
+    pub fn is_range(&self) -> bool {
+        matches!(self.span, Span::Range(_))
+    }
+
     pub fn hold(&self) -> Hold {
         Hold { span: self.span.clone(), token: self.token, user: Some(self.user) }
     }
@@ -28,6 +32,8 @@ impl Lease {
 pub(crate) struct Attached {
     by_start: FewMap<(TableId, Key), Lease>,
     starts: FewMap<Token, (TableId, Key)>,
+    /// How many of them are ranges.
+    pub ranges: usize,
     /// A write under each of these may still be on its way. `true` once we have begun to shut it out.
     pub unsettled: FewMap<Token, bool>,
     /// What remains of those that have been displaced. A lease above takes precedence.
@@ -66,13 +72,16 @@ impl Attached {
         self.remove(lease.token);
         self.displace(lease.table, &lease.span);
         let start = (lease.table, lease.span.start().clone());
+        self.ranges += usize::from(lease.is_range());
         self.starts.insert(lease.token, start.clone());
         self.by_start.insert(start, lease);
     }
 
     fn remove(&mut self, token: Token) -> Option<Lease> {
         self.unsettled.remove(&token);
-        self.by_start.remove(&self.starts.remove(&token)?)
+        let lease = self.by_start.remove(&self.starts.remove(&token)?)?;
+        self.ranges -= usize::from(lease.is_range());
+        Some(lease)
     }
 
     /// Counts the leases that overlap `span` as lost.

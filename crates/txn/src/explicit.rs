@@ -1,17 +1,17 @@
-//! Renews, uses and ends explicit leases. None of this is undone by a rollback.
+//! Renews and revokes explicit leases, and asks their owners about them. None of this is undone by a rollback.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use futures::future::{join_all, try_join_all};
 use lg_mux::Lane;
-use lg_tablet::protocol::{FindLeases, LeaseRef, Op, Read, Release, Renew, Revoke, Use, Used, Window};
+use lg_tablet::protocol::{AreLive, FindLeases, LeaseRef, Op, Release, Renew, Revoke, Window};
 use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Token, error};
 use tokio::time::{Instant, sleep};
 
 use crate::attached::Lease;
 use crate::few::FewMap;
-use crate::footprint::{clip, normalize};
+use crate::footprint::normalize;
 use crate::gateway::TICK;
 use crate::lost::{Heir, lost};
 use crate::once::Identity;
@@ -27,7 +27,7 @@ pub enum LeaseName {
 }
 
 impl LeaseName {
-    fn token(&self) -> Token {
+    pub(crate) fn token(&self) -> Token {
         let (LeaseName::Token(token) | LeaseName::Keyed(.., token)) = self;
         *token
     }
@@ -35,35 +35,28 @@ impl LeaseName {
 
 pub(crate) const NO_ROWS: Window = Window { max_rows: 0, reverse: false };
 
+/// So many requests about one lease each are sent at a time.
+pub(crate) const SIDE_BY_SIDE: usize = 256;
+
+/// What the owners of some leases are to do, besides saying which are live.
+#[derive(Clone, Copy)]
+pub(crate) enum Errand<'a> {
+    Nothing,
+    Renew,
+    Release(&'a Identity),
+}
+
 /// Leases by table, each list in key order.
-type ByTable = BTreeMap<TableId, Vec<(Span, Token)>>;
+pub(crate) type ByTable = BTreeMap<TableId, Vec<(Span, Token)>>;
 
 impl Session {
-    pub(crate) async fn is_live(&self, lease: &Lease) -> Result<bool> {
-        let holds = [lease.hold()];
-        let check = |leg: &Leg<_>| Read {
-            spans: Vec::new(),
-            at: None,
-            window: NO_ROWS,
-            under: clip(&holds[0], &leg.covers).into_iter().collect(),
-        };
-        match self.gateway.each(Route::reading(Table::system(lease.table)), &holds, check).await {
-            Err(error) if matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN) => Ok(false),
-            answer => answer.map(|_| true),
-        }
-    }
-
     /// Fails with `LEASE_LOST` if the lease has ended.
     pub async fn renew(&mut self, name: LeaseName) -> Result<()> {
         if self.attached.lost.has(name.token()) {
             return Err(lost(&[name.token()]));
         }
         let (table, span, token) = self.resolve(name)?;
-        let mut live = self.renew_in(table, &[(span.clone(), token)]).await?;
-        if let Some(whole) = wider(&live, token, &span) {
-            live = Box::pin(self.renew_in(table, &[(whole, token)])).await?;
-        }
-        if live.is_empty() { Err(lost(&[token])) } else { Ok(()) }
+        self.ask_about_one(table, span, token, Errand::Renew).await?.map(drop).ok_or_else(|| lost(&[token]))
     }
 
     /// Renews all attached leases and counts them; then fails with `LEASE_LOST` if any had ended.
@@ -71,7 +64,7 @@ impl Session {
         let all = self.all_attached();
         let answers = tokio::select! {
             biased;
-            answers = join_all(all.iter().map(|(table, leases)| self.renew_in(*table, leases))) => answers,
+            answers = join_all(all.iter().map(|(table, leases)| self.ask_about(*table, leases, Errand::Renew))) => answers,
             never = self.repeat_renewals(&all) => match never {},
         };
         let (mut renewed, mut ended) = (0, Vec::from_iter(self.attached.lost.tokens()));
@@ -101,47 +94,6 @@ impl Session {
         }
     }
 
-    /// Whether the lease was live. If the transaction acted under it, it ends when that does.
-    pub async fn release(&mut self, name: LeaseName) -> Result<bool> {
-        if self.attached.lost.has(name.token()) {
-            self.attached.forget(name.token());
-            return Ok(false);
-        }
-        let (table, span, token) = self.resolve(name)?;
-        // A key that the lease does not cover names nothing, and must not lift its fence.
-        let names = |lease: &&Lease| lease.table == table && lease.span.covers(&span);
-        let is_attached = self.attached.get(token).filter(names).is_some();
-        if let Some(lease) = self.in_use(token).filter(names).cloned() {
-            self.txn.releases.push((lease.table, lease.span.clone(), token));
-            return Box::pin(self.is_live(&lease)).await;
-        }
-        let identity = Identity::new(&self.gateway);
-        let live = self.release_in(table, &[(span.clone(), token)], &identity).await?;
-        if let Some(whole) = wider(&live, token, &span) {
-            Box::pin(self.release_in(table, &[(whole, token)], &identity)).await?;
-        }
-        if is_attached {
-            self.attached.forget(token);
-        }
-        Ok(!live.is_empty())
-    }
-
-    /// Releases all attached leases, and counts those that were live.
-    pub async fn release_all(&mut self) -> Result<u64> {
-        let mut released = 0;
-        for (table, leases) in self.all_attached() {
-            let (in_use, free): (Vec<_>, Vec<_>) =
-                leases.into_iter().partition(|&(_, token)| self.in_use(token).is_some());
-            for (_, token) in in_use {
-                released += u64::from(self.release(LeaseName::Token(token)).await?);
-            }
-            released += self.release_in(table, &free, &Identity::new(&self.gateway)).await?.len() as u64;
-            free.into_iter().for_each(|(_, token)| self.attached.forget(token));
-        }
-        self.attached.lost = Default::default();
-        Ok(released)
-    }
-
     /// Forgets the attached leases without ending them, as when a pool resets the connection.
     pub fn detach_all(&mut self) {
         self.attached = Default::default();
@@ -158,6 +110,11 @@ impl Session {
         self.attached.at(table, key).is_some()
     }
 
+    /// Whether the connection has an attached range, under which [`Session::apply`] is not enough.
+    pub fn has_ranges(&self) -> bool {
+        self.attached.ranges > 0
+    }
+
     /// Notes a read of `key` that was answered from its lease's grant.
     pub fn read_from_grant(&mut self, table: Table, key: &Key) {
         let under = self.attached.at(table.id, key).map(Lease::hold);
@@ -170,100 +127,23 @@ impl Session {
         self.attached.pass_on(table, heirs);
     }
 
-    /// Makes this transaction act under the lease, in place of its earlier user.
-    pub async fn use_lease(&mut self, table: TableId, key: Key, token: Token) -> Result<()> {
-        if self.attached.lost.has(token) {
-            return Err(lost(&[token]));
-        }
-        let identity = Identity::new(&self.gateway);
-        let (keys, used) = self.take_over(table, Span::Key(key), token, &identity).await?;
-        if !keys.covers(&used.span.to_range()) {
-            self.take_over(table, used.span.clone(), token, &identity).await?;
-        }
-        let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
-        let lease =
-            Lease { table, span: used.span, mode: used.mode, token, user: identity.once.id, borrowed };
-        self.txn.borrowed.extend(borrowed.then_some(token));
-        self.txn.leased_requests += 1;
-        self.txn.footprint(table).explicit.insert(token, lease.hold());
-        self.attached.insert(lease);
-        Ok(())
-    }
-
-    /// Makes `identity` the lease's user at each tablet of `span`. Returns the first one's keys, and its answer.
-    async fn take_over(
-        &self,
-        table: TableId,
-        span: Span,
-        token: Token,
-        identity: &Identity,
-    ) -> Result<(KeyRange, Used)> {
-        let route = Route { saves: false, ..Route::saving(Table::system(table)) };
-        let request = |leg: &Leg<_>| Use {
-            once: identity.once,
-            lease: references(leg).remove(0),
-            role: self.role.clone(),
-        };
-        let named = [(span, token)];
-        let (leg, used) = self.gateway.each(route, &named, request).await?.remove(0);
-        Ok((leg.tablet.range.clone(), used))
-    }
-
-    /// Shuts out this connection's earlier writes of unknown outcome, by becoming their leases' next user.
-    /// Otherwise one could land between a later read and its write, and be overwritten unseen.
-    pub(crate) async fn settle(&mut self, table: TableId) -> Result<()> {
-        for (&token, &begun) in self.attached.unsettled.clone().iter() {
-            let Some(lease) = self.attached.get(token).filter(|lease| lease.table == table).cloned() else {
-                continue;
-            };
-            // One that has ended, or passed to another user, already refuses them.
-            if !begun && !self.is_live(&lease).await? {
-                self.attached.unsettled.remove(&token);
-                continue;
-            }
-            self.attached.unsettled.insert(token, true);
-            let identity = Identity::new(&self.gateway);
-            match self.take_over(table, lease.span.clone(), token, &identity).await {
-                Err(error) if !matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN) => {
-                    return Err(error);
-                }
-                _ => {}
-            }
-            self.attached.insert(Lease { user: identity.once.id, ..lease });
-        }
-        Ok(())
-    }
-
     /// Ends every explicit lease that overlaps `span`, whoever holds it. `false` if there was none.
     pub async fn revoke(&mut self, table: TableId, span: Span) -> Result<bool> {
         let (route, spans) = (Route::reading(Table::system(table)), normalize(vec![span]));
         let find = |leg: &Leg<Span>| FindLeases { span: leg.spans().remove(0) };
         let found = self.gateway.each(route, &spans, find).await?;
-        let revoke = async |leases: &[(Token, Span)]| {
-            let spans = normalize(leases.iter().map(|(_, span)| span.clone()).collect());
-            let revoke = Revoke { tokens: leases.iter().map(|(token, _)| *token).collect() };
-            let route = Route { max_items: usize::MAX, ..route };
-            self.gateway.each(route, &spans, |_| revoke.clone()).await.map(drop)
-        };
-        try_join_all(found.iter().map(|(_, leases)| revoke(leases))).await?;
+        try_join_all(found.iter().map(|(_, leases)| self.revoke_leases(table, leases))).await?;
         Ok(found.iter().any(|(_, leases)| !leases.is_empty()))
     }
 
-    /// The transaction is over whatever comes of this, and a lease that stays behind expires.
-    pub(crate) async fn release_deferred(&mut self, releases: Vec<(TableId, Span, Token)>) {
-        for (table, span, token) in releases {
-            let _ = Box::pin(self.release_in(table, &[(span, token)], &Identity::new(&self.gateway))).await;
-        }
+    pub(crate) async fn revoke_leases(&self, table: TableId, leases: &[(Token, Span)]) -> Result<()> {
+        let spans = normalize(leases.iter().map(|(_, span)| span.clone()).collect());
+        let revoke = Revoke { tokens: leases.iter().map(|(token, _)| *token).collect() };
+        let route = Route { max_items: usize::MAX, ..Route::reading(Table::system(table)) };
+        self.gateway.each(route, &spans, |_| revoke.clone()).await.map(drop)
     }
 
-    fn in_use(&self, token: Token) -> Option<&Lease> {
-        let used = |lease: &&Lease| {
-            self.txn.tables.get(&lease.table).is_some_and(|f| f.explicit.contains_key(&token))
-        };
-        self.attached.get(token).filter(used)
-    }
-
-    fn resolve(&self, name: LeaseName) -> Result<(TableId, Span, Token)> {
+    pub(crate) fn resolve(&self, name: LeaseName) -> Result<(TableId, Span, Token)> {
         match name {
             LeaseName::Keyed(table, key, token) => Ok((table, Span::Key(key), token)),
             LeaseName::Token(token) => match self.attached.get(token) {
@@ -274,7 +154,7 @@ impl Session {
         }
     }
 
-    fn all_attached(&self) -> ByTable {
+    pub(crate) fn all_attached(&self) -> ByTable {
         let mut all = ByTable::new();
         for lease in self.attached.iter() {
             all.entry(lease.table).or_default().push((lease.span.clone(), lease.token));
@@ -282,32 +162,47 @@ impl Session {
         all
     }
 
-    pub(crate) async fn renew_in(
+    /// The lease's whole span, if it was live. A range that is named by one of its keys may reach into other tablets.
+    pub(crate) async fn ask_about_one(
         &self,
         table: TableId,
-        leases: &[(Span, Token)],
-    ) -> Result<FewMap<Token, Span>> {
-        let route = Route { lane: Lane::Lease, ..Route::reading(Table::system(table)) };
-        let renew = |leg: &Leg<_>| Renew { leases: references(leg), role: self.role.clone() };
-        let started = Instant::now();
-        let live = self.live_among(route, leases, renew).await;
-        self.gateway.host.meters.renewals.record(started.elapsed());
-        live
-    }
-
-    pub(crate) async fn release_in(
-        &self,
-        table: TableId,
-        leases: &[(Span, Token)],
-        identity: &Identity,
-    ) -> Result<FewMap<Token, Span>> {
-        let route = Route { saves: false, ..Route::saving(Table::system(table)) };
-        let release =
-            |leg: &Leg<_>| Release { once: identity.once, leases: references(leg), role: self.role.clone() };
-        self.live_among(route, leases, release).await
+        named: Span,
+        token: Token,
+        errand: Errand<'_>,
+    ) -> Result<Option<Span>> {
+        match self.ask_about(table, &[(named.clone(), token)], errand).await?.remove(&token) {
+            Some(whole) if whole != named => {
+                Ok(Box::pin(self.ask_about(table, &[(whole, token)], errand)).await?.remove(&token))
+            }
+            live => Ok(live),
+        }
     }
 
     /// The leases that were live at every one of their tablets, with their whole spans.
+    pub(crate) async fn ask_about(
+        &self,
+        table: TableId,
+        leases: &[(Span, Token)],
+        errand: Errand<'_>,
+    ) -> Result<FewMap<Token, Span>> {
+        let route = Route::reading(Table::system(table));
+        let renew = |leg: &Leg<_>| Renew { leases: references(leg), role: self.role.clone() };
+        match errand {
+            Errand::Nothing => self.live_among(route, leases, |leg| AreLive(renew(leg))).await,
+            Errand::Renew => {
+                let started = Instant::now();
+                let live = self.live_among(Route { lane: Lane::Lease, ..route }, leases, renew).await;
+                self.gateway.host.meters.renewals.record(started.elapsed());
+                live
+            }
+            Errand::Release(&Identity { once, .. }) => {
+                let release =
+                    |leg: &Leg<_>| Release { once, leases: references(leg), role: self.role.clone() };
+                self.live_among(Route { max_items: usize::MAX, ..route }, leases, release).await
+            }
+        }
+    }
+
     async fn live_among<O: Op<Output = Vec<(Token, Span)>>>(
         &self,
         route: Route,
@@ -329,17 +224,22 @@ impl Session {
                 }
             }
         }
-        ended.iter().for_each(|token| drop(live.remove(token)));
+        for token in ended {
+            // What is left of a range serves nobody, and its holder's renewals would keep others from it for good.
+            if let Some(whole) = live.remove(&token) {
+                self.gateway.tell(
+                    route.table.id,
+                    &whole.to_range(),
+                    Lane::Commit,
+                    &Revoke { tokens: vec![token] },
+                );
+            }
+        }
         Ok(live)
     }
 }
 
-/// A range that was named by one of its keys may reach into other tablets.
-fn wider(live: &FewMap<Token, Span>, token: Token, named: &Span) -> Option<Span> {
-    live.get(&token).filter(|whole| *whole != named).cloned()
-}
-
-fn references(leg: &Leg<(Span, Token)>) -> Vec<LeaseRef> {
+pub(crate) fn references(leg: &Leg<(Span, Token)>) -> Vec<LeaseRef> {
     let key = |span: &Span| span.start().max(&leg.covers.start).clone();
     leg.items.iter().map(|(span, token)| LeaseRef { key: key(span), token: *token }).collect()
 }

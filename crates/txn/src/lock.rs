@@ -79,12 +79,9 @@ impl Session {
         mut locking: Locking,
     ) -> Result<Locked> {
         let _place = self.admit_within(table, spans.first().map(Span::start), &mut locking.wait).await?;
-        if !self.attached.unsettled.is_empty() {
-            Box::pin(self.settle(table.id)).await?;
-        }
         let (isolation, spans, mut progress) =
             (self.isolation_for(table), normalize(spans), Progress::default());
-        self.attached.check_not_lost(table.id, &spans)?;
+        self.check_fences(table.id, &spans).await?;
         if isolation == Isolation::RepeatableRead && locking.fetch {
             progress.snapshot = Some(self.transaction_snapshot().await?.at());
         }

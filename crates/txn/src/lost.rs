@@ -19,6 +19,7 @@ struct Loss {
     table: TableId,
     /// Sorted, and apart.
     spans: Vec<Span>,
+    /// None, if the keys were never granted: see [`crate::Session::statement_failed`].
     tokens: BTreeSet<Token>,
 }
 
@@ -49,6 +50,19 @@ impl Lost {
 
     pub fn add(&mut self, table: TableId, span: Span, token: Token) {
         self.0.push(Loss { table, spans: vec![span], tokens: [token].into() });
+    }
+
+    /// An acquire of `spans`, which are sorted, has failed.
+    pub fn add_missed(&mut self, table: TableId, spans: Vec<Span>) {
+        self.0.push(Loss { table, spans, tokens: BTreeSet::new() });
+    }
+
+    pub fn has_missed(&self) -> bool {
+        self.0.iter().any(|loss| loss.tokens.is_empty())
+    }
+
+    pub fn forget_missed(&mut self) {
+        self.0.retain(|loss| !loss.tokens.is_empty());
     }
 
     /// Fails if a key of `spans`, which are sorted, is lost.
@@ -98,6 +112,7 @@ fn without(range: KeyRange, holes: &[Span]) -> Vec<Span> {
 pub(crate) fn lost(tokens: &[Token]) -> Error {
     let names: Vec<_> = tokens.iter().map(Token::to_string).collect();
     match &names[..] {
+        [] => error!(LEASE_LOST, "this statement was sent behind an acquire of its keys, which failed"),
         [token] => error!(LEASE_LOST, "the lease with token {token} has ended"),
         _ => error!(LEASE_LOST, "{} leases have ended", names.len())
             .with_detail(format!("Tokens: {}.", names.join(", "))),

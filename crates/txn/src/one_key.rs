@@ -25,6 +25,8 @@ impl Session {
         self.isolation_for(table) == Isolation::ReadCommitted
             && self.attached.unsettled.is_empty()
             && self.attached.lost.is_empty()
+            && !self.has_ranges()
+            && self.txn.beside.is_empty()
     }
 
     pub async fn get(&mut self, table: Table, key: Key) -> Result<Option<Row>> {

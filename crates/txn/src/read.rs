@@ -187,10 +187,7 @@ impl Session {
         given: Option<Snapshot>,
         leases_now: bool,
     ) -> Result<Option<Snapshot>> {
-        if !self.attached.unsettled.is_empty() {
-            Box::pin(self.settle(table.id)).await?;
-        }
-        self.attached.check_not_lost(table.id, spans)?;
+        self.check_fences(table.id, spans).await?;
         Ok(match self.isolation_for(table) {
             Isolation::ReadCommitted => given,
             Isolation::RepeatableRead => {
@@ -208,6 +205,9 @@ impl Session {
 
     /// One snapshot for a statement that reads these ranges, by the rules of the isolation level.
     pub async fn snapshot(&mut self, ranges: &[(Table, KeyRange)]) -> Result<Snapshot> {
+        for (table, range) in ranges {
+            self.check_fences(table.id, &[Span::Range(range.clone())]).await?;
+        }
         if self.txn.isolation == Isolation::Serializable {
             for (table, range) in ranges.iter().filter(|(table, _)| table.version.is_some()) {
                 self.lock(*table, vec![Span::Range(range.clone())], Locking::without_rows(Mode::Shared))
@@ -223,9 +223,7 @@ impl Session {
             };
         // The query's workers know nothing of explicit leases, so their keys are checked from here.
         for (table, range) in ranges {
-            let spans = [Span::Range(range.clone())];
-            self.attached.check_not_lost(table.id, &spans)?;
-            self.check_leased_keys(*table, &spans, &snapshot).await?;
+            self.check_leased_keys(*table, &[Span::Range(range.clone())], &snapshot).await?;
         }
         if ranges.iter().any(|(table, _)| self.isolation_for(*table) == Isolation::Serializable) {
             self.vouch_for(snapshot.at()).await?;
@@ -287,12 +285,15 @@ impl Session {
         })
     }
 
-    /// From here on, the transaction commits only if the explicit leases that it read `under` are live.
+    /// From here on, the transaction commits only if the explicit leases that it read `under` are live,
+    /// and have had no other user since it first acted under them.
     pub(crate) fn acted_under(&mut self, table: Table, under: &[Hold]) {
         if !under.is_empty() {
             self.txn.leased_requests += 1;
             let explicit = &mut self.txn.footprint(table.id).explicit;
-            explicit.extend(under.iter().map(|hold| (hold.token, hold.clone())));
+            for hold in under {
+                explicit.or_insert_with(hold.token, || hold.clone());
+            }
         }
     }
 }

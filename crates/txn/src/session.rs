@@ -3,16 +3,18 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use lg_tablet::protocol::{Vouch, Wait};
+use lg_tablet::protocol::{Hold, Vouch, Wait};
 use lg_types::{Key, KeyRange, Result, Span, TableId, Timestamp, Token, TxnId, error};
 use lg_value::{Layout, Row};
 use smallvec::SmallVec;
 
-use crate::attached::Attached;
+use crate::attached::{Attached, Lease};
 use crate::few::FewMap;
 use crate::footprint::Footprint;
 use crate::holder::Holder;
+use crate::release::Deferred;
 use crate::route::Route;
+use crate::statement::Statement;
 use crate::{Gateway, Snapshot, Table};
 
 /// The gateway holds a transaction's writes and leases in memory until it commits.
@@ -40,6 +42,7 @@ pub struct Session {
     pub patience: Wait,
     pub(crate) attached: Attached,
     pub(crate) txn: Transaction,
+    pub(crate) statement: Statement,
 }
 
 #[derive(Default)]
@@ -55,8 +58,9 @@ pub(crate) struct Transaction {
     /// All its leases were still held after this time.
     pub whole_at: Timestamp,
     pub borrowed: Vec<Token>,
-    /// Explicit leases to release when the transaction ends.
-    pub releases: Vec<(TableId, Span, Token)>,
+    /// Shared leases that it has borrowed, and that cannot be attached because they overlap one that is.
+    pub beside: Vec<Lease>,
+    pub releases: FewMap<Token, Deferred>,
     bytes: usize,
     /// Kept only once there is a savepoint.
     undo: Option<Vec<Undo>>,
@@ -65,6 +69,7 @@ pub(crate) struct Transaction {
 enum Undo {
     Write(TableId, Key, Option<Option<Row>>),
     Layout(TableId, Option<Box<Layout>>),
+    Release(Token),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,7 +78,7 @@ pub struct Savepoint(usize);
 impl Gateway {
     /// Only `role` may use, renew or release the leases that the session acquires.
     pub fn session(self: &Arc<Self>, role: &str) -> Session {
-        let (attached, txn) = Default::default();
+        let (attached, txn, statement) = Default::default();
         Session {
             gateway: self.clone(),
             role: role.into(),
@@ -81,6 +86,7 @@ impl Gateway {
             patience: Wait::Forever,
             attached,
             txn,
+            statement,
         }
     }
 }
@@ -171,7 +177,7 @@ impl Session {
 
     /// Undoes the writes since `savepoint`. Leases stay until the transaction ends.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
-        let Transaction { undo: Some(undo), tables, .. } = &mut self.txn else { return };
+        let Transaction { undo: Some(undo), tables, releases, .. } = &mut self.txn else { return };
         tables.values_mut().for_each(|footprint| footprint.owed = None);
         for step in undo.drain(savepoint.0.min(undo.len())..).rev() {
             match step {
@@ -184,17 +190,23 @@ impl Session {
                 Undo::Layout(table, layout) => {
                     tables.or_insert_with(table, Footprint::default).layout = layout
                 }
+                Undo::Release(token) if releases.get(&token).is_some_and(|release| release.only_if_saved) => {
+                    releases.remove(&token);
+                }
+                Undo::Release(_) => {}
             }
         }
     }
 
     /// Saves the transaction and ends it, whatever the result. One that only locked confirms its leases.
     pub async fn commit(&mut self) -> Result<()> {
-        if self.txn.tables.is_empty() {
-            self.rollback().await;
-            return Ok(());
-        }
-        let (releases, mut txn) = (self.end_loans(), std::mem::take(&mut self.txn));
+        let mut txn = std::mem::take(&mut self.txn);
+        let result = if txn.tables.is_empty() { Ok(()) } else { self.save(&mut txn).await };
+        self.end(txn, result.is_ok()).await;
+        result
+    }
+
+    async fn save(&mut self, txn: &mut Transaction) -> Result<()> {
         let written = txn.tables.values().filter(|footprint| footprint.has_writes());
         let under: SmallVec<[Token; 2]> =
             written.flat_map(|footprint| footprint.explicit.keys().copied()).collect();
@@ -204,10 +216,7 @@ impl Session {
             Some(owed) => Box::pin(self.admit(owed.table, owed.keys.keys().next())).await?,
             None => None,
         };
-        let result = self.attached.guard(&under, pin!(txn.commit(&self.gateway))).await;
-        drop(txn);
-        self.release_deferred(releases).await;
-        result
+        self.attached.guard(&under, pin!(txn.commit(&self.gateway))).await
     }
 
     /// [`Session::commit`] for a statement outside a transaction block. It skips the last check of a
@@ -220,18 +229,16 @@ impl Session {
     }
 
     pub async fn rollback(&mut self) {
-        let releases = self.end_loans();
-        self.txn = Transaction::default();
-        self.release_deferred(releases).await;
+        let txn = std::mem::take(&mut self.txn);
+        self.end(txn, false).await;
     }
 
-    /// Forgets the explicit leases that last only as long as the transaction, and returns those to release.
-    fn end_loans(&mut self) -> Vec<(TableId, Span, Token)> {
-        let txn = &mut self.txn;
-        for token in txn.borrowed.drain(..).chain(txn.releases.iter().map(|&(.., token)| token)) {
-            self.attached.forget(token);
+    async fn end(&mut self, txn: Transaction, saved: bool) {
+        let releases = self.releases_due(&txn, saved);
+        drop(txn);
+        if !releases.is_empty() {
+            Box::pin(self.release_each(releases)).await;
         }
-        std::mem::take(&mut txn.releases)
     }
 }
 
@@ -242,6 +249,18 @@ impl Transaction {
 
     pub fn footprint(&mut self, table: TableId) -> &mut Footprint {
         self.tables.or_insert_with(table, Footprint::default)
+    }
+
+    /// The explicit lease of this token, if it has acted under that.
+    pub fn hold(&self, table: TableId, token: Token) -> Option<&Hold> {
+        self.tables.get(&table)?.explicit.get(&token)
+    }
+
+    pub fn add_release(&mut self, token: Token, release: Deferred) {
+        self.releases.insert(token, release);
+        if let Some(undo) = &mut self.undo {
+            undo.push(Undo::Release(token));
+        }
     }
 
     /// Makes room for one more row or lease.

@@ -407,3 +407,25 @@ async fn a_portal_locks_the_rows_that_it_has_given_but_acquires_all_together() {
     assert_eq!(transaction.query_portal(&acquiring, 2).await.unwrap().len(), 2);
     assert_eq!(count("SELECT count(lease_try_acquire('jobs', id)) FROM generate_series(11, 16) id").await, 1);
 }
+
+#[test]
+fn a_write_that_was_sent_behind_a_failed_acquire_is_refused() {
+    let cluster = Cluster::start();
+    let (mut client, mut other) = (Raw::log_in(&cluster, 1), Raw::log_in(&cluster, 2));
+    client.ask(&[query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")]);
+    // An ordinary write would outwait this lease.
+    other.ask(&[query("SELECT lease_acquire('t', 1, ttl => '5s')")]);
+    let write = |id| step("UPDATE t SET n = n + 1 WHERE id = $1 RETURNING n", &[id]);
+    let releasing = step("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING lease_release()", &[]);
+    for (terms, failure) in [("wait => '0s'", "55P03 ZI"), ("ttl => '-1s'", "22023 ZI")] {
+        let acquire = step(&format!("SELECT lease_acquire('t', 1, {terms})"), &[]);
+        let pipeline =
+            [acquire, releasing.clone(), write("1"), write("2")].map(|step| [step, sync()].concat());
+        assert_eq!(client.ask(&pipeline), failure);
+        assert_eq!([client.until_ready(), client.until_ready()], ["55L01 ZI", "55L01 ZI"]);
+        assert!(client.until_ready().ends_with("[UPDATE 1] ZI"));
+    }
+    // Once the client can have seen the error, it may write without a lease.
+    other.ask(&[query("SELECT lease_release()")]);
+    assert_eq!(client.ask(&[write("1"), sync()]), "1 [UPDATE 1] ZI");
+}

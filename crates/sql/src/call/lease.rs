@@ -91,7 +91,7 @@ impl Request {
             ));
         }
         let convert = |((part, from), &column): ((&Value, &Type), &usize)| {
-            let to = table.columns[column].ty.base();
+            let (declared, to) = (&table.columns[column].ty, table.columns[column].ty.base());
             let how = if from.is_string() { Coercion::Explicit } else { Coercion::Assignment };
             match part {
                 Value::Null => Err(null_argument("key")),
@@ -106,7 +106,15 @@ impl Request {
                         Err(error!(INVALID_PARAMETER_VALUE, "a key of type {to} has no fraction"))
                     }
                 }
-                _ => part.clone().cast(from, &to, how, &self.context),
+                _ => {
+                    let value = part.clone().cast(from, &to, how, &self.context)?;
+                    // It names the row that it would be stored as, if it can be. But a range's end is not in the
+                    // range, so rounding that down would leave a row out.
+                    let rounds = place == 1 && *declared != to;
+                    let stored = rounds
+                        .then(|| value.clone().cast(&to, declared, Coercion::Assignment, &self.context));
+                    Ok(stored.and_then(Result::ok).unwrap_or(value))
+                }
             }
         };
         let values: Result<SmallVec<[Value; 2]>> =
@@ -209,10 +217,14 @@ impl Session {
         for request in requests {
             spans.push(request.span(&table)?);
         }
+        self.txn.note_acquire(table.id, &spans);
         let (table, terms, mut row) = (lg_txn::Table::new(table.id, table.version), first.terms()?, None);
         let key = self.granted.is_followed.then(|| spans[0].start().clone());
         let tokens =
             self.txn.acquire_with_row(table, spans, &terms, key.is_some().then_some(&mut row)).await?;
+        if terms.name.is_none() {
+            self.txn.note_tokens(&tokens);
+        }
         if let Some((key, row)) = key.zip(row) {
             self.granted.keep(table, key, row);
         }

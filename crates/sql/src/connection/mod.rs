@@ -104,6 +104,7 @@ impl Connection {
         drop(facts);
         self.writer.backend_key(self.activity.pid, self.activity.secret);
         let ended = self.converse().await;
+        Box::pin(self.session.txn.statement_failed()).await;
         Box::pin(self.session.rollback()).await;
         if let Err(error) = ended {
             self.writer.report(Severity::Fatal, &error);
@@ -219,6 +220,7 @@ impl Connection {
             tracing::error!(error = ?error.message, "a statement met an internal error");
         }
         self.session.granted = Default::default();
+        self.session.txn.statement_failed().await;
         self.session.fail().await;
         self.send_notices();
         self.writer.report(Severity::Error, &error);
@@ -229,7 +231,17 @@ impl Connection {
         self.session.notices.drain(..).for_each(|(severity, notice)| self.writer.report(severity, &notice));
     }
 
+    /// Whether more has arrived than the request that is being answered.
+    async fn client_is_ahead(&mut self) -> bool {
+        // Whoever reads next finds out if the client has gone.
+        let _ = poll_fn(|context| Poll::Ready(self.socket.poll_closed(context))).await;
+        self.socket.reader.unread_bytes() > 0
+    }
+
     async fn ready(&mut self) -> Result<()> {
+        if self.session.txn.has_missed_leases() && !Box::pin(self.client_is_ahead()).await {
+            self.session.txn.client_has_heard();
+        }
         let (settings, transaction) = (&self.session.settings, &self.session.transaction);
         if !self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(reported, settings)) {
             let known = self.reported.replace(settings.clone());

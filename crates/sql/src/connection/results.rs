@@ -59,7 +59,8 @@ impl Connection {
                 Box::pin(self.copy_in(table, columns, options)).await?
             }
             Kind::Utility(Command::Execute { name, arguments }) => {
-                let mut named = watch!(self).over(Box::pin(self.session.bind_named(name, arguments))).await?;
+                let mut named =
+                    watch!(self).over(Box::pin(self.session.bind_execute(name, arguments))).await?;
                 bound.statement = named.statement.clone();
                 self.execute_apart(&mut named, last).await?
             }
@@ -115,12 +116,14 @@ impl Connection {
                 .await?;
         }
         if Some(sent) == limit && (!output.rows.is_empty() || output.more.is_some()) {
+            self.session.txn.statement_succeeded();
             self.writer.portal_suspended();
             return Ok(());
         }
         if last {
             self.end_implicit().await?;
         }
+        self.session.txn.statement_succeeded();
         self.send_notices();
         let count = match output.count {
             Count::None => None,

@@ -2,8 +2,15 @@
 
 use lg_value::{Expr, Kind, Type, Value};
 
-use super::{Body, Point};
+use super::{Body, Point, Program};
 use crate::call::Call;
+
+impl Program {
+    /// Whether a release among its calls must wait for its rows to be saved.
+    pub fn writes_rows(&self) -> bool {
+        self.stages.iter().map(|stage| &stage.body).chain([&self.body]).any(|body| body.writing().is_some())
+    }
+}
 
 /// The write, with the call's answer in its place. It holds only if the call names the row's own lease.
 pub struct Releasing {

@@ -223,6 +223,25 @@ impl Session {
         Ok(statement)
     }
 
+    /// Binds SQL's `EXECUTE`. The calls in its arguments belong to the statement that it runs.
+    pub async fn bind_execute(
+        &mut self,
+        name: &str,
+        given: &[lg_syntax::ast::Expr],
+    ) -> Result<Bound<'static>> {
+        let kind = self.statements.get(name).map(|statement| &statement.kind);
+        if matches!(kind, Some(Kind::Planned(planning)) if planning.program.writes_rows()) {
+            self.txn.note_write();
+        }
+        self.progress = Progress::default();
+        let bound = self.bind_named(name, given).await?;
+        // The statement is then no transaction by itself, to be saved or started again without them.
+        if self.progress.acted {
+            self.begin_work();
+        }
+        Ok(bound)
+    }
+
     /// Runs a statement up to its first rows. With `last`, no other follows it in an implicit transaction.
     pub async fn execute(
         &mut self,
@@ -333,6 +352,9 @@ impl Session {
                 watch.over(Box::pin(self.settle_portals(false))).await?;
             }
         }
+        if program.writes_rows() {
+            self.txn.note_write();
+        }
         self.venue.heavy_if(program.may_be_slow).await;
         let output = match *purpose {
             Purpose::Explain { analyze } => {
@@ -340,6 +362,7 @@ impl Session {
             }
             Purpose::Send
                 if self.progress.alone
+                    && !self.txn.has_ranges()
                     && (program.runs_at_owner() || self.releases_at_owner(program, arguments)?) =>
             {
                 self.apply(program, arguments, watch.tripped()).await?

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lg_lease::{Grant, Holder, LockTable, Term};
 use lg_log::Fence;
-use lg_types::{Error, HashMap, Key, Mode, Span, Timestamp, Token, TxnId, error};
+use lg_types::{Error, HashMap, Key, Mode, RequestId, Span, Timestamp, Token, TxnId, error};
 use lg_value::Row;
 
 use super::read::ready;
@@ -13,8 +13,8 @@ use super::{Want, check_count, lost_lease, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::ledger::{Lease, Outcome};
 use crate::protocol::{
-    Acquire, AcquireRow, FindLeases, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke, Use, Used, Wait,
-    role_name,
+    Acquire, AcquireRow, AreLive, FindLeases, FindNamed, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke,
+    Use, Used, Wait, role_name,
 };
 use crate::record::Entry;
 use crate::saving::Effect;
@@ -73,21 +73,24 @@ impl Tablet {
         tokens.retain(|&token| self.live_lease(token).is_some());
         tokens
     }
+
+    fn named_lease(&mut self, name: &str, span: &Span, mode: Mode, role: &str) -> Option<Token> {
+        let is_same = |lease: &Lease| {
+            (&lease.span, lease.mode, lease.name.as_deref()) == (span, mode, Some(name))
+                && lease.belongs_to(role)
+        };
+        let namesakes: Vec<_> = self.locks.labelled(label(name, span)).collect();
+        namesakes.into_iter().find_map(|holder| match holder {
+            Holder::Lease(token) => self.live_lease(token).is_some_and(is_same).then_some(token),
+            Holder::Txn(_) => None,
+        })
+    }
 }
 
 impl Acquire {
     /// The lease that an earlier try under the same name got.
     fn earlier(&self, tablet: &mut Tablet, span: &Span) -> Option<Token> {
-        let name = self.name.as_deref()?;
-        let is_same = |lease: &Lease| {
-            (&lease.span, lease.mode, lease.name.as_deref()) == (span, self.mode, Some(name))
-                && lease.belongs_to(&self.role)
-        };
-        let namesakes: Vec<_> = tablet.locks.labelled(label(name, span)).collect();
-        namesakes.into_iter().find_map(|holder| match holder {
-            Holder::Lease(token) => tablet.live_lease(token).is_some_and(is_same).then_some(token),
-            Holder::Txn(_) => None,
-        })
+        tablet.named_lease(self.name.as_deref()?, span, self.mode, &self.role)
     }
 
     fn check(&self, tablet: &Tablet) -> Step<()> {
@@ -195,9 +198,11 @@ impl Serve for Acquire {
         let (role, name) = (Arc::from(self.role.as_str()), self.name.as_deref().map(Arc::from));
         for (token, span) in &leases {
             let (role, name, user) = (Arc::clone(&role), name.clone(), self.once.id);
-            if tablet.ledger.leases.contains_key(token) {
+            if let Some(earlier) = tablet.ledger.leases.get(token) {
+                if earlier.ttl < self.ttl {
+                    tablet.log(Entry::Grant(*token, Lease { ttl: self.ttl, ..earlier.clone() }));
+                }
                 tablet.locks.set_term(Holder::Lease(*token), Term::Saving);
-                tablet.log(Entry::Use(*token, user));
             } else {
                 self.grant(
                     tablet,
@@ -247,8 +252,10 @@ impl Serve for AcquireRow {
             return Err(Error::internal("a lease was sent to the wrong tablet").into());
         };
         let row = ready(tablet.rows.get(&key, None, progress.fetched.as_ref())?)?.row;
-        // An earlier user of a lease that is found by its name may still be writing.
-        let is_settled = tablet.locks.pinned_in(&Span::Key(key)).next().is_none();
+        // The user of a lease that is found by its name may still be writing.
+        let span = Span::Key(key);
+        let is_settled =
+            self.0.earlier(tablet, &span).is_none() && tablet.locks.pinned_in(&span).next().is_none();
         let (tokens, after) = self.0.step(tablet, progress)?;
         Ok(((tokens, is_settled.then_some(row)), after))
     }
@@ -281,6 +288,29 @@ impl Serve for Renew {
         }
         let after = if live.len() == self.leases.len() { After::Confirmed } else { After::Settled };
         Ok((live, after))
+    }
+}
+
+impl Serve for AreLive {
+    type Answer = Vec<(Token, Span)>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+        let live = tablet.own_leases(&self.0.leases, &self.0.role)?;
+        let after = if live.len() == self.0.leases.len() { After::Confirmed } else { After::Settled };
+        Ok((live, after))
+    }
+}
+
+impl Serve for FindNamed {
+    type Answer = Vec<Option<(Token, RequestId)>>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+        check_count(self.spans.len(), MAX_ACQUIRE)?;
+        let find = |span| {
+            let token = tablet.named_lease(&self.name, span, self.mode, &self.role)?;
+            Some((token, tablet.ledger.leases[&token].user))
+        };
+        Ok((self.spans.iter().map(find).collect(), After::Settled))
     }
 }
 

@@ -77,7 +77,7 @@ impl Node {
         }
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
         serve!(FindLeases Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
-        serve!(Count AcquireRow);
+        serve!(Count AcquireRow FindNamed AreLive);
         serve!(WaitsAmong Untangle Reserve Glance LockFirst);
         serve!(FreshRead Changed);
         let node = Arc::downgrade(self);

@@ -8,6 +8,7 @@ mod leases;
 mod losses;
 mod nonsense;
 mod prepares;
+mod ranges;
 mod spreading;
 mod strays;
 mod takeover;

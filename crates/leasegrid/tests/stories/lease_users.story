@@ -1,0 +1,94 @@
+a> CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 9), 0
+
+# A transaction whose lease was taken over cannot take it back for what it did before.
+a> SELECT lease_acquire('t', 1, ttl => '1 min', attach => false)
+= pooled
+a> BEGIN; SELECT lease_use('t', 1, {pooled}); UPDATE t SET n = n + 1 WHERE id = 1
+t
+b> BEGIN; SELECT lease_use('t', 1, {pooled}); UPDATE t SET n = n + 100 WHERE id = 1; COMMIT
+t
+a> SAVEPOINT s; SELECT lease_use('t', 1, {pooled})
+ERROR 55L01
+a> ROLLBACK TO s; COMMIT
+ERROR 55L01
+
+# With nobody between, it may use it again and again.
+a> BEGIN; SELECT lease_use('t', 1, {pooled}); UPDATE t SET n = n + 1 WHERE id = 1; SELECT lease_use('t', 1, {pooled}); COMMIT
+t
+t
+a> SELECT n FROM t WHERE id = 1
+101
+
+# The same goes for acquiring again by name.
+a> SELECT lease_acquire('t', 2, ttl => '1 min', request_id => 'job')
+= named
+a> BEGIN; UPDATE t SET n = n + 1 WHERE id = 2
+b> BEGIN; SELECT lease_use('t', 2, {named}); UPDATE t SET n = n + 100 WHERE id = 2; COMMIT
+t
+a> SAVEPOINT s; SELECT lease_acquire('t', 2, ttl => '1 min', request_id => 'job'); SELECT n FROM t WHERE id = 2
+ERROR 55L01
+a> ROLLBACK TO s; COMMIT
+ERROR 55L01
+a> SELECT lease_acquire('t', 2, ttl => '1 min', request_id => 'job'); BEGIN; UPDATE t SET n = n + 1 WHERE id = 2
+{named}
+a> SELECT lease_acquire('t', 2, ttl => '1 min', request_id => 'job'); COMMIT; SELECT n FROM t WHERE id = 2
+{named}
+101
+
+# A try that its client has given up on disturbs nobody. One that goes on to use the lease takes it over.
+a> BEGIN; UPDATE t SET n = n + 1 WHERE id = 2
+b> SELECT lease_acquire('t', 2, ttl => '1 min', request_id => 'job')
+{named}
+c> SELECT lease_acquire('t', 2, ttl => '1 min', request_id => 'job', attach => false)
+{named}
+a> COMMIT; BEGIN; UPDATE t SET n = n + 1000 WHERE id = 2
+b> SELECT sum(n) FROM t WHERE id BETWEEN 2 AND 3
+102
+a> COMMIT
+ERROR 55L01
+
+# The longer term counts.
+b> SELECT lease_acquire('t', 2, ttl => '1 hour', request_id => 'job'); SELECT lease_acquire('t', 2, ttl => '1 ms', request_id => 'job')
+{named}
+{named}
+b> SELECT ttl_ms, expires_in_ms > 60000 FROM leasegrid.leases WHERE request_id = 'job'; SELECT lease_release()
+3600000|t
+1
+
+# A named batch that is partly there is completed, and keeps the leases that it has.
+c> SELECT min(lease_acquire('t', id, ttl => '1 hour', attach => false, request_id => 'batch')) FROM generate_series(3, 4) AS id
+= third
+c> SELECT lease_revoke('t', 4)
+t
+c> SELECT id, lease_acquire('t', id, ttl => '1 hour', wait => '0s', request_id => 'batch') = {third} FROM generate_series(3, 4) AS id
+3|t
+4|f
+c> UPDATE t SET n = 1 WHERE id IN (3, 4); SELECT lease_release()
+2
+
+# Using another's shared lease leaves one's own alone, and the commit depends on both.
+c> SELECT lease_acquire_range('t', 5, 9, mode => 'shared', ttl => '1 hour') > 0
+t
+d> SELECT lease_acquire('t', 6, mode => 'shared', ttl => '1 hour', attach => false)
+= shared
+c> BEGIN; SELECT lease_use('t', 6, {shared}); SELECT n FROM t WHERE id = 6; COMMIT
+t
+0
+c> BEGIN; SELECT lease_use('t', 6, {shared})
+t
+d> SELECT lease_release('t', 6, {shared})
+t
+c> SELECT n FROM t WHERE id = 6
+ERROR 55L01
+c> ROLLBACK; SELECT n FROM t WHERE id = 6; SELECT lease_renew(), lease_release()
+0
+1|1
+
+# A key names the row that it would be stored as.
+a> CREATE TABLE prices (price numeric(5,2) PRIMARY KEY) WITH (require_lease = true)
+a> SELECT lease_acquire('prices', 1.499, ttl => '1 min') > 0; INSERT INTO prices VALUES (1.499)
+t
+b> SELECT lease_try_acquire('prices', 1.5), lease_try_acquire('prices', 100000) > 0
+NULL|t
+a> SELECT lease_acquire_range('prices', 2, 2.504, ttl => '1 min') > 0; INSERT INTO prices VALUES (2.5)
+t

@@ -1,0 +1,143 @@
+//! Who may act under an explicit lease: only its latest user, and only while it is live at all its tablets.
+
+use futures::future::{join_all, try_join_all};
+use lg_tablet::protocol::{Hold, Read, Use, Used};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Token};
+
+use crate::attached::Lease;
+use crate::explicit::{NO_ROWS, SIDE_BY_SIDE, references};
+use crate::footprint::clip;
+use crate::lost::lost;
+use crate::once::Identity;
+use crate::route::{Leg, Route, reaching};
+use crate::{Session, Table};
+
+fn says_ended(error: &Error) -> bool {
+    matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN)
+}
+
+impl Session {
+    /// Call before reading or locking `spans`, which are sorted. Their owners check the rest.
+    pub(crate) async fn check_fences(&mut self, table: TableId, spans: &[Span]) -> Result<()> {
+        if !self.attached.unsettled.is_empty() {
+            Box::pin(self.settle(table)).await?;
+        }
+        self.attached.check_not_lost(table, spans)?;
+        if self.has_ranges() || !self.txn.beside.is_empty() {
+            Box::pin(self.check_whole(table, spans)).await?;
+        }
+        Ok(())
+    }
+
+    /// Each tablet ends its part of a range by itself. The map cannot say that there is just one, as it may be old.
+    async fn check_whole(&self, table: TableId, spans: &[Span]) -> Result<()> {
+        let leases = spans.iter().flat_map(|span| self.attached.overlapping(table, span));
+        let mut ranges: Vec<_> = leases.filter(|lease| lease.is_range()).map(Lease::hold).collect();
+        ranges.dedup();
+        let is_met =
+            |lease: &&Lease| lease.table == table && !reaching(spans, &lease.span.to_range()).is_empty();
+        let beside = self.txn.beside.iter().filter(is_met).map(|lease| vec![lease.hold()]);
+        let lists: Vec<_> = beside.chain([ranges]).collect();
+        try_join_all(lists.iter().map(|holds| self.check_holds(table, holds))).await.map(drop)
+    }
+
+    /// `holds` are sorted and apart.
+    async fn check_holds(&self, table: TableId, holds: &[Hold]) -> Result<()> {
+        let check = |leg: &Leg<Hold>| Read {
+            spans: Vec::new(),
+            at: None,
+            window: NO_ROWS,
+            under: leg.items.iter().filter_map(|hold| clip(hold, &leg.covers)).collect(),
+        };
+        self.gateway.each(Route::reading(Table::system(table)), holds, check).await.map(drop)
+    }
+
+    /// Whether the lease is live, and has had no later user.
+    pub(crate) async fn is_usable(&self, lease: &Lease) -> Result<bool> {
+        match self.check_holds(lease.table, &[lease.hold()]).await {
+            Err(error) if says_ended(&error) => Ok(false),
+            answer => answer.map(|()| true),
+        }
+    }
+
+    /// Makes this transaction act under the lease, in place of its earlier user.
+    pub async fn use_lease(&mut self, table: TableId, key: Key, token: Token) -> Result<()> {
+        if self.attached.lost.has(token) {
+            return Err(lost(&[token]));
+        }
+        // What it has read and written so far is good only if no other user has come between.
+        if let Some(hold) = self.txn.hold(table, token).filter(|hold| hold.span.contains(&key)) {
+            return self.check_holds(table, std::slice::from_ref(hold)).await;
+        }
+        let identity = Identity::new(&self.gateway);
+        let (keys, Used { span, mode }) = self.take_over(table, Span::Key(key), token, &identity).await?;
+        if !keys.covers(&span.to_range()) {
+            self.take_over(table, span.clone(), token, &identity).await?;
+        }
+        let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
+        let lease = Lease { table, span, mode, token, user: identity.once.id, borrowed };
+        self.acted_under(Table::system(table), &[lease.hold()]);
+        let shares = |own: &Lease| own.token != token && (own.mode, mode) == (Mode::Shared, Mode::Shared);
+        if self.attached.overlapping(table, &lease.span).any(shares) {
+            self.txn.beside.push(lease);
+        } else {
+            self.txn.borrowed.extend(borrowed.then_some(token));
+            self.attached.insert(lease);
+        }
+        Ok(())
+    }
+
+    /// Makes `identity` the lease's user at each tablet of `span`. Returns the first one's keys, and its answer.
+    async fn take_over(
+        &self,
+        table: TableId,
+        span: Span,
+        token: Token,
+        identity: &Identity,
+    ) -> Result<(KeyRange, Used)> {
+        let route = Route { saves: false, ..Route::saving(Table::system(table)) };
+        let request = |leg: &Leg<_>| Use {
+            once: identity.once,
+            lease: references(leg).remove(0),
+            role: self.role.clone(),
+        };
+        let named = [(span, token)];
+        let (leg, used) = self.gateway.each(route, &named, request).await?.remove(0);
+        Ok((leg.tablet.range.clone(), used))
+    }
+
+    /// Shuts out earlier writes that may still be on their way, by becoming their leases' next user. Otherwise one
+    /// could land between a later read and its write, and be overwritten unseen.
+    async fn settle(&mut self, table: TableId) -> Result<()> {
+        let unsettled = self.attached.unsettled.keys().filter_map(|&token| self.attached.get(token));
+        // A transaction stays the user that it began as.
+        let is_due = |lease: &&Lease| lease.table == table && self.txn.hold(table, lease.token).is_none();
+        let due: Vec<_> = unsettled.filter(is_due).cloned().collect();
+        for leases in due.chunks(SIDE_BY_SIDE) {
+            let checks = leases.iter().map(|lease| async {
+                let has_begun = self.attached.unsettled.get(&lease.token) == Some(&true);
+                Ok::<_, Error>(has_begun || self.is_usable(lease).await?)
+            });
+            let mut takers = Vec::new();
+            for (lease, is_ours) in leases.iter().zip(try_join_all(checks).await?) {
+                if is_ours {
+                    self.attached.unsettled.insert(lease.token, true);
+                    takers.push((lease, Identity::new(&self.gateway)));
+                } else {
+                    // One that has ended, or passed to another user, already refuses them.
+                    self.attached.unsettled.remove(&lease.token);
+                }
+            }
+            let takings = takers
+                .iter()
+                .map(|(lease, identity)| self.take_over(table, lease.span.clone(), lease.token, identity));
+            for (taken, (lease, identity)) in join_all(takings).await.into_iter().zip(takers) {
+                match taken {
+                    Err(error) if !says_ended(&error) => return Err(error),
+                    _ => self.attached.insert(Lease { user: identity.once.id, ..lease.clone() }),
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Releases explicit leases: at once, or when the transaction that depends on them is over.
+//!
+//! A release also lifts the connection's fence from the keys. So one that is part of a write waits until that write is
+//! saved, and is undone with it. Otherwise a stale holder's write, or its second try, would pass as an ordinary one.
+
+use futures::future::join_all;
+use lg_types::{Result, Span, TableId, Token};
+
+use crate::explicit::{Errand, SIDE_BY_SIDE};
+use crate::once::Identity;
+use crate::session::Transaction;
+use crate::{LeaseName, Session};
+
+/// A release that waits for its transaction's end.
+pub(crate) struct Deferred {
+    /// `None` for a lease that is known to have ended.
+    pub lease: Option<(TableId, Span)>,
+    pub only_if_saved: bool,
+}
+
+impl Session {
+    /// Whether the lease was live.
+    pub async fn release(&mut self, name: LeaseName) -> Result<bool> {
+        if self.attached.lost.has(name.token()) {
+            if self.statement.writes {
+                self.defer(name.token(), None);
+            } else {
+                self.attached.forget(name.token());
+            }
+            return Ok(false);
+        }
+        let (table, named, token) = self.resolve(name)?;
+        // A key that the lease does not cover names nothing, and must not lift its fence.
+        let attached = self.attached.get(token).filter(|lease| lease.table == table).map(|lease| &lease.span);
+        let held = self.txn.hold(table, token).map(|hold| &hold.span);
+        let own = attached.or(held).filter(|whole| whole.covers(&named)).cloned();
+        let span = own.clone().unwrap_or(named);
+        if !self.must_defer(table, token) {
+            let identity = Identity::new(&self.gateway);
+            let live = self.ask_about_one(table, span, token, Errand::Release(&identity)).await?;
+            if own.is_some() {
+                self.attached.forget(token);
+            }
+            return Ok(live.is_some());
+        }
+        let live = Box::pin(self.ask_about_one(table, span, token, Errand::Nothing)).await?;
+        let Some(whole) = own.or(live.clone()) else { return Ok(false) };
+        Ok(self.defer(token, Some((table, whole))) && live.is_some())
+    }
+
+    /// Releases all attached leases, and counts those that were live.
+    pub async fn release_all(&mut self) -> Result<u64> {
+        let mut released = 0;
+        // A write makes this call for each of its rows.
+        if std::mem::replace(&mut self.statement.has_released_all, self.statement.writes) {
+            return Ok(0);
+        }
+        for (table, leases) in self.all_attached() {
+            let (later, now): (Vec<_>, Vec<_>) =
+                leases.into_iter().partition(|&(_, token)| self.must_defer(table, token));
+            if !later.is_empty() {
+                let live = Box::pin(self.ask_about(table, &later, Errand::Nothing)).await?;
+                for (span, token) in later {
+                    released +=
+                        u64::from(self.defer(token, Some((table, span))) && live.contains_key(&token));
+                }
+            }
+            let identity = Identity::new(&self.gateway);
+            released += self.ask_about(table, &now, Errand::Release(&identity)).await?.len() as u64;
+            now.into_iter().for_each(|(_, token)| self.attached.forget(token));
+        }
+        if self.statement.writes {
+            self.attached.lost.tokens().into_iter().for_each(|token| _ = self.defer(token, None));
+        } else {
+            self.attached.lost = Default::default();
+        }
+        Ok(released)
+    }
+
+    fn must_defer(&self, table: TableId, token: Token) -> bool {
+        self.statement.writes || self.txn.hold(table, token).is_some()
+    }
+
+    /// `false` if the transaction has released the lease before.
+    fn defer(&mut self, token: Token, lease: Option<(TableId, Span)>) -> bool {
+        let only_if_saved = self.statement.writes;
+        if let Some(earlier) = self.txn.releases.get_mut(&token) {
+            earlier.only_if_saved &= only_if_saved;
+            return false;
+        }
+        self.txn.add_release(token, Deferred { lease, only_if_saved });
+        true
+    }
+
+    /// Forgets the leases that end with a transaction, and returns those that their owners must be told of.
+    pub(crate) fn releases_due(&mut self, txn: &Transaction, saved: bool) -> Vec<(TableId, Span, Token)> {
+        for &token in &txn.borrowed {
+            // It may have been acquired again by its name.
+            if self.attached.get(token).is_none_or(|lease| lease.borrowed) {
+                self.attached.forget(token);
+            }
+        }
+        let mut due = Vec::new();
+        for (&token, release) in txn.releases.iter().filter(|(_, release)| saved || !release.only_if_saved) {
+            self.attached.forget(token);
+            due.extend(release.lease.clone().map(|(table, span)| (table, span, token)));
+        }
+        due
+    }
+
+    /// Nobody could act on a failure here, and a lease that stays behind expires.
+    pub(crate) async fn release_each(&self, leases: Vec<(TableId, Span, Token)>) {
+        for leases in leases.chunks(SIDE_BY_SIDE) {
+            let releases = leases.iter().map(|(table, span, token)| async move {
+                let identity = Identity::new(&self.gateway);
+                let _ = self.ask_about_one(*table, span.clone(), *token, Errand::Release(&identity)).await;
+            });
+            Box::pin(join_all(releases)).await;
+        }
+    }
+}
