@@ -1,8 +1,11 @@
 //! From a cluster to files.
 
-use std::fs::{self, File};
+use std::cmp::Reverse;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
@@ -10,82 +13,86 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use indicatif::ProgressBar;
 use lg_client::{Client, Url};
 use lg_copy::Direction;
-use lg_reflect::{Script, TableColumns};
+use lg_reflect::TableColumns;
 use lg_types::{SqlState, directory};
-use lg_value::{Type, Value, quote_identifier, quote_literal};
+use lg_value::{Type, Value, quote_identifier};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
 use crate::manifest::{DataFile, Manifest, VERSION, create_private};
-use crate::{Summary, copy_options, progress_bar, stored_columns, table_name};
+use crate::snapshot::Snapshot;
+use crate::source::Source;
+use crate::{Summary, copy_options, infinity, progress_bar, stored_columns, table_name, tokens};
 
 /// Rows are converted once this much of the stream has arrived.
 const BATCH_BYTES: usize = 1 << 20;
 /// A file ends after this much of the stream. It is built in memory, and restored by one connection.
 const FILE_BYTES: usize = 128 << 20;
-const TRIES: usize = 5;
+const TRIES: usize = 100;
+/// Between tries. In all they outlast a restart of the whole cluster.
+const PAUSE: Duration = Duration::from_secs(1);
 
 /// Writes a backup into `dir`, which must be new or empty.
 pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
-    let mut client = Client::connect(url).await?;
-    let script = definitions(&mut client).await?;
-    directory::create(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-    ensure!(fs::read_dir(dir)?.next().is_none(), "{} is not empty", dir.display());
-
-    let mut tries = 1;
+    let mut source = Source::find(url).await?;
+    claim_directory(dir).with_context(|| format!("cannot back up into {}", dir.display()))?;
+    let (mut tries, mut fickle) = (1, Vec::new());
     loop {
-        match write_snapshot(&mut client, dir, &script).await {
-            Ok(files) => return complete(&mut client, dir, script, files).await,
-            Err(error) if tries < TRIES && is_passing(&error) => eprintln!("Starting again: {error:#}"),
-            Err(error) => return Err(error),
+        let error = match write_snapshot(&mut source, dir, &mut fickle).await {
+            Ok(manifest) => return manifest.save(dir).map(|()| manifest.summary()),
+            Err(error) => error,
+        };
+        match error.downcast_ref::<lg_types::Error>().map(|error| error.state) {
+            _ if tries == TRIES => return Err(error),
+            Some(SqlState::CONNECTION_FAILURE) => source.note_broken_connection(),
+            Some(state) if PASSING.contains(&state) => {}
+            _ => return Err(error),
         }
+        eprintln!("Starting again: {error:#}");
         tries += 1;
-        client.run("ROLLBACK").await?;
         // The directory was empty, so all that it holds is ours.
         fs::read_dir(dir)?.try_for_each(|table| fs::remove_dir_all(table?.path()))?;
+        tokio::time::sleep(PAUSE).await;
     }
 }
 
-/// A snapshot does not survive a lost worker, nor the death of a tablet's owner.
-fn is_passing(error: &anyhow::Error) -> bool {
-    let passing = [SqlState::SNAPSHOT_TOO_OLD, SqlState::SYSTEM_ERROR, SqlState::SERIALIZATION_FAILURE];
-    error.downcast_ref::<lg_types::Error>().is_some_and(|error| passing.contains(&error.state))
+/// A snapshot does not survive a lost node, nor a change to a table that it has yet to read.
+const PASSING: [SqlState; 5] = [
+    SqlState::SNAPSHOT_TOO_OLD,
+    SqlState::SYSTEM_ERROR,
+    SqlState::SERIALIZATION_FAILURE,
+    SqlState::ADMIN_SHUTDOWN,
+    SqlState::CANNOT_CONNECT_NOW,
+];
+
+fn claim_directory(dir: &Path) -> Result<()> {
+    directory::create(dir)?;
+    ensure!(fs::read_dir(dir)?.next().is_none(), "it is not empty");
+    fs::set_permissions(dir, Permissions::from_mode(0o700)).context("cannot make it private")
 }
 
-async fn write_snapshot(client: &mut Client, dir: &Path, script: &Script) -> Result<Vec<DataFile>> {
-    client.run("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY").await?;
-    let (bar, mut files) = (progress_bar("Backing up", script.tables.len() as u64), Vec::new());
-    for (index, table) in script.tables.iter().enumerate() {
-        let written = copy_table(client, table, Files::new(dir, index, table, &bar)?).await;
+/// Tables that earlier tries failed at are `fickle`. They are read first, the latest foremost, since
+/// a table may be changed or moved freely once it has been read.
+async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String>) -> Result<Manifest> {
+    let (mut client, mut witness) = (source.connect().await?, source.connect().await?);
+    let Snapshot { script, sequence_values } = Snapshot::open(&mut client, &mut witness).await?;
+    let mut tables: Vec<_> = script.tables.iter().enumerate().collect();
+    tables.sort_by_key(|(_, table)| Reverse(fickle.iter().rposition(|name| *name == table.name)));
+    let (bar, mut files) = (progress_bar("Backing up", tables.len() as u64), Vec::new());
+    for (index, table) in tables {
+        let written = copy_table(&mut client, table, Files::new(dir, index, table, &bar)?).await;
+        let written = written.inspect_err(|_| fickle.push(table.name.clone()));
         files.extend(written.with_context(|| format!("cannot back up the table {}", table.name))?);
         bar.inc(1);
     }
     client.run("COMMIT").await?;
     bar.finish_and_clear();
-    Ok(files)
-}
-
-/// Sequences and the clock are read after the snapshot, so they are past every value in it.
-async fn complete(client: &mut Client, dir: &Path, script: Script, files: Vec<DataFile>) -> Result<Summary> {
-    let mut sequence_values = Vec::new();
-    for (name, _) in &script.sequences {
-        let answer = client.run(&format!("SELECT pg_sequence_last_value({})", quote_literal(name))).await?;
-        sequence_values.push(answer.only_row()?.text(0).map(str::parse).transpose()?);
-    }
+    // By now the node has heard from every tablet's owner.
     let clock = client.run("SELECT leasegrid_clock(0)").await?.only_row()?.get(0)?;
-    let taken = crate::tokens::date();
-    ensure!(
-        definitions(client).await? == script,
-        "a table or role was changed during the backup: run it again"
-    );
-    let manifest = Manifest { version: VERSION, clock, taken, script, sequence_values, files };
-    manifest.save(dir).map(|()| manifest.summary())
-}
-
-pub(crate) async fn definitions(client: &mut Client) -> Result<Script> {
-    let answer = client.run("SELECT leasegrid_definitions()").await?;
-    Ok(serde_json::from_str(answer.only_row()?.text(0).unwrap_or_default())?)
+    let [taken, taken_on_node] = tokens::dates(&mut client).await?;
+    let cluster = Some(source.cluster.clone());
+    Ok(Manifest { version: VERSION, cluster, clock, taken, taken_on_node, script, sequence_values, files })
 }
 
 async fn copy_table(
@@ -104,12 +111,13 @@ async fn copy_table(
         &table.name,
         Default::default(),
     );
+    reader.accept_any_stored_row();
     let (mut rows, mut bytes) = (Vec::new(), 0);
     let copied = client.copy_out(&sql, |chunk| {
         reader.feed(&chunk, &mut rows)?;
         bytes += chunk.len();
         if bytes >= BATCH_BYTES {
-            let written = files.write(&std::mem::take(&mut rows), std::mem::take(&mut bytes));
+            let written = files.write(std::mem::take(&mut rows), std::mem::take(&mut bytes));
             written.map_err(|cause| lg_types::error!(IO_ERROR, "{cause:#}"))?;
         }
         Ok(())
@@ -117,7 +125,7 @@ async fn copy_table(
     let sent = copied.await?.affected();
     reader.finish(&mut rows)?;
     if !rows.is_empty() || sent == 0 {
-        files.write(&rows, bytes)?;
+        files.write(rows, bytes)?;
     }
     let done = files.finish()?;
     ensure!(done.iter().map(|file| file.rows).sum::<u64>() == sent, "not all of the {sent} rows arrived");
@@ -162,7 +170,8 @@ impl<'a> Files<'a> {
         format!("{}/{:05}.parquet", self.folder, self.done.len())
     }
 
-    fn write(&mut self, rows: &[Vec<Value>], bytes: usize) -> Result<()> {
+    fn write(&mut self, mut rows: Vec<Vec<Value>>, bytes: usize) -> Result<()> {
+        rows.iter_mut().flatten().for_each(infinity::to_file);
         let column = |(at, ty): (usize, _)| {
             lg_columns::from_values(ty, rows.iter().map(move |row| row.get(at).unwrap_or(&Value::Null)))
         };

@@ -4,13 +4,19 @@
 //! takes no lease and blocks no writer.
 
 mod backup;
+mod infinity;
+mod load;
 mod manifest;
 mod restore;
+mod snapshot;
+mod source;
 mod tokens;
 
+use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
+use lg_client::Client;
 use lg_copy::{Direction, Options};
-use lg_reflect::TableColumns;
+use lg_reflect::{Script, TableColumns};
 use lg_value::{Type, quote_identifier};
 
 pub use backup::backup;
@@ -19,13 +25,25 @@ pub use tokens::Tokens;
 
 /// A table's columns as its files hold them. What Parquet has no exact type for is kept as text.
 fn stored_columns(table: &TableColumns) -> Vec<(String, Type)> {
-    let stored =
-        |ty: &Type| if lg_columns::is_packed(ty) || *ty == Type::Uuid { Type::Text } else { ty.clone() };
+    // As text, JSON is not parsed on its way, and `char(n)` is not padded.
+    let is_text = |ty: &Type| {
+        lg_columns::is_packed(ty) || matches!(ty, Type::Uuid | Type::Json | Type::Jsonb | Type::Char(_))
+    };
+    let stored = |ty: &Type| if is_text(ty) { Type::Text } else { ty.clone() };
     table.columns.iter().map(|(name, ty)| (name.clone(), stored(ty))).collect()
 }
 
 fn copy_options(table: &TableColumns, format: &str, direction: Direction) -> lg_types::Result<Options> {
     Options::new(&[("format".into(), vec![format.into()])], &stored_columns(table), direction)
+}
+
+async fn definitions(client: &mut Client) -> Result<Script> {
+    let answer = client.run("SELECT leasegrid_definitions()").await?;
+    Ok(serde_json::from_str(answer.only_row()?.text(0).unwrap_or_default())?)
+}
+
+async fn cluster_id(client: &mut Client) -> Result<String> {
+    Ok(client.run("SELECT leasegrid_cluster_id()").await?.only_row()?.get(0)?)
 }
 
 /// With its schema, since a system table may have the same name.

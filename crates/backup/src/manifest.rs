@@ -7,12 +7,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use lg_reflect::Script;
+use lg_types::directory;
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 
 use crate::{Summary, progress_bar};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 const MANIFEST: &str = "manifest.json";
 /// Written last, so a backup without it is partial. `sha256sum --check` reads it too.
 const CHECKSUMS: &str = "SHA256SUMS";
@@ -20,11 +21,16 @@ const CHECKSUMS: &str = "SHA256SUMS";
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub version: u32,
+    /// The id of the cluster that it came from, if that is known.
+    pub cluster: Option<String>,
     /// Above every token that was issued before the snapshot.
     pub clock: i64,
     /// When `clock` was read, in seconds since 1970. Zero if that is unknown.
     #[serde(default)]
     pub taken: u64,
+    /// The same, by the date of the node.
+    #[serde(default)]
+    pub taken_on_node: u64,
     pub script: Script,
     /// The last value of each of the script's sequences, if it has given any.
     pub sequence_values: Vec<Option<i64>>,
@@ -63,14 +69,23 @@ fn checksum(dir: &Path, path: &str) -> io::Result<String> {
     Ok(format!("{}  {path}", hex::encode(sum.finish())))
 }
 
+/// Whether no release after 0.1.0 can have written this statement.
+fn is_surely_old(statement: &str) -> bool {
+    lg_syntax::parse(statement).is_err()
+        || statement.starts_with("CREATE TABLE ") && lg_syntax::restorable(statement) != statement
+}
+
 impl Manifest {
     /// Completes the backup in `dir`, whose data files are already durable.
     pub fn save(&self, dir: &Path) -> Result<()> {
         write_durably(&dir.join(MANIFEST), &serde_json::to_string_pretty(self)?)?;
         let paths = self.files.iter().map(|file| &*file.path).chain([MANIFEST]);
         let lines = paths.map(|path| checksum(dir, path)).collect::<io::Result<Vec<_>>>()?;
-        write_durably(&dir.join(CHECKSUMS), &(lines.join("\n") + "\n"))?;
-        Ok(lg_types::directory::sync(dir)?)
+        let (draft, whole) = (dir.join("checksums.partial"), dir.join(CHECKSUMS));
+        write_durably(&draft, &(lines.join("\n") + "\n"))?;
+        directory::sync(dir)?;
+        fs::rename(draft, &whole)?;
+        Ok(directory::sync(dir).inspect_err(|_| drop(fs::remove_file(whole)))?)
     }
 
     /// Reads the manifest, after checking it and every file that it names.
@@ -94,12 +109,7 @@ impl Manifest {
         );
         let mut manifest: Manifest =
             serde_json::from_value(json).context("the backup's manifest is malformed")?;
-        // It spelled definitions more loosely.
-        if manifest.version == 1 {
-            for statement in &mut manifest.script.before_rows {
-                *statement = lg_syntax::restorable(statement);
-            }
-        }
+        manifest.respell();
         let bar = progress_bar("Checking", manifest.summary().bytes);
         for file in &manifest.files {
             check(&file.path)?;
@@ -107,6 +117,16 @@ impl Manifest {
         }
         bar.finish_and_clear();
         Ok(manifest)
+    }
+
+    /// 0.1.0 spelled definitions more loosely. A later `backup` of such a cluster called them version 2.
+    fn respell(&mut self) {
+        let Script { roles, before_rows, after_rows, .. } = &mut self.script;
+        let all = roles.iter_mut().map(|(_, create)| create).chain(before_rows).chain(after_rows);
+        let all: Vec<_> = all.collect();
+        if self.version == 1 || self.version == 2 && all.iter().any(|own| is_surely_old(own)) {
+            all.into_iter().for_each(|statement| *statement = lg_syntax::restorable(statement));
+        }
     }
 
     pub fn summary(&self) -> Summary {

@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use lg_types::{Error, Result, error};
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
-use postgres_protocol::message::backend::Message;
+use lg_types::{Error, Result, error, release};
 use postgres_protocol::message::frontend;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
@@ -18,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::config::{Config, Host, SslMode};
 
-use crate::{Client, Socket, broken, server_error};
+use crate::{Client, Socket, broken};
 
 const KEEPALIVE: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,6 +45,14 @@ impl FromStr for Url {
     }
 }
 
+impl Url {
+    /// The same login at another `host:port`.
+    pub fn at(&self, address: &str) -> Option<Url> {
+        let (host, port) = address.rsplit_once(':')?;
+        Some(Url { host: host.trim_matches(['[', ']']).into(), port: port.parse().ok()?, ..self.clone() })
+    }
+}
+
 impl fmt::Display for Url {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.host, self.port)
@@ -60,11 +66,25 @@ impl fmt::Debug for Url {
 }
 
 impl Client {
+    /// To any server that speaks PostgreSQL's protocol.
     pub async fn connect(url: &Url) -> Result<Client> {
+        Client::connect_within_time(url, false).await
+    }
+
+    /// To a server that proves that it knows the password, and runs this very release.
+    pub async fn connect_to_cluster(url: &Url) -> Result<Client> {
+        Client::connect_within_time(url, true).await
+    }
+
+    async fn connect_within_time(url: &Url, is_cluster: bool) -> Result<Client> {
         let connecting = async {
-            let (socket, (input, output, prepared)) = (open(url).await?, Default::default());
-            let mut client = Client { socket, input, output, prepared };
-            client.log_in(&url.config).await.map(|()| client)
+            let ((socket, certificate), (input, output, prepared)) = (open(url).await?, Default::default());
+            let mut client = Client { socket, input, output, prepared, patience: None };
+            client.log_in(&url.config, certificate.as_deref(), is_cluster).await?;
+            if is_cluster {
+                client.check_release().await?;
+            }
+            Ok(client)
         };
         let connected = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await;
         let connected = connected.unwrap_or_else(|_| Err(broken("no answer")));
@@ -74,36 +94,18 @@ impl Client {
         })
     }
 
-    async fn log_in(&mut self, config: &Config) -> Result<()> {
-        let settings = [
-            ("user", config.get_user()),
-            ("database", config.get_dbname()),
-            ("options", config.get_options()),
-        ];
-        let settings = settings.into_iter().filter_map(|(name, value)| Some((name, value?)));
-        frontend::startup_message(settings, &mut self.output).map_err(broken)?;
-        let mut scram =
-            ScramSha256::new(config.get_password().unwrap_or_default(), ChannelBinding::unsupported());
-        loop {
-            self.flush().await?;
-            let step = match self.receive().await? {
-                Message::AuthenticationSasl(_) => {
-                    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut self.output)
-                }
-                Message::AuthenticationSaslContinue(body) => scram
-                    .update(body.data())
-                    .and_then(|()| frontend::sasl_response(scram.message(), &mut self.output)),
-                Message::AuthenticationSaslFinal(body) => scram.finish(body.data()),
-                Message::AuthenticationOk => return self.answer().await.map(drop),
-                Message::ErrorResponse(body) => return Err(server_error(&body)),
-                _ => return Err(Error::unsupported("a login method other than SCRAM")),
-            };
-            step.map_err(broken)?;
-        }
+    async fn check_release(&mut self) -> Result<()> {
+        let version: String = self.run("SELECT version()").await?.only_row()?.get(0)?;
+        let theirs = version.split_once("(Leasegrid ").and_then(|(_, rest)| rest.strip_suffix(')'));
+        release::check(
+            theirs.ok_or_else(|| error!(FEATURE_NOT_SUPPORTED, "it is not Leasegrid"))?,
+            release::OWN,
+        )
     }
 }
 
-async fn open(url: &Url) -> Result<Box<dyn Socket>> {
+/// With the server's certificate, if it is encrypted.
+async fn open(url: &Url) -> Result<(Box<dyn Socket>, Option<CertificateDer<'static>>)> {
     let mut socket = TcpStream::connect((url.host.as_str(), url.port)).await.map_err(broken)?;
     socket.set_nodelay(true).map_err(broken)?;
     // A machine that loses power closes nothing, and an answer from it would be awaited for ever.
@@ -112,16 +114,28 @@ async fn open(url: &Url) -> Result<Box<dyn Socket>> {
     socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive).map_err(broken)?;
     let mode = url.config.get_ssl_mode();
     if mode == SslMode::Disable {
-        return Ok(Box::new(socket));
+        return Ok((Box::new(socket), None));
     }
     let mut request = BytesMut::new();
     frontend::ssl_request(&mut request);
     socket.write_all(&request).await.map_err(broken)?;
     match (socket.read_u8().await.map_err(broken)?, mode) {
         (b'S', _) => {}
-        (_, SslMode::Prefer) => return Ok(Box::new(socket)),
+        (_, SslMode::Prefer) => return Ok((Box::new(socket), None)),
         _ => return Err(broken("the server does not offer TLS")),
     }
+    let name = ServerName::try_from(url.host.clone()).map_err(broken)?;
+    let socket = tokio_rustls::TlsConnector::from(tls_with_any_certificate()?)
+        .connect(name, socket)
+        .await
+        .map_err(broken)?;
+    let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
+    Ok((Box::new(socket), certificate))
+}
+
+/// libpq's `sslmode=prefer` and `require`. The server must hold its certificate's key, but the caller has yet to
+/// learn whose that is.
+pub fn tls_with_any_certificate() -> Result<Arc<rustls::ClientConfig>> {
     #[expect(deprecated, reason = "ring has no post-quantum algorithms, but builds with a C compiler alone")]
     let mut provider = rustls::crypto::ring::default_provider();
     // A key is made for the first group, and P-384's would be over half of a login's work at both ends.
@@ -131,11 +145,9 @@ async fn open(url: &Url) -> Result<Box<dyn Socket>> {
         rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
     let tls =
         builder.map_err(broken)?.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth();
-    let name = ServerName::try_from(url.host.clone()).map_err(broken)?;
-    Ok(Box::new(tokio_rustls::TlsConnector::from(Arc::new(tls)).connect(name, socket).await.map_err(broken)?))
+    Ok(Arc::new(tls))
 }
 
-/// libpq's `sslmode=prefer` and `require`: encrypted, with the certificate's issuer unchecked.
 #[derive(Debug)]
 struct AnyCertificate(WebPkiSupportedAlgorithms);
 

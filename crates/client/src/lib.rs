@@ -5,9 +5,11 @@
 //! error with the state `CONNECTION_FAILURE`; after that, or after dropping a call, connect again.
 
 mod connect;
+mod login;
 mod row;
 
 use std::fmt::{Display, Write};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use lg_threads::crowd::{self, Stage};
@@ -18,7 +20,7 @@ use postgres_protocol::message::frontend;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
-pub use connect::Url;
+pub use connect::{Url, tls_with_any_certificate};
 pub use row::Row;
 
 trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -30,6 +32,8 @@ pub struct Client {
     output: BytesMut,
     /// Statements by their text. A position is the name that the server knows one by.
     prepared: Vec<(&'static str, String)>,
+    /// If the server is silent for this long, the connection counts as broken.
+    pub patience: Option<Duration>,
 }
 
 pub type Param<'a> = &'a (dyn Display + Sync);
@@ -155,7 +159,12 @@ impl Client {
             }
             self.input.reserve(8 << 10);
             crowd::resume_by_reading();
-            if self.socket.read_buf(&mut self.input).await.map_err(broken)? == 0 {
+            let reading = self.socket.read_buf(&mut self.input);
+            let read = match self.patience {
+                Some(limit) => tokio::time::timeout(limit, reading).await.map_err(|_| broken("no answer"))?,
+                None => reading.await,
+            };
+            if read.map_err(broken)? == 0 {
                 return Err(broken("the server closed the connection"));
             }
             crowd::reach(Stage::Run).await;

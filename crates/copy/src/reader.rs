@@ -2,16 +2,14 @@
 
 use std::collections::VecDeque;
 
-use lg_types::{Error, HashSet, Result, error};
-use lg_value::{Context, Value};
+use lg_types::{Error, HashSet, Result, SqlState, error};
+use lg_value::{Context, Type, Value};
 
 use crate::advice::{self, plain_name};
 use crate::fields::Fields;
 use crate::frame::Framer;
 use crate::options::{Column, Header};
-use crate::{Format, MAX_ROW_BYTES, Options};
-
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+use crate::{BYTE_ORDER_MARK, Format, MAX_ROW_BYTES, Options};
 
 const END_MARKER: &[u8] = b"\\.";
 
@@ -25,6 +23,8 @@ pub struct Reader {
     context: Context,
     framer: Framer,
     stage: Stage,
+    /// The rows were in a table once.
+    were_stored: bool,
     /// The start of a row that the last chunk did not finish.
     pending: Vec<u8>,
     /// Where the next row starts. The binary format counts rows.
@@ -52,11 +52,17 @@ impl Reader {
             context,
             framer,
             stage: Stage::Start,
+            were_stored: false,
             pending,
             line: 1,
             rows,
             jumps,
         }
+    }
+
+    /// For backups. A stored row may have any length as text, and functions nest JSON deeper than input may.
+    pub fn accept_any_stored_row(&mut self) {
+        self.were_stored = true;
     }
 
     /// Appends the rows that `chunk` completes. Each value has its column's type.
@@ -86,7 +92,7 @@ impl Reader {
     }
 
     fn check_length(&self, length: usize) -> Result<()> {
-        if length <= MAX_ROW_BYTES {
+        if length <= MAX_ROW_BYTES || self.were_stored {
             return Ok(());
         }
         let error = error!(LIMIT_EXCEEDED, "a row is longer than {} MiB", MAX_ROW_BYTES >> 20);
@@ -189,8 +195,14 @@ impl Reader {
     fn values(&self, row: &[u8]) -> Result<Vec<Value>> {
         let format = self.options.format;
         let read = |bytes: &[u8], column: &Column| {
-            Value::read(bytes, format == Format::Binary, &column.ty, &self.context)
-                .map_err(|error| advice::for_field(error, bytes, &column.ty, format))
+            let read_as = |ty: &Type| Value::read(bytes, format == Format::Binary, ty, &self.context);
+            match read_as(&column.ty) {
+                // JSON is held as its text.
+                Err(deep) if self.were_stored && deep.state == SqlState::STATEMENT_TOO_COMPLEX => {
+                    read_as(&column.ty.element().map_or(Type::Text, |_| Type::Array(Type::Text.into())))
+                }
+                read => read.map_err(|error| advice::for_field(error, bytes, &column.ty, format)),
+            }
         };
         let mut values = Vec::with_capacity(self.options.columns.len());
         self.each_field(row, |field, column| {

@@ -3,7 +3,7 @@
 use lg_value::{Context, Value};
 
 use crate::options::Header;
-use crate::{CONTROLS, Format, LETTERS, Options, SIGNATURE};
+use crate::{BYTE_ORDER_MARK, CONTROLS, Format, LETTERS, Options, SIGNATURE};
 
 pub struct Writer {
     options: Options,
@@ -63,9 +63,10 @@ impl Writer {
         let start = out.len();
         write(out);
         let text = &out[start..];
+        // At the start of a stream, a reader would take it for a byte-order mark.
+        let looks_marked = text.starts_with(BYTE_ORDER_MARK);
         if format == Format::Csv {
-            let misread =
-                text == null.as_bytes() || text == b"\\." || text.starts_with("\u{feff}".as_bytes());
+            let misread = text == null.as_bytes() || text == b"\\." || looks_marked;
             if force_quote
                 || misread
                 || any(text, |byte| (byte == delimiter) | (byte == quote) | (byte == b'\r') | (byte == b'\n'))
@@ -77,8 +78,10 @@ impl Writer {
                 }
                 out.push(quote);
             }
-        } else if any(text, |byte| (byte < b' ') | (byte == delimiter) | (byte == b'\\')) {
-            for byte in out.split_off(start) {
+        } else if looks_marked || any(text, |byte| (byte < b' ') | (byte == delimiter) | (byte == b'\\')) {
+            let text = out.split_off(start);
+            out.extend(looks_marked.then_some(b'\\'));
+            for byte in text {
                 match CONTROLS.iter().position(|&control| control == byte) {
                     Some(index) => out.extend([b'\\', LETTERS[index]]),
                     None if byte == delimiter || byte == b'\\' => out.extend([b'\\', byte]),

@@ -64,8 +64,16 @@ impl Contact {
     }
 
     pub fn status(&self) -> Result<Status> {
-        let response = self.call("GET", "/api/status", CALL_TIMEOUT)?;
+        let response = self.call("GET", crate::http::STATUS, CALL_TIMEOUT)?;
         serde_json::from_str(&response.body).with_context(|| format!("the node answered: {}", response.body))
+    }
+
+    /// Fails only if the node is known to run another release.
+    pub fn check_release(&self) -> Result<()> {
+        match self.call("GET", "/api/release", Duration::from_secs(2)) {
+            Err(error) if error.is::<client::OtherRelease>() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub fn sql_url(&self) -> Result<lg_client::Url> {
@@ -95,7 +103,7 @@ impl Contact {
     }
 
     fn call(&self, method: &str, path: &str, limit: Duration) -> Result<client::Response> {
-        client::request(&self.address, method, path, Some(&self.secrets.password), limit)
+        client::request_as_admin(&self.address, method, path, &self.secrets, limit)
     }
 }
 

@@ -4,10 +4,14 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lg_mux::Credentials;
 use ring::rand::{SystemRandom, generate};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 /// Proves to other nodes that this one belongs to the cluster.
 const CLUSTER: &str = "cluster.pem";
@@ -57,19 +61,14 @@ impl Secrets {
         })
     }
 
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
-    pub fn tls(&self) -> Result<tokio_rustls::TlsAcceptor> {
-        use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-        let chain =
-            CertificateDer::pem_slice_iter(self.certificate_pem.as_bytes()).collect::<Result<_, _>>()?;
-        let key = PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())?;
-        let builder =
-            rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-        let config = builder
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)?;
-        Ok(std::sync::Arc::new(config).into())
+    /// What SQL clients and browsers are shown.
+    pub fn public_certificate(&self) -> Result<Certificate> {
+        Certificate::read(&self.certificate_pem, 0, &self.key_pem)
+    }
+
+    /// What nodes show each other. In its file, the authority's comes first.
+    pub fn node_certificate(&self) -> Result<Certificate> {
+        Certificate::read(&self.cluster_pem, 1, &self.cluster_pem)
     }
 
     /// Names the cluster without revealing anything.
@@ -91,6 +90,30 @@ impl Secrets {
     /// Compares digests, so that the time taken says nothing about the password.
     pub fn is_password(&self, guess: &str) -> bool {
         digest(guess).as_ref() == digest(&self.password).as_ref()
+    }
+}
+
+pub struct Certificate {
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl Certificate {
+    fn read(chain: &str, skipped: usize, key: &str) -> Result<Certificate> {
+        let chain =
+            CertificateDer::pem_slice_iter(chain.as_bytes()).skip(skipped).collect::<Result<_, _>>()?;
+        Ok(Certificate { chain, key: PrivateKeyDer::from_pem_slice(key.as_bytes())? })
+    }
+
+    pub fn is(&self, shown: &CertificateDer) -> bool {
+        self.chain.first() == Some(shown)
+    }
+
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
+    pub fn into_tls(self) -> Result<Arc<ServerConfig>> {
+        let builder = ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
+        Ok(Arc::new(builder.with_single_cert(self.chain, self.key)?))
     }
 }
 

@@ -74,6 +74,11 @@ pub fn numbered_row(section: Section, name: u64, number: i64) -> (Key, Row) {
     row(section, &format!("{name:016x}"), Value::Null, Value::Int(number))
 }
 
+/// Holds the cluster's time at its last restore. It sorts after the commits, so no sweep takes it.
+pub fn restore_row(time: i64) -> (Key, Row) {
+    row(Section::Commits, "restored", Value::Null, Value::Int(time))
+}
+
 fn header(name: &str, number: i64) -> (Key, Row) {
     row(Section::Header, name, Value::Null, Value::Int(number))
 }

@@ -10,6 +10,7 @@ use crate::{expression, modernized, query};
 
 /// Makes the statement parse, since no definition may keep a table's rows from being restored.
 pub fn restorable(statement: &str) -> String {
+    let statement = &*with_unlimited_chars(statement);
     let mut text = statement.to_owned();
     if statement.starts_with("CREATE VIEW ") {
         let keyword = tokens(statement).find(|token| &statement[token.start..token.end] == "AS");
@@ -32,6 +33,20 @@ pub fn restorable(statement: &str) -> String {
     }
     // A column may have a name that is now reserved.
     modernized(&text, crate::parse)
+}
+
+/// A column of `bpchar[]` was written as `character[]`, whose items have the length 1.
+fn with_unlimited_chars(statement: &str) -> String {
+    let mut text = statement.to_owned();
+    if statement.starts_with("CREATE TABLE ") {
+        let expressions = expressions(statement);
+        let types: Vec<_> = tokens(statement)
+            .filter(|token| statement[token.start..].starts_with("character[]"))
+            .filter(|token| !expressions.iter().any(|range| range.contains(&token.start)))
+            .collect();
+        types.iter().rev().for_each(|token| text.replace_range(token.start..token.end, "bpchar"));
+    }
+    text
 }
 
 /// Text that parses, or else a condition that fails and shows it.

@@ -9,6 +9,7 @@ mod id;
 pub mod invariant;
 mod key;
 mod meters;
+pub mod release;
 mod say;
 
 pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};

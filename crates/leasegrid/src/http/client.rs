@@ -5,44 +5,85 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use axum::http::StatusCode;
+use lg_types::release;
+
+use super::{NODE_NAME, RELEASE, STATUS};
+use crate::secrets::Secrets;
 
 pub struct Response {
     pub code: u16,
     pub body: String,
 }
 
-pub fn request(
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OtherRelease(String);
+
+/// Sends the password only once the other end has shown one of the cluster's certificates, as anything may listen
+/// on a dead node's port.
+pub fn request_as_admin(
     address: &str,
     method: &str,
     path: &str,
-    password: Option<&str>,
+    secrets: &Secrets,
     limit: Duration,
 ) -> Result<Response> {
-    let exchange = || {
-        let resolved = address.to_socket_addrs()?.next().context("the host has no address")?;
-        let mut stream = TcpStream::connect_timeout(&resolved, limit)?;
-        stream.set_read_timeout(Some(limit))?;
-        let login =
-            password.map(|password| format!("Authorization: Bearer {password}\r\n")).unwrap_or_default();
-        stream
-            .write_all(format!("{method} {path} HTTP/1.0\r\nContent-Length: 0\r\n{login}\r\n").as_bytes())?;
-        let mut text = String::new();
-        stream.read_to_string(&mut text)?;
-        let (head, body) = text.split_once("\r\n\r\n").context("the answer is not HTTP")?;
-        let code = head.split(' ').nth(1).context("the answer has no status")?.parse()?;
-        anyhow::Ok(Response { code, body: body.trim_end().into() })
-    };
-    exchange().with_context(|| format!("no answer from the node at {address}"))
+    let mut tls =
+        rustls::ClientConnection::new(lg_client::tls_with_any_certificate()?, NODE_NAME.try_into()?)?;
+    let mut socket = connect(address, limit).with_context(|| silent(address))?;
+    tls.complete_io(&mut socket).with_context(|| silent(address))?;
+    let shown = tls.peer_certificates().and_then(<[_]>::first).with_context(|| silent(address))?;
+    if !secrets.node_certificate()?.is(shown) {
+        ensure!(
+            secrets.public_certificate()?.is(shown),
+            "what listens at {address} is no node of this cluster"
+        );
+        // Only a release before 0.3.0 shows this one. It would not refuse by itself, and only its status is understood.
+        let advice = "the cluster runs a release before 0.3.0: use its own program, or stop and upgrade it";
+        ensure!(path == STATUS, OtherRelease(advice.into()));
+    }
+    let headers = format!("Authorization: Bearer {}\r\n{RELEASE}: {}\r\n", secrets.password, release::OWN);
+    let response = exchange(rustls::StreamOwned::new(tls, socket), method, path, &headers);
+    let response = response.with_context(|| silent(address))?;
+    ensure!(response.code != StatusCode::UPGRADE_REQUIRED, OtherRelease(response.body));
+    Ok(response)
+}
+
+fn get(address: &str, path: &str, limit: Duration) -> Result<Response> {
+    let response = connect(address, limit).and_then(|socket| exchange(socket, "GET", path, ""));
+    response.with_context(|| silent(address))
+}
+
+fn silent(address: &str) -> String {
+    format!("no answer from the node at {address}")
+}
+
+fn connect(address: &str, limit: Duration) -> Result<TcpStream> {
+    let resolved = address.to_socket_addrs()?.next().context("the host has no address")?;
+    let socket = TcpStream::connect_timeout(&resolved, limit)?;
+    socket.set_read_timeout(Some(limit))?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+fn exchange(mut stream: impl Read + Write, method: &str, path: &str, headers: &str) -> Result<Response> {
+    stream.write_all(format!("{method} {path} HTTP/1.0\r\nContent-Length: 0\r\n{headers}\r\n").as_bytes())?;
+    let mut text = String::new();
+    stream.read_to_string(&mut text)?;
+    let (head, body) = text.split_once("\r\n\r\n").context("the answer is not HTTP")?;
+    let code = head.split(' ').nth(1).context("the answer has no status")?.parse()?;
+    Ok(Response { code, body: body.trim_end().into() })
 }
 
 /// Fails, with the reason, unless the node should get clients.
 pub fn readiness(address: &str) -> Result<()> {
-    let response = request(address, "GET", "/readyz", None, Duration::from_secs(2))?;
+    let response = get(address, "/readyz", Duration::from_secs(2))?;
     ensure!(response.code == 200, "{}", response.body);
     Ok(())
 }
 
 /// Tells a running node from a paused or dying one.
 pub fn answers(address: &str) -> bool {
-    request(address, "GET", "/healthz", None, Duration::from_millis(500)).is_ok()
+    get(address, "/healthz", Duration::from_millis(500)).is_ok()
 }

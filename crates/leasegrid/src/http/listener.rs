@@ -6,10 +6,13 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
 
 /// Far more than scrapers, probes and consoles need. Further ones wait in the kernel's queue.
 const MAX_CONNECTIONS: usize = 256;
@@ -23,7 +26,22 @@ const TLS_HANDSHAKE: u8 = 0x16;
 #[derive(Clone, Copy)]
 pub struct Private(pub bool);
 
-pub async fn accept(listener: TcpListener, tls: tokio_rustls::TlsAcceptor, routes: Router) {
+/// Commands ask for the nodes' own certificate, which cannot be replaced while they run.
+#[derive(Clone)]
+pub struct Tls {
+    pub public: Arc<ServerConfig>,
+    pub cluster: Arc<ServerConfig>,
+}
+
+impl Tls {
+    async fn accept(self, socket: TcpStream) -> std::io::Result<TlsStream<TcpStream>> {
+        let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
+        let is_command = start.client_hello().server_name() == Some(super::NODE_NAME);
+        start.into_stream(if is_command { self.cluster } else { self.public }).await
+    }
+}
+
+pub async fn accept(listener: TcpListener, tls: Tls, routes: Router) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(place) = room.clone().acquire_owned().await {
         let Ok((socket, _)) = listener.accept().await else {
@@ -36,7 +54,7 @@ pub async fn accept(listener: TcpListener, tls: tokio_rustls::TlsAcceptor, route
     }
 }
 
-async fn serve(socket: TcpStream, tls: tokio_rustls::TlsAcceptor, routes: Router) -> anyhow::Result<()> {
+async fn serve(socket: TcpStream, tls: Tls, routes: Router) -> anyhow::Result<()> {
     let mut first = [0];
     timeout(REQUEST_TIMEOUT, socket.peek(&mut first)).await??;
     if first == [TLS_HANDSHAKE] {

@@ -14,8 +14,8 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use lg_types::TableId;
 use lg_types::cluster::{Control, Member, NodeState};
+use lg_types::{TableId, release};
 use tokio::net::TcpListener;
 
 use crate::secrets::Secrets;
@@ -30,15 +30,25 @@ pub struct Site {
 type Shared = State<Arc<Site>>;
 type Refusal = (StatusCode, String);
 
-pub fn serve(listener: TcpListener, tls: tokio_rustls::TlsAcceptor, site: Site) {
+/// The header in which a command names its release.
+const RELEASE: &str = "Leasegrid-Release";
+/// The server name by which a command asks for the nodes' certificate.
+const NODE_NAME: &str = "node.leasegrid.invalid";
+pub const STATUS: &str = "/api/status";
+
+pub fn serve(listener: TcpListener, site: Site) -> anyhow::Result<()> {
+    let (public, cluster) = (site.secrets.public_certificate()?, site.secrets.node_certificate()?);
+    let tls = listener::Tls { public: public.into_tls()?, cluster: cluster.into_tls()? };
     metrics::serve_readings(&site.node);
     let routes = console::routes()
         .merge(admin::routes())
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/metrics", get(scrape))
-        .route("/api/status", get(status));
+        .route("/api/release", get(|_: Admin| async { release::OWN }))
+        .route(STATUS, get(status));
     tokio::spawn(listener::accept(listener, tls, routes.with_state(Arc::new(site))));
+    Ok(())
 }
 
 async fn scrape(State(site): Shared) -> impl IntoResponse {
@@ -82,6 +92,12 @@ impl FromRequestParts<Arc<Site>> for Admin {
         let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let password = header.and_then(|header| header.strip_prefix("Bearer "));
         let known = password.is_some_and(|password| site.secrets.is_password(password));
-        known.then_some(Admin).ok_or((StatusCode::UNAUTHORIZED, "the password is wrong".into()))
+        if !known {
+            return Err((StatusCode::UNAUTHORIZED, "the password is wrong".into()));
+        } else if let Some(command) = request.headers.get(RELEASE) {
+            let checked = release::check(release::OWN, command.to_str().unwrap_or_default());
+            checked.map_err(|other| (StatusCode::UPGRADE_REQUIRED, other.message))?;
+        }
+        Ok(Admin)
     }
 }

@@ -97,6 +97,8 @@ impl LocalCluster {
         if cluster.nodes().any(|node| dying(&node)) {
             sleep(Duration::from_millis(500));
         }
+        // A node of this release would upgrade its directory for good, and could not join them.
+        cluster.contact(None).iter().try_for_each(|running| running.check_release())?;
         let everything = cluster.nodes().all(|node| cluster.pid(node.id).is_none());
         let mut started = BTreeMap::new();
         // A port may be taken between the check and the node's start.

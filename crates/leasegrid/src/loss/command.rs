@@ -57,7 +57,7 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
     act("forfeit", &found)?;
     say(format!("Given up:\n  - {}", found.lines.join("\n  - ")))?;
     crate::block_on(async {
-        let mut client = Client::connect(&contact.sql_url()?).await?;
+        let mut client = Client::connect_to_cluster(&contact.sql_url()?).await?;
         for (name, quoted) in tables_of(&mut client, &found.relations).await? {
             say(format!("Reopening table {name:?}, which waits for its leases and rebuilds its indexes."))?;
             let rebuilt = client.run(&format!("REINDEX TABLE public.{quoted}")).await;

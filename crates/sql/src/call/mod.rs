@@ -3,6 +3,7 @@
 //! Some only tell a fact about the session, and may stand anywhere in a query. The others act, so it matters
 //! how often they run: the session makes those itself, once for each row of a result or a write.
 
+mod backup;
 mod counter;
 mod facts;
 mod lease;
@@ -39,6 +40,8 @@ pub enum Call {
     SetValue,
     SequenceEnd,
     Clock,
+    ClusterId,
+    ForgetAborts,
     RowId,
     TransactionId,
     TransactionIdIfAssigned,
@@ -137,6 +140,8 @@ impl Session {
                 .map(|()| Value::Int(*value)),
             (Call::SequenceEnd, [Value::Text(name)]) => self.last_value_given(name).await,
             (Call::Clock, [Value::Int(floor)]) => self.raise_clock(*floor).map(Value::Int),
+            (Call::ClusterId, _) => self.cluster_id(),
+            (Call::ForgetAborts, _) => self.forget_aborts().await.map(|()| Value::Text(String::new())),
             (Call::TransactionId, _) => self.transaction_id().await.map(Value::Int),
             (Call::TransactionIdIfAssigned, _) => Ok(self.transaction.id.map_or(Value::Null, Value::Int)),
             (Call::TransactionStatus, [Value::Int(id)]) => self.transaction_status(*id).await,

@@ -67,11 +67,15 @@ impl Session {
                 Err(error) => return Err(error),
             }
         };
+        // A backup has no records of commits.
+        let restore =
+            self.node.gateway.session(&self.role).get(store::TABLE, store::restore_row(0).0).await?;
+        let is_before_restore = store::number_in(restore.as_ref())?.is_some_and(|time| id <= time);
         // Read only now that the row's owner has answered, so it is past that of any sweep which took the row.
         let now = self.node.host.clock.now();
         if given > now.plus(MARGIN) {
             Err(error!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future"))
-        } else if status == "aborted" && given < now.minus(REMEMBERED) {
+        } else if status == "aborted" && (is_before_restore || given < now.minus(REMEMBERED)) {
             Ok(Value::Null)
         } else {
             Ok(Value::Text(status.into()))

@@ -42,6 +42,9 @@ impl Connection {
         self.session.venue.heavy().await;
         let (mut reader, arguments) =
             (lg_copy::Reader::new(options, table, context), Arguments::new(Vec::new(), context));
+        if self.session.is_restoring()? {
+            reader.accept_any_stored_row();
+        }
         self.receive_rows(&mut reader, insert, &columns, &arguments).await.map_err(|error| {
             match self.session.progress.failed_row {
                 Some(row) => reader.locate_row(error, row),

@@ -3,15 +3,22 @@
 use std::sync::Arc;
 
 use lg_catalog::{Access, PUBLIC, Privilege, Role, no_such_relation};
-use lg_types::{Error, Result, error};
+use lg_types::{Error, Result, SqlState, error};
 
 use super::dependents::still_needed;
 use super::{Editor, check_name};
 use crate::ADMIN;
 use crate::syntax::{Grant, GrantOn, RoleOption, refuse};
 
+/// No new role gets this name, but 0.1.0 allowed it.
+const NONE: &str = "none";
+
+fn reserved(name: &str) -> Error {
+    Error::new(SqlState(*b"42939"), format!("role name \"{name}\" is reserved"))
+}
+
 fn no_such_role(name: &str) -> Error {
-    error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
+    if name == NONE { reserved(name) } else { error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist") }
 }
 
 impl Editor<'_> {
@@ -43,7 +50,9 @@ impl Editor<'_> {
     pub(super) fn create_role(&mut self, name: &str, options: &[RoleOption]) -> Result<()> {
         self.check_superuser("create roles")?;
         check_name(name)?;
-        if self.catalog.roles.contains_key(name) {
+        if name == PUBLIC || name == NONE && !self.session.is_restoring()? {
+            return Err(reserved(name));
+        } else if self.catalog.roles.contains_key(name) {
             return Err(error!(DUPLICATE_OBJECT, "role \"{name}\" already exists"));
         }
         let role = Role { oid: self.new_oid(), name: name.into(), ..Role::default() };

@@ -21,6 +21,17 @@ fn range_of(ty: &Type) -> Result<(i64, i64)> {
     }
 }
 
+fn holds_limits(ty: &Type, options: &[SequenceOption]) -> bool {
+    range_of(ty).is_ok_and(|(least, most)| {
+        options.iter().all(|option| match option {
+            SequenceOption::Min(Some(limit)) | SequenceOption::Max(Some(limit)) => {
+                (least..=most).contains(limit)
+            }
+            _ => true,
+        })
+    })
+}
+
 impl Editor<'_> {
     pub(super) fn create_sequence(
         &mut self,
@@ -28,10 +39,13 @@ impl Editor<'_> {
         options: &[SequenceOption],
         column: Option<(&Table, usize)>,
     ) -> Result<()> {
+        let ty = column.map_or(Type::Int8, |(table, position)| table.columns[position].ty.clone());
+        // 0.1.0 could change the type of an identity column, and leave its sequence as it was.
+        let ty = if self.session.is_restoring()? && !holds_limits(&ty, options) { Type::Int8 } else { ty };
         let sequence = Sequence {
             oid: self.new_oid(),
             name: name.into(),
-            ty: column.map_or(Type::Int8, |(table, position)| table.columns[position].ty.clone()),
+            ty,
             start: 1,
             increment: 1,
             min: 1,

@@ -148,7 +148,9 @@ impl Session {
             };
             self.check(writing, new, arguments).inspect_err(|_| self.blame(position))?;
             let (key, row) = (stored.layout.key_of(new), Row::encode(new));
-            check_size(&key, &row).inspect_err(|_| self.blame(position))?;
+            // A backup spells out the defaults of added columns, which its rows did not have to store.
+            let fits = if self.is_restoring()? { check_key_size(&key) } else { check_size(&key, &row) };
+            fits.inspect_err(|_| self.blame(position))?;
             self.check_write(&stored.table, &key).inspect_err(|_| self.blame(position))?;
             if old == Some(&key) {
                 in_place.push((key, row));

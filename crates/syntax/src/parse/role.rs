@@ -1,7 +1,7 @@
 //! Roles and privileges.
 
 use lg_catalog::{DATABASE, Privilege, SCHEMA};
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Result, error};
 
 use super::{Parser, unsupported};
 use crate::ast::{Admin, Grant, GrantOn, RoleOption};
@@ -41,10 +41,6 @@ fn check_among(names: &Named, allowed: &[&str]) -> Result<()> {
     }
 }
 
-fn reserved(role: &str) -> Error {
-    Error::new(SqlState(*b"42939"), format!("role name \"{role}\" is reserved"))
-}
-
 fn privileges(names: &Named) -> Result<Vec<Privilege>> {
     check_among(names, &PRIVILEGES.map(|(name, _)| name))?;
     let named = |own: &str| names.as_ref().is_none_or(|names| names.iter().any(|name| name == own));
@@ -58,10 +54,7 @@ impl Parser<'_> {
     }
 
     pub(super) fn role_name(&mut self) -> Result<String> {
-        match self.unreserved_word()? {
-            name if name == "none" => Err(reserved(&name)),
-            name => Ok(name),
-        }
+        self.unreserved_word()
     }
 
     /// What follows `ROLE` or `USER`.
@@ -70,9 +63,6 @@ impl Parser<'_> {
             return Ok(Admin::DropRoles { if_exists: self.eat("if exists"), names: self.list(Self::role)? });
         } else if verb == "create" {
             let name = self.role()?;
-            if name == lg_catalog::PUBLIC {
-                return Err(reserved(&name));
-            }
             let mut options = self.role_options(true)?;
             options.insert(0, RoleOption::Login(user));
             return Ok(Admin::CreateRole { name, options });

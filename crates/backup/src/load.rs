@@ -1,0 +1,139 @@
+//! Loads a backup's rows, in transactions that fit the nodes' memory.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use indicatif::ProgressBar;
+use lg_client::{Client, Url};
+use lg_copy::Direction;
+use lg_types::SqlState;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use tokio::sync::RwLock;
+
+use crate::manifest::{DataFile, Manifest};
+use crate::{copy_options, infinity, progress_bar, stored_columns, table_name};
+
+/// Files that load at once.
+const CONNECTIONS: usize = 4;
+/// Each `COPY` is a transaction of at most about this size, so that no table is too large to restore.
+const COPY_BYTES: usize = 4 << 20;
+const COPY_ROWS: usize = 16_384;
+/// One row can be longer than a message may be.
+const MESSAGE_BYTES: usize = 1 << 20;
+const TRIES: usize = 10;
+/// For a node to free the memory of a try that failed.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// What was accepted once is accepted again, even if a check now answers otherwise or a limit is passed.
+pub async fn connect(url: &Url) -> Result<Client> {
+    let mut client = Client::connect_to_cluster(url).await?;
+    client.run("SET leasegrid.restoring = on; SET statement_timeout = 0").await?;
+    Ok(client)
+}
+
+pub async fn all_rows(url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> {
+    let (bar, turns) = (progress_bar("Restoring", manifest.summary().rows), RwLock::new(()));
+    let load = async |file: &DataFile| {
+        let loaded = load_file(url, dir, manifest, file, &bar, &turns).await;
+        loaded.with_context(|| format!("cannot load {}", file.path))
+    };
+    futures::stream::iter(&manifest.files).map(Ok).try_for_each_concurrent(CONNECTIONS, load).await?;
+    bar.finish_and_clear();
+    Ok(())
+}
+
+async fn load_file(
+    url: &Url,
+    dir: &Path,
+    manifest: &Manifest,
+    file: &DataFile,
+    bar: &ProgressBar,
+    turns: &RwLock<()>,
+) -> Result<()> {
+    let table = manifest.script.tables.get(file.table).context("the manifest names no such table")?;
+    let (columns, sql) = (stored_columns(table), format!("COPY {} FROM STDIN", table_name(table)));
+    let writer = lg_copy::Writer::new(copy_options(table, "text", Direction::To)?, Default::default());
+    let mut sender = Sender { client: connect(url).await?, sql, turns, most_rows: COPY_ROWS, loaded: 0 };
+    let mut lines = Lines::default();
+    for batch in ParquetRecordBatchReaderBuilder::try_new(File::open(dir.join(&file.path))?)?.build()? {
+        let batch = batch?;
+        let readers =
+            columns.iter().zip(batch.columns()).map(|((_, ty), array)| lg_columns::Reader::new(ty, array));
+        let readers = readers.collect::<Result<Vec<_>, _>>()?;
+        for index in 0..batch.num_rows() {
+            let values = readers.iter().map(|reader| reader.value(index).map(infinity::from_file));
+            writer.row(&values.collect::<Result<Vec<_>, _>>()?, &mut lines.text);
+            lines.ends.push(lines.text.len());
+            if lines.text.len() >= COPY_BYTES || lines.ends.len() == COPY_ROWS {
+                sender.send(std::mem::take(&mut lines)).await?;
+            }
+        }
+        bar.set_message(table.name.clone());
+        bar.inc(batch.num_rows() as u64);
+    }
+    sender.send(lines).await?;
+    ensure!(sender.loaded == file.rows, "{} of its {} rows were loaded", sender.loaded, file.rows);
+    Ok(())
+}
+
+#[derive(Default)]
+struct Lines {
+    text: Vec<u8>,
+    /// Where each row ends.
+    ends: Vec<usize>,
+}
+
+struct Sender<'a> {
+    client: Client,
+    sql: String,
+    /// Shared by the connections, unless one needs all the memory.
+    turns: &'a RwLock<()>,
+    /// What rows take depends on their indexes, and what fits on the nodes' budgets, so this is found by trial.
+    most_rows: usize,
+    loaded: u64,
+}
+
+impl Sender<'_> {
+    /// Tries again after the errors that say nothing was saved.
+    async fn send(&mut self, Lines { text, ends }: Lines) -> Result<()> {
+        let (text, mut start, mut ends, mut tries) = (Bytes::from(text), 0, &ends[..], 1);
+        while !ends.is_empty() {
+            let rows = self.most_rows.min(ends.len());
+            let error = match self.copy(text.slice(start..ends[rows - 1]), tries > 1).await {
+                Ok(count) => {
+                    self.loaded += count;
+                    (start, ends, tries) = (ends[rows - 1], &ends[rows..], 1);
+                    // One long row must not slow down all that follow it.
+                    self.most_rows += self.most_rows.div_ceil(16).min(COPY_ROWS - self.most_rows);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            match error.state {
+                SqlState::OUT_OF_MEMORY if rows > 1 => self.most_rows = rows / 2,
+                SqlState::OUT_OF_MEMORY | SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK
+                    if tries < TRIES =>
+                {
+                    tries += 1;
+                    tokio::time::sleep(PAUSE).await;
+                }
+                _ => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy(&mut self, text: Bytes, alone: bool) -> lg_types::Result<u64> {
+        let _turn = if alone {
+            (None, Some(self.turns.write().await))
+        } else {
+            (Some(self.turns.read().await), None)
+        };
+        let messages = text.chunks(MESSAGE_BYTES).map(|chunk| Ok(text.slice_ref(chunk)));
+        Ok(self.client.copy_in(&self.sql, messages).await?.affected())
+    }
+}

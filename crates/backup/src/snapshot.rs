@@ -1,0 +1,71 @@
+//! Opens the transaction that a backup reads, with the definitions and sequences of the same moment.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use lg_client::Client;
+use lg_reflect::Script;
+use lg_types::error;
+use lg_value::quote_identifier;
+
+use crate::definitions;
+
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
+
+pub struct Snapshot {
+    pub script: Script,
+    /// The last value of each of the script's sequences, if it has given any.
+    pub sequence_values: Vec<Option<i64>>,
+}
+
+#[derive(Clone, Copy)]
+struct Position {
+    last: Option<i64>,
+    increment: i64,
+}
+
+impl Position {
+    fn is_behind(self, earlier: Position) -> bool {
+        let progress = |own: Position| own.last.map(|last| i128::from(last) * i128::from(earlier.increment));
+        progress(self) < progress(earlier)
+    }
+}
+
+impl Snapshot {
+    /// Leaves `client` in the transaction. That keeps its catalog, so later changes do not matter, except
+    /// that it fails to read a table which has changed.
+    ///
+    /// Neither the catalog nor the sequences are read at the snapshot itself. So they are read on both sides of
+    /// it, and `witness` must find the same definitions, and no sequence set back.
+    pub async fn open(client: &mut Client, witness: &mut Client) -> Result<Snapshot> {
+        client.run(BEGIN).await?;
+        witness.run(BEGIN).await?;
+        let before = positions(witness).await?;
+        // The first statement pins the catalog, and then takes the snapshot.
+        let script = definitions(client).await?;
+        witness.run(&format!("COMMIT; {BEGIN}")).await?;
+        let after = positions(witness).await?;
+        let is_steady = definitions(witness).await? == script
+            && before.iter().all(|(name, old)| after.get(name).is_none_or(|new| !new.is_behind(*old)));
+        witness.run("COMMIT").await?;
+        if !is_steady {
+            Err(error!(
+                SERIALIZATION_FAILURE,
+                "a definition or sequence was changed just as the backup began"
+            ))?;
+        }
+        let sequence_values = script.sequences.iter().map(|(name, _)| after.get(name)?.last).collect();
+        Ok(Snapshot { script, sequence_values })
+    }
+}
+
+/// Of each sequence, by its name as SQL writes it.
+async fn positions(client: &mut Client) -> Result<HashMap<String, Position>> {
+    let all = "SELECT relname, pg_sequence_last_value(quote_ident(relname)), seqincrement
+        FROM pg_sequence JOIN pg_class ON oid = seqrelid";
+    let position = |row: &lg_client::Row| {
+        let position = Position { last: row.text(1).map(str::parse).transpose()?, increment: row.get(2)? };
+        Ok((quote_identifier(&row.get::<String>(0)?), position))
+    };
+    client.run(all).await?.rows.iter().map(position).collect()
+}

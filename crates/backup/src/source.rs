@@ -1,0 +1,60 @@
+//! The nodes that a backup may read from.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lg_client::{Client, Url};
+
+use crate::cluster_id;
+
+/// A node that says nothing for this long is taken for frozen.
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
+
+pub struct Source {
+    pub cluster: String,
+    /// The first is in use.
+    urls: Vec<Url>,
+    patience: Duration,
+}
+
+impl Source {
+    pub async fn find(url: &Url) -> Result<Source> {
+        let mut client = Client::connect_to_cluster(url).await?;
+        client.patience = Some(FIRST_PATIENCE);
+        // This fails at once for a role that may not take a backup.
+        let (cluster, mut urls) = (cluster_id(&mut client).await?, vec![url.clone()]);
+        for node in client.run("SELECT sql_addr FROM leasegrid.nodes WHERE state = 'up'").await?.rows {
+            urls.extend(node.text(0).and_then(|address| url.at(address)));
+        }
+        Ok(Source { cluster, urls, patience: FIRST_PATIENCE })
+    }
+
+    /// Tries the other nodes if the one in use does not answer, and fails with that one's error.
+    pub async fn connect(&mut self) -> Result<Client> {
+        let first = self.connect_to(&self.urls[0]).await;
+        if first.is_err() {
+            for other in 1..self.urls.len() {
+                if let Ok(client) = self.connect_to(&self.urls[other]).await {
+                    self.urls.rotate_left(other);
+                    return Ok(client);
+                }
+            }
+        }
+        first
+    }
+
+    /// The node may have been only slow, so the next try waits longer.
+    pub fn note_broken_connection(&mut self) {
+        self.patience = (2 * self.patience).min(LONGEST_PATIENCE);
+    }
+
+    async fn connect_to(&self, url: &Url) -> Result<Client> {
+        let mut client = Client::connect_to_cluster(url).await?;
+        client.patience = Some(self.patience);
+        // A node's own address may lead elsewhere from this machine.
+        ensure!(cluster_id(&mut client).await? == self.cluster, "{url} now belongs to another cluster");
+        client.run("SET statement_timeout = 0").await?;
+        Ok(client)
+    }
+}

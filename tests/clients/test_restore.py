@@ -1,0 +1,172 @@
+"""A backup that reports success restores exactly, whatever it holds and whatever happened while it ran."""
+
+import os
+import signal
+import stat
+import subprocess
+import tarfile
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import duckdb
+import psycopg
+import pytest
+from conftest import PROGRAM, ROOT, new_cluster
+
+# A column's type, and values that text, JSON's parser or a limit could spoil.
+HARD = {
+    "text": [r"E'\uFEFFmarked'", r"E'\\.'", "''", r"E'\\N'", r"E'\r\n'"],
+    "char(10000000)": ["'😀'"],
+    "float8": ["'-0'", "'NaN'", "'5e-324'", "'-Infinity'"],
+    "numeric": ["1e1000", "0.000"],
+    "date": ["'-infinity'", "'infinity'", "'4713-01-01 BC'", "'5874897-12-31'"],
+    "timestamptz": ["'-infinity'", "'infinity'", "'4713-01-01 00:00Z BC'"],
+    "timestamptz[]": ["'{-infinity,1800-01-01 00:00Z}'"],
+    "interval": ["'-178000000 years'", "'1 mon -1 day -2562047788:00:54.775807'"],
+    "json": ["json_build_array((repeat('[', 256) || repeat(']', 256))::json)", """'{"a":1,  "a":2}'"""],
+    "jsonb": ["jsonb_set('[0]', '{0}', (repeat('[', 256) || repeat(']', 256))::jsonb)", "'1.50'"],
+    "json[]": ["ARRAY[json_build_array((repeat('[', 256) || repeat(']', 256))::json), NULL]"],
+    "bytea": ["repeat('x', 16777000)::bytea"],
+}
+TIMEOUT = 200
+
+
+def connect(cluster, node=0):
+    return psycopg.connect(cluster.urls[node], autocommit=True)
+
+
+@pytest.fixture(scope="module")
+def shared():
+    with new_cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def empty(shared):
+    with connect(shared) as db:
+        yield db
+        for (table,) in db.execute("SELECT tablename FROM pg_tables WHERE schemaname = 'public'").fetchall():
+            db.execute(f"DROP TABLE {table}")
+
+
+def test_hard_values_come_back(shared, empty, tmp_path):
+    for n, (ty, values) in enumerate(HARD.items()):
+        empty.execute(f"CREATE TABLE t{n} (v {ty})")
+        for value in values:
+            empty.execute(f"INSERT INTO t{n} VALUES ({value})")
+    empty.execute("CREATE TABLE brim (v text); CREATE TABLE padded (v char(10000000))")
+    empty.execute("INSERT INTO brim VALUES (repeat('x', 16777000)); INSERT INTO padded VALUES ('a')")
+    empty.execute(f"ALTER TABLE brim ADD COLUMN more text DEFAULT '{'y' * 4000}'")
+    for n in range(4):
+        empty.execute(f"ALTER TABLE padded ADD COLUMN more{n} char(10000000) DEFAULT 'b'")
+    tables = [f"t{n}" for n in range(len(HARD))] + ["brim"]
+
+    def contents():
+        digests = [empty.execute(f"SELECT md5(v::text) FROM {table} ORDER BY 1").fetchall() for table in tables]
+        return digests, empty.execute("SELECT length(more), more3::text FROM brim, padded").fetchall()
+
+    before = contents()
+    shared.command("backup", tmp_path)
+    empty.execute(f"DROP TABLE padded, {', '.join(tables)}")
+    shared.command("restore", tmp_path)
+    assert contents() == before
+
+
+def test_duckdb_reads_both_infinities(shared, empty, tmp_path):
+    empty.execute("CREATE TABLE ends (d date, t timestamp, z timestamptz)")
+    empty.execute(
+        "INSERT INTO ends VALUES ('-infinity', '-infinity', '-infinity'), ('infinity', 'infinity', 'infinity')"
+    )
+    shared.command("backup", tmp_path)
+    read = duckdb.sql(f"SELECT d::text, t::text, z::text FROM '{tmp_path}/ends/*.parquet' ORDER BY 1").fetchall()
+    assert read == [("-infinity",) * 3, ("infinity",) * 3]
+
+
+def test_a_directory_that_was_there_becomes_private(shared, tmp_path):
+    tmp_path.chmod(0o755)
+    shared.command("backup", tmp_path)
+    assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
+
+
+def test_a_restore_in_place_keeps_the_clock_and_the_fate_of_transactions(shared, empty, tmp_path):
+    with empty.transaction(force_rollback=True):
+        [(rolled_back,)] = empty.execute("SELECT txid_current()")
+    shared.command("backup", tmp_path)
+    shared.command("restore", tmp_path)
+    [(now, status)] = empty.execute("SELECT leasegrid_clock(0), txid_status(%s)", (rolled_back,))
+    assert now - rolled_back < 1800 * 10**6 * 4096
+    assert status == "aborted"
+
+
+@pytest.mark.parametrize("name", ["version-1", "called-version-2"])
+def test_what_only_the_first_release_allowed_restores(own_cluster, tmp_path, name):
+    """`make-backups`, beside the archive, has its definitions. A backup of the restored cluster restores too."""
+    with tarfile.open(ROOT / "crates/leasegrid/tests/formats/loose-backups.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    with connect(own_cluster) as db:
+        for backup in (name, "again"):
+            own_cluster.command("restore", tmp_path / backup)
+            assert db.execute("SELECT codes, day::text FROM stops").fetchall() == [(["abc", "de"], "-infinity")]
+            assert db.execute("SELECT tableowner FROM pg_tables WHERE tablename = 'narrowed'").fetchone() == ("none",)
+            with pytest.raises(psycopg.errors.CheckViolation):
+                db.execute("INSERT INTO stops VALUES (2, 0)")
+            if backup == name:
+                own_cluster.command("backup", tmp_path / "again")
+            for table in ("narrowed", "spelt"):
+                assert db.execute(f"INSERT INTO {table} DEFAULT VALUES RETURNING id").fetchone()[0] > 1
+            db.execute("DROP TABLE stops, narrowed, spelt; DROP ROLE none")
+        with pytest.raises(psycopg.errors.ReservedName):
+            db.execute("CREATE ROLE none")
+
+
+def create_three_tables(db):
+    """They are read in this order, and the second is far larger than a socket's buffers."""
+    db.execute("CREATE TABLE early (id serial PRIMARY KEY); CREATE TABLE staging (id int)")
+    db.execute("INSERT INTO early SELECT nextval('early_id_seq') FROM generate_series(1, 100)")
+    db.execute("CREATE TABLE large AS SELECT g, repeat('x', 1000) AS pad FROM generate_series(1, 60000) g")
+
+
+@contextmanager
+def backup_held_at_large(url, path):
+    with subprocess.Popen([PROGRAM, "backup", "--url", url, path]) as backup:
+        try:
+            while not (path / "large").exists() and backup.poll() is None:
+                time.sleep(0.001)
+            backup.send_signal(signal.SIGSTOP)
+            yield
+            backup.send_signal(signal.SIGCONT)
+            assert backup.wait(TIMEOUT) == 0
+        finally:
+            backup.kill()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "SELECT setval('early_id_seq', 1)",
+        "ALTER SEQUENCE early_id_seq RESTART",
+        "DROP TABLE early; CREATE TABLE early (id serial PRIMARY KEY)",
+        "CREATE TABLE another (); ALTER TABLE early ADD COLUMN more int",
+        "TRUNCATE staging",
+    ],
+)
+def test_changes_during_a_backup_neither_fail_nor_tear_it(shared, empty, tmp_path, change):
+    create_three_tables(empty)
+    with backup_held_at_large(shared.urls[1], tmp_path):
+        empty.execute(change)
+    empty.execute("DROP TABLE IF EXISTS early, large, staging, another")
+    shared.command("restore", tmp_path)
+    empty.execute("INSERT INTO early DEFAULT VALUES")
+    assert empty.execute("SELECT count(*) FROM large").fetchone() == (60000,)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_backup_outlives_its_node(own_cluster, tmp_path, fault):
+    with connect(own_cluster) as db:
+        create_three_tables(db)
+    with backup_held_at_large(own_cluster.urls[1], tmp_path):
+        os.kill(int(Path(own_cluster.dir, "run/node-2.pid").read_text()), fault)
+    assert duckdb.sql(f"SELECT count(DISTINCT g), count(*) FROM '{tmp_path}/large/*.parquet'").fetchall() == [
+        (60000, 60000)
+    ]
