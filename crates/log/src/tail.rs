@@ -27,6 +27,9 @@ pub(crate) struct Tail {
     /// The seat that each position is being sent to.
     senders: [usize; SHARDS],
     saved: u64,
+    /// What was saved at the last scan, and when every member was last told.
+    scanned: u64,
+    announced: u64,
     unsaved: VecDeque<Record>,
     unsaved_bytes: usize,
     wanted: Ticket,
@@ -90,6 +93,8 @@ impl Tail {
             seats: links.enumerate().map(seat).collect(),
             senders: std::array::from_fn(|position| position),
             saved: 0,
+            scanned: 0,
+            announced: 0,
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
             wanted: Ticket::default(),
@@ -165,6 +170,19 @@ impl Tail {
         invariant!(through.0 <= self.saved, "only saved records can be trimmed");
         if through.0 > self.notice.trimmed {
             self.notice.trimmed = through.0;
+            self.notice.version += 1;
+        }
+    }
+
+    pub fn has_unannounced(&self) -> bool {
+        self.announced < self.saved
+    }
+
+    /// Each append tells the stores what is saved, so only a log that has fallen quiet must say so apart.
+    /// Otherwise three old disks would make its last record look as if it had never been saved.
+    pub fn announce_if_quiet(&mut self) {
+        if std::mem::replace(&mut self.scanned, self.saved) == self.saved && self.has_unannounced() {
+            self.announced = self.saved;
             self.notice.version += 1;
         }
     }

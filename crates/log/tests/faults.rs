@@ -234,6 +234,58 @@ async fn a_run_that_could_write_nothing_is_not_mistaken_for_a_third_loss() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_store_answers_for_a_log_however_often_it_has_restarted_since() {
+    let mut cluster = Cluster::start(12, 8).await;
+    let mut owned = cluster.open(1).await;
+    owned.save("second".into(), &[]).await.unwrap();
+    (4..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+    owned.log.append("unsaved".into(), &[]);
+    sleep(SECOND).await;
+    for _ in 0..300 {
+        for id in 4..=8 {
+            cluster.restart(id, None).await;
+        }
+        sleep(SECOND / 10).await;
+    }
+    assert_eq!(timeout(SECOND, cluster.recover(1)).await.unwrap(), ["first", "second"]);
+    // The last 256, and the one that the log names.
+    assert_eq!(cluster.node(4).store.boots().len(), 257);
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_old_disks_are_noticed_after_a_single_write() {
+    let mut cluster = Cluster::start(13, 8).await;
+    let mut owned = cluster.open(1).await;
+    sleep(SECOND).await;
+    let images = [1, 2, 3].map(|id| cluster.disk(id).image());
+    owned.save("second".into(), &[]).await.unwrap();
+    sleep(SECOND / 4).await;
+    for id in 1..=8 {
+        cluster.restart(id, images.get(usize::from(id) - 1).cloned()).await;
+    }
+    assert!(matches!(cluster.delay(8).await, Delay::Lost(_)));
+}
+
+/// The six that answer hold three shards, as they would if the record had never been saved.
+#[tokio::test(start_paused = true)]
+async fn a_record_that_looks_unsaved_may_be_on_the_nodes_that_are_away() {
+    let mut cluster = Cluster::start(14, 8).await;
+    let mut owned = cluster.open(1).await;
+    sleep(SECOND).await;
+    let old = cluster.disk(4).image();
+    // The spares, so that it is known where the shards go.
+    (7..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+    owned.save("second".into(), &[]).await.unwrap();
+    (1..=6).for_each(|id| cluster.network.crash(NodeId(id)));
+    for id in [1, 2, 3, 4, 7, 8] {
+        cluster.restart(id, (id == 4).then(|| old.clone())).await;
+    }
+    assert_eq!(cluster.delay(8).await, Delay::Awaiting([5, 6].map(NodeId).into()));
+    cluster.restart(5, None).await;
+    assert_eq!(cluster.recover(8).await, ["first", "second"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn logs_past_the_memory_limit_are_refused() {
     let cluster = Cluster::start(6, 6).await;
     let mut owned = cluster.open(1).await;

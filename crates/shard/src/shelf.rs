@@ -7,7 +7,7 @@
 
 use lg_threads::prefetch::Lines;
 use lg_types::cluster::ClusterMap;
-use lg_types::{BootId, Epoch, HashMap, TabletId, invariant};
+use lg_types::{BootId, Epoch, HashMap, HashSet, TabletId, invariant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -19,7 +19,7 @@ use crate::{Fence, Floor};
 
 /// Recovery shares its lane with commits, which wait behind one page at most.
 const PAGE_BYTES: usize = 256 << 10;
-/// A log that has outlived this many restarts of a store treats that store as lost.
+/// Besides those that the map's logs name. These are for logs that are still on their way into it.
 const BOOTS_KEPT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +44,7 @@ pub(crate) struct Shelf {
     /// Runs that it no longer answers for. They still show whose disk this is.
     disowned: Vec<BootId>,
     boots_frame: u64,
+    has_pruned_boots: bool,
     tablets: HashMap<TabletId, Tablet>,
     bytes: usize,
 }
@@ -74,6 +75,7 @@ impl Shelf {
             boots: Vec::new(),
             disowned: Vec::new(),
             boots_frame: 0,
+            has_pruned_boots: false,
             tablets: HashMap::default(),
             bytes: 0,
         };
@@ -86,7 +88,9 @@ impl Shelf {
         }
         shelf.bytes = shelf.tablets.values().map(Tablet::bytes).sum();
         shelf.boots.insert(0, boot);
-        shelf.disowned = shelf.boots.split_off(if damaged { 1 } else { BOOTS_KEPT.min(shelf.boots.len()) });
+        if damaged {
+            shelf.disowned = shelf.boots.split_off(1);
+        }
         shelf.boots_frame = shelf.queue.push(&Entry::Boots(shelf.boots.clone()));
         Ok(shelf)
     }
@@ -190,6 +194,19 @@ impl Shelf {
             !logs.is_empty() || !origin.is_gone(id, map)
         });
         self.bytes = self.tablets.values().map(Tablet::bytes).sum();
+        if map.version > 0 && self.boots.len() > BOOTS_KEPT && !self.has_pruned_boots {
+            self.prune_boots(map);
+        }
+    }
+
+    /// A log would take this store for wiped if it forgot the run that the log names.
+    fn prune_boots(&mut self, map: &ClusterMap) {
+        let members = map.tablets().flat_map(|tablet| &tablet.log).flat_map(|log| &log.members);
+        let named: HashSet<BootId> = members.map(|member| member.boot).collect();
+        let older = self.boots.split_off(BOOTS_KEPT);
+        self.boots.extend(older.into_iter().filter(|boot| named.contains(boot)));
+        self.boots_frame = self.queue.push(&Entry::Boots(self.boots.clone()));
+        self.has_pruned_boots = true;
     }
 
     /// Pushes again about `budget` bytes that depend on frames up to `through`. Once none are left, it
