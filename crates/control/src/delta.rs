@@ -5,15 +5,19 @@
 
 use std::sync::Arc;
 
-use lg_types::cluster::{ClusterMap, NodeInfo, TabletInfo};
+use lg_types::cluster::{ClusterMap, Era, NodeInfo, TabletInfo};
 use lg_types::{ClusterId, Key, NodeId, TableId};
 use serde::{Deserialize, Serialize};
+
+use crate::history::History;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Delta {
     /// The version that it was planned on.
     pub base: u64,
     pub edits: Vec<Edit>,
+    /// The era that it begins.
+    pub era: Option<Era>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +33,15 @@ pub enum Edit {
 impl Delta {
     /// The version that it leads to.
     pub fn version(&self) -> u64 {
-        self.base + u64::from(!self.edits.is_empty())
+        self.era.map_or(self.base + u64::from(!self.edits.is_empty()), |era| era.after + 1)
+    }
+
+    /// What [`Delta::apply`] does to a map's history.
+    pub fn extend(&self, history: &mut History) {
+        if history.version == self.base {
+            self.era.into_iter().for_each(|era| history.begin(era));
+            history.version = self.version();
+        }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Arc<NodeInfo>> {
@@ -38,10 +50,12 @@ impl Delta {
 
     /// Returns whether `map` changed.
     pub fn apply(&self, map: &mut ClusterMap) -> bool {
-        let applies = map.version == self.base && !self.edits.is_empty();
+        let applies = map.version == self.base && self.version() > self.base;
         if applies {
             self.edits.iter().for_each(|edit| edit.apply(map));
-            map.version += 1;
+            let mut history = History::of(map);
+            self.extend(&mut history);
+            (map.version, map.eras) = (history.version, history.eras);
         }
         applies
     }

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::delta::Delta;
+use crate::history::{History, Mark};
 use crate::identity::Identity;
 use crate::lateness::Lateness;
 use crate::protocol::{Fetch, Reign, Spread, Update};
@@ -35,13 +36,15 @@ pub struct Feed {
     /// A node that has a map has the time, so it issues nothing without.
     pub time: Arc<Timekeeper>,
     map: watch::Sender<Arc<ClusterMap>>,
+    /// The latest map that this node has had, in this run or an earlier one.
+    seen: Mutex<Mark>,
     reign: watch::Sender<Option<Reign>>,
     /// Raised when the map seems stale and no neighbour says so.
     pub doubts: Notify,
     /// When a neighbour or a voter last answered. `None` until the first neighbour has.
     heard: Mutex<Option<Instant>>,
     lateness: Mutex<Lateness>,
-    history: Mutex<History>,
+    recent: Mutex<Recent>,
     /// The peers being fetched from. There may be several, so that a paused one holds nothing up.
     fetching: Mutex<Vec<NodeId>>,
     /// The last map encoded for others, as many ask for the same one after a cold start.
@@ -49,7 +52,7 @@ pub struct Feed {
 }
 
 #[derive(Default)]
-struct History {
+struct Recent {
     deltas: VecDeque<Arc<Delta>>,
     edits: usize,
 }
@@ -62,28 +65,31 @@ impl Feed {
             identity,
             time,
             map: watch::Sender::default(),
+            seen: Mutex::default(),
             reign: watch::Sender::default(),
             doubts: Notify::new(),
             heard: Mutex::default(),
             lateness: Mutex::default(),
-            history: Mutex::default(),
+            recent: Mutex::default(),
             fetching: Mutex::default(),
             encoded: tokio::sync::Mutex::default(),
         });
         let this = feed.clone();
-        feed.net.serve::<Spread>(move |from, Spread { reign, delta, others }, _| {
+        feed.net.serve::<Spread>(move |from, Spread { reign, delta, mark, others }, _| {
             // Until then, the sender could be of any cluster.
             if this.identity.get().is_none() {
                 return;
             }
             this.learn(reign);
-            this.offer(&delta);
+            if mark.has_era_of(this.seen()) {
+                this.offer(&delta);
+            }
             this.notice(from, delta.version());
             // A node without a map knows nobody's address.
             if this.version() == 0 {
                 return;
             }
-            let relayed = Spread { reign, delta, others: Vec::new() };
+            let relayed = Spread { reign, delta, mark, others: Vec::new() };
             others.into_iter().for_each(|node| this.net.notify(node, Lane::Commit, &relayed));
         });
         let this = feed.clone();
@@ -100,6 +106,15 @@ impl Feed {
 
     pub fn version(&self) -> u64 {
         self.map.borrow().version
+    }
+
+    pub fn seen(&self) -> Mark {
+        *self.seen.lock()
+    }
+
+    /// Says, before there is any map, what an earlier run saw.
+    pub fn recall(&self, seen: Mark) {
+        *self.seen.lock() = seen;
     }
 
     pub fn watch(&self) -> watch::Receiver<Arc<ClusterMap>> {
@@ -153,30 +168,33 @@ impl Feed {
         for (first, relay) in nodes.iter().enumerate().take(FAN_OUT) {
             // Neighbours get different relays, so those of a dead one catch up at the next beat.
             let others = nodes.iter().skip(first + FAN_OUT).step_by(FAN_OUT).copied().collect();
-            self.net.notify(*relay, Lane::Commit, &Spread { reign, delta: delta.clone(), others });
+            let spread = Spread { reign, delta: delta.clone(), mark: Mark::of(&map), others };
+            self.net.notify(*relay, Lane::Commit, &spread);
         }
     }
 
     /// Applies a committed delta if it is the next one. A node starts from a whole map, never by replay.
     pub fn offer(&self, delta: &Arc<Delta>) {
-        let mut history = self.history.lock();
+        let mut recent = self.recent.lock();
         let mut map = ClusterMap::clone(&self.map());
         if map.version == 0 || !delta.apply(&mut map) {
             return;
         }
-        history.edits += delta.edits.len();
-        history.deltas.push_back(delta.clone());
-        while history.edits > HISTORY_EDITS && history.deltas.len() > 8 {
-            history.edits -= history.deltas.pop_front().map_or(0, |old| old.edits.len());
+        recent.edits += delta.edits.len();
+        recent.deltas.push_back(delta.clone());
+        while recent.edits > HISTORY_EDITS && recent.deltas.len() > 8 {
+            recent.edits -= recent.deltas.pop_front().map_or(0, |old| old.edits.len());
         }
         self.publish(map);
     }
 
-    /// Stores delete what the map does not name, so no other cluster's may ever get here.
+    /// Stores delete what the map does not name, so no other cluster's may ever get here, nor one that has
+    /// lost a change.
     pub fn install(&self, map: &ClusterMap) {
-        let mut history = self.history.lock();
-        if map.version > self.version() && map.cluster.is_some() && map.cluster == self.identity.get() {
-            *history = History::default();
+        let mut recent = self.recent.lock();
+        let is_own = map.cluster.is_some() && map.cluster == self.identity.get();
+        if is_own && map.version > self.version() && History::of(map).includes(self.seen()) {
+            *recent = Recent::default();
             self.publish(map.clone());
         }
     }
@@ -190,6 +208,7 @@ impl Feed {
                 self.net.set_address(node.id, &node.peer_addr);
             }
         }
+        *self.seen.lock() = Mark::of(&map);
         self.map.send_replace(Arc::new(map));
     }
 
@@ -223,8 +242,8 @@ impl Feed {
         if !self.time.learn_from(peer, FETCH_TIMEOUT).await {
             return;
         }
-        match timeout(FETCH_TIMEOUT, self.net.call(peer, Lane::Commit, &Fetch { have: self.version() })).await
-        {
+        let have = Mark::of(&self.map());
+        match timeout(FETCH_TIMEOUT, self.net.call(peer, Lane::Commit, &Fetch { have })).await {
             Ok(Ok(Update::Deltas(deltas))) => deltas.iter().for_each(|delta| self.offer(delta)),
             Ok(Ok(Update::Whole(bytes))) => {
                 if let Ok(map) = self.host.blocking(move || postcard::from_bytes(&bytes)).await {
@@ -235,8 +254,12 @@ impl Feed {
         }
     }
 
-    async fn update_from(&self, have: u64) -> Update {
-        let missing: Vec<_> = self.history.lock().deltas.iter().filter(|d| d.base >= have).cloned().collect();
+    async fn update_from(&self, have: Mark) -> Update {
+        if !History::of(&self.map()).includes(have) {
+            return Update::Deltas(Vec::new());
+        }
+        let have = have.version;
+        let missing: Vec<_> = self.recent.lock().deltas.iter().filter(|d| d.base >= have).cloned().collect();
         if missing.first().map_or(self.version() <= have, |first| first.base == have) {
             return Update::Deltas(missing);
         }

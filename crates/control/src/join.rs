@@ -8,7 +8,7 @@ use futures::future::join_all;
 use lg_mux::Lane;
 use lg_types::cluster::{Control, ControlUnavailable, Member, NodeInfo, NodePlan, NodeState};
 use lg_types::{ClusterId, list};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::protocol::{Answer, Request, WhichCluster};
 use crate::{Config, Exit, Plane, witness};
@@ -17,6 +17,11 @@ const LOOK_AGAIN: Duration = Duration::from_millis(250);
 const SEED_TIMEOUT: Duration = Duration::from_secs(1);
 /// A refused node stays this long, so that a cold start sees it and counts its disk as lost.
 const LINGER: Duration = Duration::from_secs(2);
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// Longer than any verdict takes. A node that has moved finds its id in use until then.
+const OUTWAIT_OLD_SELF: Duration = Duration::from_secs(15);
+const AHEAD: &str = "the voters have gone on from an older map than this node has seen. \
+    Stop every node, and start them all together to see which disks are wanted";
 
 impl Plane {
     pub(crate) async fn enter(&self, prepare: impl Future<Output = Result<(), Exit>>) -> Result<(), Exit> {
@@ -24,7 +29,9 @@ impl Plane {
             self.identify().await?;
             self.feed.identity.mend().await;
             prepare.await?;
-            self.announce().await
+            self.announce().await?;
+            self.pass_last_run().await;
+            Ok(())
         };
         tokio::select! {
             biased;
@@ -87,15 +94,38 @@ impl Plane {
         let Config { machine, peer_addr, sql_addr, http_addr, .. } = self.config.clone();
         let (id, boot, state, plan) = (self.host.node, self.host.boot, NodeState::Up, NodePlan::Stay);
         let me = NodeInfo { id, boot, state, machine, peer_addr, sql_addr, http_addr, plan };
+        let mut taken_since = None;
         loop {
-            match self.ask(Request::Join(me.clone())).await {
+            match self.ask(Request::Join(me.clone(), self.feed.seen())).await {
                 Ok(Answer::Joined(floor)) => {
                     self.voter.trust(floor);
                     self.voter.end_recovery();
                     return Ok(());
                 }
                 Ok(Answer::Removed) => return Err(Exit::Removed(id)),
+                Ok(Answer::Ahead) => {
+                    self.voter.note_refusal(AHEAD);
+                    tracing::error!("waiting to join: {AHEAD}");
+                    sleep(ASK_AGAIN).await;
+                }
+                Ok(Answer::Taken(address)) => {
+                    if taken_since.get_or_insert_with(Instant::now).elapsed() > OUTWAIT_OLD_SELF {
+                        return Err(Exit::Failed(format!(
+                            "node {id} is already up at {address}; give this one an id of its own"
+                        )));
+                    }
+                    sleep(ASK_AGAIN).await;
+                }
                 Ok(_) | Err(ControlUnavailable) => tracing::info!("waiting to join: {}", self.obstacle()),
+            }
+        }
+    }
+
+    /// Ids come from the clock, and whoever was sent one by this node's last run has a clock above it.
+    async fn pass_last_run(&self) {
+        loop {
+            if let Ok(Answer::Time(latest)) = self.ask(Request::Time).await {
+                return self.host.clock.observe(latest);
             }
         }
     }

@@ -10,6 +10,7 @@
 //! | `identity`, `join` | every node | Which cluster its disk belongs to, and joining that one |
 //! | `admin` | every node | Draining and removing nodes, and giving up what is lost |
 //! | `feed` | every node | The cached map, and passing changes on |
+//! | `history` | every node | Whether a map descends from the last one that it saw |
 //! | `witness`, `lateness` | every node | Watching three neighbours |
 //! | `report` | every node | Telling the leader of its tablets |
 //! | `time` | every node | The pace of the hybrid clock |
@@ -21,6 +22,7 @@
 mod admin;
 mod delta;
 mod feed;
+mod history;
 mod identity;
 mod join;
 mod lateness;

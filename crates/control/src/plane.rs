@@ -262,7 +262,8 @@ impl Plane {
         };
         let answered = async {
             let (via, outcome): (NodeId, crate::protocol::Outcome) = attempts.await;
-            if is_identifying {
+            // This node cannot take the leader's map.
+            if is_identifying || matches!(outcome.answer, Answer::Ahead) {
                 return outcome.answer;
             }
             if self.feed.reign() == Some(outcome.reign) && self.feed.version() > 0 {

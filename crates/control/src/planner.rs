@@ -63,7 +63,7 @@ impl Planner {
         if self.edits.iter().any(|edit| matches!(edit, Edit::Node(_))) {
             self.rehome();
         }
-        let delta = Delta { base: self.map.version, edits: std::mem::take(&mut self.edits) };
+        let delta = Delta { base: self.map.version, edits: std::mem::take(&mut self.edits), era: None };
         self.map.version = delta.version();
         delta
     }

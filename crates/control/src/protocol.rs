@@ -10,6 +10,7 @@ use lg_types::{BootId, ClusterId, NodeId, TabletId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::delta::Delta;
+use crate::history::Mark;
 use crate::identity::Marks;
 use crate::raft::Floor;
 use crate::vitals::Vitals;
@@ -61,7 +62,8 @@ pub struct Ask {
 pub enum Request {
     /// Asks for the cluster's id, with the marks of a disk that is not empty.
     Identify(Option<Marks>),
-    Join(NodeInfo),
+    /// With the latest map that the node has seen, in any run.
+    Join(NodeInfo, Mark),
     Command(Command),
     Refresh,
     Drain {
@@ -79,6 +81,8 @@ pub enum Request {
     Report(Arc<Reports>),
     Survey(Recency),
     Health,
+    /// Asks for a reading above every live node's clock.
+    Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,9 +100,14 @@ pub enum Answer {
     Joined(Floor),
     Survey(Survey),
     Health(Health),
+    Time(Timestamp),
     Refused(String),
     /// To a node that asks to join.
     Removed,
+    /// To a node that asks to join, and has seen changes that the leader's map lacks.
+    Ahead,
+    /// To a node that asks to join, while another with its id is up at this address.
+    Taken(String),
 }
 
 /// A committed change. The receiver passes it on to `others`.
@@ -106,12 +115,14 @@ pub enum Answer {
 pub struct Spread {
     pub reign: Reign,
     pub delta: Arc<Delta>,
+    /// The map that it leads to.
+    pub mark: Mark,
     pub others: Vec<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Fetch {
-    pub have: u64,
+    pub have: Mark,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use lg_mux::{Lane, Net};
 use lg_shard::Disk;
@@ -27,7 +28,8 @@ const ROUND: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How far one node's monotonic clock may carry the pace.
 const LEASH: Duration = ROUND.saturating_add(PATIENCE);
-/// A new run starts this far ahead, past the identities that the last can have drawn.
+/// A new run starts this far ahead, past the identities that the last can have drawn by its own pace. Joining
+/// takes it past those that it drew after hearing a clock that had leapt.
 const RESTART_LEAP: Duration = LEASH.saturating_add(PATIENCE);
 /// After another leap, clocks only count their readings until the pace arrives. This passes the last run's count.
 const LEAST_LEAP: Duration = Duration::from_millis(100);
@@ -36,6 +38,8 @@ const LEAST_LEAP: Duration = Duration::from_millis(100);
 const SLACK: Duration = RESTART_LEAP.saturating_add(Duration::from_secs(1));
 /// To each side on the ring. Witnesses keep those links open anyway.
 const NEIGHBOURS: usize = 3;
+/// A thousand handshakes at once would keep the leader from its heartbeats.
+const ASKED_AT_ONCE: usize = 32;
 
 const FILE: &str = "control/time";
 const VERSION: u32 = 1;
@@ -107,6 +111,13 @@ impl Timekeeper {
                 None => sleep(PATIENCE / 10).await,
             }
         }
+    }
+
+    /// A reading above every one that those of `nodes` which answer have made or heard.
+    pub async fn pass(&self, nodes: Vec<NodeId>) -> Timestamp {
+        let hear = async |node| drop(self.ask([node], PATIENCE).await);
+        futures::stream::iter(nodes).for_each_concurrent(ASKED_AT_ONCE, hear).await;
+        self.host.clock.now()
     }
 
     pub async fn run(self: Arc<Self>, feed: Arc<Feed>) {

@@ -21,6 +21,16 @@ pub struct ClusterMap {
     pub tables: OrdMap<TableId, OrdMap<Key, Arc<TabletInfo>>>,
     /// The first thing that the first leader commits.
     pub cluster: Option<ClusterId>,
+    /// The latest, oldest first.
+    pub eras: Vec<Era>,
+}
+
+/// The versions of the map from one cold start to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Era {
+    pub id: u64,
+    /// The version that it went on from.
+    pub after: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,16 +17,17 @@ mod voters;
 use std::sync::Arc;
 
 use lg_mux::{Lane, Net, Responder};
-use lg_types::cluster::{ClusterMap, Member, NodeInfo};
+use lg_types::cluster::{ClusterMap, Era, Member, NodeInfo};
 use lg_types::{ClusterId, Host, NodeId};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use crate::Config;
 use crate::delta::{Delta, Edit};
 use crate::feed::Feed;
-use crate::protocol::{Accuse, Ask, Outcome, Reign};
+use crate::history;
+use crate::protocol::{Accuse, Answer, Ask, Outcome, Reign};
 use crate::raft::{Raft, Vote, Voter};
 
 /// Enough for every tablet of a large cluster to open at once. Past it, askers fail and try again.
@@ -53,6 +54,8 @@ struct Leader {
     events: mpsc::Sender<Event>,
     accounts: Mutex<balance::Accounts>,
     departures: Mutex<departure::Departures>,
+    asking_time: Mutex<Vec<Responder<Outcome>>>,
+    time_is_asked: Notify,
 }
 
 /// Serves requests for the leader: by leading when Raft says so, and otherwise by passing them on.
@@ -97,6 +100,8 @@ pub async fn run(host: Arc<Host>, net: Net, feed: Arc<Feed>, voter: Arc<Voter>, 
             events,
             accounts,
             departures,
+            asking_time: Mutex::default(),
+            time_is_asked: Notify::new(),
         });
         tokio::select! {
             biased;
@@ -127,34 +132,69 @@ impl Leader {
     async fn lead(self: &Arc<Self>, queue: mpsc::Receiver<Event>) {
         // This also waits until every earlier leader's entries have been applied here.
         self.confirm().await;
-        let map = self.identified_map().await;
+        self.identify_cluster().await;
+        let map = self.map_of_this_era().await;
         self.feed.time.recall(|| self.raft.voter_ids().collect()).await;
         self.feed.install(&map);
         self.feed.learn(self.reign());
-        self.feed.spread(self.reign(), Arc::new(Delta { base: map.version, edits: Vec::new() }));
+        self.feed.spread(self.reign(), Arc::new(Delta { base: map.version, ..Delta::default() }));
         tokio::select! {
             biased;
             () = term::Term::new(self.clone(), map).await.run(queue) => {}
             () = self.keep_balance() => {}
             () = self.keep_voters() => {}
             () = self.see_nodes_off() => {}
+            () = self.tell_time() => {}
+        }
+    }
+
+    /// One round of the clocks serves all who asked before it began.
+    async fn tell_time(&self) {
+        loop {
+            self.time_is_asked.notified().await;
+            let (askers, map) = (std::mem::take(&mut *self.asking_time.lock()), self.feed.map());
+            let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
+            let answer = Answer::Time(self.feed.time.pass(live.collect()).await);
+            let outcome = Outcome { reign: self.reign(), version: 0, answer };
+            askers.into_iter().for_each(|asker| asker.reply(&outcome));
         }
     }
 
     /// Gives the cluster an id if it has none.
-    async fn identified_map(&self) -> ClusterMap {
+    async fn identify_cluster(&self) {
         loop {
             let map = self.voter.machine.map();
             if let Some(cluster) = map.cluster {
-                self.voter.adopt(cluster).await;
-                return map;
+                return self.voter.adopt(cluster).await;
             }
             let cluster = self.feed.identity.get().unwrap_or_else(|| ClusterId(self.host.random()));
-            let delta = Delta { base: map.version, edits: vec![Edit::Cluster(cluster)] };
+            let delta = Delta { base: map.version, edits: vec![Edit::Cluster(cluster)], era: None };
             if self.raft.client_write(Arc::new(delta)).await.is_err() {
                 tokio::time::sleep(term::RETRY).await;
             }
         }
+    }
+
+    /// Begins an era if this is a cold start, or an operator has given up the map's last changes.
+    async fn map_of_this_era(&self) -> ClusterMap {
+        let id = self.host.random();
+        loop {
+            let map = self.voter.machine.map();
+            let after = self.voter.abandoned().map_or(0, history::past).max(map.version);
+            let has_begun = map.eras.last().is_some_and(|era| era.id == id);
+            if has_begun || after == map.version && self.has_joined(&map) {
+                return map;
+            }
+            let delta = Delta { base: map.version, edits: Vec::new(), era: Some(Era { id, after }) };
+            if self.raft.client_write(Arc::new(delta)).await.is_err() {
+                tokio::time::sleep(term::RETRY).await;
+            }
+        }
+    }
+
+    /// A leader that has not joined was elected by polling, so most voters have restarted.
+    fn has_joined(&self, map: &ClusterMap) -> bool {
+        map.nodes.get(&self.host.node).is_some_and(|me| me.boot == self.host.boot)
     }
 
     /// Returns once a majority has confirmed that this node still leads.

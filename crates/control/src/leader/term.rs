@@ -15,6 +15,7 @@ use super::court::{Court, Probe};
 use super::departure::Finding;
 use super::{Event, Leader};
 use crate::MIN_NODES;
+use crate::history::History;
 use crate::planner::Planner;
 use crate::protocol::{Answer, Ask, Outcome, Ping, PingFor, Request};
 use crate::raft::{Floor, voters_of};
@@ -48,8 +49,7 @@ struct ColdStart {
 impl Term {
     pub async fn new(leader: Arc<Leader>, map: ClusterMap) -> Term {
         let host = &leader.host;
-        // A leader that has not joined was elected by polling, so most voters have restarted.
-        let cold = map.nodes.get(&host.node).is_none_or(|me| me.boot != host.boot);
+        let cold = !leader.has_joined(&map);
         let seed = host.random();
         Term {
             planner: host.blocking(move || Planner::new(map, seed)).await,
@@ -142,10 +142,18 @@ impl Term {
                 );
                 return responder.reply(&Outcome { reign: self.leader.reign(), version: 0, answer });
             }
-            Request::Join(node) => return self.join(node, responder),
+            Request::Join(_, seen) if !History::of(self.planner.map()).includes(seen) => {
+                tracing::warn!("node {from} cannot join: it has seen changes that the voters' map lacks");
+                return self.waiting.push((responder, Answer::Ahead));
+            }
+            Request::Join(node, _) => return self.join(node, responder),
             Request::Health | Request::Survey(_) => {
                 let leader = self.leader.clone();
                 return drop(tokio::spawn(async move { leader.inspect(request, responder).await }));
+            }
+            Request::Time => {
+                self.leader.asking_time.lock().push(responder);
+                return self.leader.time_is_asked.notify_one();
             }
             Request::Report(report) => {
                 self.leader.accounts.lock().insert(from, report);
@@ -262,7 +270,7 @@ impl Term {
                     node.peer_addr,
                     known.peer_addr
                 );
-                return;
+                Answer::Taken(known.peer_addr.clone())
             }
             known => {
                 if !map.is_live(node.member()) {

@@ -10,6 +10,7 @@ use super::journal::Saved;
 use super::recovery::Verdicts;
 use super::{Addresses, Floor, Voter};
 use crate::delta::Delta;
+use crate::history::{History, Mark};
 use crate::identity::Marks;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -20,7 +21,11 @@ pub struct Account {
     pub reached: Floor,
     /// The voters as of the end of its log.
     pub voters: Addresses,
-    /// The voters that it last saw in the map.
+    /// The map's, as of the end of its log.
+    pub history: History,
+    /// The latest map that it has seen.
+    pub seen: Mark,
+    /// The voters of that map.
     pub contacts: Addresses,
     /// It leads and a majority follows, so joining will work.
     pub leading: bool,
@@ -56,6 +61,7 @@ impl Voter {
 
     pub(super) fn account(&self, verdicts: Verdicts) -> Account {
         let (leading, applied, marks) = (self.is_followed(), self.machine.map(), self.marks());
+        let seen = self.feed.seen();
         self.journal.read(|saved| {
             let in_log = saved.entries.values().rev().find_map(|entry| match &entry.payload {
                 EntryPayload::Membership(membership)
@@ -72,11 +78,15 @@ impl Voter {
             });
             let nodes = applied.nodes.values().chain(deltas(saved).flat_map(Delta::nodes));
             let states: BTreeMap<_, _> = nodes.map(|node| (node.id, node.state)).collect();
+            let mut history = History::of(&applied);
+            deltas(saved).for_each(|delta| delta.extend(&mut history));
             Account {
                 cluster: self.feed.identity.get(),
                 marks,
                 reached: Floor { vote: saved.vote, last: saved.last() },
                 voters: voters.collect(),
+                history,
+                seen,
                 contacts: saved.contacts.clone(),
                 leading,
                 written_off: states

@@ -3,6 +3,9 @@
 //! It hears every voter that has not been declared lost, and takes the highest vote and log. A committed
 //! entry was on three disks, so it is still on one if at most two were lost. A majority would not do: it may
 //! hold the two bad disks and a third that never had the entry. Past two, only an operator can say to go on.
+//!
+//! The longest log in sight may be a former voter's, and name the wrong voters. So it must also hold every map
+//! that any node has seen, and the voters of a later one are heard too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,13 +25,13 @@ pub enum Decision {
     Found,
     Resume(Floor),
     Wait(String),
-    /// These voters have lost their logs, and they are too many.
+    /// These voters have lost their logs, or the end of them, and they are too many.
     AwaitOperator(Vec<NodeId>),
 }
 
 pub fn lost_voters_obstacle(lost: &[NodeId]) -> String {
     format!(
-        "voters {} have none of this cluster's map. Bring back one of their disks, or see `accept-loss`. \
+        "voters {} lack this cluster's latest map. Bring back one of their disks, or see `accept-loss`. \
          To found a new cluster instead, empty every node",
         list(lost)
     )
@@ -83,6 +86,15 @@ fn resume(
 ) -> Decision {
     let voters = || longest.voters.keys().copied();
     let absent: BTreeSet<_> = voters().filter(|node| !accounts.contains_key(node)).collect();
+    // A learner's log may be the longest. Its copy committed nothing, and it could not campaign.
+    let voting = accounts.iter().filter(|(node, account)| account.voters.contains_key(node));
+    let best = voting.map(|(_, account)| account).max_by_key(|account| account.reached.last);
+    let is_ahead = |account: &Account| !best.unwrap_or(longest).history.includes(account.seen);
+    let witness =
+        accounts.values().max_by_key(|a| (is_ahead(a), a.seen.version, a.reached.last)).unwrap_or(longest);
+    // Contacts that were saved without a version may be of any age.
+    let may_know_better = is_ahead(witness) || !(1..longest.history.version).contains(&witness.seen.version);
+    let later_voters = || witness.contacts.keys().copied().filter(|_| may_know_better);
     // Another cluster's disk counts as a lost one. Its own nodes would think the same of ours, so only the
     // side that has most of the nodes may.
     let peers: BTreeSet<_> = voters().chain(seeds.keys().copied()).collect();
@@ -93,7 +105,10 @@ fn resume(
             || longest.written_off.contains(node)
             || prevails && verdicts.strangers.contains(node)
     };
-    let awaited: BTreeSet<_> = absent.iter().copied().filter(|node| !is_excused(node)).collect();
+    let awaited: BTreeSet<_> = voters()
+        .chain(later_voters())
+        .filter(|node| !accounts.contains_key(node) && !is_excused(node))
+        .collect();
     let strangers = &awaited & &verdicts.strangers;
     let lost: Vec<_> = voters()
         .filter(|node| accounts.get(node).is_none_or(|account| account.reached.last.is_none()))
@@ -115,12 +130,15 @@ fn resume(
         ))
     } else if has_run && lost.len() > VOTERS / 2 && !verdicts.accepts_loss {
         Decision::AwaitOperator(lost)
+    } else if is_ahead(witness) && !verdicts.accepts_loss {
+        let lacks =
+            |node: &NodeId| accounts.get(node).is_none_or(|account| !account.history.includes(witness.seen));
+        let lacking: Vec<_> = later_voters().filter(lacks).collect();
+        Decision::AwaitOperator(if lacking.is_empty() { voters().collect() } else { lacking })
     } else {
         let votes = accounts.values().filter_map(|account| account.reached.vote);
         let vote = votes.reduce(|highest, vote| if vote > highest { vote } else { highest });
-        // A learner's log may be the longest. Its copy committed nothing, and it could not campaign.
-        let voting = accounts.iter().filter(|(node, account)| account.voters.contains_key(node));
-        Decision::Resume(Floor { vote, last: voting.filter_map(|(_, account)| account.reached.last).max() })
+        Decision::Resume(Floor { vote, last: best.and_then(|account| account.reached.last) })
     }
 }
 
@@ -150,6 +168,15 @@ mod tests {
             decide(&seeds, &accounts, &Verdicts { given_up: [NodeId(7)].into(), ..Verdicts::default() }),
             Decision::Resume(voter(20, &new).reached)
         );
+    }
+
+    #[test]
+    fn voters_that_were_saved_without_a_version_are_awaited() {
+        let former = Account { contacts: nodes(4..=8), ..voter(10, &nodes(1..=5)) };
+        let mut accounts: Accounts = (1..=3).map(|id| (NodeId(id), former.clone())).collect();
+        accounts.extend([4, 5].map(|id| (NodeId(id), Account::default())));
+        let waiting = decide(&nodes(1..=6), &accounts, &Verdicts::default());
+        assert!(matches!(&waiting, Decision::Wait(reason) if reason.ends_with(": 6, 7, 8")), "{waiting:?}");
     }
 
     #[test]

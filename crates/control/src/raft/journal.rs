@@ -20,10 +20,13 @@ use tokio::time::{Instant, sleep};
 use super::{Addresses, LogId, Types, Vote};
 use crate::Exit;
 use crate::delta::encode;
+use crate::history::Mark;
 use crate::identity::read_if_present;
 
 const FILE: &str = "control/journal";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+/// Only a voter takes snapshots, so these too must replace the file now and then.
+const SIGHTINGS_A_FILE: u64 = 4096;
 
 pub type Entry = EntryOf<Types>;
 pub type SnapshotMeta = SnapshotMetaOf<Types>;
@@ -38,11 +41,15 @@ pub enum Record {
     /// Drops the entries up to and including this one.
     Purge(LogId),
     Snapshot(SnapshotMeta, Bytes),
+    Seen(Mark),
 }
 
 #[derive(Default)]
 pub struct Saved {
+    /// The voters of the map that `seen` names.
     pub contacts: Addresses,
+    pub seen: Mark,
+    sightings: u64,
     pub vote: Option<Vote>,
     pub entries: BTreeMap<u64, Entry>,
     pub purged: Option<LogId>,
@@ -114,7 +121,11 @@ impl Journal {
     /// Applies `records` at once, and calls `done` when they are durable.
     pub fn submit(&self, records: Vec<Record>, done: impl FnOnce() + Send + 'static) {
         let mut saved = self.0.saved.lock();
-        let replaces_file = records.iter().any(|record| matches!(record, Record::Snapshot(..)));
+        let replaces_file = records.iter().any(|record| match record {
+            Record::Snapshot(..) => true,
+            Record::Seen(_) => (saved.sightings + 1).is_multiple_of(SIGHTINGS_A_FILE),
+            _ => false,
+        });
         let mut bytes = Vec::new();
         for record in records {
             if !replaces_file {
@@ -238,6 +249,7 @@ impl Saved {
                 self.purged = Some(last);
             }
             Record::Snapshot(meta, map) => self.snapshot = Some((meta, map)),
+            Record::Seen(mark) => (self.seen, self.sightings) = (mark, self.sightings + 1),
         }
     }
 
@@ -252,11 +264,13 @@ impl Saved {
             )));
         }
         while let Some(record) = unframe(&mut bytes) {
-            saved.apply(postcard::from_bytes(record).map_err(io::Error::other)?);
+            // A delta ends its record, and has since gained a last field. Other records ignore this `None`.
+            let record = [record, if version < 3 { &[0] } else { &[] }].concat();
+            saved.apply(postcard::from_bytes(&record).map_err(io::Error::other)?);
         }
-        if let Some((_, map)) = saved.snapshot.as_mut().filter(|_| version == 1) {
-            // The map has since gained a last field, its cluster, and this is `None`.
-            *map = [map, &[0][..]].concat().into();
+        if let Some((_, map)) = saved.snapshot.as_mut().filter(|_| version < VERSION) {
+            // Each version has given the map a last field: its cluster, and its eras. A zero is none.
+            *map = [map, &[0, 0][version as usize - 1..]].concat().into();
         }
         Ok((saved, bytes.is_empty() && version == VERSION))
     }
@@ -264,7 +278,7 @@ impl Saved {
     fn whole_file(&self) -> Vec<u8> {
         let mut file = Vec::new();
         frame(&mut file, &encode(&VERSION));
-        let records = [Record::Contacts(self.contacts.clone())]
+        let records = [Record::Contacts(self.contacts.clone()), Record::Seen(self.seen)]
             .into_iter()
             .chain(self.vote.map(Record::Vote))
             .chain(self.snapshot.clone().map(|(meta, map)| Record::Snapshot(meta, map)))
@@ -338,9 +352,20 @@ mod tests {
     }
 
     #[test]
+    fn a_snapshot_of_version_2_is_read_as_a_map_without_eras() {
+        let (mut file, empty) = (Vec::new(), [(); 0].as_slice());
+        frame(&mut file, &encode(&2u32));
+        let old_map = encode(&(41u64, empty, empty, empty, Some(7u64)));
+        frame(&mut file, &encode(&Record::Snapshot(SnapshotMeta::default(), old_map)));
+        let snapshot = Saved::parse(&file).unwrap().0.snapshot.unwrap().1;
+        let map: lg_types::cluster::ClusterMap = postcard::from_bytes(&snapshot).unwrap();
+        assert_eq!((map.version, map.cluster, map.eras), (41, Some(lg_types::ClusterId(7)), vec![]));
+    }
+
+    #[test]
     fn an_unknown_version_is_refused_by_name() {
         let mut file = Vec::new();
-        frame(&mut file, &encode(&3u32));
-        assert!(Saved::parse(&file).err().unwrap().to_string().contains("format version 3"));
+        frame(&mut file, &encode(&4u32));
+        assert!(Saved::parse(&file).err().unwrap().to_string().contains("format version 4"));
     }
 }

@@ -25,7 +25,7 @@ use openraft::{BasicNode, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 pub use self::account::Shards;
 pub use self::cold_start::lost_voters_obstacle;
@@ -36,6 +36,7 @@ pub use self::storage::Machine;
 use crate::Exit;
 use crate::delta::Delta;
 use crate::feed::Feed;
+use crate::history::Mark;
 
 pub const VOTERS: usize = 5;
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -43,6 +44,8 @@ const HEARTBEAT: Duration = Duration::from_millis(100);
 const LEADER_LEASE: Duration = Duration::from_secs(5);
 /// A leader whose own disk has hung for this long falls silent, so that another is elected.
 const STALLED_DISK: Duration = Duration::from_secs(1);
+/// A busy map would otherwise cost every node an fsync for each change.
+const REMEMBER_EVERY: Duration = Duration::from_millis(200);
 
 openraft::declare_raft_types!(pub Types: D = Arc<Delta>, R = bool, NodeId = NodeId);
 
@@ -85,6 +88,7 @@ impl Voter {
         fatal: watch::Sender<Option<Exit>>,
     ) -> io::Result<Arc<Voter>> {
         let journal = Journal::open(disk, fatal).await?;
+        feed.recall(journal.read(|saved| saved.seen));
         let machine = Machine::open(host.clone(), journal.clone(), feed.clone())?;
         let voter = Arc::new(Voter {
             host,
@@ -109,7 +113,7 @@ impl Voter {
     }
 
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(biased; self.remember_voters(), self.campaign_when_due(), self.journal.scrub_forever(&self.host.meters));
+        tokio::join!(biased; self.remember_maps(), self.campaign_when_due(), self.journal.scrub_forever(&self.host.meters));
     }
 
     pub fn shutdown(&self) {
@@ -182,16 +186,19 @@ impl Voter {
         self.feed.map().voters.contains(&self.host.node)
     }
 
-    /// Every node saves where the voters are, so that it finds them after its seeds are gone.
-    async fn remember_voters(&self) {
+    /// Every node saves which map it has seen, so that no cold start goes back behind it, and where that map's
+    /// voters are.
+    async fn remember_maps(&self) {
         let mut maps = self.feed.watch();
         while maps.changed().await.is_ok() {
             let map = self.feed.map();
             let voters = map.voters.iter().filter_map(|id| Some((*id, map.nodes.get(id)?.peer_addr.clone())));
             let voters: Addresses = voters.collect();
-            if !voters.is_empty() && self.journal.read(|saved| saved.contacts != voters) {
-                self.journal.save(vec![Record::Contacts(voters)]).await;
-            }
+            let are_new = !voters.is_empty() && self.journal.read(|saved| saved.contacts != voters);
+            let contacts = are_new.then_some(Record::Contacts(voters));
+            self.journal.save(contacts.into_iter().chain([Record::Seen(Mark::of(&map))]).collect()).await;
+            let mut later = maps.clone();
+            let _ = timeout(REMEMBER_EVERY, later.wait_for(|later| later.voters != map.voters)).await;
         }
     }
 }

@@ -54,16 +54,29 @@ pub struct Progress {
     polled: bool,
     verdicts: Verdicts,
     obstacle: Option<String>,
+    refusal: Option<String>,
     lost_voters: Vec<NodeId>,
+    /// The highest version known of a history that an operator has given up.
+    abandoned: Option<u64>,
 }
 
 impl Voter {
     pub fn obstacle(&self) -> Option<String> {
-        self.recovery.lock().obstacle.clone().filter(|_| self.feed.version() == 0)
+        let Progress { obstacle, refusal, .. } = &*self.recovery.lock();
+        obstacle.as_ref().or(refusal.as_ref()).cloned().filter(|_| self.feed.version() == 0)
+    }
+
+    /// Says why a leader that answers does not let this node in.
+    pub fn note_refusal(&self, reason: &str) {
+        self.recovery.lock().refusal = Some(reason.into());
     }
 
     pub fn give_up_on(&self, node: NodeId) {
         self.recovery.lock().verdicts.given_up.insert(node);
+    }
+
+    pub fn abandoned(&self) -> Option<u64> {
+        self.recovery.lock().abandoned
     }
 
     /// Once a leader answers, the map says who is lost.
@@ -81,6 +94,8 @@ impl Voter {
 
     pub(super) fn lost_voters(&self, LostVoters { accept }: LostVoters) -> Vec<NodeId> {
         let mut progress = self.recovery.lock();
+        // A voter that has kept running waits for nothing, and may yet be the one to lead.
+        progress.abandoned = progress.abandoned.max(accept.then(|| self.feed.seen().version));
         if accept && !progress.lost_voters.is_empty() {
             progress.verdicts.accepts_loss = true;
             progress.lost_voters.clear();
@@ -157,7 +172,7 @@ impl Voter {
     }
 
     fn conclude(&self, accounts: &Accounts, strangers: BTreeSet<NodeId>) -> Decision {
-        let Progress { verdicts, obstacle, lost_voters, .. } = &mut *self.recovery.lock();
+        let Progress { verdicts, obstacle, lost_voters, abandoned, .. } = &mut *self.recovery.lock();
         verdicts.strangers.extend(strangers);
         for account in accounts.values() {
             verdicts.given_up.extend(&account.verdicts.given_up);
@@ -166,6 +181,8 @@ impl Voter {
             verdicts.strangers.extend(account.verdicts.strangers.iter().filter(|_| account.marks.is_some()));
         }
         verdicts.strangers.retain(|node| !accounts.contains_key(node));
+        let seen = accounts.values().map(|account| account.seen.version).max();
+        *abandoned = seen.filter(|_| verdicts.accepts_loss).max(*abandoned);
         let decision = cold_start::decide(&self.seeds, accounts, verdicts);
         (*obstacle, *lost_voters) = match &decision {
             Decision::Wait(reason) => (Some(reason.clone()), Vec::new()),

@@ -25,6 +25,9 @@ pub struct Cluster {
     /// Owners open and hand over nothing.
     pub owners_are_stuck: Arc<AtomicBool>,
     running: BTreeMap<u16, (Arc<Plane>, JoinHandle<()>)>,
+    pub hosts: BTreeMap<u16, Arc<Host>>,
+    /// The runs whose join has returned.
+    entered: Arc<Mutex<Vec<BootId>>>,
     pub machines: u16,
     rng: fastrand::Rng,
 }
@@ -55,6 +58,8 @@ impl Cluster {
             reports: Arc::default(),
             owners_are_stuck: Arc::default(),
             running: BTreeMap::new(),
+            hosts: BTreeMap::new(),
+            entered: Arc::default(),
             machines,
             rng,
         };
@@ -67,6 +72,7 @@ impl Cluster {
 
     pub async fn boot(&mut self, node: u16) {
         let host = Host::simulated(NodeId(node), Duration::ZERO, self.rng.u64(..));
+        self.hosts.insert(node, host.clone());
         let disk = self.disks.entry(node).or_insert_with(|| MemoryDisk::new(self.rng.u64(..))).clone();
         let config = Config {
             machine: format!("machine-{:04}", (node - 1) % self.machines),
@@ -86,6 +92,7 @@ impl Cluster {
             plane.clone(),
             self.reports.clone(),
             self.owners_are_stuck.clone(),
+            self.entered.clone(),
         ));
         assert!(self.running.insert(node, (plane, owner)).is_none());
     }
@@ -179,6 +186,10 @@ impl Cluster {
         .await
     }
 
+    pub async fn entered(&self, node: u16) {
+        self.until("a join", |_| self.entered.lock().contains(&self.hosts[&node].boot)).await;
+    }
+
     pub async fn create_tables(&self, tables: impl Iterator<Item = u64>) {
         let plane = &self.running.values().next_back().unwrap().0;
         let created =
@@ -225,10 +236,12 @@ async fn own_tablets(
     plane: Arc<Plane>,
     reports: Arc<Mutex<BTreeMap<TabletId, TabletReport>>>,
     is_stuck: Arc<AtomicBool>,
+    entered: Arc<Mutex<Vec<BootId>>>,
 ) {
     if plane.join(async { Ok(()) }).await.is_err() {
         return;
     }
+    entered.lock().push(host.boot);
     let mut maps = plane.watch();
     loop {
         let map = maps.borrow_and_update().clone();

@@ -119,7 +119,7 @@ async fn one_of_them_among_empty_disks_does_not_bring_its_cluster_back() {
     cluster.restart_all(|cluster| cluster.disks = [(3, earlier[&3].clone())].into()).await;
     sleep(ms(20_000)).await;
     assert_eq!(cluster.map().version, 0);
-    assert!(cluster.plane(1).obstacle().starts_with("voters 1, 2, 4, 5 have none of this cluster's map"));
+    assert!(cluster.plane(1).obstacle().starts_with("voters 1, 2, 4, 5 lack this cluster's latest map"));
     cluster.kill(3);
     cluster.wipe(3);
     cluster.boot(3).await;

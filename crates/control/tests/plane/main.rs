@@ -1,6 +1,7 @@
 mod balancing;
 mod cluster;
 mod failures;
+mod history;
 mod identity;
 mod removal;
 mod voters;

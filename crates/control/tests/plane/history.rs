@@ -1,0 +1,116 @@
+//! Nothing that an earlier run saw or drew is forgotten by a later one.
+
+use lg_shard::Disk;
+use lg_shard::disk::Image;
+use lg_types::cluster::{Control, NodeState};
+use lg_types::{NodeId, TableId};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, ids, ms};
+
+const TABLE: TableId = TableId(7);
+
+async fn replace_voters(cluster: &mut Cluster, nodes: &[u16]) {
+    nodes.iter().for_each(|node| cluster.kill(*node));
+    cluster.until("new voters", |map| map.voters.iter().all(|voter| !nodes.contains(&voter.0))).await;
+}
+
+/// The table is made after the voters' disks were copied. All nodes are then stopped, and those copies put back.
+async fn roll_back_the_voters() -> Cluster {
+    let mut cluster = Cluster::start(8).await;
+    sleep(ms(1000)).await;
+    let images: Vec<Image> = (1..=5).map(|node| cluster.disks[&node].image()).collect();
+    cluster.create_tables(TABLE.0..=TABLE.0).await;
+    sleep(ms(1000)).await;
+    (1..=8).for_each(|node| cluster.kill(node));
+    (1..).zip(images).for_each(|(node, image)| cluster.disks[&node].restore(image));
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_voters_do_not_revive_the_map_of_their_time() {
+    let mut cluster = Cluster::start(8).await;
+    let early = cluster.disks[&3].read("control/journal", 0, usize::MAX).await.unwrap();
+    replace_voters(&mut cluster, &[1, 2]).await;
+    replace_voters(&mut cluster, &[3]).await;
+    cluster.disks[&3].replace("control/journal", early).await.unwrap();
+    for node in 1..=3 {
+        cluster.boot(node).await;
+    }
+    cluster.create_tables(TABLE.0..=TABLE.0).await;
+    sleep(ms(1000)).await;
+    assert_eq!(cluster.map().voters, ids(&[4, 5, 6, 7, 8]));
+
+    (1..=8).for_each(|node| cluster.kill(node));
+    cluster.wipe(4);
+    cluster.wipe(5);
+    for node in 1..=8 {
+        cluster.boot(node).await;
+        sleep(ms(3000)).await;
+        assert!(cluster.map().version == 0 || cluster.map().tables.contains_key(&TABLE), "after node {node}");
+    }
+    cluster.settle().await;
+    assert!(cluster.map().tables.contains_key(&TABLE));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_operator_goes_back_behind_a_map_that_a_node_has_seen() {
+    let mut cluster = roll_back_the_voters().await;
+    for node in (1..=8).rev() {
+        cluster.boot(node).await;
+    }
+    sleep(ms(20_000)).await;
+    assert_eq!(cluster.map().version, 0);
+    assert_eq!(cluster.plane(8).lost_voters().await, ids(&[1, 2, 3, 4, 5]));
+    cluster.plane(8).resume_without_lost_voters().await;
+    cluster.settle().await;
+    assert!(!cluster.map().tables.contains_key(&TABLE));
+    cluster.restart_all(|_| ()).await;
+    cluster.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_comes_late_takes_no_map_that_has_lost_what_it_saw() {
+    let mut cluster = roll_back_the_voters().await;
+    for node in 1..=5 {
+        cluster.boot(node).await;
+    }
+    // The versions pass the lost ones.
+    for round in 0..20 {
+        cluster.until("a leader", |map| map.version > 0).await;
+        let _ = cluster.plane(1).drain(NodeId(8), round % 2 == 0).await;
+    }
+    for node in 6..=8 {
+        cluster.boot(node).await;
+    }
+    sleep(ms(20_000)).await;
+    for plane in (6..=8).map(|node| cluster.plane(node)) {
+        assert_eq!(plane.map().version, 0);
+        assert!(plane.obstacle().contains("an older map than this node has seen"), "{}", plane.obstacle());
+    }
+    assert_eq!(cluster.state(8), NodeState::Down);
+
+    (1..=8).for_each(|node| cluster.kill(node));
+    for node in (1..=8).rev() {
+        cluster.boot(node).await;
+    }
+    sleep(ms(20_000)).await;
+    assert_eq!(cluster.map().version, 0);
+    cluster.plane(1).resume_without_lost_voters().await;
+    cluster.settle().await;
+}
+
+/// A takeover makes an owner's clock leap, and its gateways hear of that before their neighbours do.
+#[tokio::test(start_paused = true)]
+async fn a_new_run_draws_no_id_that_a_live_node_has_heard_from_the_last() {
+    for owner in 1..=11 {
+        let mut cluster = Cluster::start(12).await;
+        sleep(ms(10_500)).await;
+        let drawn = cluster.hosts[&12].clock.now().plus(ms(3900));
+        cluster.hosts[&owner].clock.observe(drawn);
+        cluster.kill(12);
+        cluster.boot(12).await;
+        cluster.entered(12).await;
+        assert!(cluster.hosts[&12].clock.now() > drawn, "node {owner} has heard a higher id");
+    }
+}
