@@ -20,7 +20,8 @@ use lg_shard::Disk;
 use lg_shard::coding::DATA;
 use lg_types::cluster::Control;
 use lg_types::{Error, Host, KeyRange, Result, TableId, error};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
 
 use crate::descriptor::Extent;
 use crate::format::{Index, QUICK_BYTES, Search};
@@ -31,6 +32,12 @@ const DIR: &str = "segments";
 
 /// Syncing as it goes keeps a shard's dirty pages from delaying the log's fsyncs.
 const SYNC_BYTES: usize = 2 << 20;
+
+/// Each takes a blocking thread, for good if the disk hangs, and tablets need the other threads to open.
+const MAX_READS: usize = 64;
+const MAX_WRITES: usize = 16;
+/// By then its sender has given a shard up.
+const WRITE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Notices are only hints, since sweeps and scrubs reach every file in the end.
 const MAX_NOTICES: usize = 4096;
@@ -44,6 +51,8 @@ pub(crate) struct Store {
     /// Indexes for lookups, of this store's files and of those that this node rebuilds.
     pub indexes: Cache<ShardRef, Arc<Index>>,
     suspects: mpsc::Sender<ShardRef>,
+    reads: Arc<Semaphore>,
+    writes: Semaphore,
 }
 
 pub(crate) struct Stored {
@@ -72,7 +81,9 @@ impl Store {
         let (suspects, suspects_queue) = mpsc::channel(MAX_NOTICES);
         let (released, released_queue) = mpsc::channel(MAX_NOTICES);
         let indexes = crate::cache(config.index_cache_bytes, 4);
-        let store = Arc::new(Store { host, disk, control, files: ArcSwap::default(), indexes, suspects });
+        let (reads, writes) = (Arc::new(Semaphore::new(MAX_READS)), Semaphore::new(MAX_WRITES));
+        let files = ArcSwap::default();
+        let store = Arc::new(Store { host, disk, control, files, indexes, suspects, reads, writes });
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for file in store.disk.list(DIR).await.map_err(disk_error)? {
             let name = format!("{DIR}/{}", file.name);
@@ -140,8 +151,24 @@ impl Store {
     }
 
     fn off_core(self: &Arc<Self>, work: impl FnOnce(&Store) + Send + 'static) {
-        let store = self.clone();
-        self.host.spawn_blocking(move || work(&store));
+        let (store, reads) = (self.clone(), self.reads.clone());
+        let start = move |turn| {
+            store.host.clone().spawn_blocking(move || {
+                work(&store);
+                drop(turn);
+            })
+        };
+        match reads.clone().try_acquire_owned() {
+            Ok(turn) => start(turn),
+            Err(_) => drop(tokio::spawn(async move { reads.acquire_owned().await.map(start) })),
+        }
+    }
+
+    /// One step of taking a shard.
+    async fn in_turn<T>(&self, step: impl Future<Output = Result<T, std::io::Error>>) -> Result<T> {
+        let turn = timeout(WRITE_PATIENCE, self.writes.acquire()).await;
+        let _turn = turn.map_err(|_| error!(IO_ERROR, "its disk has stalled"))?;
+        step.await.map_err(disk_error)
     }
 
     async fn put(&self, Put { table, shard }: Put, chunks: Receiver) -> Result<()> {
@@ -149,7 +176,7 @@ impl Store {
         if self.control.map().version == 0 {
             return Err(error!(CANNOT_CONNECT_NOW, "it has not joined"));
         }
-        if self.disk.is_nearly_full().await.map_err(disk_error)? {
+        if self.in_turn(self.disk.is_nearly_full()).await? {
             return Err(error!(DISK_FULL, "its disk is nearly full"));
         }
         let kind = if usize::from(shard.position) < DATA { "parquet" } else { "parity" };
@@ -157,10 +184,10 @@ impl Store {
         let name = format!("{DIR}/{table}-{}-{}-{copy:08x}.{kind}", shard.segment, shard.position);
         let draft = format!("{name}.new");
         if let Err(error) = self.write(&draft, chunks).await {
-            let _ = self.disk.remove(&draft).await;
+            let _ = self.in_turn(self.disk.remove(&draft)).await;
             return Err(error);
         }
-        self.disk.rename(&draft, &name).await.map_err(disk_error)?;
+        self.in_turn(self.disk.rename(&draft, &name)).await?;
         self.add(Stored { name, table, shard, damaged: false.into(), range: OnceLock::new() }).await;
         Ok(())
     }
@@ -169,14 +196,14 @@ impl Store {
         let (mut written, mut synced) = (0, 0);
         while let Some(chunk) = chunks.recv().await? {
             if written - synced >= SYNC_BYTES {
-                self.disk.sync(name).await.map_err(disk_error)?;
+                self.in_turn(self.disk.sync(name)).await?;
                 synced = written;
             }
             let offset = written as u64;
             written += chunk.len();
-            self.disk.write(name, offset, chunk).await.map_err(disk_error)?;
+            self.in_turn(self.disk.write(name, offset, chunk)).await?;
         }
-        self.disk.sync(name).await.map_err(disk_error)
+        self.in_turn(self.disk.sync(name)).await
     }
 
     async fn add(&self, file: Stored) {

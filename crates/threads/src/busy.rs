@@ -22,8 +22,8 @@ use crate::seat;
 
 /// Deeply nested SQL is planned on these threads.
 const STACK_BYTES: usize = 32 << 20;
-/// Each waits on the disk. More would only lengthen its queue.
-const BLOCKING_THREADS: usize = 64;
+/// Shards' reads and writes may take 80 between them. The rest go on computing while the disk hangs.
+const BLOCKING_THREADS: usize = 112;
 /// Tasks to run before the sockets are polled and the transport writes. Tokio's 61 cuts batches short.
 const TASKS_PER_TURN: u32 = 400;
 /// With this many cores a node has some to spare, and a nap would only add delay.

@@ -192,6 +192,22 @@ async fn a_flush_needs_six_synced_stores_and_uses_spares() {
     cluster.check(&table).await.unwrap();
 }
 
+/// On a real disk each would keep one of the threads that the node needs to open its tablets.
+#[tokio::test(start_paused = true)]
+async fn only_a_few_shards_wait_on_a_disk_that_hangs() {
+    let (mut cluster, mut table) = (Cluster::start(6, Config::tiny()).await, Table::new());
+    let hung = cluster.disks[&NodeId(2)].clone();
+    hung.set_stalled(true);
+    for id in 0..150 {
+        cluster.load(id..id + 1, &mut table).await;
+    }
+    assert_eq!(hung.list("segments").await.unwrap().len(), 16);
+    hung.set_stalled(false);
+    [7, 8].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    cluster.load(200..300, &mut table).await;
+    cluster.check(&table).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_draining_store_is_emptied() {
     let (cluster, table) = loaded(7).await;
