@@ -75,27 +75,30 @@ impl Spreading {
         self.shards.iter().map(|(segment, _)| segment.id)
     }
 
-    /// Stops at the first failure, and whenever a node changes, since a repair may then be due.
+    /// Ends early once a store is slow to fail or a node changes, since a repair may be waiting.
     pub async fn run(
         self,
         storage: &Storage,
         group: &[NodeId],
         sent: &Destinations,
     ) -> Result<Vec<(Segment, Vec<usize>)>> {
-        let (mut maps, mut moved) = (storage.control.watch(), Vec::new());
-        let nodes = storage.control.map().nodes.clone();
+        let (mut maps, mut moved, mut failure) = (storage.control.watch(), Vec::new(), None);
+        let (nodes, started) = (storage.control.map().nodes.clone(), Instant::now());
         let work = async {
             for (segment, position) in &self.shards {
-                let segment =
-                    storage.segments.repair(segment, &[*position], Aim::Spread, group, sent).await?;
-                moved.push((segment, vec![*position]));
+                match storage.segments.repair(segment, &[*position], Aim::Spread, group, sent).await {
+                    Ok(segment) => moved.push((segment, vec![*position])),
+                    Err(error) => failure = Some(error),
+                }
+                if failure.is_some() && started.elapsed() > RETRY_AFTER {
+                    break;
+                }
             }
-            Ok(())
         };
-        let outcome = tokio::select! { biased;
-            outcome = work => outcome,
-            _ = maps.wait_for(|map| map.nodes != nodes) => Ok(()),
-        };
-        outcome.err().filter(|_| moved.is_empty()).map_or(Ok(moved), Err)
+        tokio::select! { biased;
+            () = work => {}
+            _ = maps.wait_for(|map| map.nodes != nodes) => {}
+        }
+        failure.filter(|_| moved.is_empty()).map_or(Ok(moved), Err)
     }
 }
