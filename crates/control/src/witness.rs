@@ -11,7 +11,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use lg_mux::{Lane, Net, NetError, Responder};
 use lg_types::cluster::Member;
 use lg_types::{Host, NodeId};
@@ -20,9 +22,11 @@ use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
+use crate::Plane;
 use crate::feed::Feed;
-use crate::placement::Ring;
+use crate::placement::{MIN_NODES, Ring};
 use crate::protocol::{Accuse, Alarm, Ping, PingFor, Pong};
+use crate::raft::VOTERS;
 
 pub const WITNESSES: usize = 3;
 const BEAT: Duration = Duration::from_millis(125);
@@ -42,6 +46,9 @@ const GRACE: Duration = Duration::from_millis(1500);
 
 /// If accusations have no effect for this long, it may be the witness's own map that is out of date.
 const IGNORED: Duration = Duration::from_secs(3);
+
+/// Longer than it takes for a silent node to be called dead.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 /// Answers pings, from before the node has joined.
 pub async fn beat(host: Arc<Host>, net: Net, feed: Arc<Feed>) {
@@ -220,4 +227,21 @@ pub async fn would_vouch(me: NodeId, net: &Net, feed: &Feed) -> bool {
     };
     let answers = join_all(witnesses.iter().map(ping)).await;
     answers.iter().filter(|answer| !matches!(answer, Ok(Ok(_)))).count() <= 1
+}
+
+impl Plane {
+    /// Whether this node reaches neither six of its group nor most voters. The cached map cannot tell,
+    /// since it no longer changes then.
+    pub async fn is_cut_off(&self) -> bool {
+        let map = self.feed.map();
+        let group = Ring::new(&map).group(self.host.node);
+        !(self.reaches(&group, MIN_NODES).await || self.reaches(&map.voters, VOTERS / 2 + 1).await)
+    }
+
+    async fn reaches(&self, nodes: &[NodeId], enough: usize) -> bool {
+        let ping = |node: &NodeId| self.net.call(*node, Lane::Lease, &Ping { beats: 0 });
+        let pings: FuturesUnordered<_> = nodes.iter().map(ping).collect();
+        let answers = pings.filter(|pong| std::future::ready(pong.is_ok())).take(enough).count();
+        timeout(CUT_OFF_AFTER + self.feed.allowance(), answers).await == Ok(enough)
+    }
 }

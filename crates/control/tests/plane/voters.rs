@@ -282,3 +282,24 @@ async fn voters_are_replaced_when_each_is_draining_or_dead() {
     cluster.until("five new voters", |map| map.voters.iter().all(|node| !voters.contains(node))).await;
     assert_eq!(cluster.map().voters.len(), 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_know_when_they_are_cut_off() {
+    let mut cluster = Cluster::start(12).await;
+    for apart in [&[12][..], &[11, 12], &[1, 9, 10, 11, 12], &[]] {
+        let rest: Vec<u16> = (1..=12).filter(|node| !apart.contains(node)).collect();
+        cluster.network.heal();
+        cluster.network.partition(&ids(apart), &ids(&rest));
+        sleep(ms(20_000)).await;
+        for node in 1..=12 {
+            assert_eq!(
+                cluster.plane(node).is_cut_off().await,
+                apart.contains(&node),
+                "{node} with {apart:?}"
+            );
+        }
+    }
+    // Without control, owners go on serving.
+    cluster.map().voters[..3].iter().for_each(|voter| cluster.kill(voter.0));
+    assert!(!cluster.plane(6).is_cut_off().await);
+}

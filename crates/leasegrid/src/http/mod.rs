@@ -69,6 +69,8 @@ async fn ready(State(site): Shared) -> Result<&'static str, Refusal> {
         "this voter has yet to save the cluster's map".into()
     } else if !map.tables.contains_key(&TableId::CATALOG) {
         format!("the cluster has fewer than {} nodes", lg_control::MIN_NODES)
+    } else if site.node.plane.is_cut_off().await {
+        "this node cannot reach the others".into()
     } else {
         return Ok("ready\n");
     };
