@@ -124,7 +124,9 @@ pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &Drai
             say(format!("Node {id} is drained. `leasegrid remove {id}` takes it out of the cluster."))?;
             return Ok(());
         }
-        if let Some(node) = status.nodes.iter().find(|node| node.id == *id && node.state != "draining") {
+        // A drain outlasts a restart, and a node that stays down has its shards rebuilt.
+        let is_over = |state: &str| !["draining", "stopping", "down"].contains(&state);
+        if let Some(node) = status.nodes.iter().find(|node| node.id == *id && is_over(&node.state)) {
             bail!("node {id} is {}, so it is not draining", node.state);
         }
         sleep(Duration::from_millis(500));

@@ -69,8 +69,8 @@ impl Leader {
                 (state, NodePlan::Leave) => {
                     format!("node {id} is {}, and being removed{left}", state.as_str())
                 }
+                (_, NodePlan::Drain) if finding == Finding::Free && !is_used() => Health::drained(id),
                 (NodeState::Down, _) => format!("node {id} is down{left}"),
-                (NodeState::Draining, _) if finding == Finding::Free && !is_used() => Health::drained(id),
                 (NodeState::Draining, _) => format!("node {id} is draining{left}"),
                 _ => return None,
             })

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lg_control::{AdminError, Condition, Exit};
 use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, Control, LossKind, NodeState};
+use lg_types::cluster::{ClusterMap, Command, Control, Health, LossKind, NodeState};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ids, ms};
@@ -139,4 +139,37 @@ async fn a_removed_node_comes_back_only_while_its_shards_are_wanted() {
     cluster.boot(12).await;
     assert_eq!(cluster.exit_of(12).await, Exit::Removed(NodeId(12)));
     assert_eq!(cluster.map().nodes[&NodeId(12)], before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_cannot_open_does_not_keep_a_node_that_joined_later() {
+    let mut cluster = Cluster::start(12).await;
+    let (tablet, plane) = (cluster.map().tablets().next().unwrap().clone(), cluster.plane(1));
+    cluster.owners_are_stuck.store(true, std::sync::atomic::Ordering::Relaxed);
+    let (table, epoch, to) = (tablet.table, tablet.epoch, Some(tablet.owner.node));
+    plane.propose(Command::Reassign { table, tablet: tablet.id, epoch, to }).await.unwrap();
+    sleep(ms(1000)).await;
+    cluster.boot(13).await;
+    sleep(ms(5000)).await;
+    let older = (6..=12).find(|node| !tablet.names(NodeId(*node))).unwrap();
+    for node in [older, 13] {
+        plane.remove(NodeId(node)).await.unwrap();
+    }
+    sleep(ms(30_000)).await;
+    assert_eq!([cluster.state(older), cluster.state(13)], [NodeState::Draining, NodeState::Removed]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_drain_of_a_node_that_is_down_ends_too() {
+    let mut cluster = Cluster::start(12).await;
+    cluster.put_segments_on(&[12]);
+    cluster.kill(12);
+    cluster.plane(1).drain(NodeId(12), true).await.unwrap();
+    let notes = async || {
+        sleep(ms(20_000)).await;
+        cluster.plane(1).health().await.unwrap().notes
+    };
+    assert_eq!(notes().await, ["node 12 is down; 1 tablet may still need it"]);
+    cluster.put_segments_on(&[]);
+    assert_eq!(notes().await, [Health::drained(NodeId(12))]);
 }
