@@ -1,5 +1,6 @@
 //! The real network: TCP, tuned for short queues and quick recovery, under mutual TLS.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use lg_types::NodeId;
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::oneshot;
 use tokio::time::{Sleep, interval, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,6 +24,10 @@ use crate::tls::NODE_NAME;
 use crate::wire::{CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Socket, Wire};
 use crate::writer::RecordWriter;
 use crate::{Credentials, Net, node};
+
+/// Past this many handshakes under way the oldest is dropped, so silent strangers can neither use up the node's
+/// file descriptors nor keep its peers out.
+const MAX_HANDSHAKES: usize = 512;
 
 impl Net {
     /// Starts a node's transport on the current runtime.
@@ -41,11 +47,8 @@ impl Net {
         use_reno(SockRef::from(&listener));
         // The standard library keys this hasher from the operating system's entropy.
         let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id);
-        node::start(
-            id,
-            boot,
-            Tcp { listener, credentials: credentials.clone(), quick_retransmits, pause: None },
-        )
+        let (credentials, handshakes) = (credentials.clone(), VecDeque::new());
+        node::start(id, boot, Tcp { listener, credentials, quick_retransmits, pause: None, handshakes })
     }
 }
 
@@ -55,6 +58,8 @@ struct Tcp {
     quick_retransmits: bool,
     /// Set after a failed accept, such as for want of file descriptors.
     pause: Option<Pin<Box<Sleep>>>,
+    /// Oldest first. Dropping one ends its handshake.
+    handshakes: VecDeque<oneshot::Sender<()>>,
 }
 
 impl Wire for Tcp {
@@ -82,10 +87,19 @@ impl Wire for Tcp {
             self.pause = Some(Box::pin(sleep(Duration::from_millis(100))));
         };
         let (acceptor, quick) = (self.credentials.acceptor.clone(), self.quick_retransmits);
+        self.handshakes.retain(|handshake| !handshake.is_closed());
+        if self.handshakes.len() >= MAX_HANDSHAKES {
+            self.handshakes.pop_front();
+        }
+        let (place, displaced) = oneshot::channel();
+        self.handshakes.push_back(place);
         Poll::Ready(Box::pin(async move {
             let (stream, nearby, waited) = prepare(stream, quick)?;
             let secure = async move { acceptor.accept_with(stream, |tls| tls.set_buffer_limit(None)).await };
-            let stream = aside(secure).await??;
+            let stream = tokio::select! { biased;
+                stream = aside(secure) => stream??,
+                _ = displaced => return Err(io::Error::other("too many handshakes are under way")),
+            };
             Ok(Socket { stream: Box::new(stream), nearby, via: None, waited })
         }))
     }

@@ -62,7 +62,8 @@ fn start(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Runti
 fn builder(name: &str, threads: usize, stack_bytes: usize, prepare: fn()) -> Builder {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).thread_stack_size(stack_bytes);
-    builder.on_thread_start(prepare).enable_all();
+    // No I/O driver, which takes file descriptors: a pool must also start while the node has none left.
+    builder.on_thread_start(prepare).enable_time();
     builder
 }
 

@@ -132,7 +132,9 @@ impl Balancer {
             placed_load += if is_placed { memory.weight[LOAD] } else { 0 };
             let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
             if target.is_some() || !tablet.is_open() {
-                shares.entry(owner).and_modify(|share| share.moving += 1);
+                // One that cannot open must not keep the others from their turn.
+                let is_stuck = !tablet.is_open() && memory.stalled_since.is_some();
+                shares.entry(owner).and_modify(|share| share.moving += usize::from(!is_stuck));
             } else if needs_regroup(map, tablet, fresh, unchanged) {
                 regroups.push(tablet);
             } else if !is_placed && memory.is_weighed && memory.moved.is_none_or(|moved| now - moved >= REST)

@@ -137,3 +137,25 @@ async fn a_node_with_thousands_of_small_tablets_sheds_them() {
     assert_eq!(cluster.plane(1).map().tablets().count(), 1500);
     cluster.until("moves", |map| (2..1400).contains(&most_owned(map))).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn tablets_that_cannot_open_keep_no_other_from_a_new_group() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.create_tables(100..420).await;
+    sleep(ms(30_000)).await;
+    cluster.owners_are_stuck.store(true, std::sync::atomic::Ordering::Relaxed);
+    // Each owner keeps a few open, and has dozens that never open.
+    for info in cluster.map().tablets().filter(|info| info.table.0 >= 120) {
+        let (table, tablet, epoch, owner) = (info.table, info.id, info.epoch, info.owner.node);
+        cluster.reports.lock().insert(tablet, TabletReport { stalled: true, ..TabletReport::default() });
+        let reopen = Command::Reassign { table, tablet, epoch, to: Some(owner) };
+        // It may have been evicted meanwhile.
+        let _ = cluster.plane(owner.0).propose(reopen).await;
+    }
+    cluster.kill(8);
+    cluster.boot(8).await;
+    sleep(ms(5000)).await;
+    let map = cluster.map();
+    let open: Vec<_> = map.tablets().filter(|tablet| tablet.is_open()).collect();
+    assert!(open.len() >= 8 && open.iter().all(|tablet| tablet.move_to.is_some()), "{open:#?}");
+}

@@ -13,7 +13,7 @@ use lg_control::{AdminError, MIN_NODES};
 use lg_types::cluster::{Control, Loss, LossKind, NodeState};
 use lg_types::{NodeId, TableId, list};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::command::{AcceptLossArgs, accept_loss};
 use self::names::Names;
@@ -22,6 +22,7 @@ use crate::http::Site;
 const ASK_AGAIN: Duration = Duration::from_millis(300);
 /// `accept-loss` fails once no tablet has finished for this long, and can then be run again.
 const PATIENCE: Duration = Duration::from_secs(300);
+const SWEEP_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_LINES_AT_RISK: usize = 20;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -37,6 +38,9 @@ pub struct Assessment {
     pub is_catalog_lost: bool,
     /// Stands for all of this.
     pub code: String,
+    /// Like `relations`, but no table names it, so no `REINDEX` can end its loss.
+    #[serde(skip)]
+    unnamed: BTreeSet<TableId>,
     #[serde(skip)]
     losses: Vec<Loss>,
 }
@@ -59,7 +63,12 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         found.lines = names.describe(&found.losses);
         let changed =
             found.losses.iter().filter(|loss| loss.kind == LossKind::Forfeited || !loss.ranges.is_empty());
-        found.relations = changed.filter_map(|loss| Some(names.of(loss.table)?.into())).collect();
+        for table in changed.map(|loss| loss.table) {
+            match names.of(table) {
+                Some(name) => found.relations.insert(name.into()),
+                None => found.unnamed.insert(table),
+            };
+        }
     }
     let shown = format!("{:?}", (&found.lost_voters, &found.awaited, &found.lines));
     found.code = hex::encode(&ring::digest::digest(&ring::digest::SHA256, shown.as_bytes()).as_ref()[..4]);
@@ -119,6 +128,22 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<(), AdminError> {
             progressed = Instant::now();
         }
     }
+    if !found.unnamed.is_empty() {
+        let failed = |error| AdminError::Refused(format!("storage that no table uses is left: {error:#}"));
+        sweep(site, &found.unnamed).await.map_err(failed)?;
+    }
+    Ok(())
+}
+
+/// Only a change to the catalog can tell abandoned storage from that of a transaction under way, and each deletes it.
+async fn sweep(site: &Site, unnamed: &BTreeSet<TableId>) -> anyhow::Result<()> {
+    let view = format!("accept_loss_{:x}", site.node.host.random());
+    let mut client = lg_client::Client::connect(&site.own_sql).await?;
+    client.run(&format!("CREATE VIEW {view} AS SELECT 1; DROP VIEW {view}")).await?;
+    let mut maps = site.node.plane.watch();
+    let gone = maps.wait_for(|map| !unnamed.iter().any(|table| map.tables.contains_key(table)));
+    // What is still there shows in the command's last assessment.
+    let _ = timeout(SWEEP_PATIENCE, gone).await;
     Ok(())
 }
 

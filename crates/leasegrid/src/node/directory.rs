@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use ring::digest::{SHA256, digest};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::config::Config;
@@ -15,18 +17,45 @@ const FORMAT: u32 = 1;
 const REMOVED: &str = "removed";
 
 /// Whose directory this is, and how commands on this machine reach its node.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
     format: u32,
     pub id: u16,
     cluster: String,
     pub http_addr: String,
     pub secrets: PathBuf,
+    /// Of the rest. Earlier releases wrote none.
+    checksum: Option<String>,
 }
 
 impl Identity {
     pub fn read(dir: &Path) -> Result<Option<Identity>> {
-        read_versioned(&dir.join(FILE), FORMAT)
+        let path = dir.join(FILE);
+        let unchecked = fs::read(&path).ok().and_then(|bytes| toml::from_slice::<Identity>(&bytes).ok());
+        ensure!(!unchecked.is_some_and(|found| found.is_damaged()), Damaged(path));
+        read_versioned(&path, FORMAT)
+    }
+
+    fn sealed(self) -> Identity {
+        let rest = format!(
+            "{}\n{}\n{}\n{}\n{}",
+            self.format,
+            self.id,
+            self.cluster,
+            self.http_addr,
+            self.secrets.display()
+        );
+        Identity { checksum: Some(hex::encode(&digest(&SHA256, rest.as_bytes()).as_ref()[..4])), ..self }
+    }
+
+    fn is_damaged(&self) -> bool {
+        let is_sound_as_ours = Identity { format: FORMAT, ..self.clone() }.sealed().checksum == self.checksum;
+        // Another version is refused by name, unless it is this one with a flipped bit.
+        match (self.format ^ FORMAT).count_ones() {
+            0 => self.checksum.is_some() && !is_sound_as_ours,
+            1 => is_sound_as_ours,
+            _ => false,
+        }
     }
 }
 
@@ -38,7 +67,8 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
     lock.try_lock().map_err(|_| anyhow!("another node is running in {}", dir.display()))?;
     let (id, cluster, http_addr) =
         (config.id.0, secrets.fingerprint(), config.services.control.http_addr.clone());
-    let identity = Identity { format: FORMAT, id, cluster, http_addr, secrets: config.secrets.clone() };
+    let secrets = config.secrets.clone();
+    let identity = Identity { format: FORMAT, id, cluster, http_addr, secrets, checksum: None }.sealed();
     let old = match Identity::read(dir) {
         // Nothing rests on this file, so damage to it must not keep the node down.
         Err(error) if error.is::<Damaged>() => None,
@@ -81,9 +111,39 @@ pub fn read_versioned<T: serde::de::DeserializeOwned>(path: &Path, format: u32) 
     }
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+            return Err(error).context(Damaged(path.into()));
+        }
         result => result.with_context(|| format!("cannot read {}", path.display()))?,
     };
     let found = toml::from_slice::<Versioned>(&bytes).context(Damaged(path.into()))?.format;
     ensure!(found == format, "{} has format version {found}; this build reads {format}", path.display());
     toml::from_slice(&bytes).context(Damaged(path.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_passes_for_another_identity_or_version() {
+        let dir = tempfile::tempdir().unwrap();
+        let read = |bytes: &[u8]| {
+            fs::write(dir.path().join(FILE), bytes).unwrap();
+            Identity::read(dir.path())
+        };
+        let (cluster, http_addr, secrets) = ("5d1c0c6b".into(), "10.0.0.3:5435".into(), "/secrets".into());
+        let old = Identity { format: FORMAT, id: 3, cluster, http_addr, secrets, checksum: None };
+        assert!(read(toml::to_string(&old).unwrap().as_bytes()).unwrap() == Some(old.clone()));
+        let whole = toml::to_string(&old.clone().sealed()).unwrap().into_bytes();
+        assert!(read(&whole).unwrap() == Some(old.clone().sealed()));
+        for bit in 0..8 * whole.len() {
+            let mut bytes = whole.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            match read(&bytes) {
+                Ok(found) => assert!(Identity { checksum: None, ..found.unwrap() } == old, "bit {bit}"),
+                Err(error) => assert!(error.is::<Damaged>(), "bit {bit}: {error}"),
+            }
+        }
+    }
 }

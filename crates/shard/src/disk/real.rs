@@ -283,3 +283,18 @@ fn explain(path: &Path, error: io::Error) -> io::Error {
     };
     io::Error::new(kind, format!("{}: {error}", path.display()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errors_have_the_kinds_that_callers_act_on() {
+        let kind = |errno: Errno| explain(Path::new("file"), errno.into()).kind();
+        assert_eq!([Errno::NOSPC, Errno::DQUOT].map(kind), [ErrorKind::StorageFull; 2]);
+        assert_eq!(
+            [Errno::IO, Errno::ACCESS].map(kind),
+            [ErrorKind::InvalidData, ErrorKind::PermissionDenied]
+        );
+    }
+}

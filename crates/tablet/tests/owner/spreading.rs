@@ -185,6 +185,19 @@ async fn a_merge_brings_back_no_row_from_before_the_split() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn tablets_that_have_lost_rows_merge_only_once_they_have_a_true_layout() {
+    let c = Cluster::with(Config::default()).await;
+    c.load(0..100, 0).await;
+    cut(&c, &[50]).await;
+    c.define(TABLE, layout(lg_value::Layout::FORFEITED)).await;
+    merge_all(&c, 5 * SECOND).await;
+    assert_eq!(c.tablets().len(), 2);
+    c.define(TABLE, layout(1)).await;
+    merge_all(&c, 5 * SECOND).await;
+    assert_eq!(c.tablets().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_merge_waits_for_transactions_and_ranges_and_keeps_other_leases() {
     let c = Cluster::with(Config::default()).await;
     c.load(0..100, 0).await;

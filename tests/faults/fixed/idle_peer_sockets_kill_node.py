@@ -28,15 +28,17 @@ async def main():
             await ask(c, 1, "CREATE TABLE t (id serial PRIMARY KEY, v text)")
             port = c.port + 2 + (0 if CONTROL else c.step)  # node 2: the control does the same to its SQL port
             silent = [socket.create_connection(("127.0.0.1", port)) for _ in range(FILES + 200)]
-            end = time.monotonic() + 9
+            end, held = time.monotonic() + 9, 0
             while time.monotonic() < end and not c.exits:
                 await ask(c, 1, "INSERT INTO t (v) SELECT repeat(md5(g::text), 100) FROM generate_series(1, 300) g", 3)
                 await asyncio.sleep(0.1)
                 c.reap()
+                if not c.exits:
+                    held = max(held, len(os.listdir(f"/proc/{c.procs[2].pid}/fd")))
             for sock in silent:
                 sock.close()
             exits = [(node, code, log.strip().splitlines()[-1][-130:]) for node, code, log in c.exits]
-            return verdict("no node exits", exits, not exits)
+            return verdict("no exit, and files to spare", (exits, held), not exits and held < FILES - 100)
 
 
 sys.exit(asyncio.run(main()))
