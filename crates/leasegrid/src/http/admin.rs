@@ -5,10 +5,11 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use lg_control::AdminError;
 use lg_types::NodeId;
 
+use super::listener::Deadline;
 use super::{Admin, Refusal, Shared, Site};
 use crate::loss::{self, Assessment};
 
@@ -35,15 +36,23 @@ async fn administer(
     explain(&site, result).await
 }
 
-async fn assess(State(site): Shared, _: Admin) -> Result<Json<Assessment>, Refusal> {
+async fn assess(
+    State(site): Shared,
+    _: Admin,
+    deadline: Extension<Deadline>,
+) -> Result<Json<Assessment>, Refusal> {
+    deadline.lift();
     explain(&site, loss::assess(&site).await.map(Json)).await
 }
 
 async fn accept(
     State(site): Shared,
     _: Admin,
+    deadline: Extension<Deadline>,
     Path((action, code)): Path<(String, String)>,
 ) -> Result<(), Refusal> {
+    // Rewriting what is left may take hours, and ends by itself once nothing moves.
+    deadline.lift();
     let result = match action.as_str() {
         "write-off" => loss::write_off(&site, &code).await,
         "forfeit" => loss::forfeit(&site, &code).await,

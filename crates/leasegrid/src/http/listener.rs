@@ -1,6 +1,6 @@
 //! Accepts HTTP and HTTPS on one port, and bounds what slow or idle clients can hold.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::{Extension, Router};
@@ -26,6 +26,23 @@ const TLS_HANDSHAKE: u8 = 0x16;
 #[derive(Clone, Copy)]
 pub struct Private(pub bool);
 
+/// A connection's time limit, which an administrator's long request may lift.
+#[derive(Clone, Default)]
+pub struct Deadline(Arc<OnceLock<()>>);
+
+impl Deadline {
+    pub fn lift(&self) {
+        self.0.get_or_init(|| ());
+    }
+
+    async fn passed(self) {
+        sleep(CONNECTION_TIMEOUT).await;
+        if self.0.get().is_some() {
+            std::future::pending().await
+        }
+    }
+}
+
 /// Commands ask for the nodes' own certificate, which cannot be replaced while they run.
 #[derive(Clone)]
 pub struct Tls {
@@ -49,8 +66,15 @@ pub async fn accept(listener: TcpListener, tls: Tls, routes: Router) {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let serving = timeout(CONNECTION_TIMEOUT, serve(socket, tls.clone(), routes.clone()));
-        tokio::spawn(async move { (drop(serving.await), drop(place)) });
+        let deadline = Deadline::default();
+        let serving = serve(socket, tls.clone(), routes.clone().layer(Extension(deadline.clone())));
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = serving => {}
+                () = deadline.passed() => {}
+            }
+            drop(place);
+        });
     }
 }
 
@@ -77,4 +101,46 @@ async fn answer(
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(16 << 10);
     Ok(http.serve_connection(TokioIo::new(socket), service).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::get;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// What a client gets from a handler that takes twice the time limit.
+    async fn slow_answer(lifts: bool) -> String {
+        let slow = move |Extension(deadline): Extension<Deadline>| async move {
+            if lifts {
+                deadline.lift();
+            }
+            tokio::time::pause();
+            sleep(2 * CONNECTION_TIMEOUT).await;
+            "done"
+        };
+        let config = ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let none =
+            Arc::new(config.with_cert_resolver(Arc::new(rustls::server::ResolvesServerCertUsingSni::new())));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+        let tls = Tls { public: none.clone(), cluster: none };
+        tokio::spawn(accept(listener, tls, Router::new().route("/", get(slow))));
+        let mut answer = String::new();
+        client.read_to_string(&mut answer).await.unwrap();
+        answer
+    }
+
+    #[tokio::test]
+    async fn a_slow_request_is_cut_off() {
+        assert_eq!(slow_answer(false).await, "");
+    }
+
+    #[tokio::test]
+    async fn a_request_that_lifts_its_deadline_is_answered() {
+        assert!(slow_answer(true).await.ends_with("done"));
+    }
 }
