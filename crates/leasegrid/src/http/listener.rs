@@ -111,6 +111,7 @@ mod tests {
     use super::*;
 
     /// What a client gets from a handler that takes twice the time limit.
+    #[allow(deprecated, reason = "the program uses ring too")]
     async fn slow_answer(lifts: bool) -> String {
         let slow = move |Extension(deadline): Extension<Deadline>| async move {
             if lifts {
