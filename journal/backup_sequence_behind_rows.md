@@ -6,6 +6,7 @@
 - **Cause.** Sequences were read at the end, on the assumption that they only rise.
 - **Fix.** They are read just before and just after the snapshot is taken, and before any table. If one went back in
   between, the backup starts again. A table that is emptied before it is read does the same.
+- **Also.** A sequence that was restarted at its minimum came back a step ahead. Backups now hold its next value too.
 - **Cost.** A second connection. A sequence that rises and is set back, but not below where it was, all between those
   two readings, goes unnoticed.
 - **Test.** `tests/faults/fixed/backup_sequence_behind_rows.py`, and

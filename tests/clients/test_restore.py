@@ -73,6 +73,38 @@ def test_hard_values_come_back(shared, empty, tmp_path):
     assert contents() == before
 
 
+def test_a_column_of_relations_comes_back_as_their_names(shared, empty, tmp_path):
+    empty.execute("CREATE TABLE seen AS SELECT 'pg_class'::regclass AS one, ARRAY['pg_type'::regclass] AS many")
+    shared.command("backup", tmp_path)
+    empty.execute("DROP TABLE seen")
+    shared.command("restore", tmp_path)
+    assert empty.execute("SELECT * FROM seen").fetchall() == [("pg_class", ["pg_type"])]
+
+
+def test_each_sequence_goes_on_where_it_stood(shared, empty, tmp_path):
+    sequences = {
+        "unused": ("START 5", "", 5),
+        "rewound": ("START 5", "ALTER SEQUENCE rewound RESTART 1", 1),
+        "strides": ("START 100 INCREMENT 10", "SELECT setval('strides', 3, false)", 3),
+        "falls": ("INCREMENT -3", "SELECT nextval('falls')", -4),
+        "pg_class": ("", "SELECT setval('public.pg_class', 7)", 8),
+    }
+    for name, (options, use, _) in sequences.items():
+        empty.execute(f"CREATE SEQUENCE public.{name} {options}; {use}")
+    empty.execute("CREATE SEQUENCE spent MAXVALUE 2; SELECT setval('spent', 2)")
+    drop = f"DROP SEQUENCE spent, public.{', public.'.join(sequences)}"
+    try:
+        shared.command("backup", tmp_path)
+        empty.execute(drop)
+        shared.command("restore", tmp_path)
+        for name, (_, _, following) in sequences.items():
+            assert empty.execute(f"SELECT nextval('public.{name}')").fetchone() == (following,)
+        with pytest.raises(psycopg.errors.SequenceGeneratorLimitExceeded):
+            empty.execute("SELECT nextval('spent')")
+    finally:
+        empty.execute(drop.replace("SEQUENCE", "SEQUENCE IF EXISTS"))
+
+
 def test_duckdb_reads_both_infinities(shared, empty, tmp_path):
     empty.execute("CREATE TABLE ends (d date, t timestamp, z timestamptz)")
     empty.execute(

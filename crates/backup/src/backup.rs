@@ -57,8 +57,9 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
     }
 }
 
-/// A snapshot does not survive a lost node, nor a change to a table that it has yet to read.
-const PASSING: [SqlState; 5] = [
+/// A snapshot does not survive a lost or overloaded node, nor a change to a table that it has yet to read.
+const PASSING: [SqlState; 6] = [
+    SqlState::OUT_OF_MEMORY,
     SqlState::SNAPSHOT_TOO_OLD,
     SqlState::SYSTEM_ERROR,
     SqlState::SERIALIZATION_FAILURE,
@@ -76,7 +77,8 @@ fn claim_directory(dir: &Path) -> Result<()> {
 /// a table may be changed or moved freely once it has been read.
 async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String>) -> Result<Manifest> {
     let (mut client, mut witness) = (source.connect().await?, source.connect().await?);
-    let Snapshot { script, sequence_values } = Snapshot::open(&mut client, &mut witness).await?;
+    let Snapshot { script, sequence_values, sequence_restarts } =
+        Snapshot::open(&mut client, &mut witness).await?;
     let mut tables: Vec<_> = script.tables.iter().enumerate().collect();
     tables.sort_by_key(|(_, table)| Reverse(fickle.iter().rposition(|name| *name == table.name)));
     let (bar, mut files) = (progress_bar("Backing up", tables.len() as u64), Vec::new());
@@ -92,7 +94,17 @@ async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String
     let clock = client.run("SELECT leasegrid_clock(0)").await?.only_row()?.get(0)?;
     let [taken, taken_on_node] = tokens::dates(&mut client).await?;
     let cluster = Some(source.cluster.clone());
-    Ok(Manifest { version: VERSION, cluster, clock, taken, taken_on_node, script, sequence_values, files })
+    Ok(Manifest {
+        version: VERSION,
+        cluster,
+        clock,
+        taken,
+        taken_on_node,
+        script,
+        sequence_values,
+        sequence_restarts,
+        files,
+    })
 }
 
 async fn copy_table(

@@ -27,7 +27,8 @@ pub use tokens::Tokens;
 fn stored_columns(table: &TableColumns) -> Vec<(String, Type)> {
     // As text, JSON is not parsed on its way, and `char(n)` is not padded.
     let is_text = |ty: &Type| {
-        lg_columns::is_packed(ty) || matches!(ty, Type::Uuid | Type::Json | Type::Jsonb | Type::Char(_))
+        lg_columns::is_packed(ty)
+            || matches!(ty, Type::Uuid | Type::Json | Type::Jsonb | Type::Char(_) | Type::Reference)
     };
     let stored = |ty: &Type| if is_text(ty) { Type::Text } else { ty.clone() };
     table.columns.iter().map(|(name, ty)| (name.clone(), stored(ty))).collect()

@@ -63,9 +63,11 @@ async fn transaction(client: &mut Client, statements: impl IntoIterator<Item = &
 
 async fn fill(client: &mut Client, url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> {
     load::all_rows(url, dir, manifest).await?;
-    for ((_, name), value) in manifest.script.sequences.iter().zip(&manifest.sequence_values) {
-        if let Some(value) = value {
-            client.run(&format!("SELECT setval({name}, {value})")).await?;
+    for (values, is_given) in [(&manifest.sequence_values, true), (&manifest.sequence_restarts, false)] {
+        for ((_, name), value) in manifest.script.sequences.iter().zip(values) {
+            if let Some(value) = value {
+                client.run(&format!("SELECT setval({name}, {value}, {is_given})")).await?;
+            }
         }
     }
     // A table's new owner gets its sequences too, so theirs are set last.

@@ -14,20 +14,31 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
 
 pub struct Snapshot {
     pub script: Script,
-    /// The last value of each of the script's sequences, if it has given any.
+    /// For each of the script's sequences, as the manifest has them.
     pub sequence_values: Vec<Option<i64>>,
+    pub sequence_restarts: Vec<Option<i64>>,
 }
 
 #[derive(Clone, Copy)]
 struct Position {
     last: Option<i64>,
+    /// `None` once it has run out.
+    next: Option<i64>,
     increment: i64,
+    start: i64,
 }
 
 impl Position {
     fn is_behind(self, earlier: Position) -> bool {
-        let progress = |own: Position| own.last.map(|last| i128::from(last) * i128::from(earlier.increment));
+        let direction = i128::from(earlier.increment.signum());
+        let progress = |own: Position| own.next.map_or(i128::MAX, |next| i128::from(next) * direction);
         progress(self) < progress(earlier)
+    }
+
+    /// The next value, if it does not follow from the last.
+    fn restart(self) -> Option<i64> {
+        let follows = self.last.map_or(Some(self.start), |last| last.checked_add(self.increment));
+        self.next.filter(|next| Some(*next) != follows)
     }
 }
 
@@ -54,17 +65,23 @@ impl Snapshot {
                 "a definition or sequence was changed just as the backup began"
             ))?;
         }
-        let sequence_values = script.sequences.iter().map(|(name, _)| after.get(name)?.last).collect();
-        Ok(Snapshot { script, sequence_values })
+        let each = |part: fn(Position) -> Option<i64>| {
+            script.sequences.iter().map(|(name, _)| part(*after.get(name)?)).collect()
+        };
+        let (sequence_values, sequence_restarts) = (each(|own| own.last), each(Position::restart));
+        Ok(Snapshot { script, sequence_values, sequence_restarts })
     }
 }
 
 /// Of each sequence, by its name as SQL writes it.
 async fn positions(client: &mut Client) -> Result<HashMap<String, Position>> {
-    let all = "SELECT relname, pg_sequence_last_value(quote_ident(relname)), seqincrement
-        FROM pg_sequence JOIN pg_class ON oid = seqrelid";
+    let all = "SELECT relname, seqincrement, seqstart,
+            pg_sequence_last_value(quote_ident(relname)), leasegrid_sequence_next(quote_ident(relname))
+        FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid";
     let position = |row: &lg_client::Row| {
-        let position = Position { last: row.text(1).map(str::parse).transpose()?, increment: row.get(2)? };
+        let value = |at| row.text(at).map(str::parse).transpose();
+        let position =
+            Position { increment: row.get(1)?, start: row.get(2)?, last: value(3)?, next: value(4)? };
         Ok((quote_identifier(&row.get::<String>(0)?), position))
     };
     client.run(all).await?.rows.iter().map(position).collect()

@@ -39,6 +39,7 @@ pub enum Call {
     LastValue,
     SetValue,
     SequenceEnd,
+    SequenceNext,
     Clock,
     ClusterId,
     ForgetAborts,
@@ -139,6 +140,7 @@ impl Session {
                 .await
                 .map(|()| Value::Int(*value)),
             (Call::SequenceEnd, [Value::Text(name)]) => self.last_value_given(name).await,
+            (Call::SequenceNext, [Value::Text(name)]) => self.value_to_come(name).await,
             (Call::Clock, [Value::Int(floor)]) => self.raise_clock(*floor).map(Value::Int),
             (Call::ClusterId, _) => self.cluster_id(),
             (Call::ForgetAborts, _) => self.forget_aborts().await.map(|()| Value::Text(String::new())),

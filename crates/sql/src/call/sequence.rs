@@ -189,6 +189,13 @@ impl Session {
         })
     }
 
+    /// What it would give next, or NULL if it has run out. After a restart, the last value does not tell.
+    pub(super) async fn value_to_come(&mut self, name: &str) -> Result<Value> {
+        let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?;
+        let next = self.read_counter(&sequence).await?.unwrap_or(sequence.first);
+        Ok(Some(next).filter(|next| (sequence.min..=sequence.max).contains(next)).into())
+    }
+
     pub(super) async fn set_value(&mut self, name: &str, value: i64, called: bool) -> Result<()> {
         self.check_writable("setval()")?;
         loop {
