@@ -9,7 +9,7 @@ use std::time::Duration;
 use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::Control;
-use lg_types::{HashMap, Host, NodeId, Result, Span, TableId};
+use lg_types::{BootId, HashMap, Host, NodeId, Result, Span, TableId};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
 use crate::protocol::{Damaged, Lookup, Probe, Released, Restore};
-use crate::store::Store;
+use crate::store::{Store, another_run};
 use crate::upkeep::Upkeep;
 use crate::{Cache, Config, Destinations, Filter, Found, Limit, Segment, ShardRef};
 
@@ -94,8 +94,11 @@ impl Segments {
             _upkeep: tasks,
         });
         let weak = Arc::downgrade(&segments);
-        segments.net.serve(move |_, Restore { segment, position }, responder| {
+        segments.net.serve(move |_, Restore { boot, segment, position }, responder| {
             let Some(segments) = weak.upgrade() else { return };
+            if boot != segments.host.boot {
+                return responder.reply(&Err(another_run()));
+            }
             let runtime = segments.host.upkeep_runtime();
             runtime.spawn(async move { responder.reply(&segments.restore(&segment, position).await) });
         });
@@ -104,6 +107,11 @@ impl Segments {
 
     pub(crate) fn is_live(&self, store: NodeId) -> bool {
         self.control.map().nodes.get(&store).is_some_and(|node| node.state.is_live())
+    }
+
+    /// The run of `store` that is a member.
+    pub(crate) fn boot_of(&self, store: NodeId) -> Result<BootId> {
+        self.control.map().nodes.get(&store).map(|node| node.boot).ok_or_else(another_run)
     }
 
     /// Makes a call that changes nothing. A broken connection earns a second try: it may have led to an
@@ -160,9 +168,9 @@ impl Segments {
 
     /// Those of `shards` that `store` has lost, or `None` if it does not answer.
     pub async fn lost(&self, store: NodeId, shards: Vec<ShardRef>) -> Option<Vec<ShardRef>> {
-        let probe = Probe(shards);
-        let sound = timeout(PROBE_PATIENCE, self.ask(store, Lane::Commit, &probe)).await.ok()?.ok()?;
-        Some(probe.0.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
+        let probe = Probe(self.boot_of(store).ok()?, shards);
+        let sound = timeout(PROBE_PATIENCE, self.ask(store, Lane::Commit, &probe)).await.ok()?.ok()??;
+        Some(probe.1.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
     }
 
     /// The tables that this node's own store has shards of.

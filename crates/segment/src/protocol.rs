@@ -1,10 +1,13 @@
 //! What nodes say to each other about segments.
+//!
+//! A request whose answer counts towards redundancy names the run of the store that it is for. Another process
+//! may have that node's id and connections, and a disk that is no part of the cluster.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use lg_mux::{Call, Open};
-use lg_types::{Result, Span, TableId, TabletId};
+use lg_types::{BootId, Result, Span, TableId, TabletId};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptor::Extent;
@@ -22,7 +25,7 @@ macro_rules! calls {
 calls! {
     0x301 Read => Result<Bytes>,
     0x302 Lookup => Result<Found>,
-    0x303 Probe => Vec<bool>,
+    0x303 Probe => Option<Vec<bool>>,
     0x304 Suspect => (),
     0x305 Released => (),
     0x306 InUse => Option<Vec<bool>>,
@@ -33,6 +36,7 @@ calls! {
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
 #[derive(Serialize, Deserialize)]
 pub struct Put {
+    pub boot: BootId,
     pub table: TableId,
     pub shard: ShardRef,
 }
@@ -44,6 +48,7 @@ impl Open for Put {
 /// Asks a store to make a durable copy of this shard for itself, from wherever it can.
 #[derive(Serialize, Deserialize)]
 pub struct Restore {
+    pub boot: BootId,
     pub segment: Segment,
     pub position: usize,
 }
@@ -65,7 +70,7 @@ pub struct Lookup {
 
 /// Does the store have each of these, with no damage that it knows of?
 #[derive(Serialize, Deserialize)]
-pub struct Probe(pub Vec<ShardRef>);
+pub struct Probe(pub BootId, pub Vec<ShardRef>);
 
 /// Bytes of this shard failed a reader's check, so the store should scrub it now.
 #[derive(Serialize, Deserialize)]

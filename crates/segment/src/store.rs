@@ -141,10 +141,10 @@ impl Store {
             None => store.off_core(move |store| responder.reply(&store.look_up(&lookup))),
         });
         let store = self.clone();
-        net.serve(move |_, Probe(shards), responder| {
+        net.serve(move |_, Probe(boot, shards), responder| {
             let files = store.files.load();
             let is_sound = |shard| files.get(shard).is_some_and(|file| !file.damaged.load(Relaxed));
-            responder.reply(&shards.iter().map(is_sound).collect());
+            responder.reply(&(boot == store.host.boot).then(|| shards.iter().map(is_sound).collect()));
         });
         let store = self.clone();
         net.serve(move |_, Suspect(shard), _| store.suspect(shard));
@@ -171,7 +171,10 @@ impl Store {
         step.await.map_err(disk_error)
     }
 
-    async fn put(&self, Put { table, shard }: Put, chunks: Receiver) -> Result<()> {
+    async fn put(&self, Put { boot, table, shard }: Put, chunks: Receiver) -> Result<()> {
+        if boot != self.host.boot {
+            return Err(another_run());
+        }
         // Until then the disk may be another cluster's, and a shard of this one would make it look like ours.
         if self.control.map().version == 0 {
             return Err(error!(CANNOT_CONNECT_NOW, "it has not joined"));
@@ -283,6 +286,10 @@ fn parse_name(name: &str) -> Option<(TableId, ShardRef)> {
     let mut numbers = name.split('-').map(|number| u64::from_str_radix(number, 16).ok());
     let (table, segment) = (TableId(numbers.next()??), SegmentId(numbers.next()??));
     Some((table, ShardRef { segment, position: numbers.next()??.try_into().ok()? }))
+}
+
+pub(crate) fn another_run() -> Error {
+    error!(CANNOT_CONNECT_NOW, "the process that answers is not the one in the map")
 }
 
 pub(crate) fn checksum_error() -> Error {

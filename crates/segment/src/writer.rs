@@ -179,7 +179,7 @@ impl Segments {
     }
 
     async fn have_restored(&self, segment: &Segment, position: usize, store: NodeId) -> Result<()> {
-        let restore = Restore { segment: segment.clone(), position };
+        let restore = Restore { boot: self.boot_of(store)?, segment: segment.clone(), position };
         timeout(BULK_PATIENCE, self.ask(store, Lane::Commit, &restore)).await.map_err(|_| no_answer())??
     }
 
@@ -191,7 +191,7 @@ impl Segments {
         body: Bytes,
         lane: Lane,
     ) -> Result<()> {
-        let put = Put { table: segment.table, shard: segment.shard(position) };
+        let put = Put { boot: self.boot_of(store)?, table: segment.table, shard: segment.shard(position) };
         let (mut sender, mut done) = self.net.open(store, lane, &put);
         let (label, waits_for_link) = (Bytes::from(Label::encode(segment, position)), sender.watch_link());
         let send = async {

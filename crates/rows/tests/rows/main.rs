@@ -6,3 +6,4 @@ mod machines;
 mod model;
 mod queues;
 mod space;
+mod twins;
