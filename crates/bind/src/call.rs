@@ -25,9 +25,17 @@ impl Binder<'_> {
             return Err(error!(GROUPING_ERROR, "aggregate functions are not allowed here"));
         }
         check_names(&call.args)?;
-        let bind =
-            |arg: &ast::Argument| Ok(Argument { name: arg.name.clone(), value: self.bind(&arg.value)? });
-        let args = call.args.iter().map(bind).collect::<Result<_>>()?;
+        let (mut args, mut ends) = (Vec::new(), Vec::new());
+        for arg in &call.args {
+            args.push(Argument { name: arg.name.clone(), value: self.bind(&arg.value)? });
+            ends.push(self.scope.prelude_length());
+        }
+        // `COALESCE` stops at its first value.
+        for (Argument { value, .. }, &end) in args.iter().zip(&ends).rev().filter(|_| name == "coalesce") {
+            if value.ty != Type::Unknown && !value.is_row() {
+                self.scope.guard_prelude(end, &|| Expr::new(Kind::IsNull, Type::Bool, vec![value.clone()]));
+            }
+        }
         let bound = self.call_with(&name, args)?;
         let clauses = [
             (call.star, "*"),

@@ -247,32 +247,46 @@ impl Binder<'_> {
         let operand = operand
             .map(|operand| self.bind(operand).and_then(|operand| self.typer().settle(operand)))
             .transpose()?;
-        let tests = self.all(branches.iter().map(|(when, _)| when))?;
-        let mut results = self.all(branches.iter().map(|(_, then)| then))?;
+        // `CASE random(1, 3) WHEN ..` must draw one number, not one for each branch.
+        let is_switch = operand.as_ref().is_some_and(|operand| {
+            may_vary(operand)
+                && (operand.ty.is_ordered() || operand.ty.holds(&Type::Jsonb))
+                && operand.ty != Type::Reference
+        });
+        let (mut tests, mut results, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+        for (when, then) in branches {
+            let when = self.bind(when)?;
+            let test = match &operand {
+                _ if is_switch => when,
+                Some(operand) => self.typer().compare(Comparison::Eq, operand.copy()?, when)?,
+                None => self.typer().condition(when, "CASE/WHEN")?,
+            };
+            let start = self.scope.prelude_length();
+            results.push(self.bind(then)?);
+            if !is_switch {
+                self.scope.guard_prelude(start, &|| test.clone());
+                ends.push(self.scope.prelude_length());
+            }
+            tests.push(test);
+        }
         // The ELSE has the first say in the result's type.
         results.insert(0, otherwise.map_or(Ok(untyped(Value::Null)), |otherwise| self.bind(otherwise))?);
+        for (&end, taken) in ends.iter().zip(&tests).rev() {
+            self.scope.guard_prelude(end, &|| {
+                test(Kind::Distinct, vec![taken.clone(), Expr::constant(true, Type::Bool)])
+            });
+        }
         let typer = self.typer();
         let (mut results, ty) = typer.unify(results, "CASE")?;
         let otherwise = results.remove(0);
-        // `CASE random(1, 3) WHEN ..` must draw one number, not one for each branch.
-        let (kind, mut args, tests) = match operand {
-            Some(operand)
-                if may_vary(&operand)
-                    && (operand.ty.is_ordered() || operand.ty.holds(&Type::Jsonb))
-                    && operand.ty != Type::Reference =>
-            {
+        let (kind, mut args, tests) = match operand.filter(|_| is_switch) {
+            Some(operand) => {
                 let all = typer.unify([vec![operand], tests].concat(), "CASE/WHEN")?.0;
                 let mut operand = typer.compared(Comparison::Eq, all)?;
                 let choices = operand.split_off(1);
                 (Kind::Switch, operand, choices)
             }
-            operand => {
-                let condition = |test| match &operand {
-                    Some(operand) => typer.compare(Comparison::Eq, operand.copy()?, test),
-                    None => typer.condition(test, "CASE/WHEN"),
-                };
-                (Kind::Case, Vec::new(), tests.into_iter().map(condition).collect::<Result<_>>()?)
-            }
+            None => (Kind::Case, Vec::new(), tests),
         };
         args.extend(tests.into_iter().zip(results).flat_map(<[Expr; 2]>::from).chain([otherwise]));
         Ok(Expr::new(kind, ty, args))

@@ -34,6 +34,14 @@ pub trait Scope {
         Ok(None)
     }
 
+    /// How much work it has put before the expression so far, for subqueries.
+    fn prelude_length(&mut self) -> usize {
+        0
+    }
+
+    /// The prelude from `first` on is wanted only where `reached` is true, and must not fail for other rows' values.
+    fn guard_prelude(&mut self, _first: usize, _reached: &dyn Fn() -> Expr) {}
+
     /// Is offered each plain function call, `current_user` included, with its arguments bound, before the
     /// built-in ones. It returns `None` and leaves `args` alone if the name is not its own.
     fn function(&mut self, _name: &str, _args: &mut Vec<Argument>) -> Result<Option<Expr>> {

@@ -49,8 +49,16 @@ impl Catalog {
 
     /// Whether `role` is `other`, or a member of it through any chain. Membership has no cycles.
     pub fn is_member(&self, role: &str, other: &str) -> bool {
-        let groups = self.roles.get(role).into_iter().flat_map(|role| &role.member_of);
-        role == other || groups.into_iter().any(|group| self.is_member(group, other))
+        // Many chains may lead to one group, so each is visited once.
+        let (mut open, mut seen) = (vec![role], BTreeSet::new());
+        while let Some(next) = open.pop() {
+            if next == other {
+                return true;
+            }
+            let groups = self.roles.get(next).into_iter().flat_map(|role| &role.member_of);
+            open.extend(groups.map(String::as_str).filter(|group| seen.insert(*group)));
+        }
+        false
     }
 
     pub fn acts_as(&self, role: &str, other: &str) -> bool {

@@ -54,11 +54,12 @@ impl Common {
 }
 
 pub(crate) type HeldRows = Arc<Vec<Batch>>;
+pub(crate) type Holds = Mutex<HashMap<Source, Arc<OnceCell<HeldRows>>>>;
 
 /// The results that all parts share in one execution of their statement.
 #[derive(Clone, Default)]
 pub struct Results {
     /// The rows of the shared queries that the session has run.
     pub given: HashMap<usize, Arc<Vec<Vec<Value>>>>,
-    pub(crate) held: Arc<Mutex<HashMap<Source, Arc<OnceCell<HeldRows>>>>>,
+    pub(crate) held: Arc<Holds>,
 }

@@ -16,7 +16,7 @@ use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
 use crate::memory::{self, Budget};
 use crate::optimize::{self, Estimator, ScanFacts, Width, bounds};
-use crate::part::HeldRows;
+use crate::part::{HeldRows, Holds};
 use crate::placement::{self, Located};
 use crate::plan::{Names, Op, Rooted, Scan, Source, expr};
 use crate::run::{Run, Staged};
@@ -38,6 +38,8 @@ pub struct Statement {
     pub progress: Arc<Progress>,
     snapshot: Arc<dyn Snapshot>,
     names: Names,
+    /// The rows that the session gave. Other parts give other rows under the same numbers.
+    given: Holds,
     held_memory: datafusion_execution::memory_pool::MemoryReservation,
 }
 
@@ -59,8 +61,19 @@ impl Statement {
         snapshot: Arc<dyn Snapshot>,
     ) -> Arc<Statement> {
         let budget = engine.memory.unreserved();
-        let (progress, held_memory) = (Arc::default(), budget.reservation());
-        Arc::new(Statement { engine, tasks, part, request, budget, progress, snapshot, names, held_memory })
+        let (progress, given, held_memory) = (Arc::default(), Holds::default(), budget.reservation());
+        Arc::new(Statement {
+            engine,
+            tasks,
+            part,
+            request,
+            budget,
+            progress,
+            snapshot,
+            names,
+            given,
+            held_memory,
+        })
     }
 
     pub fn system(&self) -> Arc<dyn System> {
@@ -190,7 +203,10 @@ impl Statement {
 
     /// The rows of a system table or a shared `WITH` query, read once in the statement.
     async fn hold(self: &Arc<Self>, source: Source) -> Result<HeldRows> {
-        let cell = self.request.results.held.lock().entry(source.clone()).or_default().clone();
+        let is_given =
+            matches!(&source, Source::Shared(index) if self.request.results.given.contains_key(index));
+        let holds = if is_given { &self.given } else { &self.request.results.held };
+        let cell = holds.lock().entry(source.clone()).or_default().clone();
         let read = async || {
             let mut batches = Vec::new();
             match &source {

@@ -44,7 +44,12 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
         Ok(view.map(|view| format!(" {};", view.query.sql(c.catalog))).into())
     }),
     ("pg_get_serial_sequence", "text text", Type::Text, |c| {
-        let table = c.catalog.table(&split_name(c.text(0)).1)?;
+        let name = split_name(c.text(0)).1;
+        if c.catalog.views.get(&name).is_some_and(|view| view.columns.iter().any(|(own, _)| own == c.text(1)))
+        {
+            return Ok(Value::Null);
+        }
+        let table = c.catalog.table(&name)?;
         let sequence = sequence_of(c.catalog, table, table.position(c.text(1))?);
         Ok(sequence.map(|sequence| format!("{SCHEMA}.{}", quote_identifier(&sequence.name))).into())
     }),

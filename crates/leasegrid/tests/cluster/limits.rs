@@ -6,9 +6,12 @@ use std::io::Read;
 use std::net::TcpStream;
 use std::process::Command;
 
+use std::time::Duration;
+
 use tokio_postgres::{Client, Config, NoTls};
 
 use crate::common::{Cluster, PROGRAM};
+use crate::queries::lines;
 
 /// Makes SQL that has so many of something.
 type Statement<'a> = &'a dyn Fn(usize) -> String;
@@ -33,9 +36,12 @@ async fn counts_are_refused_one_past_their_limits() {
     let cluster = Cluster::start();
     let columns = |count| list(count, ", ", |n| format!("c{n} int"));
     let names = |count| list(count, ", ", |n| format!("c{n}"));
-    let cases: [(usize, &str, Statement); 10] = [
+    let cases: [(usize, &str, Statement); 11] = [
         (1600, "54011", &|n| format!("CREATE TABLE t ({})", columns(n - 1) + ", id int PRIMARY KEY")),
         (1664, "54011", &|n| format!("SELECT {}", list(n, ", ", |n| n.to_string()))),
+        (1664, "54011", &|n| {
+            format!("SELECT count(*) FROM unnest({})", list(n, ", ", |n| format!("ARRAY[{n}]")))
+        }),
         (32, "54011", &|n| format!("CREATE TABLE t ({}, PRIMARY KEY ({}))", columns(n), names(n))),
         (32, "54011", &|n| format!("CREATE TABLE t ({}); CREATE INDEX ON t ({})", columns(n), names(n))),
         (63, "42622", &|n| format!("CREATE TABLE {} (id int)", "t".repeat(n))),
@@ -119,5 +125,54 @@ async fn neither_clients_nor_silent_strangers_can_use_up_a_node() {
     for stranger in &mut strangers {
         stranger.set_read_timeout(Some(std::time::Duration::from_secs(120))).unwrap();
         assert_eq!(stranger.read(&mut [0]).unwrap(), 0);
+    }
+}
+
+/// Each of these once took time, memory or stack that grew with every step of its chain.
+#[tokio::test]
+async fn long_chains_are_planned_in_bounded_work() {
+    let cluster = Cluster::start_with(6, &["--", "--memory-mib", "512"]);
+    let client = cluster.connect(1).await;
+    let tables = list(16, ";", |n| {
+        format!(
+            "CREATE TABLE t{n} (id int PRIMARY KEY, a int, b int, c int); CREATE INDEX ON t{n} (a);
+            CREATE INDEX ON t{n} (b); CREATE INDEX ON t{n} (c); INSERT INTO t{n} VALUES (1, 1, 1, 1), (2, 2, 1, 1)"
+        )
+    });
+    client.batch_execute(&tables).await.unwrap();
+    let large = "CREATE TABLE s0 (id int PRIMARY KEY, a int); INSERT INTO s0 SELECT n, n % 5 FROM generate_series(1, 1000) n";
+    client.batch_execute(large).await.unwrap();
+
+    let chain = |count, step: &str, end: &str| {
+        let steps =
+            list(count, ", ", |n| format!("s{n} AS ({})", step.replace("FROM", &format!("FROM s{}", n - 1))));
+        format!("WITH {steps} {}", end.replace("FROM", &format!("FROM s{count}")))
+    };
+    let (thrice, joined) =
+        ("SELECT CASE WHEN a < 0 THEN -a ELSE a END AS a FROM", "SELECT count(*) FROM JOIN t1 USING (a)");
+    let least = "SELECT a FROM ORDER BY a LIMIT 1";
+    let joins =
+        list(15, " ", |n| format!("JOIN t{0} ON t{0}.a = t{n}.id AND t{0}.b = 1 AND t{0}.c = 1", n + 1));
+    let groups = list(40, ";", |n| {
+        let earlier = n - 1;
+        format!("CREATE ROLE a{n}; CREATE ROLE b{n}; GRANT a{n}, b{n} TO a{earlier}, b{earlier}")
+    });
+    for (sql, answer) in [
+        (chain(60, &format!("SELECT a{} AS a FROM", "+0".repeat(240)), joined), "400"),
+        (chain(25, thrice, joined), "400"),
+        (chain(25, &format!("{thrice} GROUP BY 1"), joined), "2"),
+        (chain(25, &format!("{thrice} GROUP BY 1"), least), "0"),
+        (chain(25, &format!("{thrice} UNION ALL SELECT 7"), least), "0"),
+        (chain(60, "SELECT -(-(-(-(-(-a))))) AS a FROM", "SELECT count(*) FROM WHERE a = 1"), "200"),
+        (format!("SELECT count(*) FROM t1 {joins} WHERE t1.id = 2"), "1"),
+        (
+            format!(
+                "CREATE ROLE a0; CREATE ROLE b0; {groups}; SELECT has_table_privilege('a0', 's0', 'SELECT')"
+            ),
+            "f",
+        ),
+    ] {
+        let rows = tokio::time::timeout(Duration::from_secs(120), lines(&client, &sql)).await;
+        assert_eq!(rows.expect(&sql).unwrap(), [answer], "{sql}");
     }
 }

@@ -8,6 +8,7 @@ use lg_types::{Error, KeyRange, Result, error};
 use lg_value::{Comparison, Expr, Kind, Type, missing};
 
 use super::query::rename;
+use super::select::MAX_OUTPUTS;
 use super::{Binder, Clause, Effort, Field, Reach, find_unqualified, refuse, steps};
 use crate::plan::{Column, JoinKind, Op, Plan, Rooted, Scan, Source, expr};
 
@@ -160,7 +161,12 @@ impl Binder<'_> {
             on.push(self.typer.compare(Comparison::Eq, pair[0].clone(), pair[1].clone())?);
             let (mut pair, ty) = self.typer.unify(pair, "JOIN/USING")?;
             let expr = match kind {
-                JoinKind::Full => Expr::new(Kind::Coalesce, ty, pair),
+                // A chain of such joins must not nest.
+                JoinKind::Full => {
+                    let options =
+                        |side: Expr| if side.kind == Kind::Coalesce { side.args } else { vec![side] };
+                    Expr::new(Kind::Coalesce, ty, pair.into_iter().flat_map(options).collect())
+                }
                 _ => pair.remove(usize::from(*kind == JoinKind::Right)),
             };
             merged.push(Field { table: None, name, expr, reach: Reach::Plain });
@@ -297,8 +303,15 @@ impl Binder<'_> {
     ) -> Result<Item> {
         let name = call.name.name.as_str();
         let calls = match call.name.builtin() {
+            Some("unnest") if call.args.len() > MAX_OUTPUTS => {
+                return Err(error!(
+                    TOO_MANY_COLUMNS,
+                    "functions in FROM can return at most {MAX_OUTPUTS} columns"
+                ));
+            }
             Some("unnest") if call.args.len() > 1 => {
-                call.args.iter().map(|arg| ast::Call { args: vec![arg.clone()], ..call.clone() }).collect()
+                let bare = ast::Call { args: Vec::new(), ..call.clone() };
+                call.args.iter().map(|arg| ast::Call { args: vec![arg.clone()], ..bare.clone() }).collect()
             }
             _ => vec![call.clone()],
         };

@@ -346,6 +346,19 @@ impl Scope for Binder<'_> {
         self.system.intercept(self, expr)
     }
 
+    fn prelude_length(&mut self) -> usize {
+        self.steps().len()
+    }
+
+    fn guard_prelude(&mut self, first: usize, reached: &dyn Fn() -> Expr) {
+        if self.steps().len() > first
+            && let reached = reached()
+            && !self.varies(&reached)
+        {
+            self.guard_steps(first, &reached);
+        }
+    }
+
     fn function(&mut self, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
         match self.set_function(name, args)? {
             Some(bound) => Ok(Some(bound)),

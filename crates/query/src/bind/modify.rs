@@ -57,8 +57,12 @@ impl Binder<'_> {
                 plan = binder.attach_subqueries(plan).filter(conditions);
             }
             let set = modify.set.as_ref().map(|set| binder.assignments(&table, set)).transpose()?;
-            let constraints =
-                binder.constraints(&table, |column| set.iter().flatten().any(|(own, _)| *own == column))?;
+            let constraints = match &set {
+                Some(set) => {
+                    binder.constraints(&table, |column| set.iter().any(|(own, _)| *own == column))?
+                }
+                None => Vec::new(),
+            };
             let write = Write {
                 table: table.clone(),
                 action: set.map_or(Action::Delete, Action::Update),

@@ -104,7 +104,8 @@ impl Binder<'_> {
         self.typer.assign(bound, &column.name, &column.ty)
     }
 
-    /// The constraints that a write could break, if it changes the columns that pass `changes`.
+    /// The constraints that a write could break, if it changes the columns that pass `changes`. That is every
+    /// `CHECK`, since one may read the clock or the session's zone.
     pub(super) fn constraints(
         &mut self,
         table: &Table,
@@ -114,12 +115,10 @@ impl Binder<'_> {
         let mut all: Vec<_> =
             required.map(|(column, own)| Constraint::NotNull { column, name: own.name.clone() }).collect();
         for check in &table.checks {
-            if check.columns.is_empty() || check.columns.iter().any(|&column| changes(column)) {
-                let written = lg_syntax::expression(&check.sql(self.catalog, table))?;
-                let condition =
-                    self.over_row(Some(table), "check constraints", |binder| binder.test(&written, "CHECK"))?;
-                all.push(Constraint::Check { name: check.name.clone(), condition });
-            }
+            let written = lg_syntax::expression(&check.sql(self.catalog, table))?;
+            let condition =
+                self.over_row(Some(table), "check constraints", |binder| binder.test(&written, "CHECK"))?;
+            all.push(Constraint::Check { name: check.name.clone(), condition });
         }
         Ok(all)
     }

@@ -11,7 +11,7 @@ use super::{Binder, Clause, Field, Reach, Relation, query, refuse, steps};
 use crate::plan::{Column, Ids, Op, Plan, Rooted, SortKey, Window, WindowCall, WindowFunction, expr};
 
 /// PostgreSQL's limit.
-const MAX_OUTPUTS: usize = 1664;
+pub(super) const MAX_OUTPUTS: usize = 1664;
 
 /// An item of the select list, with `*` expanded.
 pub struct Output<'q> {

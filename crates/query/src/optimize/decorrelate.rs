@@ -93,6 +93,7 @@ fn defer_columns(inner: &mut Plan, outer: &Ids, names: &mut Names) -> Option<Vec
         op => (&mut [][..], op),
     };
     let Op::Compute(columns) = below else { return None };
+    conditions.iter().all(|condition| expr::can_inline(condition, columns)).then_some(())?;
     let mut deferred: Vec<_> = columns.extract_if(.., |(_, value)| expr::reads(value, outer)).collect();
     if deferred.is_empty() {
         return None;

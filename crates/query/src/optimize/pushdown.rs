@@ -22,13 +22,17 @@ pub fn push(mut plan: Plan, conditions: Vec<Expr>) -> Plan {
         Op::Scan(scan) => moving.drain(..).for_each(|condition| add(condition, &mut scan.filter)),
         Op::Compute(columns) => {
             let fixed = costly(columns);
-            hold(&mut moving, &|condition| expr::reads(condition, &fixed));
+            hold(&mut moving, &|condition| {
+                expr::reads(condition, &fixed) || !expr::can_inline(condition, columns)
+            });
             moving.iter_mut().for_each(|condition| expr::inline(condition, columns));
         }
         Op::Aggregate(aggregate) if !aggregate.keys.is_empty() => {
             let mut fixed = costly(&aggregate.keys);
             fixed.extend(aggregate.calls.iter().map(|(column, _)| column.id));
-            hold(&mut moving, &|condition| expr::reads(condition, &fixed));
+            hold(&mut moving, &|condition| {
+                expr::reads(condition, &fixed) || !expr::can_inline(condition, &aggregate.keys)
+            });
             moving.iter_mut().for_each(|condition| expr::inline(condition, &aggregate.keys));
         }
         Op::Window(window) => {
@@ -41,6 +45,7 @@ pub fn push(mut plan: Plan, conditions: Vec<Expr>) -> Plan {
             let definitions: Vec<Vec<_>> = definitions.collect();
             let fixed: Ids = definitions.iter().flat_map(|definition| costly(definition)).collect();
             hold(&mut moving, &|condition| expr::reads(condition, &fixed));
+            hold(&mut moving, &|condition| !definitions.iter().all(|own| expr::can_inline(condition, own)));
             let mut definitions = definitions.iter();
             let filter_branch = |input| {
                 let (mut own, definition) =
@@ -67,13 +72,12 @@ pub fn push(mut plan: Plan, conditions: Vec<Expr>) -> Plan {
 fn costly(columns: &[(Column, Expr)]) -> Ids {
     const MAX_COPIED: usize = 8;
     let is_costly = |expr: &Expr| {
-        let (mut size, mut reads) = (0, 0);
+        let mut reads = 0;
         expr.any(&mut |part| {
-            size += 1 + expr::as_constant(part).map_or(0, |value| value.bytes() >> 10);
             reads += usize::from(expr::as_column(part).is_some());
             false
         });
-        size > MAX_COPIED || reads > 1 || expr::is_volatile(expr)
+        expr::size(expr) > MAX_COPIED || reads > 1 || expr::is_volatile(expr)
     };
     columns.iter().filter(|(_, expr)| is_costly(expr)).map(|(column, _)| column.id).collect()
 }

@@ -56,10 +56,13 @@ fn place(plan: &mut Plan, sieve: usize, mut keys: Vec<Expr>) -> bool {
             }
             return placed;
         }
-        Op::Compute(columns) => keys.iter_mut().for_each(|key| expr::inline(key, columns)),
+        Op::Compute(columns) if keys.iter().all(|key| expr::can_inline(key, columns)) => {
+            keys.iter_mut().for_each(|key| expr::inline(key, columns))
+        }
         Op::Aggregate(aggregate)
             if !aggregate.keys.is_empty()
-                && !aggregate.calls.iter().any(|(column, _)| read.contains(&column.id)) =>
+                && !aggregate.calls.iter().any(|(column, _)| read.contains(&column.id))
+                && keys.iter().all(|key| expr::can_inline(key, &aggregate.keys)) =>
         {
             keys.iter_mut().for_each(|key| expr::inline(key, &aggregate.keys))
         }

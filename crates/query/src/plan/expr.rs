@@ -121,6 +121,28 @@ pub fn inline(expr: &mut Expr, definitions: &[(Column, Expr)]) {
     });
 }
 
+/// How many parts it has. A long constant counts as one for each KiB.
+pub fn size(expr: &Expr) -> usize {
+    1 + as_constant(expr).map_or(0, |value| value.bytes() >> 10) + expr.args.iter().map(size).sum::<usize>()
+}
+
+/// Whether [`inline`] leaves `expr` of a safe size and depth. Through a chain of operators, each inlining
+/// would multiply the one and add to the other.
+pub fn can_inline(expr: &Expr, definitions: &[(Column, Expr)]) -> bool {
+    const MAX_SIZE: usize = 10_000;
+    const MAX_DEPTH: usize = 300;
+    fn measure(expr: &Expr, definitions: &[(Column, Expr)]) -> (usize, usize) {
+        match as_column(expr).and_then(|id| definitions.iter().find(|(column, _)| column.id == id)) {
+            Some((_, definition)) => measure(definition, &[]),
+            None if expr.args.is_empty() => (size(expr), 1),
+            None => (expr.args.iter().map(|arg| measure(arg, definitions)))
+                .fold((1, 1), |(size, depth), arg| (size + arg.0, depth.max(1 + arg.1))),
+        }
+    }
+    let (new_size, new_depth) = measure(expr, definitions);
+    new_size == size(expr) || (new_size <= MAX_SIZE && new_depth <= MAX_DEPTH)
+}
+
 /// If this is `a = b`, where one reads only `left` of the two sets and the other only `right`: those two.
 pub fn equated<'a>(condition: &'a Expr, left: &Ids, right: &Ids) -> Option<[&'a Expr; 2]> {
     let (Kind::Compare(Comparison::Eq), [a, b]) = (&condition.kind, &condition.args[..]) else { return None };

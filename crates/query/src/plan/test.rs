@@ -63,7 +63,9 @@ impl Test {
         match &self.form {
             Form::Compare(op) => passing(prefix, *op, value),
             Form::Like => {
-                let start = Value::Text(value.as_str()?.split(WILDCARDS).next()?.into());
+                // Spaces may match the padding of a `char(n)`, which its key lacks.
+                let start =
+                    Value::Text(value.as_str()?.split(WILDCARDS).next()?.trim_end_matches(' ').into());
                 // Without the byte that ends a text.
                 Some(KeyRange::with_prefix(with(&start).split_last()?.1.into()))
             }

@@ -2,6 +2,7 @@
 
 use lg_value::Expr;
 
+use super::allowance::weight;
 use crate::plan::{Column, Ids, JoinKind, Op, Plan, expr};
 
 /// Its rows are the same in whichever order its parts run, so long as each has the columns that it reads.
@@ -97,15 +98,25 @@ impl Block {
         self.conditions.extract_if(.., |condition| expr::ids([&*condition]).is_subset(known)).collect()
     }
 
-    /// Whether a condition, or anything that may add or drop rows, waits for what this item gives.
-    pub fn awaits(&self, item: &Item) -> bool {
-        let waits = |other: &&Item| !other.needs.is_disjoint(&item.gives);
-        let matters = |other: &Item| match other.part {
-            Part::Relation(_) | Part::Expand(_) => true,
-            _ => other.gives.is_empty() || self.awaits(other),
+    /// The columns that a condition, or anything that may add or drop rows, waits for.
+    pub fn awaited(&self) -> Ids {
+        // An item comes after those that it reads.
+        self.items.iter().rev().fold(expr::ids(&self.conditions), |mut awaited, item| {
+            let adds_rows = matches!(item.part, Part::Relation(_) | Part::Expand(_));
+            if adds_rows || item.gives.is_empty() || !item.gives.is_disjoint(&awaited) {
+                awaited.extend(&item.needs);
+            }
+            awaited
+        })
+    }
+
+    /// The steps that a copy of it counts as.
+    pub fn weight(&self) -> usize {
+        let of = |item: &Item| match &item.part {
+            Part::Relation(plan) | Part::Join(_, plan) => weight(plan),
+            _ => 1,
         };
-        self.conditions.iter().any(|condition| expr::reads(condition, &item.gives))
-            || self.items.iter().filter(waits).any(matters)
+        self.items.iter().map(of).sum()
     }
 
     /// Whether every row that enters it gives at least one.

@@ -6,6 +6,7 @@ use lg_types::{HashMap, Result, TableId};
 use lg_value::{Env, Expr, Kind, Type, Value};
 use parking_lot::Mutex;
 
+use super::allowance::Allowance;
 use super::{MAX_OPERATORS, Shortcut};
 use crate::optimize::push;
 use crate::plan::{Op, Plan, Rooted, Scan, Source, expr};
@@ -34,8 +35,15 @@ pub struct Pieces {
 pub struct Bypasses {
     general: Option<Arc<Bypass>>,
     switches: Vec<Expr>,
-    cases: Mutex<HashMap<Vec<bool>, Arc<Bypass>>>,
+    cases: Mutex<Cases>,
     unreadable: Vec<TableId>,
+}
+
+/// They are planned as they are met, and kept with the statement, so they share one allowance.
+#[derive(Default)]
+struct Cases {
+    planned: HashMap<Vec<bool>, Arc<Bypass>>,
+    allowance: Allowance,
 }
 
 fn scans(plan: &Plan) -> Vec<&Scan> {
@@ -43,9 +51,9 @@ fn scans(plan: &Plan) -> Vec<&Scan> {
 }
 
 impl Bypass {
-    fn of(root: Rooted, common: &Common, unreadable: &[TableId]) -> Arc<Bypass> {
+    fn of(root: Rooted, common: &Common, unreadable: &[TableId], allowance: &mut Allowance) -> Arc<Bypass> {
         Arc::new(Bypass {
-            whole: Shortcut::of(&root, &common.tables, unreadable),
+            whole: Shortcut::within(allowance, &root, &common.tables, unreadable),
             root,
             pieces: OnceLock::new(),
         })
@@ -64,14 +72,15 @@ impl Bypass {
         let mut read = expr::ids(plan.ops().into_iter().flat_map(Op::exprs));
         read.extend(self.root.columns.iter().map(|column| column.id));
         let (mut shared, mut shortcuts) = (common.shared.clone(), Vec::new());
+        let mut allowance = Allowance::of(&plan);
         plan.each_node(&mut |node| {
             // Its joins by lookup have been tried.
-            if self.whole.is_some() && scans(node).len() > 1 {
+            if allowance.is_spent() || (self.whole.is_some() && scans(node).len() > 1) {
                 return;
             }
             let columns: Vec<_> = node.columns().into_iter().filter(|own| read.contains(&own.id)).collect();
             let mut piece = Rooted { plan: node.clone(), columns };
-            let found = Shortcut::of(&piece, &common.tables, unreadable);
+            let found = Shortcut::within(&mut allowance, &piece, &common.tables, unreadable);
             if let Some(shortcut) = found.filter(|own| !own.only_saves_the_start) {
                 *node = Plan::held(Source::Shared(shared.len()), &piece.columns);
                 shortcuts.push((shared.len(), shortcut));
@@ -125,9 +134,10 @@ impl Part {
             );
             None
         });
-        let general = Some(Bypass::of(self.root.clone(), &self.common, unreadable));
-        self.bypasses =
-            Bypasses { general, switches, cases: Mutex::default(), unreadable: unreadable.into() };
+        let allowance = Allowance::of(&self.root.plan);
+        let general = Some(Bypass::of(self.root.clone(), &self.common, unreadable, &mut allowance.clone()));
+        let cases = Mutex::new(Cases { planned: HashMap::default(), allowance });
+        self.bypasses = Bypasses { general, switches, cases, unreadable: unreadable.into() };
     }
 
     /// For the parameters of `env`.
@@ -135,13 +145,15 @@ impl Part {
         let Bypasses { general, switches, cases, unreadable } = &self.bypasses;
         let case = switches.iter().map(|switch| switch.is_true(env)).collect::<Result<Vec<_>>>();
         let Some(case) = case.ok().filter(|case| !case.is_empty()) else { return general.clone() };
-        let plan = |case: &Vec<bool>| {
+        let Cases { planned, allowance } = &mut *cases.lock();
+        if !planned.contains_key(&case) && !allowance.is_spent() {
             let mut root = self.root.clone();
             settle_switches(&mut root.plan, &mut |own| {
                 Some(case[switches.iter().position(|known| known == own)?])
             });
-            Bypass::of(root, &self.common, unreadable)
-        };
-        Some(cases.lock().entry(case).or_insert_with_key(plan).clone())
+            let bypass = Bypass::of(root, &self.common, unreadable, allowance);
+            planned.extend((!allowance.is_spent()).then(|| (case.clone(), bypass)));
+        }
+        planned.get(&case).or(general.as_ref()).cloned()
     }
 }

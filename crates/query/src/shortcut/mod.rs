@@ -6,6 +6,7 @@
 //!
 //! `block` takes joins and conditions apart, `order` puts them in sequence, and `relation` plans each thing joined.
 
+mod allowance;
 mod block;
 mod bypass;
 mod display;
@@ -19,6 +20,7 @@ use lg_catalog::Table;
 use lg_types::{HashMap, TableId};
 use lg_value::{Expr, Kind, Layout, Type};
 
+use self::allowance::{Allowance, weight};
 pub use self::bypass::{Bypass, Bypasses, Pieces};
 use self::order::{Demand, Planner};
 use crate::optimize::{prune, push};
@@ -131,9 +133,23 @@ fn walks(steps: &[Step]) -> Vec<&Walk> {
     own.chain(steps.iter().flat_map(Step::inner).flat_map(walks)).collect()
 }
 
+fn count(steps: &[Step]) -> usize {
+    steps.len() + steps.iter().flat_map(Step::inner).map(count).sum::<usize>()
+}
+
 impl Shortcut {
     /// `None` unless some lookup could spare a scan. It reads through none of the `unreadable` indexes.
     pub fn of(rooted: &Rooted, tables: &[Arc<Table>], unreadable: &[TableId]) -> Option<Shortcut> {
+        Shortcut::within(&mut Allowance::of(&rooted.plan), rooted, tables, unreadable)
+    }
+
+    fn within(
+        allowance: &mut Allowance,
+        rooted: &Rooted,
+        tables: &[Arc<Table>],
+        unreadable: &[TableId],
+    ) -> Option<Shortcut> {
+        allowance.spend(weight(&rooted.plan))?;
         let ops = rooted.plan.ops();
         let scans = ops.iter().any(|op| matches!(op, Op::Scan(_)));
         if !scans || ops.len() > MAX_OPERATORS || rooted.plan.any_expr(Expr::is_volatile) {
@@ -143,7 +159,7 @@ impl Shortcut {
         let told = take_session_calls(&mut plan, &mut names);
         let is_empty = |op: &Op| matches!(op, Op::Scan(scan) if scan.filter.contains(&Expr::constant(false, Type::Bool)));
         let has_empty_scan = plan.ops().into_iter().any(is_empty);
-        let mut planner = Planner::new(tables, unreadable, names);
+        let mut planner = Planner::new(tables, unreadable, names, allowance);
         let may_be_slow = plan.any_expr(Expr::may_be_slow);
         let steps = planner.plan(plan, &told.iter().map(|(id, _)| *id).collect(), &Demand::default())?.steps;
         let walks = walks(&steps);

@@ -7,6 +7,7 @@ use lg_types::TableId;
 use lg_value::{Comparison, Expr, Type};
 
 use super::Step;
+use super::allowance::{Allowance, weight};
 use super::block::{Block, Part};
 use crate::optimize::push;
 use crate::plan::{Aggregate, Column, Ids, JoinKind, Names, Op, Plan, SortKey, expr};
@@ -20,6 +21,7 @@ pub(super) struct Planner<'a> {
     pub tables: &'a [Arc<Table>],
     pub unreadable: &'a [TableId],
     pub names: Names,
+    allowance: &'a mut Allowance,
     planned: usize,
 }
 
@@ -48,6 +50,9 @@ impl Demand {
 
     /// The same beneath an operator that defines its columns so.
     pub fn through(&self, definitions: &[(Column, Expr)]) -> Demand {
+        if !self.order.iter().all(|key| expr::can_inline(&key.expr, definitions)) {
+            return Demand::default();
+        }
         let mut demand = self.clone();
         demand.order.iter_mut().for_each(|key| expr::inline(&mut key.expr, definitions));
         demand
@@ -116,12 +121,18 @@ struct Move {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(tables: &'a [Arc<Table>], unreadable: &'a [TableId], names: Names) -> Planner<'a> {
-        Planner { tables, unreadable, names, planned: 0 }
+    pub fn new(
+        tables: &'a [Arc<Table>],
+        unreadable: &'a [TableId],
+        names: Names,
+        allowance: &'a mut Allowance,
+    ) -> Planner<'a> {
+        Planner { tables, unreadable, names, allowance, planned: 0 }
     }
 
     /// `plan` may read the `known` columns of the row that it is given.
     pub fn plan(&mut self, plan: Plan, known: &Ids, demand: &Demand) -> Option<Way> {
+        self.allowance.spend(weight(&plan))?;
         self.sequence(Block::of(push(plan, Vec::new()))?, known, demand, MAX_WAYS)
     }
 
@@ -132,14 +143,16 @@ impl<'a> Planner<'a> {
             return block.conditions.is_empty().then_some(filter);
         }
         let ready = (0..block.items.len()).filter(|&at| block.items[at].needs.is_subset(known));
+        let awaited = block.awaited();
         let is_last = |at: &usize| match &block.items[*at].part {
             Part::Relation(_) | Part::Expand(_) => false,
-            _ => !block.items[*at].gives.is_empty() && !block.awaits(&block.items[*at]),
+            _ => !block.items[*at].gives.is_empty() && block.items[*at].gives.is_disjoint(&awaited),
         };
         let (last, mut ready): (Vec<_>, Vec<_>) = ready.partition(is_last);
         ready.extend(last.first().filter(|_| ready.is_empty()));
         let mut moves = Vec::new();
         for at in ready {
+            self.allowance.spend(block.weight())?;
             moves.push(self.take(block.clone(), at, known, demand)?);
         }
         if starts > 1 {
@@ -151,7 +164,12 @@ impl<'a> Planner<'a> {
         let mut ways = Vec::new();
         for Move { ways: firsts, rest, known, .. } in moves.into_iter().take(now) {
             if let Some(rest) = self.sequence(rest, &known, demand, later) {
-                ways.extend(firsts.into_iter().map(|first| first.finished_by(rest.clone())));
+                for first in firsts {
+                    // A union passes the rest on to each of its sides.
+                    self.allowance
+                        .spend(super::walks(&first.steps).len().max(1) * super::count(&rest.steps))?;
+                    ways.push(first.finished_by(rest.clone()));
+                }
             }
         }
         Some(filter.then(Way::any(ways)?))
@@ -192,6 +210,7 @@ impl<'a> Planner<'a> {
     /// Begins with the subquery of `IN` or `EXISTS`, whose distinct values then find the rows around it.
     fn start_inside(&mut self, block: &Block, at: usize, before: &Ids) -> Option<Move> {
         let Part::Join(kind, inner) = &block.items[at].part else { return None };
+        self.allowance.spend(block.weight())?;
         let mut rest = block.clone();
         rest.items.remove(at);
         let marked = match kind {
