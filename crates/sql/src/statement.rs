@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lg_catalog::{Catalog, Privilege};
 use lg_query::{Effort, Namespace};
 use lg_syntax::ast::{self, Data};
-use lg_types::{Result, SqlState, error};
+use lg_types::{Result, SqlState, TableId, error};
 use lg_value::typing::Typer;
 use lg_value::{Type, Value};
 use lg_wire::Bind;
@@ -62,6 +62,8 @@ pub struct Planning {
     pub purpose: Purpose,
     /// What it was planned from.
     pub catalog: Arc<Catalog>,
+    /// See [`Session::unreadable_indexes`].
+    pub unreadable: Vec<TableId>,
     /// The plan's own result.
     pub columns: Arc<Columns>,
     /// It reads views or the catalog itself, where no tablet could refuse a stale plan.
@@ -224,15 +226,24 @@ impl Session {
         }
     }
 
+    fn shares_plan_of(&self, text: &str) -> bool {
+        text.len() <= MAX_CACHED_BYTES && self.unreadable_indexes().is_empty()
+    }
+
+    /// Whether it would be planned in the same way now.
+    pub fn may_run(&self, planning: &Planning) -> bool {
+        self.plans_from(&planning.catalog) && planning.unreadable == self.unreadable_indexes()
+    }
+
     pub fn cached(&self, text: &str, declared: &[Type]) -> Option<Arc<Statement>> {
         let known = self.node.store.known();
-        let usable = text.len() <= MAX_CACHED_BYTES && self.plans_from(&known.catalog);
+        let usable = self.shares_plan_of(text) && self.plans_from(&known.catalog);
         usable.then(|| known.plans.get((text, declared, &self.role)))?
     }
 
     fn cache(&self, catalog: &Arc<Catalog>, text: &str, declared: &[Type], statement: Arc<Statement>) {
         let known = self.node.store.known();
-        if text.len() <= MAX_CACHED_BYTES && Arc::ptr_eq(&known.catalog, catalog) {
+        if self.shares_plan_of(text) && Arc::ptr_eq(&known.catalog, catalog) {
             known.plans.insert((text, declared, &self.role), statement);
         }
     }
@@ -340,8 +351,10 @@ impl Session {
             }
             _ => None,
         };
+        let unreadable = self.unreadable_indexes();
         let planning = Planning {
-            program: Program::new(bound, self.unreadable_indexes())?,
+            program: Program::new(bound, &unreadable)?,
+            unreadable,
             purpose,
             catalog: catalog.clone(),
             columns: own.unwrap_or_default(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use lg_tablet::protocol::{Hold, Writes};
-use lg_types::{Key, KeyRange, Mode, Span, Token};
+use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token};
 use lg_value::{Layout, Row};
 
 use crate::Table;
@@ -23,6 +23,8 @@ pub(crate) struct Footprint {
     pub writes: FewMap<Key, Option<Row>>,
     pub layout: Option<Box<Layout>>,
     pub rekeys: bool,
+    /// The latest saved write of the keys that it has leased, as far as it has read them.
+    pub newest: Timestamp,
     pub owed: Option<Box<Owed>>,
 }
 

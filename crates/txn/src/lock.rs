@@ -99,6 +99,8 @@ impl Session {
             progress.newest = progress.newest.max(scan.newest);
             self.txn.leased_requests += 1;
             self.acted_under(table, &scan.under);
+            let footprint = self.txn.footprint(table.id);
+            footprint.newest = footprint.newest.max(scan.newest);
         }
         if progress.met_conflict() && !locking.to_fill {
             return Err(concurrent_update());
@@ -195,7 +197,9 @@ impl Session {
     pub(crate) fn note_grant(&mut self, table: Table, grant: &Grant) -> &mut Footprint {
         self.txn.rekeyed = self.txn.rekeyed.max(grant.rekeyed);
         self.txn.leased_requests += 1;
-        self.txn.footprint(table.id)
+        let footprint = self.txn.footprint(table.id);
+        footprint.newest = footprint.newest.max(grant.page.newest);
+        footprint
     }
 
     fn record(

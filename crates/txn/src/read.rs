@@ -231,6 +231,16 @@ impl Session {
         Ok(snapshot)
     }
 
+    /// Call before reading through an index of `table`. An old snapshot may lack the entry of a row that an explicit
+    /// lease promises to show, so no key of the table would be read and checked.
+    pub async fn check_before_index(&mut self, table: Table) -> Result<()> {
+        if self.isolation_for(table) == Isolation::RepeatableRead && self.attached_leases() > 0 {
+            let snapshot = self.transaction_snapshot().await?;
+            Box::pin(self.check_leased_keys(table, &[Span::Range(KeyRange::default())], &snapshot)).await?;
+        }
+        Ok(())
+    }
+
     /// An explicit lease must be live, and promises every write saved before its grant, which an older
     /// snapshot might hide.
     async fn check_leased_keys(&mut self, table: Table, spans: &[Span], snapshot: &Snapshot) -> Result<()> {

@@ -137,6 +137,18 @@ impl Session {
         self.txn.rekeyed > time
     }
 
+    /// Whether a key of `table` that this transaction has leased was last written after `time`.
+    pub fn has_leased_newer(&self, table: TableId, time: Timestamp) -> bool {
+        self.txn.tables.get(&table).is_some_and(|footprint| footprint.newest > time)
+    }
+
+    /// At REPEATABLE READ: where it has leased a key that has changed since its snapshot, as to fill a freed one.
+    pub fn tables_past_snapshot(&self) -> impl Iterator<Item = TableId> {
+        let at = self.txn.snapshot.as_ref().map(Snapshot::at);
+        let tables = self.txn.tables.iter().map(|(&table, _)| table);
+        tables.filter(move |&table| at.is_some_and(|at| self.has_leased_newer(table, at)))
+    }
+
     /// Buffers a new layout. The whole table must have been locked exclusively.
     pub fn set_layout(&mut self, table: TableId, layout: Layout) {
         let before = self.txn.footprint(table).layout.replace(layout.into());

@@ -86,7 +86,7 @@ impl Connection {
                 name => session.statements.get(name).filter(|_| parse.is_none())?.clone(),
             };
             let Kind::Planned(planning) = &statement.kind else { return None };
-            let is_usual = matches!(planning.purpose, Purpose::Send) && session.plans_from(&planning.catalog);
+            let is_usual = matches!(planning.purpose, Purpose::Send) && session.may_run(planning);
             let own_kind = match planning.program.inserts_values() {
                 true => None,
                 false => Some(planning.program.writes_one_key().map(|_| Arc::as_ptr(&statement))?),

@@ -46,10 +46,20 @@ impl Session {
         self.transaction.isolation() != lg_txn::Isolation::RepeatableRead
     }
 
-    /// It built these from rows newer than its snapshot. It keeps them up, but cannot read through them.
-    pub fn unreadable_indexes(&self) -> &[TableId] {
-        let has_snapshot = self.transaction.isolation() == lg_txn::Isolation::RepeatableRead;
-        self.transaction.draft.as_ref().filter(|_| has_snapshot).map_or(&[], |draft| &draft.created)
+    /// The indexes that disagree with its snapshot, which it keeps up but cannot read through. It has built them from
+    /// newer rows, or has filled a key of theirs or of their table that the snapshot still gives to another row.
+    pub fn unreadable_indexes(&self) -> Vec<TableId> {
+        if self.transaction.isolation() != lg_txn::Isolation::RepeatableRead {
+            return Vec::new();
+        }
+        let mut all = self.transaction.draft.as_ref().map_or(Vec::new(), |draft| draft.created.clone());
+        for storage in self.txn.tables_past_snapshot() {
+            match self.catalog().tables.values().find(|table| table.id == storage) {
+                Some(table) => all.extend(table.indexes.iter().map(|index| index.id)),
+                None => all.push(storage),
+            }
+        }
+        all
     }
 
     async fn is_empty(&mut self, table: &Table) -> Result<bool> {

@@ -100,7 +100,7 @@ impl Editor<'_> {
         let require_lease = std::mem::take(&mut table.require_lease);
         table.id = self.storage_to_fill(&table, None).await?;
         let (insert, _) = Insert::of_given(Vocabulary::beside(&self.catalog), &table.clone().into(), &[])?;
-        let program = Program::new(bound, self.session.unreadable_indexes())?.feeding(insert)?;
+        let program = Program::new(bound, &self.session.unreadable_indexes())?.feeding(insert)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
         let count: Count = self.session.run(&program, &arguments).await?.count;
         // The catalog may have changed meanwhile.

@@ -113,8 +113,10 @@ pub struct Lookup {
 /// Leases the stored rows inside each row, and puts their latest values in place of those that were read.
 pub struct Lock {
     pub targets: Vec<Target>,
-    /// What to do again for a row in which a watched column has changed.
+    /// What to do again for a row that has changed.
     pub recheck: Vec<Recheck>,
+    /// The recheck may give another answer even if no watched column has changed.
+    pub is_volatile: bool,
 }
 
 pub struct Target {

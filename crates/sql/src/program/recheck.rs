@@ -201,9 +201,14 @@ impl Layer<'_> {
             let values: Vec<_> = row.iter().map(value).collect();
             laid = laid.project(row, &values)?;
         }
+        let is_volatile = finder.found.iter().any(|again| match again {
+            Again::Test(condition) => expr::is_volatile(condition),
+            Again::Set(columns) => columns.iter().any(|(_, value)| expr::is_volatile(value)),
+            Again::Ask { inner, .. } => inner.any_expr(expr::is_volatile),
+        });
         let recheck =
             finder.found.into_iter().map(|again| self.recheck(again, &laid.row)).collect::<Result<_>>()?;
-        Ok(laid.then(Step::Lock(Lock { targets, recheck })))
+        Ok(laid.then(Step::Lock(Lock { targets, recheck, is_volatile })))
     }
 
     fn recheck(&self, again: Again, row: &[Column]) -> Result<Recheck> {

@@ -76,6 +76,9 @@ impl Session {
         execution: &Execution,
     ) -> Result<Cursor> {
         let Lookup { stored, access, .. } = lookup;
+        if access.index.is_some() {
+            self.txn.check_before_index(stored.storage()).await?;
+        }
         let snapshot = execution.seen.as_ref().map(|seen| seen.snapshot.clone());
         let mut candidates = Box::new(Candidates {
             claim,

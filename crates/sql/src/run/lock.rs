@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use lg_query::plan::{JoinKind, Reach, RowLock};
 use lg_syntax::ast::IfTaken;
-use lg_txn::{Isolation, Locking, Wait};
-use lg_types::{Error, Key, Result, Span, error};
+use lg_txn::{Isolation, Locking, Reading, Wait};
+use lg_types::{Error, Key, Result, Span, Timestamp, error};
 use lg_value::{Row, Value};
 
 use super::lookup::find;
@@ -52,17 +52,22 @@ impl Session {
         }
     }
 
-    /// Returns the rows that are now leased and still qualify. They were found by a query that saw `seen`, if by any.
+    /// Returns the rows that are now leased and still qualify. They were found by a query that saw `seen`, if by any,
+    /// and that shows no write later than `read_by`.
     pub(super) async fn lock(
         &mut self,
         lock: &Lock,
         rows: Vec<Values>,
         execution: &Execution,
         seen: Option<&Arc<Seen>>,
+        read_by: Timestamp,
     ) -> Result<Vec<Values>> {
         let mut rows: Vec<_> = rows.into_iter().map(|row| (row, false)).collect();
         for target in &lock.targets {
             rows = self.lock_target(target, rows, execution).await?;
+            if lock.is_volatile && self.txn.has_leased_newer(target.stored.table.id, read_by) {
+                Box::pin(self.mark_rewritten(target, &mut rows, read_by)).await?;
+            }
         }
         let mut kept = Vec::with_capacity(rows.len());
         for (mut row, changed) in rows {
@@ -81,6 +86,23 @@ impl Session {
         self.txn.unsaved_writes(target.stored.table.id, &Span::Key(key).to_range()).first() != before
     }
 
+    /// A volatile condition may now fail whatever has changed in a row, but a row that nobody wrote has had its one draw.
+    async fn mark_rewritten(
+        &mut self,
+        target: &Target,
+        rows: &mut [(Values, bool)],
+        since: Timestamp,
+    ) -> Result<()> {
+        let (stored, unmarked) =
+            (&target.stored, Vec::from_iter(rows.iter_mut().filter(|(_, changed)| !changed)));
+        let keys =
+            unmarked.iter().map(|(row, _)| vec![Span::Key(stored.layout.key_of(&row[target.start..]))]);
+        let mut scans = self.txn.scans(stored.storage(), keys.collect(), Reading::default()).await?;
+        self.txn.next_pages(stored.storage(), &mut scans, usize::MAX).await?;
+        unmarked.into_iter().zip(scans).for_each(|((_, changed), scan)| *changed = scan.newest > since);
+        Ok(())
+    }
+
     /// Each row comes with whether a watched column of it has changed.
     async fn lock_target(
         &mut self,
@@ -93,12 +115,15 @@ impl Session {
         self.venue.heavy_if_page(&leased).await;
         // `SKIP LOCKED` promises nothing of a row that someone else has held.
         let keys_moved = lock.if_taken != IfTaken::Skip && self.txn.keys_changed_since(execution.began);
+        // A row that looks the same may be another, which has taken the key of one that moved.
+        if keys_moved && self.txn.has_leased_newer(stored.table.id, execution.began) {
+            return Err(row_may_have_moved());
+        }
         let mut kept = Vec::with_capacity(rows.len());
         for ((mut row, changed_before), key) in rows.into_iter().zip(keys) {
             let latest = find(&leased, &key).map(|row| stored.layout.decode(row)).transpose()?;
-            let changed = latest
-                .as_ref()
-                .is_none_or(|new| watched.iter().any(|&at| row[start + at].compare(&new[at]).is_ne()));
+            let mut columns = watched.iter().filter(|at| !stored.table.key.contains(at));
+            let changed = latest.as_ref().is_none_or(|new| columns.any(|&at| row[start + at] != new[at]));
             if changed && keys_moved {
                 return Err(row_may_have_moved());
             } else if let Some(mut latest) = latest {

@@ -144,13 +144,19 @@ impl Session {
             body.source().needs_snapshot() || body.source().lock().is_some() || body.writing().is_some()
         };
         let mut later = bodies.iter().skip_while(|body| !leaves_a_trace(body)).skip(1);
-        if !later.any(|body| body.source().needs_snapshot()) {
+        // Nor may a later grant bring rows that are newer than those which an earlier body has read without leases.
+        let is_unleased =
+            |body: &&Body| body.source().needs_snapshot() && body.source().locked_lookup().is_none();
+        let mut after_unleased = bodies.iter().skip_while(|body| !is_unleased(body)).skip(1);
+        if !later.any(|body| body.source().needs_snapshot())
+            && !after_unleased.any(|body| body.source().locked_lookup().is_some())
+        {
             return Ok(None);
         }
         let (mut reads, mut scanned) = (Reads::new(), &[][..]);
-        for pipeline in bodies.iter().map(|body| body.source()).filter(|pipeline| pipeline.needs_snapshot()) {
+        for pipeline in bodies.iter().map(|body| body.source()) {
             match &pipeline.source {
-                Source::Query(part) => {
+                Source::Query(part) if pipeline.needs_snapshot() => {
                     reads.extend(reads_of(&self.optimize(part, execution).await?));
                     scanned = &part.common.tables;
                 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::vec;
 
-use lg_types::{Error, KeyRange, Result, error};
+use lg_types::{Error, KeyRange, Result, Timestamp, error};
 use lg_value::{Expr, Value};
 
 use super::claim::Claim;
@@ -39,6 +39,8 @@ pub(super) struct Progress {
     leased: bool,
     /// What the source's query sees.
     seen: Option<Arc<Seen>>,
+    /// When its first rows reached the lock. Its source shows no later write.
+    read_by: Option<Timestamp>,
     /// For each locked table, the transaction's writes from before the pipeline began. Noted before the next write.
     earlier_writes: Option<Vec<Writes>>,
     /// Rows of the source that a lock which skips has yet to try.
@@ -170,6 +172,7 @@ impl Session {
             windows: Vec::new(),
             leased: false,
             seen: None,
+            read_by: None,
             earlier_writes: None,
             candidates: Vec::new(),
         };
@@ -182,8 +185,10 @@ impl Session {
             Source::Values(_) => {}
             Source::Lookup(lookup) => {
                 let demand = progress.demand(0..pipeline.steps.len(), wanted);
-                let outright =
-                    pipeline.locked_lookup().filter(|&(_, lock)| self.leases_outright(lookup, lock, demand));
+                // A grant would bring rows that were inserted after the snapshot of the statement's other bodies.
+                let outright = (pipeline.locked_lookup()).filter(|&(_, lock)| {
+                    execution.seen.is_none() && self.leases_outright(lookup, lock, demand)
+                });
                 // Past a step that drops rows, a limit no longer tells how many to read.
                 let drops = |step: &Step| matches!(step, Step::Filter(_) | Step::Lock(_));
                 let certain = pipeline.steps.iter().position(drops).unwrap_or(pipeline.steps.len());
@@ -381,7 +386,8 @@ impl Session {
                     {
                         rows.retain(|row| !self.has_written_since(target, row, earlier));
                     }
-                    rows = Box::pin(self.lock(lock, rows, execution, progress.seen.as_ref())).await?
+                    let read_by = *progress.read_by.get_or_insert_with(|| self.node.host.clock.now());
+                    rows = Box::pin(self.lock(lock, rows, execution, progress.seen.as_ref(), read_by)).await?
                 }
             }
         }

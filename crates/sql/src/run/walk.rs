@@ -34,6 +34,9 @@ struct Search {
 
 impl Trial<'_> {
     pub async fn walk(&mut self, walk: &Walk, rows: Vec<Tagged>) -> Tried<Vec<Tagged>> {
+        if walk.access.index.is_some() {
+            self.session.txn.check_before_index(rows_of(&walk.table)).await?;
+        }
         let (mut each, mut count) = (Vec::with_capacity(rows.len()), 0);
         for (_, row) in &rows {
             let mut spans = walk.access.spans(&self.session.env(self.execution.arguments.over(row)))?;

@@ -333,8 +333,7 @@ impl Session {
         }
         self.begin_work();
         self.follow_rights()?;
-        while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog))
-        {
+        while matches!(&bound.statement.kind, Kind::Planned(planning) if !self.may_run(planning)) {
             watch.over(Box::pin(self.rebind(bound))).await?;
         }
         bound.arguments.context = self.context();

@@ -73,7 +73,7 @@ impl LockFirst {
         let differs = |row: &Option<Row>| {
             let Some(row) = row else { return true };
             let mut read = self.columns.iter().zip(values);
-            read.any(|(&column, value)| layout.get(row, column).is_ok_and(|own| own.compare(value).is_ne()))
+            read.any(|(&column, value)| layout.get(row, column).is_ok_and(|own| own != *value))
         };
         let span = Span::Key(key.clone());
         tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).any(differs))?;

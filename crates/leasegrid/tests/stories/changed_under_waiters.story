@@ -1,0 +1,60 @@
+a> CREATE TABLE steps (pos int PRIMARY KEY, owner text, name text); INSERT INTO steps VALUES (1, 'ann', 'pack'), (2, 'ann', 'ship')
+
+# Keys are shifted and the first is filled again, by a row that looks the same to the waiter. None is left out.
+a> BEGIN; UPDATE steps SET pos = 3 WHERE pos = 2; UPDATE steps SET pos = 2 WHERE pos = 1; INSERT INTO steps VALUES (1, 'ann', 'new')
+b> DELETE FROM steps WHERE owner = 'ann'
+WAITS
+a> COMMIT
+b resumes
+AFFECTS 3
+
+a> CREATE TABLE lots (id int PRIMARY KEY, name text UNIQUE, bid int, term interval, price numeric)
+a> INSERT INTO lots VALUES (1, 'vase', 0, '30 days', 1.0)
+
+# A value that only compares as equal has changed.
+a> BEGIN; UPDATE lots SET term = '1 month', price = 1.00
+b> DELETE FROM lots WHERE name = 'vase' AND date '2020-02-01' + term = '2020-03-02'
+WAITS
+c> DELETE FROM lots WHERE price::text = '1.0'
+WAITS
+a> COMMIT
+b resumes
+AFFECTS 0
+c resumes
+AFFECTS 0
+
+# A volatile condition is tested again whatever was written, even the same values.
+a> SELECT clock_timestamp() + '2 s'
+= closes
+a> BEGIN; UPDATE lots SET bid = bid
+b> UPDATE lots SET bid = 10 WHERE name = 'vase' AND clock_timestamp() < '{closes}'
+WAITS
+a until> SELECT clock_timestamp() > '{closes}'
+t
+a> COMMIT
+b resumes
+AFFECTS 0
+
+# But only for the row that was written. The others would pass one time in four.
+a> INSERT INTO lots (id, bid) SELECT n, 0 FROM generate_series(2, 1000) n
+a> BEGIN; UPDATE lots SET bid = 0 WHERE id = 1
+b> UPDATE lots SET bid = 1 WHERE (id = 1 OR random() < 0.5) AND bid = 0
+WAITS
+a> COMMIT
+b resumes
+b> SELECT sum(bid) BETWEEN 380 AND 620 FROM lots
+t
+
+# A locking subquery shows no row that was inserted after its statement's snapshot.
+a> CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE lines (id int PRIMARY KEY, order_id int); INSERT INTO orders VALUES (1)
+a> BEGIN; INSERT INTO orders VALUES (2); INSERT INTO lines VALUES (2, 2); UPDATE orders SET id = id WHERE id = 1
+b> SELECT o.id, l.id FROM (SELECT * FROM orders WHERE id IN (1, 2) FOR UPDATE) o LEFT JOIN lines l ON l.order_id = o.id
+WAITS
+c> WITH o AS (SELECT id FROM orders WHERE id BETWEEN 1 AND 2 FOR UPDATE)
+  DELETE FROM orders WHERE id IN (SELECT id FROM o WHERE NOT EXISTS (SELECT FROM lines WHERE order_id = o.id)) RETURNING id
+WAITS
+a> COMMIT
+b resumes
+1|NULL
+c resumes
+1

@@ -1,0 +1,44 @@
+# At REPEATABLE READ an index shows what a scan does.
+a> CREATE TABLE crates (id int PRIMARY KEY, dock int, seal int UNIQUE); CREATE INDEX ON crates (dock)
+a> INSERT INTO crates SELECT n, n * 10, n * 100 FROM generate_series(1, 1000) n
+a> PREPARE at_dock AS SELECT id, dock FROM crates WHERE dock = 10
+
+# The snapshot's entry of a deleted row does not lead to the row that has since filled its key.
+a> BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE at_dock
+1|10
+b> DELETE FROM crates WHERE id = 1
+a> INSERT INTO crates VALUES (1, 777, 7)
+a> EXECUTE at_dock
+a> SELECT id, dock FROM crates WHERE dock = 10
+a> SELECT id FROM crates WHERE seal = 100
+a> SELECT min(dock) FROM crates
+20
+a> DELETE FROM crates WHERE dock = 10
+AFFECTS 0
+a> SELECT id FROM crates WHERE dock = 10 ORDER BY dock LIMIT 1 FOR UPDATE
+a> COMMIT; SELECT dock FROM crates WHERE id = 1
+777
+
+# A unique value that is filled again does not hide the snapshot's row, even once the new row has gone.
+a> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM crates WHERE seal = 200
+2
+b> UPDATE crates SET seal = 201 WHERE id = 2
+a> INSERT INTO crates VALUES (2000, 0, 200)
+a> SELECT id FROM crates WHERE seal BETWEEN 199 AND 200 ORDER BY id
+2
+2000
+a> DELETE FROM crates WHERE id = 2000; SELECT id FROM crates WHERE seal = 200
+2
+a> COMMIT
+
+# A lease's holder is not let miss a write that was saved before its grant.
+a> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM crates WHERE dock = 5
+b> UPDATE crates SET dock = 5 WHERE id = 3
+a> SELECT lease_acquire('crates', 3, ttl => '1 min') > 0
+t
+a> SAVEPOINT before; SELECT id FROM crates WHERE dock = 5
+ERROR 40001
+a> ROLLBACK TO before; SELECT id FROM crates WHERE dock = 5 ORDER BY dock LIMIT 1 FOR UPDATE
+ERROR 40001
+a> ROLLBACK; SELECT id FROM crates WHERE dock = 5
+3
