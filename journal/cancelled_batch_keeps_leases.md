@@ -7,4 +7,5 @@
   failed batch also ends its transaction leases before it releases, so that no grant that is still waiting at an owner comes after the
   release.
 - **Cost.** The error waits up to a second for the release.
-- **Test.** `releases_in_writes.story`, and `a_cancelled_range_is_given_back_whenever_the_cancel_comes` in `tablet/tests/owner/ranges.rs`.
+- **Test.** `releases_in_writes.story`, and `a_range_that_fails_at_one_tablet_is_not_granted_late_at_another` in
+  `tablet/tests/owner/ranges.rs`.

@@ -5,7 +5,7 @@ use lg_tablet::protocol::{Hold, Read, Use, Used};
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Token};
 
 use crate::attached::Lease;
-use crate::explicit::{NO_ROWS, SIDE_BY_SIDE, references};
+use crate::explicit::{Errand, NO_ROWS, SIDE_BY_SIDE, references};
 use crate::footprint::clip;
 use crate::lost::lost;
 use crate::once::Identity;
@@ -49,7 +49,15 @@ impl Session {
             window: NO_ROWS,
             under: leg.items.iter().filter_map(|hold| clip(hold, &leg.covers)).collect(),
         };
-        self.gateway.each(Route::reading(Table::system(table)), holds, check).await.map(drop)
+        let answer = self.gateway.each(Route::reading(Table::system(table)), holds, check).await.map(drop);
+        if answer.as_ref().is_err_and(|error| error.state == SqlState::LEASE_LOST) {
+            // Asking every part ends what is left of a range, which its holder's next acquire would wait for.
+            let ranges = holds.iter().filter(|hold| matches!(hold.span, Span::Range(_)));
+            let ranges: Vec<_> = ranges.map(|hold| (hold.span.clone(), hold.token)).collect();
+            let apart = self.gateway.session(&self.role);
+            self.gateway.runtime.spawn(async move { apart.ask_about(table, &ranges, Errand::Nothing).await });
+        }
+        answer
     }
 
     /// Whether the lease is live, and has had no later user.

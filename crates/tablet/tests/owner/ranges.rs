@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use lg_tablet::protocol::{LeaseHolder, ListLeases, Revoke, Wait};
+use lg_tablet::protocol::{LeaseHolder, ListLeases, Revoke, Unlock, Wait};
 use lg_txn::{LeaseName, Locking, Reading, Session, Table, Terms};
 use lg_types::cluster::Wish;
-use lg_types::{Mode, NodeId, SqlState, Token};
+use lg_types::{Mode, NodeId, Result, SqlState, Token};
 use lg_value::Change;
 use tokio::time::sleep;
 
@@ -44,19 +44,21 @@ async fn leases_at(c: &Cluster, id: i64) -> usize {
 #[tokio::test(start_paused = true)]
 async fn half_a_range_serves_no_read_or_write() {
     let c = two_tablets().await;
-    let (mut holder, _) = holder_of_half(&c, &terms()).await;
-    let locking = Locking::new(Mode::Exclusive, Wait::Forever);
-    let add = Change::add(1, 1);
-    let answers = [
-        holder.get(SYSTEM, key(20)).await.map(drop),
-        holder.get_all(SYSTEM, vec![key(20), key(30)], None).await.map(drop),
-        holder.scan(SYSTEM, vec![between(20, 30)], Reading::default()).await.map(drop),
-        holder.snapshot(&[(SYSTEM, between(20, 30).to_range())]).await.map(drop),
-        holder.lock_key(SYSTEM, &key(20), locking).await.map(drop),
-        holder.apply(SYSTEM, key(20), &add, Wait::Forever, std::future::pending()).await.map(drop),
-    ];
-    assert_eq!(answers.map(|answer| answer.map_err(|error| error.state)), [Err(SqlState::LEASE_LOST); 6]);
-    assert!(holder.get(SYSTEM, key(5)).await.unwrap().is_some());
+    let (locking, add) = (Locking::new(Mode::Exclusive, Wait::Forever), Change::add(1, 1));
+    for way in 0..6 {
+        let (mut holder, _) = holder_of_half(&c, &terms()).await;
+        assert!(holder.get(SYSTEM, key(5)).await.unwrap().is_some());
+        let answer = match way {
+            0 => holder.get(SYSTEM, key(20)).await.map(drop),
+            1 => holder.get_all(SYSTEM, vec![key(20), key(30)], None).await.map(drop),
+            2 => holder.scan(SYSTEM, vec![between(20, 30)], Reading::default()).await.map(drop),
+            3 => holder.snapshot(&[(SYSTEM, between(20, 30).to_range())]).await.map(drop),
+            4 => holder.lock_key(SYSTEM, &key(20), locking).await.map(drop),
+            _ => holder.apply(SYSTEM, key(20), &add, Wait::Forever, std::future::pending()).await.map(drop),
+        };
+        assert_eq!(state(answer), SqlState::LEASE_LOST, "way {way}");
+        assert_eq!(leases_at(&c, 20).await, 0, "way {way} has not ended the rest");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,50 +85,54 @@ async fn a_retry_by_name_replaces_half_a_range() {
     assert_eq!(holder.renew_all().await.unwrap(), 1);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_cancelled_range_is_given_back_whenever_the_cancel_comes() {
-    let c = two_tablets().await;
-    for millis in 0..40 {
-        // Owners that have been idle must save a ceiling first, and requests overtake each other meanwhile.
+/// Acquires rows 10 to 89 in three tablets. The one with row 40 gets its grant late, together with what follows it,
+/// which overtakes the grant because an idle owner must save a ceiling first.
+async fn acquire_with_a_late_part(
+    c: &Cluster,
+    before: impl Future<Output = ()>,
+    meanwhile: impl Future<Output = ()>,
+) -> Result<Vec<Token>> {
+    c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, vec![key(30)]));
+    sleep(SECOND).await;
+    let late = NodeId(c.owner().0 % 8 + 1);
+    c.control.request_move(c.tablet(TABLE, 40).id, late);
+    sleep(SECOND).await;
+    let (mut holder, mut rival) = (c.gateway.session("test"), c.gateway.session("test"));
+    let terms = Terms { wait: 60 * SECOND, ..terms() };
+    rival.acquire(SYSTEM, vec![at(80)], &terms).await.unwrap();
+    let trouble = async {
         sleep(10 * SECOND).await;
-        let (mut holder, terms) = (c.gateway.session("test"), terms());
-        let acquire = holder.acquire(SYSTEM, vec![between(10, 90)], &terms);
-        if !waits(millis * SECOND / 1000, acquire).await {
-            assert_eq!(holder.release_all().await.unwrap(), 1);
-        }
-        assert_eq!((leases_at(&c, 20).await, leases_at(&c, 60).await), (0, 0), "after {millis} ms");
-    }
+        before.await;
+        c.network.block(c.gateway.host.node, late);
+        rival.release_all().await.unwrap();
+        sleep(SECOND / 20).await;
+        let heal = async {
+            sleep(SECOND / 20).await;
+            c.network.heal();
+        };
+        tokio::join!(meanwhile, heal);
+    };
+    tokio::join!(holder.acquire(SYSTEM, vec![between(10, 90)], &terms), trouble).0
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_range_that_is_revoked_between_its_grants_ends_whole() {
-    let (c, terms) = (two_tablets().await, terms());
-    c.control.request_move(c.tablet(TABLE, 60).id, NodeId(c.owner().0 % 8 + 1));
-    let mut revoked = 0;
-    for millis in 0..40 {
-        sleep(10 * SECOND).await;
-        let (mut holder, mut operator) = (c.gateway.session("test"), c.gateway.session("test"));
-        // The first owner, which has been idle, must save a ceiling before it grants.
-        let (tokens, found) = tokio::join!(holder.acquire(SYSTEM, vec![between(10, 90)], &terms), async {
-            sleep(millis * SECOND / 1000).await;
-            let first = c.tablet(TABLE, 20).owner.node;
-            c.network.block(c.gateway.host.node, first);
-            let heal = async {
-                sleep(SECOND / 10).await;
-                c.network.heal();
-            };
-            let revoke = async {
-                sleep(SECOND / 20).await;
-                operator.revoke(TABLE, at(60)).await.unwrap()
-            };
-            tokio::join!(revoke, heal).0
-        });
-        tokens.unwrap();
-        assert_eq!(leases_at(&c, 20).await, usize::from(!found), "after {millis} ms");
-        assert_eq!(holder.release_all().await.unwrap(), u64::from(!found));
-        revoked += usize::from(found);
-    }
-    assert!(revoked > 0);
+    let c = two_tablets().await;
+    let revoke = async { assert!(c.gateway.session("test").revoke(TABLE, at(80)).await.unwrap()) };
+    acquire_with_a_late_part(&c, async {}, revoke).await.unwrap();
+    assert_eq!(leases_at(&c, 40).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_fails_at_one_tablet_is_not_granted_late_at_another() {
+    let c = two_tablets().await;
+    let lose_the_first_part = async {
+        let listed = c.ask(TABLE, 20, ListLeases { limit: 10 }).await.unwrap();
+        let LeaseHolder::Txn(txn) = listed[0].holder else { panic!("it is still waiting") };
+        c.ask(TABLE, 20, Unlock { txn, keep_leases: false }).await.unwrap();
+    };
+    let answer = acquire_with_a_late_part(&c, lose_the_first_part, async {}).await;
+    assert_eq!((state(answer), leases_at(&c, 40).await), (SqlState::SERIALIZATION_FAILURE, 0));
 }
 
 #[tokio::test(start_paused = true)]
