@@ -413,8 +413,7 @@ fn a_write_that_was_sent_behind_a_failed_acquire_is_refused() {
     let cluster = Cluster::start();
     let (mut client, mut other) = (Raw::log_in(&cluster, 1), Raw::log_in(&cluster, 2));
     client.ask(&[query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")]);
-    // An ordinary write would outwait this lease.
-    other.ask(&[query("SELECT lease_acquire('t', 1, ttl => '5s')")]);
+    other.ask(&[query("SELECT lease_acquire('t', 1, ttl => '1 hour')")]);
     let write = |id| step("UPDATE t SET n = n + 1 WHERE id = $1 RETURNING n", &[id]);
     let releasing = step("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING lease_release()", &[]);
     for (terms, failure) in [("wait => '0s'", "55P03 ZI"), ("ttl => '-1s'", "22023 ZI")] {
