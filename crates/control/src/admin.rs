@@ -11,7 +11,8 @@ use lg_mux::Lane;
 use lg_shard::coding::PARITY;
 use lg_types::NodeId;
 use lg_types::cluster::{
-    Control, ControlUnavailable, Loss, LossKind, NodePlan, NodeState, TabletInfo, TabletReport, Wish,
+    ClusterMap, Control, ControlUnavailable, Loss, LossKind, NodePlan, NodeState, TabletInfo, TabletReport,
+    Wish,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -44,6 +45,18 @@ impl From<ControlUnavailable> for AdminError {
 fn knows_its_loss(tablet: &TabletInfo, report: &TabletReport) -> bool {
     let has_lost_log = report.loss.as_ref().is_some_and(|loss| loss.kind == LossKind::Log);
     has_lost_log || tablet.is_open() && report.stores.is_some() && !report.stalled
+}
+
+/// The leader checks this too, since only it sees removals that are asked for at the same moment.
+pub(crate) fn enough_stay_up(map: &ClusterMap, node: NodeId) -> Result<(), String> {
+    let others = map.nodes.values().filter(|other| other.id != node && other.plan == NodePlan::Stay);
+    match others.filter(|other| other.state.is_live()).count() {
+        MIN_NODES.. => Ok(()),
+        up => Err(format!(
+            "without node {node}, only {up} would be up to hold shards, and they need {MIN_NODES}; \
+             start one, or add one first"
+        )),
+    }
 }
 
 impl Plane {
@@ -100,14 +113,7 @@ impl Plane {
         if !at_risk.is_empty() {
             return Err(AdminError::AtRisk(at_risk.into_values().collect()));
         }
-        let others = map.nodes.values().filter(|other| other.id != node && other.plan == NodePlan::Stay);
-        match others.filter(|other| other.state.is_live()).count() {
-            MIN_NODES.. => Ok(()),
-            up => Err(AdminError::Refused(format!(
-                "without node {node}, only {up} would be up to hold shards, and they need {MIN_NODES}; \
-                 start one, or add one first"
-            ))),
-        }
+        enough_stay_up(&map, node).map_err(AdminError::Refused)
     }
 
     /// Everything that cannot be read, by table and key.

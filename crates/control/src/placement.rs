@@ -6,11 +6,10 @@
 
 use std::collections::BTreeMap;
 
+pub use lg_types::cluster::MIN_NODES;
 use lg_types::cluster::{ClusterMap, NodeState};
 use lg_types::{HashMap, NodeId};
 
-/// A write needs six stores, one for each shard.
-pub const MIN_NODES: usize = 6;
 /// Six stores and two spares.
 pub const GROUP_SIZE: usize = 8;
 

@@ -62,6 +62,7 @@ impl Planner {
     pub fn finish(&mut self) -> Delta {
         if self.edits.iter().any(|edit| matches!(edit, Edit::Node(_))) {
             self.rehome();
+            self.recall_leavers();
         }
         let delta = Delta { base: self.map.version, edits: std::mem::take(&mut self.edits), era: None };
         self.map.version = delta.version();
@@ -203,6 +204,14 @@ impl Planner {
         let (id, group) = (TabletId(self.rng.u64(..)), self.ring().group(owner.node));
         let range = KeyRange::default();
         self.put(TabletInfo { id, table, range, epoch: Epoch(1), owner, group, log: None, move_to: None });
+    }
+
+    /// A node that is being removed may take shards again. A new entry voids any proof that it has none.
+    fn recall_leavers(&mut self) {
+        let map = self.map.clone();
+        for node in map.nodes.values().filter(|node| node.plan == NodePlan::Leave && map.takes_shards(node)) {
+            self.edit(Edit::Node(Arc::new(NodeInfo::clone(node))));
+        }
     }
 
     /// Gives a new epoch to each tablet that cannot go on in its present one.

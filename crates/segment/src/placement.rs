@@ -21,12 +21,12 @@ pub(crate) fn choose(
 ) -> Option<NodeId> {
     let machines: Vec<_> =
         holders.iter().filter_map(|holder| Some(&map.nodes.get(holder)?.machine)).collect();
-    // A node that is leaving is no last resort: it could be gone by the time that a manifest names it.
-    let able = map.nodes.values().filter(|node| node.state.is_live() && node.plan != NodePlan::Leave);
+    let able = map.nodes.values().filter(|node| map.takes_shards(node));
     let free = able.filter(|node| !holders.contains(&node.id));
     let best = free.min_by_key(|node| {
         (
             shunned.iter().filter(|&&failed| failed == node.id).count(),
+            node.plan == NodePlan::Leave,
             node.state != NodeState::Up,
             machines.iter().filter(|&&machine| *machine == node.machine).count(),
             !group.contains(&node.id),

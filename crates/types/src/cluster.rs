@@ -11,6 +11,9 @@ use tokio::sync::watch;
 
 use crate::{BootId, ClusterId, Epoch, Key, KeyRange, NodeId, TableId, TabletId, Timestamp};
 
+/// A write needs six stores, one for each shard.
+pub const MIN_NODES: usize = 6;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub version: u64,
@@ -51,7 +54,7 @@ pub struct NodeInfo {
 pub enum NodePlan {
     Stay,
     Drain,
-    /// It takes no new shard, and is removed once nothing depends on it.
+    /// It takes no new shard while six others can, and is removed once nothing depends on it.
     Leave,
 }
 
@@ -192,6 +195,8 @@ pub struct TabletReport {
     pub stalled: bool,
     /// Stores that hold shards of its segments. `None` until it has opened, and has checked on them.
     pub stores: Option<Vec<NodeId>>,
+    /// The most shards of one of its segments that one machine holds.
+    pub crowding: usize,
     pub loss: Option<Loss>,
 }
 
@@ -287,6 +292,18 @@ impl ClusterMap {
     /// Whether this very run of a node is believed to be answering.
     pub fn is_live(&self, member: Member) -> bool {
         self.nodes.get(&member.node).is_some_and(|node| node.boot == member.boot && node.state.is_live())
+    }
+
+    /// Whether no segment could be written without the nodes that are being removed. Their removal waits meanwhile.
+    pub fn is_short_handed(&self) -> bool {
+        let mut staying =
+            self.nodes.values().filter(|node| node.state.is_live() && node.plan != NodePlan::Leave);
+        staying.nth(MIN_NODES - 1).is_none()
+    }
+
+    /// Whether the node may be given a new shard.
+    pub fn takes_shards(&self, node: &NodeInfo) -> bool {
+        node.state.is_live() && (node.plan != NodePlan::Leave || self.is_short_handed())
     }
 
     /// The tablet that holds `key`.

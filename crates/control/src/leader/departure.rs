@@ -3,7 +3,7 @@
 //! A node that is away or leaving is given no new shard, so what depends on it can only shrink. That is
 //! proved in two steps, in this order. Every node has seen the map that says so, and has no job or load left
 //! that wrote to it earlier. Then every tablet is open, and names it in no manifest. Nothing of this is saved:
-//! a new leader starts the proof again.
+//! a new leader starts the proof again. So does a spell with too few nodes to do without the one that is leaving.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -129,7 +129,7 @@ impl Departures {
         self.returned.retain(|node| map.state(*node) == NodeState::Removed);
 
         let is_due = |node: &NodeInfo| {
-            node.state != NodeState::Removed && node.plan == NodePlan::Leave
+            node.state != NodeState::Removed && node.plan == NodePlan::Leave && !map.takes_shards(node)
                 || self.down_since.get(&node.id).is_some_and(|since| now - *since >= remove_after)
         };
         let is_draining = |node: &NodeInfo| node.plan == NodePlan::Drain && !node.state.is_written_off();

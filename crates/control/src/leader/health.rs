@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lg_mux::Responder;
 use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, Health, NodePlan, NodeState};
+use lg_types::cluster::{Health, NodePlan, NodeState};
 use tokio::time::timeout;
 
 use super::Leader;
@@ -41,7 +41,7 @@ impl Leader {
                 health.problems.extend(weak_voters(&census, voters, &lagging));
                 let vitals = census.answers.iter().map(|(node, answer)| (*node, answer.vitals)).collect();
                 vitals::assess(&this.host, &vitals, &mut health);
-                health.notes.extend(this.absences(&census).chain(crowding(&census.map)));
+                health.notes.extend(this.absences(&census).chain(crowding(&census)));
                 Answer::Health(health)
             }
         };
@@ -66,6 +66,11 @@ impl Leader {
             };
             Some(match (node.state, node.plan) {
                 (NodeState::Removed, _) => return None,
+                (_, NodePlan::Leave) if map.takes_shards(node) => {
+                    format!(
+                        "node {id} is not removed until {MIN_NODES} others are up, and takes shards meanwhile"
+                    )
+                }
                 (state, NodePlan::Leave) => {
                     format!("node {id} is {}, and being removed{left}", state.as_str())
                 }
@@ -109,10 +114,13 @@ fn assess(leader: NodeId, census: &Census) -> Health {
         Some(format!("node {node}: {}", answer.condition.disk_trouble.as_ref()?))
     };
     let disks: Vec<_> = answered.iter().filter_map(disk).collect();
+    let takes_writes = |(node, answer): &(&NodeId, &Inspected)| {
+        answer.condition.disk_trouble.is_none() && map.takes_shards(&map.nodes[*node])
+    };
     let mut problems = Vec::new();
     if answered.len() < MIN_NODES {
         problems.push(format!("only {} nodes answer, and a write needs {MIN_NODES}", answered.len()));
-    } else if answered.len() - disks.len() < MIN_NODES {
+    } else if answered.iter().filter(takes_writes).count() < MIN_NODES {
         problems.push(format!("fewer than {MIN_NODES} disks take writes"));
     } else if map.tables.is_empty() {
         problems.push("the cluster is still being founded".into());
@@ -140,15 +148,25 @@ fn weak_voters(
     })
 }
 
-fn crowding(map: &ClusterMap) -> Option<String> {
-    let ring = Ring::new(map);
+/// What losing machines would cost, by where logs, segments and the map now lie.
+fn crowding(census: &Census) -> Option<String> {
+    let (map, ring) = (&census.map, Ring::new(&census.map));
     let groups: BTreeSet<_> = map.tablets().map(|tablet| &tablet.group).collect();
-    let crowding = groups.into_iter().map(|group| ring.crowding(group)).max().unwrap_or(0);
-    if crowding > 2 {
-        Some(format!("losing one machine could lose data: {crowding} stores of one group share a machine"))
-    } else if ring.crowding(&map.voters) > VOTERS / 2 {
-        Some("losing one machine could stop takeovers: most voters share a machine".into())
+    let groups = groups.into_iter().map(|group| ring.crowding(group)).max().unwrap_or(0);
+    let segments =
+        map.tablets().filter_map(|tablet| Some(census.report(tablet)?.crowding)).max().unwrap_or(0);
+    let voters = ring.crowding(&map.voters);
+    Some(if groups > 2 {
+        format!("losing one machine could lose data: {groups} stores of one group share a machine")
+    } else if segments > 2 {
+        format!("losing one machine could lose data: {segments} shards of one segment share a machine")
+    } else if voters > VOTERS / 2 {
+        "losing one machine could stop takeovers: most voters share a machine".into()
+    } else if groups.max(segments) == 2 {
+        "data survives the loss of one machine, but not of two".into()
+    } else if voters == 2 {
+        "losing two machines could stop takeovers: two voters share a machine".into()
     } else {
-        (crowding == 2).then(|| "data survives the loss of one machine, but not of two".into())
-    }
+        return None;
+    })
 }

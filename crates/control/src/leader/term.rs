@@ -15,6 +15,7 @@ use super::court::{Court, Probe};
 use super::departure::Finding;
 use super::{Event, Leader};
 use crate::MIN_NODES;
+use crate::admin::enough_stay_up;
 use crate::history::History;
 use crate::planner::Planner;
 use crate::protocol::{Answer, Ask, Outcome, Ping, PingFor, Request};
@@ -179,26 +180,22 @@ impl Term {
                 Ok(())
             }
             Request::Drain { node, drain: false } => {
-                self.knows(node).map(|()| self.planner.set_plan(node, NodePlan::Stay))
+                self.is_member(node).map(|()| self.planner.set_plan(node, NodePlan::Stay))
             }
-            Request::Drain { node, drain: true } => {
-                self.may_leave(node, |other| other.plan == NodePlan::Stay).map(|()| {
-                    if self.planner.map().nodes[&node].plan == NodePlan::Stay {
-                        self.planner.set_plan(node, NodePlan::Drain);
-                    }
-                })
-            }
-            Request::Remove { node, lost } => {
-                self.may_leave(node, |other| other.plan != NodePlan::Leave).map(|()| {
-                    tracing::warn!(
-                        "node {node} will be removed once nothing depends on it, as an operator asked"
-                    );
-                    self.planner.set_plan(node, NodePlan::Leave);
-                    if lost {
-                        self.planner.set_state(node, NodeState::Lost);
-                    }
-                })
-            }
+            Request::Drain { node, drain: true } => self.may_drain(node).map(|()| {
+                if self.planner.map().nodes[&node].plan == NodePlan::Stay {
+                    self.planner.set_plan(node, NodePlan::Drain);
+                }
+            }),
+            Request::Remove { node, lost } => self.may_remove(node).map(|()| {
+                tracing::warn!(
+                    "node {node} will be removed once nothing depends on it, as an operator asked"
+                );
+                self.planner.set_plan(node, NodePlan::Leave);
+                if lost {
+                    self.planner.set_state(node, NodeState::Lost);
+                }
+            }),
             Request::WriteOff(nodes) => self.write_off(&nodes),
         };
         self.waiting.push((responder, result.map_or_else(Answer::Refused, |()| Answer::Done)));
@@ -208,11 +205,29 @@ impl Term {
         self.planner.map().nodes.get(&node).map(drop).ok_or_else(|| format!("the cluster has no node {node}"))
     }
 
-    fn may_leave(&self, node: NodeId, staying: impl Fn(&NodeInfo) -> bool) -> Result<(), String> {
+    fn is_member(&self, node: NodeId) -> Result<(), String> {
         self.knows(node)?;
+        match self.planner.map().state(node) {
+            NodeState::Removed => {
+                Err(format!("node {node} has been removed for good; add a node with a new id"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn may_remove(&self, node: NodeId) -> Result<(), String> {
+        self.knows(node)?;
+        match self.planner.map().state(node) {
+            NodeState::Removed => Ok(()),
+            _ => enough_stay_up(self.planner.map(), node),
+        }
+    }
+
+    fn may_drain(&self, node: NodeId) -> Result<(), String> {
+        self.is_member(node)?;
         let nodes = &self.planner.map().nodes;
         let others = nodes.values().filter(|other| other.id != node && other.state != NodeState::Removed);
-        if others.filter(|other| staying(other)).count() < MIN_NODES {
+        if others.filter(|other| other.plan == NodePlan::Stay).count() < MIN_NODES {
             Err(format!(
                 "without node {node}, fewer than {MIN_NODES} would be left to hold shards; add one first"
             ))

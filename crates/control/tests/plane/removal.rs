@@ -1,10 +1,11 @@
 //! A node is removed only once nothing depends on it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use lg_control::{AdminError, Condition, Exit};
-use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, Command, Control, Health, LossKind, NodeState};
+use lg_control::{AdminError, Condition, Exit, LocalCluster, Plane};
+use lg_types::cluster::{ClusterMap, Command, Control, Health, LossKind, NodePlan, NodeState};
+use lg_types::{Host, NodeId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ids, ms};
@@ -172,4 +173,75 @@ async fn the_drain_of_a_node_that_is_down_ends_too() {
     assert_eq!(notes().await, ["node 12 is down; 1 tablet may still need it"]);
     cluster.put_segments_on(&[]);
     assert_eq!(notes().await, [Health::drained(NodeId(12))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn removals_at_once_do_not_count_on_a_node_that_is_down() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.kill(8);
+    sleep(ms(2000)).await;
+    let plane = cluster.plane(1);
+    let removals = futures::future::join_all([6, 7].map(|node| plane.remove(NodeId(node)))).await;
+    assert_eq!(removals.iter().filter(|removal| removal.is_ok()).count(), 1, "{removals:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_node_can_be_neither_drained_nor_taken_back() {
+    let cluster = Cluster::start(8).await;
+    let plane = cluster.plane(1);
+    plane.remove(NodeId(8)).await.unwrap();
+    cluster.until("removal", removed(8)).await;
+    for drain in [false, true] {
+        assert!(matches!(plane.drain(NodeId(8), drain).await, Err(AdminError::Refused(_))));
+    }
+    plane.remove(NodeId(8)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_is_proved_afresh_after_the_node_was_needed_to_make_six() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.put_segments_on(&[8]);
+    cluster.plane(1).remove(NodeId(8)).await.unwrap();
+    sleep(ms(5000)).await;
+    [6, 7].into_iter().for_each(|node| cluster.kill(node));
+    sleep(ms(5000)).await;
+    let notes = cluster.plane(1).health().await.unwrap().notes;
+    assert!(notes.iter().any(|note| note.starts_with("node 8 is not removed until 6")), "{notes:?}");
+
+    let writing_to = |plane: &Plane, nodes| {
+        let writing_to = BTreeSet::from_iter(ids(nodes));
+        plane.report_condition(move || Condition { writing_to: writing_to.clone(), ..Condition::default() });
+    };
+    writing_to(&cluster.plane(2), &[8]);
+    cluster.put_segments_on(&[]);
+    cluster.boot(6).await;
+    sleep(ms(30_000)).await;
+    assert_eq!(cluster.state(8), NodeState::Draining);
+    writing_to(&cluster.plane(2), &[]);
+    cluster.until("removal", removed(8)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn health_says_where_segments_lie_and_not_only_groups() {
+    let cluster = Cluster::start(8).await;
+    let tablet = cluster.map().tablets().next().unwrap().id;
+    for (crowding, note) in
+        [(3, Some("losing one machine could lose")), (2, Some("but not of two")), (1, None)]
+    {
+        cluster.reports.lock().entry(tablet).or_default().crowding = crowding;
+        sleep(ms(3000)).await;
+        let notes = cluster.plane(1).health().await.unwrap().notes;
+        assert!(note.map_or(notes.is_empty(), |note| notes.concat().contains(note)), "{notes:?}");
+    }
+}
+
+/// The leader looks at its proofs only now and then, and keeps one for as long as the node's entry is the same.
+#[tokio::test(start_paused = true)]
+async fn even_a_short_spell_in_which_a_node_was_needed_renews_its_entry() {
+    let cluster = LocalCluster::default();
+    (1..=7).for_each(|node| drop(cluster.join(&Host::simulated(NodeId(node), ms(0), node.into()))));
+    cluster.set_plan(NodeId(7), NodePlan::Leave);
+    let before = cluster.map().nodes[&NodeId(7)].clone();
+    [NodeState::Down, NodeState::Up].into_iter().for_each(|state| cluster.set_state(NodeId(1), state));
+    assert!(!Arc::ptr_eq(&before, &cluster.map().nodes[&NodeId(7)]));
 }

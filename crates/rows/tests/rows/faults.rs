@@ -3,7 +3,7 @@
 use lg_rows::{Config, Read, Rows};
 use lg_shard::Disk;
 use lg_shard::disk::Image;
-use lg_types::cluster::NodeState;
+use lg_types::cluster::{NodePlan, NodeState};
 use lg_types::{Key, KeyRange, NodeId, SqlState};
 use tokio::time::Instant;
 
@@ -216,6 +216,21 @@ async fn a_draining_store_is_emptied() {
     cluster.settle(5).await;
     assert!(!cluster.with(&key(0), |rows| rows.stores()).contains(&NodeId(5)));
     assert_eq!(cluster.disk_bytes(NodeId(5)).await, 0);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_being_removed_takes_shards_only_to_make_six() {
+    let (mut cluster, mut table) = (Cluster::start(7, Config::tiny()).await, Table::new());
+    cluster.control.set_plan(NodeId(8), NodePlan::Leave);
+    cluster.kill(NodeId(7));
+    cluster.load(0..100, &mut table).await;
+    assert_eq!(cluster.disk_bytes(NodeId(8)).await, 0);
+    cluster.kill(NodeId(6));
+    cluster.load(100..200, &mut table).await;
+    cluster.boot(NodeId(6)).await;
+    cluster.settle(10).await;
+    assert_eq!((cluster.trouble(), cluster.disk_bytes(NodeId(8)).await), (None, 0));
     cluster.check(&table).await.unwrap();
 }
 

@@ -191,6 +191,7 @@ impl Slot {
             trouble: trouble.or_else(worn).or_else(|| tablet.rows.trouble(map)),
             stalled,
             stores: tablet.rows.is_audited(map).then(|| tablet.rows.stores()),
+            crowding: tablet.rows.crowding(map),
             loss: tablet.loss(self, map),
         }
     }
