@@ -6,7 +6,8 @@ import sys
 import time
 from asyncio import run
 
-from lib import ask, cli, cluster, verdict
+from cluster import cli
+from lib import ask, cluster, verdict
 
 CONTROL = os.environ.get("CONTROL")  # The leader stays.
 NEW = 13
