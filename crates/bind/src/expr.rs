@@ -226,8 +226,9 @@ impl Binder<'_> {
     }
 
     fn between(&mut self, expr: &ast::Expr, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
-        let (value, low, high) = (self.bind(expr)?, self.bind(low)?, self.bind(high)?);
+        let (value, low) = (self.bind(expr)?, self.bind(low)?);
         let above = self.typer().compare(Comparison::Ge, value.copy()?, low)?;
+        let high = self.bind(high)?;
         Ok(test(Kind::And, vec![above, self.typer().compare(Comparison::Le, value, high)?]))
     }
 

@@ -239,6 +239,11 @@ fn rough_log10(number: &BigDecimal) -> f64 {
 
 /// Takes square roots until the series for `ln((1 + z) / (1 - z))` converges quickly.
 fn logarithm(number: &BigDecimal, places: i64) -> BigDecimal {
+    // A tiny number would need as many more places as it has zeros.
+    if let zeros @ 100.. = -whole_digits(number) {
+        let shifted = BigDecimal::new(number.as_bigint_and_scale().0.into_owned(), scale(number) - zeros);
+        return logarithm(&shifted, places) - logarithm(&10.into(), places + 5) * BigDecimal::from(zeros);
+    }
     let places = places + GUARD_DIGITS + (-whole_digits(number)).max(0);
     let one = power_of_ten(places);
     let (mut x, mut doublings) = (number.with_scale(places).into_bigint_and_scale().0, 1);
@@ -313,11 +318,18 @@ pub fn power(base: &BigDecimal, exponent: &BigDecimal) -> Result<BigDecimal> {
     if base.is_zero() {
         return Ok(BigDecimal::from(u8::from(exponent.is_zero())).with_scale(chosen_scale(0, least_scale)));
     }
+    // Past these the result is out of range or rounds to zero, and its exact form could have millions of digits.
+    let magnitude = rough_log10(base) * exponent.to_f64().unwrap_or(f64::MAX);
+    if magnitude > (MAX_WHOLE_DIGITS + 1) as f64 {
+        return Err(overflow());
+    } else if magnitude < -(MAX_CHOSEN_SCALE + 2) as f64 {
+        return Ok(BigDecimal::new(BigInt::zero(), MAX_CHOSEN_SCALE));
+    }
     let whole = exponent.to_i64().filter(|_| exponent.is_integer());
     if let Some(n) =
         whole.filter(|n| n.unsigned_abs().saturating_mul(base.digits()) < MAX_WHOLE_DIGITS as u64)
     {
-        let places = chosen_scale((rough_log10(base) * n as f64) as i64, least_scale);
+        let places = chosen_scale(magnitude as i64, least_scale);
         let exact = BigDecimal::new(
             Pow::pow(&*base.as_bigint_and_scale().0, n.unsigned_abs()),
             scale(base) * n.abs(),
@@ -325,8 +337,8 @@ pub fn power(base: &BigDecimal, exponent: &BigDecimal) -> Result<BigDecimal> {
         let rounded = || round(&exact, places, RoundingMode::HalfUp);
         return bounded(if n < 0 { divide_to(&BigDecimal::one(), &exact, places) } else { rounded() });
     }
-    let magnitude = (rough_log10(base) * exponent.to_f64().unwrap_or(f64::MAX)).clamp(-2600.0, 2600.0);
-    let places = least_scale
+    let magnitude = magnitude.clamp(-2600.0, 2600.0);
+    let places = least_scale.min(MAX_CHOSEN_SCALE)
         + magnitude.abs() as i64
         + whole_digits(exponent).clamp(0, MAX_CHOSEN_SCALE)
         + SIGNIFICANT;

@@ -242,7 +242,7 @@ fn parse_array(text: &str, element: &Type, context: &Context) -> Result<Value> {
         return Err(Error::unsupported("an array with explicit bounds"));
     }
     let inner = text.trim_ascii().strip_prefix('{').and_then(|inner| inner.strip_suffix('}'));
-    let mut rest = inner.ok_or_else(malformed)?.trim_ascii();
+    let mut rest = inner.ok_or_else(malformed)?.trim_ascii_start();
     if rest.starts_with('{') {
         return Err(Error::unsupported("a multidimensional array"));
     }
@@ -251,7 +251,7 @@ fn parse_array(text: &str, element: &Type, context: &Context) -> Result<Value> {
         let (item, after) = array_item(rest).ok_or_else(malformed)?;
         items.push(item.map_or(Ok(Value::Null), |item| parse(&item, element, context))?);
         lg_memory::check()?;
-        rest = match after.strip_prefix(',').map(str::trim_ascii) {
+        rest = match after.strip_prefix(',').map(str::trim_ascii_start) {
             None if after.is_empty() => after,
             Some(next) if !next.is_empty() => next,
             _ => return Err(malformed()),
@@ -272,7 +272,7 @@ fn array_item(list: &str) -> Option<(Option<String>, &str)> {
                 item.push(chars.next()?);
                 escaped_to = item.len();
             }
-            (Some('"'), true) => return Some((Some(item), chars.as_str().trim_ascii())),
+            (Some('"'), true) => return Some((Some(item), chars.as_str().trim_ascii_start())),
             (None | Some(','), false) if !item.is_empty() => {
                 item.truncate(item.trim_ascii_end().len().max(escaped_to));
                 return Some((

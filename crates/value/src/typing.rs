@@ -108,6 +108,10 @@ impl Typer {
                 .ok_or_else(|| Error::internal("a parameter was never declared"))?;
             if *known == Type::Unknown {
                 *known = to.base();
+            } else if !are_read_alike(known, to) {
+                let detail = format!("{known} versus {}", to.base());
+                let message = format!("inconsistent types deduced for parameter ${}", index + 1);
+                return Err(Error::new(SqlState(*b"42P08"), message).with_detail(detail));
             }
             expr.ty = known.clone();
         }
@@ -257,7 +261,16 @@ impl Typer {
         Ok(Expr::new(Kind::Arithmetic(op), ty, vec![left, right]))
     }
 
+    /// A parameter may have got its type since it was bound, as from the other half of a `BETWEEN`.
+    fn refreshed(&mut self, expr: Expr) -> Result<Expr> {
+        match (&expr.kind, &expr.ty) {
+            (&Kind::Param(index), Type::Unknown) => self.param(index),
+            _ => Ok(expr),
+        }
+    }
+
     fn comparable(&mut self, op: Comparison, left: Expr, right: Expr) -> Result<Vec<Expr>> {
+        let (left, right) = (self.refreshed(left)?, self.refreshed(right)?);
         let (a, b) = operand_types(op.symbol(), &left.ty, &right.ty)?;
         let operands = vec![self.operand(left, &a)?, self.operand(right, &b)?];
         self.compared(op, operands)
@@ -278,6 +291,11 @@ impl Typer {
         if left.is_row() && right.is_row() {
             return self.compare_rows(op, left.args, right.args);
         }
+        self.compare_values(op, left, right)
+    }
+
+    /// In a row that is compared as a value, NULL equals NULL.
+    fn compare_values(&mut self, op: Comparison, left: Expr, right: Expr) -> Result<Expr> {
         let args = self.comparable(op, left, right)?;
         Ok(Expr::new(Kind::Compare(op), Type::Bool, args))
     }
@@ -293,7 +311,7 @@ impl Typer {
         let mut pairs = left.into_iter().zip(right);
         let (weak, strict) = match op {
             Comparison::Eq | Comparison::Ne => {
-                let parts = pairs.map(|(a, b)| self.compare(op, a, b)).collect::<Result<_>>()?;
+                let parts = pairs.map(|(a, b)| self.compare_values(op, a, b)).collect::<Result<_>>()?;
                 return Ok(Expr::joined(if op == Comparison::Eq { Kind::And } else { Kind::Or }, parts));
             }
             _ if pairs.len() > MAX_FIELDS => {
@@ -306,15 +324,17 @@ impl Typer {
             Comparison::Gt | Comparison::Ge => (Comparison::Ge, Comparison::Gt),
         };
         let (a, b) = pairs.next_back().ok_or_else(|| Error::internal("an empty row"))?;
-        let mut rest = self.compare(op, a, b)?;
+        let mut rest = self.compare_values(op, a, b)?;
         for (a, b) in pairs.rev() {
-            let bound = self.compare(weak, a.copy()?, b.copy()?)?;
+            let bound = self.compare_values(weak, a.copy()?, b.copy()?)?;
             // A NULL here decides the comparison, whatever the later fields say.
-            let tied =
-                Expr::joined(Kind::And, vec![self.compare(Comparison::Eq, a.copy()?, b.copy()?)?, rest]);
+            let tied = Expr::joined(
+                Kind::And,
+                vec![self.compare_values(Comparison::Eq, a.copy()?, b.copy()?)?, rest],
+            );
             rest = Expr::joined(
                 Kind::And,
-                vec![bound, Expr::joined(Kind::Or, vec![self.compare(strict, a, b)?, tied])],
+                vec![bound, Expr::joined(Kind::Or, vec![self.compare_values(strict, a, b)?, tied])],
             );
         }
         Ok(rest)
@@ -322,7 +342,16 @@ impl Typer {
 
     /// `IS DISTINCT FROM`
     pub fn distinct(&mut self, left: Expr, right: Expr) -> Result<Expr> {
-        Ok(Expr::new(Kind::Distinct, Type::Bool, self.comparable(Comparison::Eq, left, right)?))
+        let pairs = match left.is_row()
+            && right.is_row()
+            && !left.args.is_empty()
+            && left.args.len() == right.args.len()
+        {
+            true => left.args.into_iter().zip(right.args).collect(),
+            false => vec![(left, right)],
+        };
+        let test = |(a, b)| Ok(Expr::new(Kind::Distinct, Type::Bool, self.comparable(Comparison::Eq, a, b)?));
+        Ok(Expr::joined(Kind::Or, pairs.into_iter().map(test).collect::<Result<_>>()?))
     }
 
     /// The result has the type that the first argument is compared as.
@@ -359,6 +388,24 @@ impl Typer {
 
     /// `left IN (items)`
     pub fn in_list(&mut self, left: Expr, items: Vec<Expr>) -> Result<Expr> {
+        // An item that reads a column has no say in the type of the others, unless that makes no difference.
+        let reads_column = |item: &Expr| item.any(&mut |part| matches!(part.kind, Kind::Column(_)));
+        let is_alike = |item: &Expr| item.ty == Type::Unknown || are_read_alike(&left.ty, &item.ty);
+        if items.len() == 1 || items.iter().all(is_alike) || !items.iter().any(reads_column) {
+            return self.in_one_list(left, items);
+        }
+        let (apart, together): (Vec<_>, Vec<_>) = items.into_iter().partition(reads_column);
+        let lists = [together]
+            .into_iter()
+            .filter(|list| !list.is_empty())
+            .chain(apart.into_iter().map(|item| vec![item]));
+        Ok(Expr::joined(
+            Kind::Or,
+            lists.map(|list| self.in_one_list(left.copy()?, list)).collect::<Result<_>>()?,
+        ))
+    }
+
+    fn in_one_list(&mut self, left: Expr, items: Vec<Expr>) -> Result<Expr> {
         match common_type([&left].into_iter().chain(&items).map(|expr| &expr.ty), "IN").map(|ty| ty.base()) {
             Ok(ty)
                 if items.len() > 1
@@ -391,6 +438,12 @@ fn unordered(ty: &Type) -> Error {
         true => Error::unsupported("ordering jsonb values"),
         false => error!(UNDEFINED_FUNCTION, "could not identify an ordering operator for type {ty}"),
     }
+}
+
+/// A text that is read as the one and cast to the other gives what reading it as the other would.
+fn are_read_alike(a: &Type, b: &Type) -> bool {
+    let are = |test: fn(&Type) -> bool| test(a) && test(b);
+    a.base() == b.base() || are(Type::is_integer) || are(|ty| matches!(ty, Type::Text | Type::Varchar(_)))
 }
 
 fn are_numbers(a: &Type, b: &Type) -> bool {

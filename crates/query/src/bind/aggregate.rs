@@ -253,7 +253,7 @@ impl Binder<'_> {
         let term = if arg.ty == Type::Float4 { expr::cast(arg.clone(), &Type::Float8) } else { arg.clone() };
         // Over no rows the sum is NULL, so nothing is divided by zero.
         let sum = self.sum(call, term);
-        self.typer.call("/", vec![sum, count])
+        self.typer.call(if sum.ty == Type::Float8 { "mean" } else { "/" }, vec![sum, count])
     }
 
     fn spread(&mut self, call: &Use, arg: &Expr) -> Result<Expr> {

@@ -100,15 +100,16 @@ impl Binder<'_> {
                 _ if column.identity == Some(Identity::Always) => {
                     return Err(error!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT"));
                 }
-                _ => {
-                    let value =
-                        self.in_clause(Clause::Scalar("UPDATE"), |binder| lg_bind::bind(binder, value))?;
-                    self.typer.assign(value, name, &column.ty)?
-                }
+                _ => self.in_clause(Clause::Scalar("UPDATE"), |binder| lg_bind::bind(binder, value))?,
             };
             set.push((position, value));
         }
-        Ok(set)
+        // Only now, so that one parameter in two columns must suit both.
+        let assign = |(position, value): (usize, Expr)| {
+            let column = &table.columns[position];
+            Ok((position, self.typer.assign(value, &column.name, &column.ty)?))
+        };
+        set.into_iter().map(assign).collect()
     }
 
     /// Completes a write to `table`. Its role must also be allowed to read the table if it reads the `own` columns.

@@ -36,10 +36,6 @@ struct Targets<'q> {
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::SortBy]) -> Result<Relation> {
         let mut plan = self.from(&select.from)?;
-        if let Some(selection) = &select.filter {
-            let conditions = self.conditions(selection, Clause::Scalar("WHERE"))?;
-            plan = self.attach_subqueries(plan).filter(conditions);
-        }
         self.name_windows(&select.windows)?;
         if select.from.is_empty()
             && select.outputs.iter().any(|item| matches!(item, ast::Output::Star { table: None, .. }))
@@ -48,15 +44,7 @@ impl Binder<'_> {
         }
         let mut outputs = self.outputs(&select.outputs)?;
         let sets = self.group_by(&select.group_by, &mut outputs)?;
-        plan = self.attach_subqueries(plan);
-        // It stays in one piece, as all of it may be a key.
-        let bind_having = |written| {
-            let bound = self.in_clause(Clause::Having, |binder| lg_bind::bind(binder, written))?;
-            self.typer.condition(bound, "HAVING")
-        };
-        let mut having = select.having.as_ref().map(bind_having).transpose()?;
-        let having_steps = self.level().steps.len();
-
+        let key_steps = std::mem::take(&mut self.level().steps);
         let mut targets = Targets { all: Vec::new(), shown: outputs.len(), written: Vec::new() };
         for Output { name, source } in outputs {
             let (written, expr) = match source {
@@ -66,6 +54,23 @@ impl Binder<'_> {
             targets.all.push((name, expr));
             targets.written.push(written);
         }
+        // The first use of a parameter decides its type, so these are bound in PostgreSQL's order, not as they run.
+        let output_steps = std::mem::take(&mut self.level().steps);
+        if let Some(selection) = &select.filter {
+            let keys = std::mem::take(&mut self.level().grouped);
+            let conditions = self.conditions(selection, Clause::Scalar("WHERE"))?;
+            (plan, self.level().grouped) = (self.attach_subqueries(plan).filter(conditions), keys);
+        }
+        plan = key_steps.into_iter().fold(plan, Plan::then);
+        // It stays in one piece, as all of it may be a key.
+        let bind_having = |written| {
+            let bound = self.in_clause(Clause::Having, |binder| lg_bind::bind(binder, written))?;
+            self.typer.condition(bound, "HAVING")
+        };
+        let mut having = select.having.as_ref().map(bind_having).transpose()?;
+        let having_steps = self.level().steps.len();
+        self.level().steps.extend(output_steps);
+
         let sorted = order
             .iter()
             .map(|item| self.target(&item.expr, "ORDER BY", &mut targets))

@@ -135,7 +135,9 @@ fn follow(call: &Call, steps: &[Value], is_path: bool) -> Result<Value> {
                 step.as_int().and_then(|index| position(index, 1)).map(|_| &scalar)
             }
             _ => {
-                let index = step.as_int().or_else(|| step.as_str().filter(|_| is_path)?.parse().ok());
+                let index = step
+                    .as_int()
+                    .or_else(|| step.as_str().filter(|_| is_path)?.trim_ascii_start().parse().ok());
                 index.and_then(|index| position(index, members.len())).map(|at| &members[at])
             }
         };
@@ -194,7 +196,7 @@ fn set(json: &mut Json, path: &[Value], new: Json, create: bool) -> Result<()> {
         Json::Object(members) if adds => Some(members.entry(step.to_string().into()).or_insert(Json::Null)),
         Json::Object(members) => members.get_mut(&step.to_string().into()),
         Json::Array(items) => {
-            let Ok(index) = step.parse::<i32>() else {
+            let Ok(index) = step.trim_ascii_start().parse::<i32>() else {
                 return failure(b"22P02", format!("path element \"{step}\" is not an integer"));
             };
             match position(index.into(), items.len()) {

@@ -56,6 +56,8 @@ pub const TABLE: Table = &[
         has_root(c.numeric(0)?.is_negative())?;
         Ok(numeric::square_root(c.numeric(0)?).into())
     }),
+    // A sum and its count. Unlike `/`, it may underflow to zero.
+    ("mean(float8, float8) float8", |c| Ok((c.float(0)? / c.float(1)?).into())),
     ("cbrt(float8) float8", |c| Ok(c.float(0)?.cbrt().into())),
     ("exp(float8) float8", |c| {
         c.float(0).and_then(|x| float(x.exp(), &Type::Float8, x.is_infinite(), x.is_infinite()))
@@ -83,7 +85,9 @@ pub const TABLE: Table = &[
         moments::spread(c.text(0)?, c.array(1)?)
     }),
     ("pi() float8", |_| Ok(std::f64::consts::PI.into())),
-    ("degrees(float8) float8", |c| Ok((c.float(0)? / 1f64.to_radians()).into())),
+    ("degrees(float8) float8", |c| {
+        c.float(0).and_then(|x| float(x / 1f64.to_radians(), &Type::Float8, x.is_infinite(), true))
+    }),
     ("radians(float8) float8", |c| Ok(c.float(0)?.to_radians().into())),
     ("sin(float8) float8", |c| trigonometry(c, f64::sin)),
     ("cos(float8) float8", |c| trigonometry(c, f64::cos)),

@@ -105,7 +105,11 @@ pub const TABLE: Table = &[
     ("to_timestamp(float8) timestamptz", |c| match c.float(0)? {
         x if x.is_nan() => Err(out_of_range("timestamp")),
         x if x.is_infinite() => Ok(Value::Timestamp(x as i64)),
-        x => checked_timestamp((x * 1e6).round_ties_even() as i128).map(Value::Timestamp),
+        // PostgreSQL counts from the year 2000, which decides how the last digit rounds.
+        x => {
+            let micros = ((x - 946_684_800.0) * 1e6).round_ties_even() as i128;
+            checked_timestamp(micros.saturating_add(946_684_800_000_000)).map(Value::Timestamp)
+        }
     }),
     ("to_char(timestamp, text) text; to_char(timestamptz, text) text", |c| {
         match (c.micros(0)?, c.text(1)?) {
