@@ -96,3 +96,37 @@ fn a_random_operand_of_case_is_drawn_once() {
         assert_eq!(answer("CASE random(1, 2) WHEN 1 THEN 'x' WHEN 2 THEN 'x' END").unwrap(), "text: x");
     }
 }
+
+#[test]
+fn only_simple_steps_may_run_on_a_shared_thread() {
+    for sql in [
+        "text LIKE 'a%'",
+        "text ILIKE 'a%'",
+        "translate(text, text, '')",
+        "btrim(text, text)",
+        "substring(text, text)",
+        "text::jsonb @> text::jsonb",
+        "text::numeric",
+        "ROW(text)::text",
+        "concat(ARRAY[text])",
+        "quote_literal(text)",
+        "ARRAY[int8] && ARRAY[int8]",
+    ] {
+        let expr = bind(sql).unwrap().0;
+        assert!(!expr.is_proportional() && expr.may_be_slow(), "{sql}");
+    }
+    for sql in [
+        "int8 * 2 - 1",
+        "int8 + 1.5",
+        "text || int8",
+        "lower(text) IN ('a', 'b')",
+        "now() + interval '1 day'",
+    ] {
+        let expr = bind(sql).unwrap().0;
+        assert!(expr.is_proportional() && !expr.may_be_slow(), "{sql}");
+    }
+    for sql in ["text::char(2000000) || 'a'", "int8::numeric / 3 / 7", &vec!["text < text"; 100].join(" OR ")]
+    {
+        assert!(bind(sql).unwrap().0.may_be_slow(), "{sql}");
+    }
+}

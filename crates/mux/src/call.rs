@@ -66,7 +66,7 @@ impl<R> Responder<R> {
     {
         if self.caller.is_some() {
             let body = encode(reply);
-            self.answer(check_size(&body).map(|()| body));
+            self.answer(check_size(&body).map(|()| body).map_err(|_| NetError::ReplyTooLarge));
         }
     }
 

@@ -11,9 +11,12 @@ pub enum NetError {
     /// Not delivered. The peer may still be starting.
     #[error("the node does not serve this request")]
     NotServed,
-    /// A request was not delivered, or its reply could not be.
+    /// Not delivered.
     #[error("the message is larger than 256 MiB")]
     TooLarge,
+    /// The peer has acted.
+    #[error("the reply is larger than 256 MiB")]
+    ReplyTooLarge,
     /// The peer may have acted.
     #[error("the connection to the node broke")]
     Broken,
@@ -31,7 +34,9 @@ impl From<NetError> for Error {
     fn from(error: NetError) -> Error {
         match error {
             NetError::Aborted(error) => *error,
-            NetError::TooLarge => Error::new(SqlState::LIMIT_EXCEEDED, error.to_string()),
+            NetError::TooLarge | NetError::ReplyTooLarge => {
+                Error::new(SqlState::LIMIT_EXCEEDED, error.to_string())
+            }
             _ => Error::new(SqlState::SYSTEM_ERROR, error.to_string()),
         }
     }

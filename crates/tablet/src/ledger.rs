@@ -26,6 +26,9 @@ const PILE: (usize, Duration) = (16, Duration::from_secs(1));
 /// With this many in [`Ledger::committed`], it is time to forget some: each split, move and checkpoint copies them.
 pub const MANY_COMMITTED: usize = 512;
 
+/// Longer than any message of this release's owners, which may name a key or two.
+const MAX_OLD_MESSAGE_BYTES: usize = 64 << 10;
+
 pub type Participants = Vec<(TableId, KeyRange)>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -99,6 +102,13 @@ struct Gateway {
 }
 
 impl Outcome {
+    fn forgotten() -> Outcome {
+        Outcome::Failed(Box::new(error!(
+            OUTCOME_UNKNOWN,
+            "the request is too old for its outcome to be known"
+        )))
+    }
+
     pub fn aborted() -> Outcome {
         let error =
             error!(SERIALIZATION_FAILURE, "the transaction was aborted before all its parts were saved");
@@ -159,9 +169,7 @@ impl Ledger {
         gateway.heard = now;
         gateway.settle(once.settled_below);
         let settled = gateway.has_settled(once.id);
-        let forgotten =
-            || Box::new(error!(OUTCOME_UNKNOWN, "the request is too old for its outcome to be known"));
-        self.outcome(once.id).or_else(|| settled.then(|| Outcome::Failed(forgotten())))
+        self.outcome(once.id).or_else(|| settled.then(Outcome::forgotten))
     }
 
     pub fn hear(&mut self, gateway: NodeId, now: Duration) {
@@ -203,6 +211,18 @@ impl Ledger {
                 gateway.settle(RequestId(Timestamp(last.0 + 1)));
             }
         }
+    }
+
+    /// Earlier releases kept answers of any size, which every checkpoint would copy. None of their gateways can
+    /// reach this owner to ask again.
+    pub fn forget_large_outcomes(&mut self) {
+        let is_small = |outcome: &Outcome| match outcome {
+            Outcome::Applied(applied) => lg_value::Outcome::is_small(&applied.returned),
+            Outcome::Failed(error) => error.message.len() <= MAX_OLD_MESSAGE_BYTES,
+            _ => true,
+        };
+        let outcomes = self.gateways.values_mut().flat_map(|gateway| gateway.outcomes.values_mut());
+        outcomes.filter(|outcome| !is_small(outcome)).for_each(|outcome| *outcome = Outcome::forgotten());
     }
 
     /// The ledger of one part of a split. All parts remember every outcome, but for transactions that left them out.
@@ -270,4 +290,25 @@ impl Ledger {
 /// The parts of `grants` that lie in `range`.
 pub fn clip(grants: &[Grant], range: &KeyRange) -> Vec<Grant> {
     grants.iter().filter_map(|grant| Some(Grant { span: grant.span.clip(range)?, ..*grant })).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_types::SqlState;
+
+    use super::*;
+
+    #[test]
+    fn a_large_answer_from_an_old_log_becomes_an_unknown_outcome() {
+        let mut ledger = Ledger::default();
+        let ids = [(1, 10), (2, 1 << 20)].map(|(id, length)| {
+            let applied = Applied { affected: true, returned: vec!["a".repeat(length).into()] };
+            ledger.apply(Entry::Outcome(RequestId(Timestamp(id)), Outcome::Applied(applied)));
+            RequestId(Timestamp(id))
+        });
+        ledger.forget_large_outcomes();
+        assert!(matches!(ledger.outcome(ids[0]), Some(Outcome::Applied(_))));
+        let Some(Outcome::Failed(error)) = ledger.outcome(ids[1]) else { panic!("it was kept") };
+        assert_eq!(error.state, SqlState::OUTCOME_UNKNOWN);
+    }
 }

@@ -141,6 +141,7 @@ impl Tablet {
             last_tick: Instant::now(),
             last_written: Instant::now(),
         };
+        tablet.ledger.forget_large_outcomes();
         tablet.restore_leases(from.txns, &from.terms);
         let (manifest, rows) = (tablet.rows.manifest(), tablet.rows.unflushed());
         tablet.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();

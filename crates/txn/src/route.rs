@@ -295,11 +295,11 @@ impl Gateway {
             Ok(response) => response,
             Err(NetError::TooLarge) => {
                 let limit = MAX_MESSAGE_BYTES >> 20;
-                return Err(error!(
-                    LIMIT_EXCEEDED,
-                    "a transaction may write at most {limit} MiB to one tablet"
-                ));
+                let error =
+                    error!(LIMIT_EXCEEDED, "a transaction may write at most {limit} MiB to one tablet");
+                return Err(if is_only_copy { error } else { retry.unless_saved(error) });
             }
+            Err(error @ NetError::ReplyTooLarge) => return Err(retry.unless_saved(error.into())),
             Err(_) => return Ok(None),
         };
         self.host.clock.observe(response.clock);

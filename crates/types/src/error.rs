@@ -113,6 +113,8 @@ impl SqlState {
     pub const STALE_PLAN: SqlState = SqlState(*b"40L01");
     /// A lease that was put off is not free, or its key is not. The SQL layer runs the statement again.
     pub const CONTENDED: SqlState = SqlState(*b"40L02");
+    /// An owner declined a one-row statement, and saved nothing. The SQL layer runs it in the session.
+    pub const TOO_COSTLY: SqlState = SqlState(*b"40L09");
 
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).unwrap_or("XX000")

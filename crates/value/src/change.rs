@@ -5,9 +5,13 @@
 use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Arithmetic, Context, Env, Expr, Kind, Layout, Row, RowWriter, SharedPlan, Type, Value};
+use crate::cost::too_costly;
+use crate::{
+    Allowance, Arithmetic, Context, Env, Expr, Kind, Layout, Row, RowWriter, SharedPlan, Type, Value,
+};
 
-const UNCHARGED_BYTES: usize = 16 << 20;
+/// An owner logs each answer, and keeps it until the gateway has settled the request.
+const MAX_ANSWER_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
@@ -123,21 +127,27 @@ impl Change {
 
     /// What the statement does, given the key's latest row.
     pub fn run(&self, layout: &Layout, current: Option<&Row>) -> Result<Outcome> {
-        // Each byte of the plan might copy all of these, and the owner has no session to charge.
-        let rows = current.into_iter().chain(&self.proposed).map(|row| row.0.len());
-        let inputs: usize = rows.chain(self.params.iter().map(Value::bytes)).sum();
-        if self.plan.encoded_bytes() * inputs <= UNCHARGED_BYTES {
-            return self.outcome(layout, current);
-        }
-        lg_memory::Work::default().run(|| {
-            let outcome = self.outcome(layout, current)?;
-            lg_memory::check().map(|()| outcome)
-        })
+        self.outcome(layout, current, None)
     }
 
-    fn outcome(&self, layout: &Layout, current: Option<&Row>) -> Result<Outcome> {
+    /// As `run`, but fails with `TOO_COSTLY` rather than take long or give a large answer. Only the owner can tell,
+    /// as that depends on the row.
+    pub fn run_at_owner(&self, layout: &Layout, current: Option<&Row>) -> Result<Outcome> {
+        match self.outcome(layout, current, Some(&Allowance::default())) {
+            Ok(outcome) if !Outcome::is_small(&outcome.returned) => Err(too_costly()),
+            Err(error) if !Outcome::is_small_error(&error) => Err(too_costly()),
+            result => result,
+        }
+    }
+
+    fn outcome(
+        &self,
+        layout: &Layout,
+        current: Option<&Row>,
+        allowance: Option<&Allowance>,
+    ) -> Result<Outcome> {
         let Change { plan, params, context, proposed } = self;
-        let over = |row| Encoded { layout, row, excluded: proposed.as_ref(), params, context };
+        let over = |row| Encoded { layout, row, excluded: proposed.as_ref(), params, context, allowance };
         match (&plan.action, proposed, current) {
             (Action::Insert(_), None, _) => Err(Error::internal("an insert has no row")),
             (Action::Insert(conflict), Some(proposed), _) => {
@@ -158,6 +168,15 @@ impl Change {
 
 impl Outcome {
     const NOTHING: Outcome = Outcome { write: Write::Nothing, returned: Vec::new() };
+
+    /// Whether an owner may keep this answer.
+    pub fn is_small(returned: &[Value]) -> bool {
+        returned.iter().map(Value::bytes).sum::<usize>() <= MAX_ANSWER_BYTES
+    }
+
+    pub fn is_small_error(error: &Error) -> bool {
+        error.message.len() + error.detail.as_ref().map_or(0, |detail| detail.len()) <= MAX_ANSWER_BYTES
+    }
 }
 
 impl ChangePlan {
@@ -197,6 +216,7 @@ pub struct Encoded<'a> {
     pub excluded: Option<&'a Row>,
     pub params: &'a [Value],
     pub context: &'a Context,
+    pub allowance: Option<&'a Allowance>,
 }
 
 impl Env for Encoded<'_> {
@@ -213,6 +233,10 @@ impl Env for Encoded<'_> {
 
     fn context(&self) -> &Context {
         self.context
+    }
+
+    fn spend(&self, value: &Value, ty: &Type) -> Result<()> {
+        self.allowance.map_or(Ok(()), |allowance| allowance.spend(value.weight(ty)))
     }
 }
 

@@ -113,6 +113,11 @@ pub trait Env {
     fn external(&self, id: usize, _args: &[Expr]) -> Result<Value> {
         Err(Error::internal(format!("external expression {id} has no value here")))
     }
+
+    /// Is shown each value of no fixed size that a step yields, before another step uses it.
+    fn spend(&self, _: &Value, _: &Type) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// The plain [`Env`]: a decoded row and parameters.
@@ -175,30 +180,6 @@ impl Expr {
         self.any(&mut |expr| matches!(expr.kind, Kind::Call(function) if function.is_volatile()))
     }
 
-    /// See [`Function::may_be_slow`].
-    pub fn may_be_slow(&self) -> bool {
-        self.any(&mut |expr| {
-            matches!(expr.kind, Kind::Call(function) if function.may_be_slow())
-                && expr.longest_text().is_none_or(|length| length > 4096)
-        })
-    }
-
-    /// A bound on the characters of a text that is padded or repeated to a constant size.
-    fn longest_text(&self) -> Option<u64> {
-        let count = || match self.args.get(1)?.kind {
-            Kind::Const(Value::Int(count)) => Some(count.max(0) as u64),
-            _ => None,
-        };
-        match &self.kind {
-            Kind::Const(Value::Text(text)) => Some(text.len() as u64),
-            Kind::Call(function) if matches!(function.name(), "lpad" | "rpad") => count(),
-            Kind::Call(function) if function.name() == "repeat" => {
-                self.args[0].longest_text()?.max(1).checked_mul(count()?)
-            }
-            _ => None,
-        }
-    }
-
     /// The conditions that this one joins with `AND`, or else itself.
     pub fn conjuncts(&self) -> Vec<&Expr> {
         match self.kind {
@@ -223,7 +204,7 @@ impl Expr {
     }
 
     pub fn eval(&self, env: &dyn Env) -> Result<Value> {
-        match (&self.kind, &self.args[..]) {
+        let value = match (&self.kind, &self.args[..]) {
             (Kind::Const(value), _) => value.clone(),
             (Kind::Column(position), _) => env.column(*position)?,
             (Kind::Param(index), _) => env.params().get(*index).cloned().ok_or_else(|| {
@@ -288,8 +269,11 @@ impl Expr {
                 function.call(self, &values, env.context())?
             }
             (kind, args) => return Err(Error::internal(format!("{kind:?} has {} arguments", args.len()))),
+        };
+        if matches!(value, Value::Text(_) | Value::Bytes(_) | Value::Numeric(_) | Value::Array(_)) {
+            env.spend(&value, &self.ty)?;
         }
-        .checked()
+        value.checked()
     }
 }
 

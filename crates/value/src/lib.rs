@@ -6,6 +6,7 @@ mod arithmetic;
 mod binary;
 mod cast;
 mod change;
+mod cost;
 mod expr;
 mod function;
 pub mod json;
@@ -30,6 +31,7 @@ pub use cast::Coercion;
 pub use change::{
     Action, Change, ChangePlan, Conflict, Constraint, Encoded, Outcome, Update, Write, duplicate_key,
 };
+pub use cost::Allowance;
 pub use expr::{Comparison, Env, Expr, Inputs, Kind};
 pub use function::{Function, quote_identifier, quote_literal};
 pub use layout::{Column, Layout};

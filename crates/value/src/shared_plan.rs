@@ -30,12 +30,6 @@ impl From<ChangePlan> for SharedPlan {
     }
 }
 
-impl SharedPlan {
-    pub(crate) fn encoded_bytes(&self) -> usize {
-        self.0.1.len()
-    }
-}
-
 impl Deref for SharedPlan {
     type Target = ChangePlan;
 

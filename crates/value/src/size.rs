@@ -38,6 +38,17 @@ impl Value {
         if is_large { lg_memory::check() } else { Ok(()) }
     }
 
+    /// About how many bytes could be copied in the time that a simple operation on it takes.
+    pub fn weight(&self, ty: &Type) -> usize {
+        match (self, ty.element()) {
+            (Value::Numeric(_), _) => self.text_bytes(ty).saturating_pow(2) / 16,
+            (Value::Array(items), Some(element)) => items
+                .iter()
+                .fold(0, |sum, item| sum.saturating_add(size_of::<Value>() + item.weight(element))),
+            _ => self.text_bytes(ty),
+        }
+    }
+
     /// About the length of its text form. Padding, leading zeros and the quotes of nested rows are not stored.
     fn text_bytes(&self, ty: &Type) -> usize {
         let sum = |sum: usize, (item, ty): (&Value, &Type)| sum.saturating_add(item.text_bytes(ty));

@@ -72,3 +72,31 @@ fn overflow_a_constraint_or_returning_fails_before_there_is_a_write() {
         SqlState::DIVISION_BY_ZERO
     );
 }
+
+#[test]
+fn an_owner_declines_long_work_and_large_answers() {
+    let columns = [Type::Int8, Type::Text, Type::Numeric(None)].map(|ty| Column { ty, missing: Value::Null });
+    let [id, text, number] = [0, 1, 2].map(|position| Expr::column(position, columns[position].ty.clone()));
+    let layout = Layout { version: 1, columns: columns.into(), key: vec![0], require_lease: false };
+    let refusal = |returning: &Expr, copies, length, digits: &str| {
+        let row = Row::encode(&[
+            Value::Int(1),
+            "a".repeat(length).into(),
+            digits.parse::<BigDecimal>().unwrap().into(),
+        ]);
+        let change = Change::new(Action::Delete { filter: None }, vec![returning.clone(); copies]);
+        change.run_at_owner(&layout, Some(&row)).err().map(|error| error.state)
+    };
+    let length = Typer::default().call("length", vec![text.clone()]).unwrap();
+    let is_less = operator("<", operator("*", number.clone(), number.clone()), number);
+    let parsed = Expr::new(Kind::Cast(Coercion::Explicit), Type::Int8, vec![text.clone()]);
+    let declined = Some(SqlState::TOO_COSTLY);
+    assert_eq!([refusal(&id, 1, 9 << 20, "1"), refusal(&text, 1, 8000, "1")], [None, None]);
+    assert_eq!(refusal(&text, 2, 8000, "1"), declined);
+    assert_eq!([refusal(&length, 1, 1 << 19, "1"), refusal(&length, 3, 1 << 19, "1")], [None, declined]);
+    assert_eq!([refusal(&is_less, 9, 0, "1234.56"), refusal(&is_less, 1, 0, "1e-16000")], [None, declined]);
+    assert_eq!(
+        [refusal(&parsed, 1, 9, "1"), refusal(&parsed, 1, 9000, "1")],
+        [Some(SqlState::INVALID_TEXT), declined]
+    );
+}

@@ -5,6 +5,7 @@ mod builds;
 mod clocks;
 mod common;
 mod console;
+mod costly;
 mod faults;
 mod formats;
 mod full_disk;

@@ -199,6 +199,11 @@ impl Scan {
 }
 
 impl Access {
+    /// The values that it compares keys with.
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.paths.iter().flat_map(|path| path.equal.iter().chain(&path.limits)).map(|test| &test.value)
+    }
+
     pub fn reach(&self) -> Reach {
         self.paths.iter().map(Path::reach).max().unwrap_or(Reach::Rows)
     }

@@ -160,7 +160,7 @@ impl Shortcut {
         let is_empty = |op: &Op| matches!(op, Op::Scan(scan) if scan.filter.contains(&Expr::constant(false, Type::Bool)));
         let has_empty_scan = plan.ops().into_iter().any(is_empty);
         let mut planner = Planner::new(tables, unreadable, names, allowance);
-        let may_be_slow = plan.any_expr(Expr::may_be_slow);
+        let may_be_slow = Expr::are_slow(plan.ops().into_iter().flat_map(Op::exprs));
         let steps = planner.plan(plan, &told.iter().map(|(id, _)| *id).collect(), &Demand::default())?.steps;
         let walks = walks(&steps);
         walks.iter().find(|walk| walk.too_large.is_none() || has_empty_scan)?;

@@ -42,7 +42,7 @@ pub struct Program {
     pub added_params: usize,
     /// What to call it when a read-only transaction refuses it.
     pub write_command: Option<&'static str>,
-    /// It calls a function whose cost does not show in its text, so it must leave its session's thread.
+    /// It may take long even over a few small rows, so it must leave its session's thread.
     pub may_be_slow: bool,
     /// It writes, and makes no call that a second try could not take back.
     pub may_owe_leases: bool,
@@ -197,7 +197,8 @@ impl Program {
         let bodies = || stages.iter().map(|stage| &stage.body).chain([&body]);
         let locks = bodies().any(|body| body.source().lock().is_some());
         let write_command = bodies().find_map(Body::write_command).or(locks.then_some("SELECT FOR UPDATE"));
-        let may_be_slow = bodies().flat_map(Body::exprs).any(Expr::may_be_slow);
+        let may_be_slow =
+            Expr::are_slow(bodies().flat_map(|body| [body.exprs(), body.source().finding_exprs()].concat()));
         let may_owe_leases = bodies().any(|body| body.writing().is_some())
             && !bodies().flat_map(Body::exprs).any(call::needs_transaction);
         let point = stages.is_empty().then(|| Point::of(&body)).flatten();
@@ -304,6 +305,22 @@ impl Pipeline {
     /// Whether it matters how many of its rows are made.
     pub fn has_effects(&self) -> bool {
         self.lock().is_some() || self.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None)
+    }
+
+    /// What it computes besides `exprs`: the keys to look up, and its rechecks.
+    fn finding_exprs(&self) -> Vec<&Expr> {
+        let mut all = match &self.source {
+            Source::Lookup(lookup) => lookup.access.exprs().collect(),
+            _ => Vec::new(),
+        };
+        for recheck in self.lock().iter().flat_map(|lock| &lock.recheck) {
+            match recheck {
+                Recheck::Test(condition) => all.push(condition),
+                Recheck::Set(values) => all.extend(values.iter().map(|(_, value)| value)),
+                Recheck::Ask(_) => {}
+            }
+        }
+        all
     }
 
     fn exprs(&self) -> Vec<&Expr> {

@@ -12,6 +12,9 @@ use super::lay::{Laid, Layer, whole_row, with_read};
 use super::{Body, Columns, Insert, Modify, Pipeline, Program, Stored, Writing, asks_session};
 use crate::call;
 
+/// The owner weighs only values of no fixed size.
+const MAX_STEPS_AT_OWNER: usize = 4096;
+
 pub(super) fn exprs_of(update: &Update) -> impl Iterator<Item = &Expr> {
     update.set.iter().map(|(_, value)| value).chain(&update.filter)
 }
@@ -157,12 +160,10 @@ impl Writing {
             Action::Delete { filter } => filter.iter().collect(),
             Action::Insert(_) => Vec::new(),
         };
-        if own
-            .into_iter()
-            .chain(self.checks())
-            .chain(&returning)
-            .any(|expr| expr.may_be_slow() || asks_session(expr))
-        {
+        let mut steps = 0..MAX_STEPS_AT_OWNER;
+        let mut is_too_long = |expr: &Expr| expr.any(&mut |_| steps.next().is_none());
+        let is_unfit = |expr: &Expr| is_too_long(expr) || !expr.is_proportional() || asks_session(expr);
+        if own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit) {
             return None;
         }
         let (table, constraints) = (self.stored.table.name.clone(), self.constraints.clone());

@@ -1,8 +1,8 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
 use lg_query::plan::RowLock;
-use lg_types::{Error, Key, Result, Token};
-use lg_value::{Change, Encoded, Outcome, Row, Value, Write};
+use lg_types::{Error, Key, Result, SqlState, Token};
+use lg_value::{Change, Encoded, Outcome, Row, Type, Value, Write};
 
 use super::insert::stable_values;
 use super::{Arguments, Count, Output, Values, write};
@@ -12,7 +12,23 @@ use crate::session::Session;
 
 impl Arguments {
     fn over_stored<'a>(&'a self, stored: &'a Stored, row: &'a Row) -> Encoded<'a> {
-        Encoded { layout: &stored.layout, row, excluded: None, params: &self.params, context: &self.context }
+        Encoded {
+            layout: &stored.layout,
+            row,
+            excluded: None,
+            params: &self.params,
+            context: &self.context,
+            allowance: None,
+        }
+    }
+
+    /// A few bytes on the wire can stand for a very long number.
+    pub fn are_heavy(&self) -> bool {
+        let weight = |param: &Value| match param {
+            Value::Array(_) => param.weight(&Type::Unknown.array()),
+            _ => param.weight(&Type::Unknown),
+        };
+        self.params.iter().any(|param| weight(param) > 4 * LIGHT_BYTES)
     }
 }
 
@@ -53,23 +69,32 @@ impl Session {
                 Ok(Output::rows("SELECT", Count::Returned, Vec::from_iter(values)))
             }
             (&Point::Change { ref lookup, ref plan, command, returns }, Some((key, row))) => {
-                let Outcome { write, returned } =
-                    plan.run_on(&arguments.over_stored(&lookup.stored, &row))?;
-                let row = match write {
-                    Write::Nothing => return Ok(written(command, returns, None)),
-                    Write::Put(row) => Some(row),
-                    Write::Delete => None,
-                };
-                // The layout is at hand, and the table's definition is not.
-                if lookup.stored.layout.require_lease {
-                    self.check_write(&lookup.stored.table, &key)?;
-                }
-                self.buffer(lookup.stored.storage(), key, row)?;
-                Ok(written(command, returns, Some(returned)))
+                let outcome = plan.run_on(&arguments.over_stored(&lookup.stored, &row))?;
+                Ok(written(command, returns, self.keep(&lookup.stored, key, outcome)?))
             }
             (&Point::Change { command, returns, .. }, None) => Ok(written(command, returns, None)),
             _ => Ok(Output::rows("SELECT", Count::Returned, Vec::new())),
         }
+    }
+
+    /// Adds a change of a leased row to the transaction. Returns what [`written`] takes.
+    fn keep(
+        &mut self,
+        stored: &Stored,
+        key: Key,
+        Outcome { write, returned }: Outcome,
+    ) -> Result<Option<Values>> {
+        let row = match write {
+            Write::Nothing => return Ok(None),
+            Write::Put(row) => Some(row),
+            Write::Delete => None,
+        };
+        // The layout is at hand, and the table's definition is not.
+        if stored.layout.require_lease {
+            self.check_write(&stored.table, &key)?;
+        }
+        self.buffer(stored.storage(), key, row)?;
+        Ok(Some(returned))
     }
 
     /// Whether it is a write that releases its own row's lease and no other, which [`Session::apply`] can run too.
@@ -90,6 +115,7 @@ impl Session {
     }
 
     /// Runs a one-row write as a transaction of its own, in one request. `interrupt` ends its wait.
+    /// If the owner declines it, it is run here, and left for the caller to commit.
     pub async fn apply(
         &mut self,
         program: &Program,
@@ -126,7 +152,27 @@ impl Session {
             || matches!(plan.action, lg_value::Action::Insert(lg_value::Conflict::Update(_)));
         let params = if needs_params { arguments.params.clone() } else { Vec::new() };
         let change = Change { plan: plan.clone(), params, context: arguments.context, proposed };
-        let applied = self.txn.apply(stored.storage(), key, &change, self.patience(), interrupt).await?;
-        Ok(written(command, returns, applied.affected.then_some(applied.returned)))
+        match self.txn.apply(stored.storage(), key.clone(), &change, self.patience(), &mut interrupt).await {
+            Err(error) if error.state == SqlState::TOO_COSTLY => {}
+            applied => {
+                let applied = applied?;
+                return Ok(written(command, returns, applied.affected.then_some(applied.returned)));
+            }
+        }
+        let in_session = Box::pin(async {
+            self.venue.heavy().await;
+            if change.proposed.is_none() {
+                return self.run(program, arguments).await;
+            }
+            // The row to insert is not computed again, as that may have drawn from a sequence.
+            let row = self.txn.lock_key(stored.storage(), &key, self.locking(RowLock::TO_WRITE)).await?;
+            let outcome = change.run(&stored.layout, row.as_ref())?;
+            Ok(written(command, returns, self.keep(stored, key, outcome)?))
+        });
+        tokio::select! {
+            biased;
+            done = in_session => done,
+            cause = interrupt => Err(cause),
+        }
     }
 }

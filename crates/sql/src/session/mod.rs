@@ -354,7 +354,7 @@ impl Session {
         if program.writes_rows() {
             self.txn.note_write();
         }
-        self.venue.heavy_if(program.may_be_slow).await;
+        self.venue.heavy_if(program.may_be_slow || arguments.are_heavy()).await;
         let output = match *purpose {
             Purpose::Explain { analyze } => {
                 watch.over(Box::pin(self.explain(program, analyze, arguments))).await?

@@ -176,6 +176,7 @@ impl Session {
                 ));
             }
             let converted = typer.coerce(bound, ty, Coercion::Assignment)?;
+            self.venue.heavy_if(converted.may_be_slow()).await;
             arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
         }
         Ok(Bound { statement, arguments, simple: None })

@@ -29,7 +29,7 @@ impl Apply {
     /// Computes on `ride`, and logs the answer.
     fn compute(&self, tablet: &mut Tablet, ride: &mut Ride) -> Step<Applied> {
         let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
-        let outcome = self.change.run(layout, ride.row.as_ref())?;
+        let outcome = self.change.run_at_owner(layout, ride.row.as_ref())?;
         let affected = outcome.write != Write::Nothing;
         if affected {
             tablet.check_writable(self.under.is_some(), matches!(outcome.write, Write::Put(_)))?;

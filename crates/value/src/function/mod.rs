@@ -223,16 +223,6 @@ impl Function {
         self.0.volatile
     }
 
-    /// Even short arguments can make a call take milliseconds, so it should not run on the core thread.
-    pub fn may_be_slow(self) -> bool {
-        let name = self.0.name;
-        let exact = self.0.result == Slot::Exact(Type::Numeric(None));
-        matches!(name, "repeat" | "lpad" | "rpad" | "replace" | "~*")
-            || name.starts_with("regexp_")
-            || matches!(name, "~" | "substring") && self.0.params.last() == Some(&Slot::Exact(Type::Text))
-            || exact && matches!(name, "^" | "pow" | "power" | "exp" | "ln" | "log" | "log10" | "sqrt")
-    }
-
     /// Any NULL argument makes the result NULL.
     pub fn is_strict(self) -> bool {
         !self.0.lax
