@@ -251,6 +251,7 @@ pub struct Parked {
     last_id: JobId,
     jobs: BTreeMap<JobId, Box<dyn Job>>,
     on_holder: HashMap<Holder, SmallVec<[JobId; 1]>>,
+    of_txn: BTreeSet<(TxnId, JobId)>,
     on_change: Vec<JobId>,
     on_turn: Vec<JobId>,
     deadlines: BTreeSet<(Instant, JobId)>,
@@ -273,10 +274,10 @@ impl Parked {
         }
     }
 
-    /// Fails the jobs with which `txn` waits in line.
+    /// Fails the jobs of `txn`, whatever they wait for. One that has yet to get in line would otherwise start it anew.
     pub fn fail(&mut self, txn: TxnId, error: impl Fn() -> Error) {
-        for id in self.on_holder.get(&Holder::Txn(txn)).into_iter().flatten() {
-            if let Some(job) = self.jobs.get_mut(id).filter(|job| job.op().txn == Some(txn)) {
+        for (_, id) in self.of_txn.range((txn, 0)..=(txn, JobId::MAX)) {
+            if let Some(job) = self.jobs.get_mut(id) {
                 job.progress().failure = Some(error());
                 self.woken.push_back(*id);
             }
@@ -327,6 +328,7 @@ impl Parked {
             Need::Change => self.on_change.push(id),
             Need::Turn => self.on_turn.push(id),
         }
+        self.of_txn.extend(job.op().txn.map(|txn| (txn, id)));
         self.jobs.insert(id, job);
     }
 }
@@ -371,6 +373,9 @@ impl Tablet {
 
     pub fn resume(&mut self, id: JobId) {
         let Some(mut job) = self.parked.jobs.remove(&id) else { return };
+        if let Some(txn) = job.op().txn {
+            self.parked.of_txn.remove(&(txn, id));
+        }
         if let Some(deadline) = job.progress().deadline {
             self.parked.deadlines.remove(&(deadline, id));
         }

@@ -290,8 +290,12 @@ impl<'a> Acquiring<'a> {
         };
         let (route, number) = (Route::reading(self.table), self.session.number);
         // The caller keeps the time, with an allowance for the size of the batch.
-        let locks = pin!(gateway.in_order(route, missing, KeyRange::default(), &lock));
-        holder.wait(number, Deadline::start(Wait::Forever), locks).await??;
+        let locks = gateway.in_order(route, missing, KeyRange::default(), &lock);
+        let locked = holder.wait(number, Deadline::start(Wait::Forever), pin!(locks)).await?;
+        if let Err(error) = locked {
+            holder.end().await;
+            return Err(error);
+        }
         let leases = self.with_new_tokens(spans);
         self.unanswered = Some(Unanswered::Leases(holder.id, leases.clone()));
         let converted = self.convert(holder.id, &leases).await;

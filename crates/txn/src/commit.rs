@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use tokio::time::timeout;
 
 use crate::footprint::Footprint;
-use crate::holder::Holder;
+use crate::holder::{Holder, await_owners};
 use crate::lost::lost;
 use crate::once::Identity;
 use crate::route::{Leg, PATIENCE, Retry, Route, reaching, unknown};
@@ -88,30 +88,42 @@ impl Committing<'_> {
             let route = Route { saves: false, ..route(*table, footprint) };
             self.gateway.each(route, extent, |leg| self.commit_at(footprint, &leg.tablet))
         });
-        for (leg, _) in try_join_all(checks).await?.into_iter().flatten() {
-            self.holder.leave(&leg.tablet);
-        }
-        Ok(())
+        let confirmed = try_join_all(checks).await.map(|legs| {
+            legs.iter().flatten().for_each(|(leg, _)| self.holder.leave(&leg.tablet));
+        });
+        self.holder.end().await;
+        confirmed
     }
 
     async fn save(self) -> Result<()> {
+        let mut retry = Retry::new(route(self.tables[0].0, self.tables[0].1));
+        match self.save_at_one(&mut retry).await {
+            Ok(Some(tablets)) => Box::pin(self.save_at_several(&tablets)).await,
+            saved => {
+                self.holder.end().await;
+                saved.map(drop)
+            }
+        }
+    }
+
+    /// Returns its tablets instead, if there are several.
+    async fn save_at_one(&self, retry: &mut Retry) -> Result<Option<Vec<Arc<TabletInfo>>>> {
         for (table, footprint, _) in &self.tables {
             // No request has yet made sure that this node's map has the table.
             if footprint.owed.is_some() && !self.gateway.atlas.has_table(*table) {
                 let _ = Box::pin(self.gateway.control.refresh()).await;
             }
         }
-        let mut retry = Retry::new(route(self.tables[0].0, self.tables[0].1));
         loop {
             // A lone tablet may split between attempts. Both halves then know what it had saved.
             let tablets = self.tablets().map_err(|error| retry.unless_saved(error))?;
-            let [tablet] = &tablets[..] else { return Box::pin(self.save_at_several(&tablets)).await };
+            let [tablet] = &tablets[..] else { return Ok(Some(tablets.into_vec())) };
             let commit = self.commit_at(self.footprint(tablet.table), tablet);
-            if self.gateway.attempt(tablet, commit, &mut retry).await?.is_some() {
+            if self.gateway.attempt(tablet, commit, retry).await?.is_some() {
                 self.holder.leave(tablet);
-                return Ok(());
+                return Ok(None);
             }
-            Box::pin(self.gateway.back_off(&mut retry)).await?;
+            Box::pin(self.gateway.back_off(retry)).await?;
         }
     }
 
@@ -174,13 +186,17 @@ impl Committing<'_> {
         if !outcome.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             let commit = outcome.as_ref().ok().copied();
             self.gateway.host.clock.observe(commit.unwrap_or_default());
-            self.gateway.runtime.spawn(decide(
+            let mut ending = self.holder.unlock_except(tablets);
+            let decided = self.gateway.runtime.spawn(decide(
                 self.gateway.clone(),
                 self.identity,
                 self.holder,
                 participants,
                 commit,
             ));
+            // Whoever meets a prepare waits for its decision. But after an abort, some tablets have none.
+            ending.extend(commit.is_none().then_some(decided));
+            await_owners(ending).await;
         }
         outcome.map(drop)
     }
@@ -193,7 +209,7 @@ fn covers_writes(extent: &[Span], footprint: &Footprint) -> bool {
         && (footprint.layout.is_none() || !extent.is_empty())
 }
 
-/// Tells the participants, after the client has heard. They would find out without it, only later.
+/// Tells the participants. They would find out without it, only later.
 async fn decide(
     gateway: Arc<Gateway>,
     identity: Identity,

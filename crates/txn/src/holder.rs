@@ -7,10 +7,12 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use futures::future::join_all;
 use lg_mux::Lane;
 use lg_tablet::protocol::{KeepAlive, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::deadline::{Deadline, Overdue};
@@ -19,6 +21,9 @@ use crate::gateway::TICK;
 use crate::local::{PerThread, Thread};
 use crate::route::Leg;
 use crate::{Gateway, Table};
+
+/// How long a silent owner may hold up the end of a transaction.
+const ENDING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Each is listed by the thread that it began on.
 pub(crate) struct Holders(PerThread<HashMap<TxnId, Holding>>);
@@ -34,6 +39,9 @@ pub(crate) struct Holding {
     pub tablets: FewMap<TabletId, Arc<TabletInfo>>,
     pub waiting: Option<Waiting>,
     renewed: Instant,
+    has_failed: bool,
+    /// Its last request has already waited in vain for an owner.
+    is_overdue: bool,
 }
 
 pub(crate) struct Waiting {
@@ -76,7 +84,13 @@ pub(crate) struct Holder {
 
 impl Holder {
     pub fn new(gateway: &Arc<Gateway>, id: TxnId) -> Holder {
-        let holding = Holding { tablets: FewMap::default(), waiting: None, renewed: Instant::now() };
+        let holding = Holding {
+            tablets: FewMap::default(),
+            waiting: None,
+            renewed: Instant::now(),
+            has_failed: false,
+            is_overdue: false,
+        };
         let thread = Thread::current();
         let mut holders = gateway.holders.0.of(thread).lock();
         if holders.is_empty() {
@@ -139,6 +153,39 @@ impl Holder {
         self.with(|holding| holding.tablets.remove(&tablet.id));
     }
 
+    /// Whether a request has failed. It may have got some of its leases, which then stay without anyone's record.
+    pub fn has_failed(&self) -> bool {
+        self.with(|holding| holding.has_failed)
+    }
+
+    /// Frees all that it holds, and waits for that.
+    pub async fn end(self) {
+        let unlocks = self.unlock_except(&[]);
+        if !self.with(|holding| holding.is_overdue) {
+            await_owners(unlocks).await;
+        }
+    }
+
+    /// Starts to free what it holds in other tablets than `kept`.
+    pub fn unlock_except(&self, kept: &[Arc<TabletInfo>]) -> Vec<JoinHandle<()>> {
+        let kept: HashSet<_> = kept.iter().map(|tablet| tablet.id).collect();
+        let others: Vec<_> = self.with(|holding| {
+            holding.tablets.values().filter(|tablet| !kept.contains(&tablet.id)).cloned().collect()
+        });
+        others.iter().for_each(|tablet| self.leave(tablet));
+        others.into_iter().map(|tablet| self.unlock(tablet)).collect()
+    }
+
+    /// Asked, not told: leases follow a tablet that moves, and would block others for a whole term.
+    fn unlock(&self, tablet: Arc<TabletInfo>) -> JoinHandle<()> {
+        let (gateway, txn) = (self.gateway.clone(), self.id);
+        self.gateway.runtime.spawn(async move {
+            let unlock = |_: &_| Unlock { txn, keep_leases: false };
+            let asked = gateway.ask_each(Table::system(tablet.table), &tablet.range, unlock);
+            let _ = timeout(TRANSACTION_TERM, asked).await;
+        })
+    }
+
     /// Runs requests that may queue for leases.
     pub async fn wait<T>(
         &self,
@@ -151,7 +198,7 @@ impl Holder {
             let overdue = overdue_at.map(|at| (at, waker.clone()));
             self.with(|holding| holding.waiting.replace(Waiting { session, overdue }))
         };
-        let mut queued = Queued { holder: self, answered: false };
+        let mut queued = Queued { holder: self, answered: false, is_overdue: false };
         let answer = poll_fn(|context| {
             let was_new = std::mem::take(&mut is_new);
             if was_new {
@@ -166,7 +213,9 @@ impl Holder {
                 (answer, _) => answer.map(Ok),
             }
         });
-        let answer = answer.await?;
+        let answer = answer.await;
+        queued.is_overdue = answer.is_err();
+        let answer = answer?;
         queued.answered = answer.is_ok();
         Ok(answer)
     }
@@ -188,11 +237,16 @@ impl Holder {
 struct Queued<'a> {
     holder: &'a Holder,
     answered: bool,
+    is_overdue: bool,
 }
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.holder.with(|holding| holding.waiting.take());
+        self.holder.with(|holding| {
+            holding.has_failed |= !self.answered;
+            holding.is_overdue = self.is_overdue;
+            holding.waiting.take()
+        });
         if !self.answered {
             self.holder.leave_queues();
         }
@@ -203,17 +257,16 @@ impl Drop for Holder {
     fn drop(&mut self) {
         let holding = self.gateway.holders.0.of(self.thread).lock().remove(&self.id);
         for tablet in holding.expect("registered until dropped").tablets.values() {
-            let (gateway, txn, tablet) = (self.gateway.clone(), self.id, tablet.clone());
-            // Asked, not told: leases follow a tablet that moves, and would block others for a whole term.
-            self.gateway.runtime.spawn(async move {
-                let unlock = |_: &_| Unlock { txn, keep_leases: false };
-                timeout(
-                    TRANSACTION_TERM,
-                    gateway.ask_each(Table::system(tablet.table), &tablet.range, unlock),
-                )
-                .await
-            });
+            self.unlock(tablet.clone());
         }
+    }
+}
+
+/// Gives owners the time to hear that a transaction has ended, so that whoever its client tells finds its rows free.
+/// The tasks go on if that takes too long.
+pub(crate) async fn await_owners(tasks: Vec<JoinHandle<()>>) {
+    if !tasks.is_empty() {
+        let _ = Box::pin(timeout(ENDING_PATIENCE, join_all(tasks))).await;
     }
 }
 

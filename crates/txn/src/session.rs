@@ -104,9 +104,9 @@ impl Session {
         }
     }
 
-    /// Whether the transaction holds, has written or has acted under anything.
+    /// Whether the transaction holds, has written or has acted under anything, as far as can be known.
     pub fn holds_leases(&self) -> bool {
-        !self.txn.tables.is_empty()
+        !self.txn.tables.is_empty() || self.txn.holder.as_ref().is_some_and(Holder::has_failed)
     }
 
     pub fn attached_leases(&self) -> usize {
@@ -245,9 +245,13 @@ impl Session {
         self.end(txn, false).await;
     }
 
-    async fn end(&mut self, txn: Transaction, saved: bool) {
+    async fn end(&mut self, mut txn: Transaction, saved: bool) {
         let releases = self.releases_due(&txn, saved);
+        let holder = txn.holder.take();
         drop(txn);
+        if let Some(holder) = holder {
+            holder.end().await;
+        }
         if !releases.is_empty() {
             Box::pin(self.release_each(releases)).await;
         }

@@ -210,6 +210,12 @@ impl LockTable {
         !self.ended.is_empty()
     }
 
+    /// Whether a claim that conflicts with one on `span` is only waiting for [`Self::drain`].
+    pub fn is_freeing(&self, span: &Span, mode: Mode) -> bool {
+        let has_ended = |claim: usize| self.ended.contains(&self.claims[claim].holding);
+        self.is_draining() && self.held.conflicting(span, mode).any(has_ended)
+    }
+
     /// When [`Self::expired`] may next have something to say.
     pub fn next_sweep(&self) -> Option<Duration> {
         self.next_sweep.map(|due| due.max(self.last_sweep + SWEEP_GAP))

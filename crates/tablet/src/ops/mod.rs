@@ -78,9 +78,12 @@ impl Tablet {
     }
 
     /// A prepared transaction's client may have been told that it has committed. So a request that does not queue
-    /// must not take its leases for a rival's.
+    /// must not take its leases for a rival's, nor those that a large one has left behind at its end.
     fn await_decisions(&self, want: Want, span: &Span, progress: &mut Progress) -> Step<()> {
         let (Wait::Skip | Wait::For(Duration::ZERO)) = want.wait else { return Ok(()) };
+        if self.locks.is_freeing(span, want.mode) {
+            return Err(Need::Turn.into());
+        }
         let (arrived, now) = (*progress.arrived.get_or_insert(want.fresh), self.uptime.instant());
         let mut pinned = self.locks.pinned_against(span, want.mode);
         match pinned.find(|&(_, at, prepared)| prepared && at <= arrived) {

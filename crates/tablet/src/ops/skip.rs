@@ -98,9 +98,13 @@ impl Serve for LockFirst {
             tablet.check_inside(std::iter::once(&span))?;
             // What it holds, it may have changed itself.
             let is_own = tablet.locks.claim_on(Holder::Txn(self.txn), &span, self.mode).is_some();
-            if !(is_own
-                || self.is_unchanged(tablet, key, values, arrived)? && tablet.take(want, &span, progress)?)
-            {
+            let is_wanted = !is_own && self.is_unchanged(tablet, key, values, arrived)?;
+            if is_wanted {
+                tablet.await_decisions(want, &span, progress)?;
+                // A deadline that has passed would keep waking the wait for a later candidate.
+                progress.deadline = None;
+            }
+            if !(is_own || is_wanted && tablet.take(want, &span, progress)?) {
                 progress.skipped.push(progress.cursor as u32);
             }
             progress.cursor += 1;
