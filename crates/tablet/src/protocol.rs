@@ -488,6 +488,7 @@ pub struct Release {
 }
 
 /// Makes `once.id` the lease's user. Its reads and writes then wait for the earlier user's admitted writes.
+/// It fails with `CONTENDED` if the present user's id is later.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Use {
     pub once: Once,

@@ -71,6 +71,8 @@ impl Session {
             let mut wait = wait;
             let _place = self.admit_within(first.table, Some(&first.keys[0].0), &mut wait).await?;
             occupied.extend(self.take_in_rounds(now, wait, false).await?);
+        } else if self.txn.isolation == Isolation::Serializable {
+            Box::pin(self.vouch_for(Timestamp::MIN)).await?;
         }
         for Claims { table, rivals, keys } in later {
             let new = || Box::new(Owed { table, rivals, keys: FewMap::default() });

@@ -2,7 +2,7 @@
 
 use futures::future::{join_all, try_join_all};
 use lg_tablet::protocol::{Hold, Read, Use, Used};
-use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Token};
+use lg_types::{Error, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token};
 
 use crate::attached::Lease;
 use crate::explicit::{Errand, NO_ROWS, SIDE_BY_SIDE, references};
@@ -77,13 +77,9 @@ impl Session {
         if let Some(hold) = self.txn.hold(table, token).filter(|hold| hold.span.contains(&key)) {
             return self.check_holds(table, std::slice::from_ref(hold)).await;
         }
-        let identity = Identity::new(&self.gateway);
-        let (keys, Used { span, mode }) = self.take_over(table, Span::Key(key), token, &identity).await?;
-        if !keys.covers(&span.to_range()) {
-            self.take_over(table, span.clone(), token, &identity).await?;
-        }
+        let (user, Used { span, mode }) = self.become_user(table, Span::Key(key), token).await?;
         let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
-        let lease = Lease { table, span, mode, token, user: identity.once.id, borrowed };
+        let lease = Lease { table, span, mode, token, user, borrowed };
         self.acted_under(Table::system(table), &[lease.hold()]);
         let shares = |own: &Lease| own.token != token && (own.mode, mode) == (Mode::Shared, Mode::Shared);
         if self.attached.overlapping(table, &lease.span).any(shares) {
@@ -93,6 +89,25 @@ impl Session {
             self.attached.insert(lease);
         }
         Ok(())
+    }
+
+    /// Becomes the user of the whole lease that covers `named`. An owner refuses an identity that is older than its
+    /// user's, and that answer moves this node's clock past it.
+    async fn become_user(&self, table: TableId, named: Span, token: Token) -> Result<(RequestId, Used)> {
+        loop {
+            let identity = Identity::new(&self.gateway);
+            let whole = async {
+                let (keys, used) = self.take_over(table, named.clone(), token, &identity).await?;
+                if used.span != named && !keys.covers(&used.span.to_range()) {
+                    self.take_over(table, used.span.clone(), token, &identity).await?;
+                }
+                Ok::<_, Error>((identity.once.id, used))
+            };
+            match whole.await {
+                Err(error) if error.state == SqlState::CONTENDED => {}
+                taken => return taken,
+            }
+        }
     }
 
     /// Makes `identity` the lease's user at each tablet of `span`. Returns the first one's keys, and its answer.
@@ -141,7 +156,10 @@ impl Session {
                 .map(|(lease, identity)| self.take_over(table, lease.span.clone(), lease.token, identity));
             for (taken, (lease, identity)) in join_all(takings).await.into_iter().zip(takers) {
                 match taken {
-                    Err(error) if !says_ended(&error) => return Err(error),
+                    // With a later user, the lease refuses both those writes and this identity.
+                    Err(error) if !says_ended(&error) && error.state != SqlState::CONTENDED => {
+                        return Err(error);
+                    }
                     _ => self.attached.insert(Lease { user: identity.once.id, ..lease.clone() }),
                 }
             }

@@ -55,9 +55,17 @@ impl Session {
         }
     }
 
+    /// The transaction may read after a request that relied on a lease, so that request cannot stand for its last check.
+    pub fn note_further_reads(&mut self) {
+        self.txn.leased_requests += 1;
+    }
+
     /// The client has its answer.
     pub fn statement_succeeded(&mut self) {
         self.statement = Statement::default();
+        if self.txn.leased_requests > 0 {
+            self.note_further_reads();
+        }
     }
 
     /// The client takes itself to have acquired nothing, so what it was granted is given back. But it may have sent

@@ -171,3 +171,67 @@ async fn a_serializable_reader_that_lost_its_lease_is_not_shown_half_a_transfer(
         }
     }
 }
+
+/// Each client has been granted a row, which a rival changes once its owner is gone.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_follows_from_a_lost_lease_is_not_the_clients_fault() {
+    let cluster = Cluster::start();
+    let admin = cluster.connect(1).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, n int CHECK (n >= 0));
+        INSERT INTO t SELECT n, n * 100, 0 FROM generate_series(1, 7) n";
+    admin.batch_execute(setup).await.unwrap();
+    let victim = owner(&cluster, &admin, "t").await;
+    let connect = async || cluster.connect(victim % 8 + 1).await;
+    let mut clients = Vec::new();
+    for (id, next) in (1..).zip([
+        "UPDATE t SET u = u + 1 WHERE id = 1",
+        "UPDATE t SET n = n - 1 WHERE id = 2",
+        "SELECT 1 / n FROM t WHERE id = 3 FOR UPDATE",
+        "INSERT INTO t VALUES (4, 0, 0)",
+        "DECLARE c CURSOR FOR SELECT 1 / n FROM t WHERE id = 5 FOR UPDATE; FETCH c",
+    ]) {
+        let client = connect().await;
+        client.batch_execute(&format!("BEGIN; SELECT FROM t WHERE id = {id} FOR UPDATE")).await.unwrap();
+        clients.push((client, next));
+    }
+    cluster.kill(victim);
+    let rival = "UPDATE t SET u = u + 1, n = 1 WHERE id IN (1, 2, 3, 5); DELETE FROM t WHERE id = 4";
+    connect().await.batch_execute(rival).await.unwrap();
+    for (client, next) in clients {
+        assert_eq!(state(client.batch_execute(next).await), "40001", "{next}");
+    }
+}
+
+/// The first try keeps the row that it was granted.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_serializable_writer_that_lost_a_lease_fails_at_every_try() {
+    let cluster = Cluster::start();
+    let admin = cluster.connect(1).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 100), (2, 100)";
+    admin.batch_execute(setup).await.unwrap();
+    let victim = owner(&cluster, &admin, "t").await;
+    let (client, rival) = (cluster.connect(victim % 8 + 1).await, cluster.connect(victim % 8 + 1).await);
+    let start = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT n FROM t WHERE id = 1; SAVEPOINT s";
+    assert_eq!(lines(&client, start).await.unwrap(), ["100"]);
+    cluster.kill(victim);
+    rival.batch_execute("UPDATE t SET n = n + CASE id WHEN 1 THEN -50 ELSE 50 END").await.unwrap();
+    for _ in 0..2 {
+        let again = "ROLLBACK TO s; UPDATE t SET n = n WHERE id = 2 RETURNING n";
+        assert_eq!(state(client.batch_execute(again).await), "40001");
+    }
+}
+
+#[tokio::test]
+async fn a_copy_takes_the_snapshot_of_repeatable_read() {
+    let cluster = Cluster::start();
+    let (client, rival) = (cluster.connect(1).await, cluster.connect(2).await);
+    client
+        .batch_execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)")
+        .await
+        .unwrap();
+    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await.unwrap();
+    let sink = std::pin::pin!(client.copy_in::<_, &[u8]>("COPY t FROM STDIN").await.unwrap());
+    sink.finish().await.unwrap();
+    rival.batch_execute("UPDATE t SET n = 5").await.unwrap();
+    assert_eq!(lines(&client, "SELECT n FROM t").await.unwrap(), ["0"]);
+}

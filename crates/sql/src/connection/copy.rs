@@ -35,6 +35,7 @@ impl Connection {
         // Its rows cannot be asked for again, so it must not start from an old plan.
         watch!(self).over(self.session.node.store.refresh()).await?;
         self.session.begin_write("COPY FROM").await?;
+        watch!(self).over(self.session.fix_snapshot()).await?;
         let (insert, columns) = self.plan_copy(table, columns)?;
         let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
         self.writer.copy_in(options.format == Format::Binary, columns.len());
@@ -139,7 +140,10 @@ impl Connection {
         if self.session.is_restoring()? {
             insert.writing.constraints.retain(|own| !matches!(own, lg_value::Constraint::Check { .. }));
         }
-        watch!(self).over(self.session.insert_given(insert, rows, arguments)).await
+        let Err(error) = watch!(self).over(self.session.insert_given(insert, rows, arguments)).await else {
+            return Ok(());
+        };
+        Err(self.session.cause_of(error, &mut watch!(self)).await)
     }
 
     async fn next_copy_data(&mut self) -> Result<Option<Frame>> {

@@ -41,6 +41,7 @@ impl Session {
         program: &Program,
         arguments: &Arguments,
     ) -> Result<Output> {
+        self.txn.note_further_reads();
         let bookmark = self.bookmark();
         loop {
             let mut execution = self.execution(arguments);

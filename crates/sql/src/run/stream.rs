@@ -144,7 +144,10 @@ impl Session {
 
     /// At most `wanted` rows, or `None` at the end. The batch before that may be empty.
     pub async fn next_rows(&mut self, stream: &mut Stream, wanted: usize) -> Result<Option<Vec<Values>>> {
-        self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await
+        match self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await {
+            Err(error) => Err(self.txn.cause_of(error).await),
+            rows => rows,
+        }
     }
 
     /// Makes sure that it sees no later write, if need be by reading the rest of its source. Its steps still wait.

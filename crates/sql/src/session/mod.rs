@@ -259,8 +259,42 @@ impl Session {
         match command {
             // A commit is never interrupted, as that would leave its outcome unknown.
             Command::Transaction(control) => self.control(control).await,
+            Command::Lock { .. } | Command::Define(_) | Command::Admin(_) => {
+                Box::pin(self.run_with_retries(bound, watch)).await
+            }
             _ => watch.over(Box::pin(self.checked_utility(command))).await,
         }
+    }
+
+    /// One try at a command that takes leases.
+    async fn try_command(&mut self, command: &Command, watch: &mut Watch<'_>) -> Result<Output> {
+        let is_change = !matches!(command, Command::Lock { .. });
+        // It may leave some of its work behind, so only its whole transaction can start again.
+        let output = watch
+            .over(self.checked_utility(command))
+            .await
+            .inspect_err(|_| self.progress.wrote |= is_change)?;
+        if self.progress.alone {
+            self.commit().await?;
+        } else if is_change {
+            // Not before it, since a table's copy must have all that was saved while it waited for the table.
+            watch.over(self.fix_snapshot()).await?;
+        }
+        Ok(output)
+    }
+
+    /// REPEATABLE READ has its snapshot from its first statement, even if that reads nothing.
+    pub async fn fix_snapshot(&mut self) -> Result<()> {
+        if self.transaction.isolation() == lg_txn::Isolation::RepeatableRead {
+            self.txn.transaction_snapshot().await?;
+        }
+        Ok(())
+    }
+
+    /// See [`lg_txn::Session::cause_of`].
+    pub async fn cause_of(&mut self, error: Error, watch: &mut Watch<'_>) -> Error {
+        let cause = watch.over(async { Ok(self.txn.cause_of(error).await) }).await;
+        cause.unwrap_or_else(|interruption| interruption)
     }
 
     async fn checked_utility(&mut self, command: &Command) -> Result<Output> {
@@ -287,9 +321,13 @@ impl Session {
             self.progress.later = Later::All;
         }
         loop {
-            let error = match self.try_plan(bound, watch).await {
+            let tried = match &bound.statement.kind {
+                Kind::Planned(_) => self.try_plan(bound, watch).await,
+                Kind::Utility(command) => Box::pin(self.try_command(command, watch)).await,
+            };
+            let error = match tried {
                 Ok(output) => return Ok(output),
-                Err(error) => error,
+                Err(error) => Box::pin(self.cause_of(error, watch)).await,
             };
             let (stale, Progress { alone, wrote, acted, .. }) =
                 (error.state == SqlState::STALE_PLAN, self.progress);
@@ -302,6 +340,9 @@ impl Session {
                 && (outdated || lost_a_lease(&error, level) || error.state == SqlState::CONTENDED)
             {
                 Box::pin(self.restart_transaction()).await;
+                if let Some(draft) = self.transaction.draft.take() {
+                    draft.abandon(&self.node);
+                }
             } else if !outdated || wrote || stale && self.transaction.catalog().is_some() {
                 return Err(error);
             }
@@ -375,7 +416,7 @@ impl Session {
             }
         } else if pins_catalog {
             // Also after a statement that read nothing. After an acquire, it then shows all that the lease promises.
-            watch.over(Box::pin(self.txn.transaction_snapshot())).await?;
+            watch.over(Box::pin(self.fix_snapshot())).await?;
         }
         Ok(output)
     }

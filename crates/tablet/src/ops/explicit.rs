@@ -346,7 +346,11 @@ impl Serve for Use {
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Used, After)> {
         let mut live = tablet.own_leases(std::slice::from_ref(&self.lease), &self.role)?;
         let (token, span) = live.pop().ok_or_else(|| lost_lease(self.lease.token))?;
-        let mode = tablet.ledger.leases[&token].mode;
+        let Lease { mode, user, .. } = tablet.ledger.leases[&token];
+        // Its client may have given up on it long ago. If not, its gateway asks again, with a later identity.
+        if self.once.id < user {
+            return Err(error!(CONTENDED, "lease {token} has a later user").into());
+        }
         tablet.log(Entry::Use(token, self.once.id));
         tablet.log(Entry::Outcome(self.once.id, Outcome::Used(span.clone(), mode)));
         Ok((Used { span, mode }, After::Saved))

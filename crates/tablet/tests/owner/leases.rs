@@ -77,6 +77,19 @@ async fn only_the_latest_user_and_the_right_role_may_act_under_a_lease() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_use_that_arrives_late_leaves_the_lease_to_its_later_user() {
+    let c = Cluster::start().await;
+    let first = c.acquire(1).await.unwrap();
+    let lease = LeaseRef { key: key(1), token: first.token };
+    let take = |once| Use { once, lease: lease.clone(), role: "test".into() };
+    let late = c.once();
+    let retry = lg_tablet::protocol::Once { id: c.once().id, ..late };
+    c.ask(TABLE, 1, take(retry)).await.unwrap();
+    assert_eq!(state(c.ask(TABLE, 1, take(late)).await), SqlState::CONTENDED);
+    c.write_under(&Hold { user: Some(retry.id), ..first }, 1, 2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn tries_under_one_name_share_a_lease_even_from_the_queue() {
     let c = Cluster::start().await;
     let blocker = c.txn();
