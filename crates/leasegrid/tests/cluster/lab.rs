@@ -204,6 +204,25 @@ fn a_scenario_runs_every_phase_and_checks_its_answers() {
     }
 }
 
+/// Here and below, bounds on time are left to runs on an idle machine.
+#[test]
+#[ignore = "needs root"]
+fn a_paused_holder_writes_nothing_once_it_wakes() {
+    let report = report("run paused-holder --size 1000");
+    for promise in
+        ["every new token is higher", "every stale write fails", "its new holder's write and no other"]
+    {
+        assert!(held(&report, promise), "{report}");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_slow_reader_makes_no_node_grow_and_is_told_of_its_cancel() {
+    let report = report("run slow-coordinator --size 200000 --seconds 2");
+    assert!(held(&report, "no node grows") && held(&report, "ends with error 57014"), "{report}");
+}
+
 #[test]
 #[ignore = "needs root"]
 fn an_interrupt_removes_the_lab_and_its_processes() {

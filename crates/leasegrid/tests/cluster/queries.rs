@@ -72,8 +72,17 @@ async fn joins_groups_and_sorts_that_do_not_fit_spill_or_queue_and_keep_their_an
     let full = "SELECT count(a), count(b), count(*) FROM generate_series(1, 6000000) a
         FULL JOIN generate_series(3000001, 9000000) b ON a = b";
     let groups = "SELECT count(*), min(n), max(n) FROM (SELECT count(*) n FROM generate_series(1, 8000000) i GROUP BY i % 4000000) g";
-    for (query, answer) in [(&*join, &*joined[0]), (full, "6000000|6000000|9000000"), (groups, "4000000|2|2")]
-    {
+    let common_key = "SELECT count(*) FROM generate_series(1, 8000000) i
+        GROUP BY CASE WHEN i % 5 > 0 THEN i END ORDER BY 1 DESC LIMIT 1";
+    let null_keys = "SELECT count(*), sum(a - b) FROM generate_series(1, 3000000) a FULL JOIN generate_series(1, 3000000) b
+        ON CASE WHEN a % 2 = 0 THEN a END = CASE WHEN b % 2 = 0 THEN b END";
+    for (query, answer) in [
+        (&*join, &*joined[0]),
+        (full, "6000000|6000000|9000000"),
+        (groups, "4000000|2|2"),
+        (common_key, "1600000"),
+        (null_keys, "4500000|0"),
+    ] {
         assert_eq!(lines(&client, query).await.unwrap(), [answer]);
         let plan = plan(&client, query).await;
         assert!(plan.contains("Spilled: ") && !plan.contains("Spilled: 0 "), "{plan}");

@@ -21,6 +21,8 @@ const LEAST_STRETCH_BYTES: usize = 8 << 10;
 pub struct Splitter {
     round: u64,
     hot: Hot,
+    /// A row with a NULL key meets no other, so any share will do.
+    pub scatters_nulls: bool,
     grain: u32,
     /// The share of the worker that does the splitting.
     own: usize,
@@ -41,7 +43,7 @@ struct Share {
 impl Splitter {
     pub fn new(shares: usize, round: u64) -> Splitter {
         let shares = (0..shares).map(|_| Share::default()).collect();
-        Splitter { round, hot: Hot::None, grain: 0, own: 0, shares, bytes: 0 }
+        Splitter { round, hot: Hot::None, scatters_nulls: false, grain: 0, own: 0, shares, bytes: 0 }
     }
 
     /// For a shuffle, in which each share is a worker.
@@ -82,9 +84,12 @@ impl Splitter {
     }
 
     fn choose_by_hash(&mut self, keys: &Keys) {
-        let count = self.shares.len();
+        let (count, nulls) = (self.shares.len(), self.scatters_nulls.then(|| keys.nulls()).flatten());
         for (hash, row) in keys.hashes().into_iter().zip(0..) {
             match &self.hot {
+                _ if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row as usize)) => {
+                    self.shares[hash::share(row.into(), self.round, count)].chosen.push(row)
+                }
                 Hot::Stay(hot) if hot.contains(&hash) => self.shares[self.own].chosen.push(row),
                 Hot::Copy(hot) if hot.contains(&hash) => {
                     self.shares.iter_mut().for_each(|share| share.chosen.push(row))

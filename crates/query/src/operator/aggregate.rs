@@ -78,9 +78,21 @@ fn streaming(worker: Worker, aggregate: Aggregate, mut input: Batches) -> Batche
     })
 }
 
-fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, input: Batches, round: u64) -> Batches {
+fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, mut input: Batches, round: u64) -> Batches {
     Box::pin(try_stream! {
         let (site, (aggregate, shape)) = (&worker.site, &*spec);
+        // So many splits leave few groups, which can be summed up however many rows they have.
+        if round > spill::MAX_ROUNDS && aggregate.calls.iter().all(|(_, call)| call.merge().is_some()) {
+            let (mut groups, mut turn) = (Groups::new(aggregate, &site.eval, true)?, Turn::new());
+            while let Some(batch) = input.try_next().await? {
+                groups.add(&batch)?;
+                turn.share().await;
+            }
+            for batch in groups.finish()? {
+                yield batch;
+            }
+            return;
+        }
         match spill::gather(site, input, shape, round, |batch| cost(aggregate, batch)).await? {
             Gathered::Memory(batches, _memory) => {
                 let (mut groups, mut turn) = (Groups::new(aggregate, &site.eval, true)?, Turn::new());

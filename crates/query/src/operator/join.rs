@@ -93,7 +93,10 @@ impl Joiner {
         let inputs = [&plan.inputs[0].output, &plan.inputs[1].output];
         let shape = |side: usize| -> Result<Shape> {
             let keys = expr::all_positioned(join.keys.iter().map(|pair| &pair[side]), inputs[side])?;
-            Ok(Shape::new(batch::types(inputs[side]).cloned().collect(), keys))
+            Ok(Shape {
+                nulls_differ: true,
+                ..Shape::new(batch::types(inputs[side]).cloned().collect(), keys)
+            })
         };
         let among = |side: usize, wanted: &dyn Fn(&Column) -> bool| -> Vec<Column> {
             inputs[side].iter().filter(|column| wanted(column)).cloned().collect()

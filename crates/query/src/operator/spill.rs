@@ -24,7 +24,7 @@ use crate::site::Site;
 
 pub const SHARES: usize = 32;
 /// A share that is still too large after this many splits is made of one key.
-const MAX_ROUNDS: u64 = 4;
+pub const MAX_ROUNDS: u64 = 4;
 /// So little is never worth a split, whatever the query's other workers hold.
 const ALWAYS_FITS: usize = 2 << 20;
 /// Arrow counts a text column's bytes in 31 bits, and a table numbers its rows in 32.
@@ -37,11 +37,13 @@ const DISK_RESERVE: u64 = 2 << 30;
 pub struct Shape {
     pub schema: SchemaRef,
     pub keys: Vec<Expr>,
+    /// As in a join, and unlike in a group, NULL equals nothing.
+    pub nulls_differ: bool,
 }
 
 impl Shape {
     pub fn new(types: Vec<Type>, keys: Vec<Expr>) -> Shape {
-        Shape { schema: batch::schema(&types), keys }
+        Shape { schema: batch::schema(&types), keys, nulls_differ: false }
     }
 
     pub fn keys_of(&self, batch: &Batch, eval: &Evaluator) -> Result<Keys> {
@@ -98,6 +100,7 @@ impl Spill {
         let mut spill =
             Spill { file, schema: shape.schema.clone(), shares: vec![Vec::new(); SHARES], length: 0 };
         let (mut splitter, mut turn) = (Splitter::new(SHARES, round), Turn::new());
+        splitter.scatters_nulls = shape.nulls_differ;
         while let Some(batch) = input.try_next().await? {
             splitter.push(&shape.keys_of(&batch, &site.eval)?, &batch);
             if splitter.is_full() {
