@@ -72,6 +72,8 @@ pub struct Recovered {
 /// Why a recovery cannot finish yet. It displays as words for an operator.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Delay {
+    /// Its pages are arriving, so nothing is wrong.
+    Reading,
     Awaiting(Vec<NodeId>),
     /// More than two stores lost their shards. These are the ones known to have.
     Lost(Vec<NodeId>),
@@ -79,13 +81,15 @@ pub enum Delay {
 
 impl std::fmt::Display for Delay {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (Delay::Awaiting(nodes) | Delay::Lost(nodes)) = self;
-        let nodes = nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+        let list = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
         match self {
-            Delay::Awaiting(_) => {
-                write!(f, "its log cannot be read until more of these nodes answer: {nodes}")
+            Delay::Reading => write!(f, "its log is being read"),
+            Delay::Awaiting(nodes) => {
+                write!(f, "its log cannot be read until more of these nodes answer: {}", list(nodes))
             }
-            Delay::Lost(_) => write!(f, "more than two nodes lost shards of its log (known: [{nodes}])"),
+            Delay::Lost(nodes) => {
+                write!(f, "more than two nodes lost shards of its log (known: [{}])", list(nodes))
+            }
         }
     }
 }

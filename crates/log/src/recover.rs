@@ -21,6 +21,7 @@ const LAST_RETRY: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 /// A long log on a slow link is no delay while pages come this often. Another owner would only start again.
 const FLOWING: Duration = Duration::from_secs(2);
+const FLOWING_ROUND_TRIPS: u32 = 20;
 
 pub(crate) struct Recovery<'a> {
     pub host: &'a Host,
@@ -64,10 +65,13 @@ impl Recovery<'_> {
                     }
                     report_at = Instant::now() + REPORT_EVERY;
                     tracing::debug!(tablet = %self.id.tablet, epoch = %self.id.epoch, "{delay}");
-                    let is_flowing = last_page.lock().is_some_and(|at| at.elapsed() < FLOWING);
-                    if !(is_flowing && matches!(delay, Delay::Awaiting(_))) {
-                        delayed(delay);
-                    }
+                    let flowing = FLOWING + FLOWING_ROUND_TRIPS * self.net.round_trip();
+                    let is_flowing = last_page.lock().is_some_and(|at| at.elapsed() < flowing);
+                    delayed(if is_flowing && matches!(delay, Delay::Awaiting(_)) {
+                        Delay::Reading
+                    } else {
+                        delay
+                    });
                 }
                 Err(_) => {}
             }

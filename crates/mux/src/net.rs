@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use lg_types::{ClusterId, NodeId};
 use tokio::sync::{broadcast, oneshot};
@@ -11,6 +12,9 @@ use tokio::sync::{broadcast, oneshot};
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
 use crate::stream::Ends;
 use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
+
+/// No cluster works over longer links, so a longer measure is of a peer that was paused.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 /// Cheap to clone, and usable from any thread and under any lock: its methods only queue work, and
 /// never run a handler or callback themselves.
@@ -39,6 +43,7 @@ struct Inner {
     commands: Commands,
     events: broadcast::Sender<PeerEvent>,
     streams_opened: AtomicU64,
+    round_trip_micros: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,9 +71,16 @@ impl Net {
         boot: u64,
         commands: Commands,
         events: broadcast::Sender<PeerEvent>,
+        round_trip_micros: Arc<AtomicU64>,
     ) -> Net {
         // Keys start at random, so a peer's leftover handle cannot name a stream of this run.
-        Net(Arc::new(Inner { id, commands, events, streams_opened: AtomicU64::new(boot >> 16) }))
+        Net(Arc::new(Inner {
+            id,
+            commands,
+            events,
+            streams_opened: AtomicU64::new(boot >> 16),
+            round_trip_micros,
+        }))
     }
 
     pub(crate) fn downgrade(&self) -> WeakNet {
@@ -166,6 +178,11 @@ impl Net {
     /// Changes of connections from now on, for failure detection.
     pub fn events(&self) -> broadcast::Receiver<PeerEvent> {
         self.0.events.subscribe()
+    }
+
+    /// The distance to this node's farther peers, without queueing. A time limit that spans round trips allows for it.
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.0.round_trip_micros.load(Relaxed)).min(LONGEST_ROUND_TRIP)
     }
 
     /// The open connections, by peer.

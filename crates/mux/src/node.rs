@@ -10,6 +10,8 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -65,6 +67,8 @@ struct Node {
     behind_since: Option<u64>,
     /// Since the last tick.
     commit_messages: u64,
+    /// See [`Net::round_trip`].
+    round_trip_micros: Arc<AtomicU64>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
 }
@@ -90,7 +94,8 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
     let (commands, command_queue) = mpsc::unbounded_channel();
     let (events, event_queue) = mpsc::unbounded_channel();
     let changes = broadcast::Sender::new(1024);
-    let net = Net::new(id, boot, commands.clone(), changes.clone());
+    let round_trip_micros = Arc::<AtomicU64>::default();
+    let net = Net::new(id, boot, commands.clone(), changes.clone(), round_trip_micros.clone());
     let relayed = events.clone();
     let accept = move |socket| handshake::greet(Box::pin(async { Ok(socket) }), relayed.clone());
     let detours = Detours::start(&net, boot, wire.dialler(), accept);
@@ -114,6 +119,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
         is_behind: false,
         behind_since: None,
         commit_messages: 0,
+        round_trip_micros,
         // Larger than any frame, so that a read always makes progress.
         read_buffer: vec![0; TURN_BYTES + (32 << 10)],
         write_buffer: Vec::new(),
@@ -468,6 +474,17 @@ impl Node {
             }
         }
         dead.into_iter().for_each(|id| self.disconnect(id, io::ErrorKind::TimedOut.into()));
+        self.measure_distance();
+    }
+
+    /// The upper quartile, as a log needs three quarters of its stores.
+    fn measure_distance(&self) {
+        let open = self.peers.values().filter(|peer| matches!(peer.phase, Phase::Open { .. }));
+        let mut trips = Vec::from_iter(open.map(|peer| peer.link.stats(None, &self.shared).round_trip));
+        trips.sort_unstable();
+        if let Some(trip) = trips.get(trips.len() * 3 / 4) {
+            self.round_trip_micros.store(trip.as_micros() as u64, Relaxed);
+        }
     }
 
     fn announce(&self, peer: NodeId, change: PeerChange) {

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use lg_mux::{Call, Lane, Net, NetError};
 use lg_shard::Disk;
@@ -12,7 +11,7 @@ use lg_types::cluster::Control;
 use lg_types::{BootId, HashMap, Host, NodeId, Result, Span, TableId};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::format::{Bounds, Index, Search, from_section};
 use crate::mirror::Mirror;
@@ -25,7 +24,6 @@ use crate::{Cache, Config, Destinations, Filter, Found, Limit, Segment, ShardRef
 const MAX_HEDGES: usize = 32;
 /// Each holds four shards in memory. Those that wait are bounded by the owners' turns at repair.
 const MAX_RESTORES: usize = 4;
-const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Segments {
     pub(crate) host: Arc<Host>,
@@ -46,6 +44,7 @@ pub struct Segments {
     pub(crate) copying: parking_lot::Mutex<BTreeMap<ShardRef, bool>>,
     pub(crate) destinations: parking_lot::Mutex<Vec<Weak<Destinations>>>,
     damage_reports: Arc<AtomicU64>,
+    probes: lg_types::Patience<2000>,
     _upkeep: JoinSet<()>,
 }
 
@@ -91,6 +90,7 @@ impl Segments {
             destinations: Default::default(),
             scan_indexes,
             damage_reports,
+            probes: Default::default(),
             _upkeep: tasks,
         });
         let weak = Arc::downgrade(&segments);
@@ -169,7 +169,7 @@ impl Segments {
     /// Those of `shards` that `store` has lost, or `None` if it does not answer.
     pub async fn lost(&self, store: NodeId, shards: Vec<ShardRef>) -> Option<Vec<ShardRef>> {
         let probe = Probe(self.boot_of(store).ok()?, shards);
-        let sound = timeout(PROBE_PATIENCE, self.ask(store, Lane::Commit, &probe)).await.ok()?.ok()??;
+        let sound = self.probes.wait(self.ask(store, Lane::Commit, &probe)).await?.ok()??;
         Some(probe.1.into_iter().zip(sound).filter_map(|(shard, sound)| (!sound).then_some(shard)).collect())
     }
 

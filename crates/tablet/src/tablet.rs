@@ -33,6 +33,9 @@ const STEP_COST: usize = 8;
 /// tablet left idle for longer pays one more fsync on its next grant.
 const CEILING_LEAD: Duration = Duration::from_secs(1);
 
+/// Where saves are slow the lead grows up to this, or the clock would pass each ceiling before it was saved.
+const MAX_CEILING_LEAD: Duration = Duration::from_secs(60);
+
 /// On a busy node that fsync would set the tail, and a record costs little. So there the ceiling is kept ahead for
 /// this long after a tablet's last use.
 const CEILING_UPKEEP: Duration = Duration::from_secs(10);
@@ -85,6 +88,9 @@ pub struct Tablet {
     /// their own, so a rush of requests that arrive together cannot keep the thread.
     budget: usize,
     saved_ceiling: Timestamp,
+    ceiling_lead: Duration,
+    /// The ceiling whose saving is being timed, and since when.
+    timed_ceiling: Option<(Timestamp, Instant)>,
     /// At first, the ceiling of the owner before.
     last_issued: Timestamp,
     issued_at: Option<Instant>,
@@ -115,6 +121,8 @@ impl Tablet {
             host,
             range: from.range,
             saved_ceiling: from.ledger.ceiling,
+            ceiling_lead: CEILING_LEAD,
+            timed_ceiling: None,
             last_issued: from.ledger.ceiling,
             ledger: from.ledger,
             locks: LockTable::default(),
@@ -437,14 +445,21 @@ impl Tablet {
     }
 
     fn lead_ceiling(&mut self, now: Timestamp) {
-        if self.ledger.ceiling < now.plus(CEILING_LEAD / 2) {
+        if self.ledger.ceiling < now.plus(self.ceiling_lead / 2) {
             self.raise_ceiling(now);
         }
     }
 
     fn raise_ceiling(&mut self, now: Timestamp) {
-        self.log(Entry::Ceiling(now.plus(CEILING_LEAD)));
+        self.log(Entry::Ceiling(now.plus(self.ceiling_lead)));
         self.saving.then(Effect::Ceiling(self.ledger.ceiling));
+        self.timed_ceiling.get_or_insert((self.ledger.ceiling, self.uptime.instant()));
+    }
+
+    /// One long stall says little of the next save, so the lead moves in steps.
+    fn fit_ceiling_lead(&mut self, took: Duration) {
+        let wanted = (3 * took).clamp(self.ceiling_lead / 2, 3 * self.ceiling_lead);
+        self.ceiling_lead = wanted.clamp(CEILING_LEAD, MAX_CEILING_LEAD);
     }
 
     pub fn wake_granted(&mut self, by_save: bool) {
@@ -474,6 +489,9 @@ impl Tablet {
                     self.saved_ceiling
                 );
                 self.saved_ceiling = ceiling;
+                if let Some((_, since)) = self.timed_ceiling.take_if(|(timed, _)| *timed <= ceiling) {
+                    self.fit_ceiling_lead(self.uptime.instant() - since);
+                }
                 self.parked.wake_on_change();
             }
             Effect::Answer(job) => job.answer(),

@@ -33,6 +33,8 @@ pub struct Gateway {
     pub(crate) holders: Holders,
     pub(crate) snapshots: Snapshots,
     pub(crate) unsettled: Unsettled,
+    /// For each question of a search for deadlocks.
+    pub(crate) searches: lg_types::Patience<250>,
     /// Wakes the timer, which stops while there is nothing to renew.
     pub(crate) busy: Notify,
 }
@@ -50,6 +52,7 @@ impl Gateway {
             holders: Holders::default(),
             snapshots: Snapshots::default(),
             unsettled: Unsettled::default(),
+            searches: Default::default(),
             busy: Notify::new(),
         });
         gateway.serve_waits();

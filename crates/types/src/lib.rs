@@ -9,6 +9,7 @@ mod id;
 pub mod invariant;
 mod key;
 mod meters;
+mod patience;
 pub mod release;
 mod say;
 
@@ -18,6 +19,7 @@ pub use host::Host;
 pub use id::{BootId, ClusterId, Epoch, NodeId, RequestId, TableId, TabletId, TxnId};
 pub use key::{Key, KeyRange, Mode, Span};
 pub use meters::{Latencies, Meters};
+pub use patience::Patience;
 pub use say::{list, say};
 
 /// Iterates in the same order on every run, so that a simulator's seed replays exactly.

@@ -40,6 +40,8 @@ const SETTLE: Duration = Duration::from_secs(2);
 /// out, which is no time to pause every tablet that it served.
 const AWAIT_RETURN: Duration = Duration::from_secs(10);
 const EVICT_AFTER: Duration = Duration::from_secs(1);
+/// Longer than a slow write takes to reach the next owner and stall it too.
+const FORGET_EVICTIONS_AFTER: Duration = Duration::from_secs(30);
 /// With this many of a group's members stalled alike, it is the cluster that is slow, and takeovers would add to that.
 const STALLED_ALIKE: usize = 3;
 const EVICT_AMONG_STALLED_AFTER: Duration = Duration::from_secs(15);
@@ -201,7 +203,7 @@ impl Balancer {
             memory.is_weighed |= report.is_some() || now - since >= WARM_UP;
             let stalled = report.is_some_and(|report| report.stalled);
             memory.stalled_since = stalled.then(|| memory.stalled_since.unwrap_or(now).max(since));
-            if !stalled && tablet.is_open() && now - since > REST {
+            if !stalled && tablet.is_open() && now - since > FORGET_EVICTIONS_AFTER {
                 memory.evictions = 0;
             }
             (tablet.id, memory)

@@ -28,6 +28,8 @@ impl Leader {
         let owners: BTreeSet<_> = map.tablets().map(|tablet| tablet.owner.node).collect();
         let linked: BTreeSet<_> = self.net.links().await.into_iter().map(|link| link.peer).collect();
         let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
+        // A node that has no link yet must be dialled and greeted first.
+        let patience = INSPECT_TIMEOUT + 4 * self.net.round_trip();
         let (mut asking, started) = (Vec::new(), Instant::now());
         for (index, node) in live.enumerate() {
             // A thousand handshakes at once would keep the leader from its heartbeats.
@@ -40,7 +42,7 @@ impl Leader {
                 vitals: answer.vitals.before(started.elapsed()),
                 ..answer
             });
-            asking.push(timeout(INSPECT_TIMEOUT, answer).map(move |answer| (node, answer)));
+            asking.push(timeout(patience, answer).map(move |answer| (node, answer)));
         }
         let answers =
             join_all(asking).await.into_iter().filter_map(|(node, answer)| Some((node, answer.ok()?.ok()?)));

@@ -68,6 +68,12 @@ async fn a_write_that_its_owner_declines_happens_once() {
     assert_eq!(lines(&other, "SELECT n FROM t WHERE id = 1 FOR UPDATE NOWAIT").await.unwrap(), ["8"]);
     let error = client.batch_execute("UPDATE t SET n = v::int WHERE id = 1").await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::INVALID_TEXT_REPRESENTATION));
+    let huge = format!("UPDATE t SET n = 0, v = v || $1 WHERE id = 1 RETURNING {}", ["v"; 18].join(", "));
+    let error = client.execute(&huge, &[&"a".repeat(15_000_000)]).await.unwrap_err();
+    assert!(
+        matches!(error.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED | &SqlState::OUT_OF_MEMORY)),
+        "{error:?}"
+    );
     answers("DELETE FROM t WHERE id = 1 RETURNING n || v", "8").await;
     assert_eq!(lines(&other, "SELECT count(*) FROM t").await.unwrap(), ["0"]);
 }

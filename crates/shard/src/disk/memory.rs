@@ -28,6 +28,7 @@ struct State {
     files: BTreeMap<String, File>,
     rng: fastrand::Rng,
     sync_time: Duration,
+    least_sync_time: Duration,
     full: bool,
     reads_fail: bool,
     fail_next_sync: bool,
@@ -51,6 +52,7 @@ impl MemoryDisk {
             files: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
             sync_time: Duration::ZERO,
+            least_sync_time: Duration::ZERO,
             full: false,
             reads_fail: false,
             fail_next_sync: false,
@@ -149,6 +151,10 @@ impl MemoryDisk {
         self.state.lock().sync_time = time;
     }
 
+    pub fn set_least_sync_time(&self, time: Duration) {
+        self.state.lock().least_sync_time = time;
+    }
+
     /// Whether the next sync fails, which stops the disk until its next crash.
     pub fn set_failing(&self, failing: bool) {
         self.state.lock().fail_next_sync = failing;
@@ -161,7 +167,7 @@ impl MemoryDisk {
     async fn await_sync(&self) -> io::Result<MutexGuard<'_, State>> {
         let time = {
             let state = &mut *self.state.lock();
-            state.sync_time.mul_f64(state.rng.f64())
+            state.sync_time.mul_f64(state.rng.f64()).max(state.least_sync_time)
         };
         if time >= Duration::from_millis(1) {
             tokio::time::sleep(time).await;

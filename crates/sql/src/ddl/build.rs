@@ -39,7 +39,7 @@ pub(super) struct Build {
     rows: usize,
 }
 
-async fn snapshot_of(reader: &mut lg_txn::Session, id: TableId) -> Result<Snapshot> {
+pub(super) async fn snapshot_of(reader: &mut lg_txn::Session, id: TableId) -> Result<Snapshot> {
     reader.snapshot(&[(lg_txn::Table::system(id), KeyRange::default())]).await
 }
 
@@ -67,11 +67,15 @@ impl Build {
             let (rest, began) = (vec![Span::Range(KeyRange { start, end: None })], Instant::now());
             let reading = Reading { snapshot: Some(self.snapshot.clone()), ..Reading::default() };
             let mut scan = self.reader.scan(self.storage(), rest, reading).await?;
-            while self.done.end.is_some() && began.elapsed() < SNAPSHOT_AGE {
+            // A round takes at least one page, however long that was in coming.
+            loop {
                 let page = scan.next(usize::MAX).await?.unwrap_or_default();
                 (self.done.end, self.rows) = (page.last().map(|(key, _)| key.next()), self.rows + page.len());
                 for (entries, (_, fill)) in self.entries(&page)?.into_iter().zip(&mut self.fills) {
                     fill.add(entries.into_iter()).await?;
+                }
+                if self.done.end.is_none() || began.elapsed() >= SNAPSHOT_AGE {
+                    break;
                 }
             }
             self.advance().await?;

@@ -8,11 +8,14 @@ use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Editor;
+use super::build::snapshot_of;
 
 /// How long it waits before it lets the writers behind it pass, and how long they then have.
 const TURN: Duration = Duration::from_millis(500);
 /// A table may never be free for that long, so after this many turns it waits twice as long, and so on.
 const TURNS_TO_DOUBLE: u32 = 20;
+/// An owner that takes longer is being replaced, which says nothing of the next request.
+const LONGEST_TRIAL: Duration = Duration::from_secs(3);
 
 pub(super) struct Courtesy {
     turns: u32,
@@ -42,7 +45,7 @@ impl Editor<'_> {
         self.lease_catalog().await?;
         let left = |deadline: Instant| Wait::For(deadline.saturating_duration_since(Instant::now()));
         let turn = if self.is_first {
-            TURN * (1 << (courtesy.turns / TURNS_TO_DOUBLE).min(10))
+            TURN * (1 << (courtesy.turns / TURNS_TO_DOUBLE).min(10)) + self.time_to_lease(id).await
         } else {
             Duration::MAX
         };
@@ -57,6 +60,15 @@ impl Editor<'_> {
                 Ok(false)
             }
         }
+    }
+
+    /// About how long the table's lease takes when nobody is in the way. A snapshot needs the same messages and
+    /// saves, but of all tablets at once.
+    async fn time_to_lease(&self, id: TableId) -> Duration {
+        let (node, began) = (&self.session.node, Instant::now());
+        let _ = timeout(LONGEST_TRIAL, snapshot_of(&mut node.gateway.session(""), id)).await;
+        let tablets = node.control.map().tables.get(&id).map_or(0, |tablets| tablets.len() as u32);
+        2 * (began.elapsed() + tablets * node.net.round_trip())
     }
 
     /// Ends its leases, which it can only if its transaction has nothing else to lose.

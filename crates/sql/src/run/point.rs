@@ -1,7 +1,7 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
 use lg_query::plan::RowLock;
-use lg_types::{Error, Key, Result, SqlState, Token};
+use lg_types::{Error, Key, Result, SqlState, Token, error};
 use lg_value::{Change, Encoded, Outcome, Row, Type, Value, Write};
 
 use super::insert::stable_values;
@@ -9,6 +9,9 @@ use super::{Arguments, Count, Output, Values, write};
 use crate::heavy::LIGHT_BYTES;
 use crate::program::{Body, Point, Program, Stored};
 use crate::session::Session;
+
+/// The row is encoded whole, and only after the commit. So one that few nodes have room for is refused before it.
+const MAX_RETURNED_BYTES: usize = 256 << 20;
 
 impl Arguments {
     fn over_stored<'a>(&'a self, stored: &'a Stored, row: &'a Row) -> Encoded<'a> {
@@ -169,10 +172,18 @@ impl Session {
             let outcome = change.run(&stored.layout, row.as_ref())?;
             Ok(written(command, returns, self.keep(stored, key, outcome)?))
         });
-        tokio::select! {
+        let output = tokio::select! {
             biased;
-            done = in_session => done,
-            cause = interrupt => Err(cause),
+            done = in_session => done?,
+            cause = interrupt => return Err(cause),
+        };
+        if output.rows.iter().flatten().map(Value::bytes).sum::<usize>() > MAX_RETURNED_BYTES {
+            return Err(error!(
+                LIMIT_EXCEEDED,
+                "a one-row write may return at most {} MiB",
+                MAX_RETURNED_BYTES >> 20
+            ));
         }
+        Ok(output)
     }
 }

@@ -125,7 +125,9 @@ pub async fn log_ended(slot: &Arc<Slot>) -> String {
 async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
     let (info, (give_up, mut given_up)) = (&slot.info, tokio::sync::mpsc::channel(1));
     let delayed = |delay: Delay| {
-        let (map, Delay::Awaiting(nodes) | Delay::Lost(nodes)) = (node.control.map(), &delay);
+        let (map, Delay::Awaiting(nodes) | Delay::Lost(nodes)) = (node.control.map(), &delay) else {
+            return slot.clear_trouble();
+        };
         let (loss, is_lost) = (Loss::of_log(info, nodes.clone()), matches!(delay, Delay::Lost(_)));
         if let Some(above) = forfeit::is_wished(slot.wish().as_ref(), &loss, &map).filter(|_| is_lost) {
             let _ = give_up.try_send(above);

@@ -18,7 +18,7 @@ use lg_log::Logs;
 use lg_mux::Net;
 use lg_rows::{InUse, Storage};
 use lg_types::cluster::{ClusterMap, Control, TabletInfo, Wish};
-use lg_types::{HashMap, Host, TabletId};
+use lg_types::{HashMap, Host, Patience, TabletId};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -45,6 +45,8 @@ struct Node {
     slots: Mutex<HashMap<TabletId, Arc<Slot>>>,
     /// Over all its tablets.
     requests_per_second: AtomicU32,
+    /// How long paused tablets wait for their successors' first records before they give up.
+    recuts: Patience<2000>,
 }
 
 impl Tablets {
@@ -56,8 +58,9 @@ impl Tablets {
         storage: Arc<Storage>,
         config: Config,
     ) -> Tablets {
-        let (slots, requests_per_second) = Default::default();
-        let node = Arc::new(Node { host, net, control, logs, storage, config, slots, requests_per_second });
+        let (slots, requests_per_second, recuts) = Default::default();
+        let node =
+            Arc::new(Node { host, net, control, logs, storage, config, slots, requests_per_second, recuts });
         node.serve_all();
         Tablets { follower: tokio::spawn(node.clone().follow()), node }
     }

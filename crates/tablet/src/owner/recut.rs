@@ -5,12 +5,11 @@
 //! it really has, they get new epochs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lg_rows::Rows;
 use lg_types::cluster::{Command, TabletInfo};
 use lg_types::{Key, KeyRange, TableId, TabletId};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Node;
 use super::lifecycle::{hand_over, log_ended, propose, reassign, start_log, unless_over};
@@ -18,9 +17,6 @@ use super::slot::Slot;
 use crate::ledger::clip;
 use crate::record::TxnLeases;
 use crate::tablet::{Inheritance, Tablet};
-
-/// How long paused tablets wait for their successors' first records before they give up.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Leases are copied in one step, so a tablet that has more waits.
 pub const MAX_LEASES: usize = 200_000;
@@ -50,7 +46,7 @@ pub async fn recut(node: &Node, old: &[Arc<Slot>], cuts: Vec<Key>) -> Vec<Arc<Sl
         futures::future::try_join_all(slots.iter().map(saved)).await.ok().map(|_| new)
     };
     // A new tablet that is stuck is not in the map, so control would never hear of it.
-    if let Some(Ok(Some(new))) = unless_over(node, first, timeout(PATIENCE, prepare)).await {
+    if let Some(Some(Some(new))) = unless_over(node, first, node.recuts.wait(prepare)).await {
         let epochs = old.iter().map(|slot| (slot.info.id, slot.info.epoch)).collect();
         propose(node, Command::Recut { table, old: epochs, cuts, new }).await;
         let now = node.control.map().tablet_at(table, &first.info.range.start).map(|now| now.id);

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, HashSet, KeyRange, RequestId, Timestamp};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Node;
 use super::slot::Slot;
@@ -20,14 +20,15 @@ use crate::protocol::{Inquire, Op, OpenPrepares, Request, Vote};
 use crate::tablet::Tablet;
 
 /// A question that goes unanswered is asked again, of whoever owns those keys by then.
-const PATIENCE: Duration = Duration::from_secs(1);
+type Patience = lg_types::Patience<1000>;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Each round costs one message to every tablet that shared a transaction with this one since the last.
 const FORGET_EVERY: Duration = Duration::from_secs(2);
 
 /// Decides the prepares whose gateway has gone quiet.
 pub async fn resolve_prepares(node: &Node, slot: &Arc<Slot>) -> Infallible {
-    let mut asking = HashSet::default();
+    let (mut asking, patience) = (HashSet::default(), &Patience::default());
     let mut inquiries = FuturesUnordered::new();
     loop {
         let overdue = |tablet: &mut Tablet| {
@@ -49,10 +50,10 @@ pub async fn resolve_prepares(node: &Node, slot: &Arc<Slot>) -> Infallible {
                 for (id, participants) in overdue {
                     asking.insert(id);
                     inquiries.push(async move {
-                        match verdict(node, id, &participants).await {
+                        match verdict(node, id, &participants, patience).await {
                             // Not at once: a deposed owner may hear "refused" from those who have forgotten.
                             Some(commit) => drop(slot.with(|tablet| tablet.decide(id, commit, false))),
-                            None => tokio::time::sleep(PATIENCE / 10).await,
+                            None => tokio::time::sleep(ASK_AGAIN_AFTER).await,
                         }
                         id
                     });
@@ -63,9 +64,14 @@ pub async fn resolve_prepares(node: &Node, slot: &Arc<Slot>) -> Infallible {
 }
 
 /// The commit's timestamp or `None` to abort, unless a vote that matters is still unknown.
-async fn verdict(node: &Node, id: RequestId, participants: &Participants) -> Option<Option<Timestamp>> {
+async fn verdict(
+    node: &Node,
+    id: RequestId,
+    participants: &Participants,
+    patience: &Patience,
+) -> Option<Option<Timestamp>> {
     let tablets = node.tablets_of(&[participants]).await?;
-    let votes = node.ask_all(&tablets, Inquire { id }).await;
+    let votes = node.ask_all(&tablets, Inquire { id }, patience).await;
     let committed = |vote: &_| if let Some(Some(Vote::Committed(at))) = vote { Some(*at) } else { None };
     if let Some(at) = votes.iter().find_map(committed) {
         return Some(Some(at));
@@ -81,7 +87,7 @@ async fn verdict(node: &Node, id: RequestId, participants: &Participants) -> Opt
 
 /// Lets go of committed prepares that no other participant still has open.
 pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
-    let mut last_round = Instant::now();
+    let (mut last_round, patience) = (Instant::now(), Patience::default());
     loop {
         let due = |tablet: &mut Tablet| {
             let gap = match tablet.ledger.committed.len() {
@@ -97,7 +103,7 @@ pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
         last_round = Instant::now();
         let all: Vec<_> = committed.values().map(|(_, participants)| participants).collect();
         let Some(tablets) = node.tablets_of(&all).await else { continue };
-        let answers = node.ask_all(&tablets, OpenPrepares).await;
+        let answers = node.ask_all(&tablets, OpenPrepares, &patience).await;
         let (mut open, mut silent) = (HashSet::default(), Vec::new());
         for (tablet, answer) in tablets.iter().zip(answers) {
             match answer {
@@ -144,15 +150,20 @@ impl Node {
         Some(tablets.into_values().cloned().collect())
     }
 
-    async fn ask_all<O: Op + Clone>(&self, tablets: &[Arc<TabletInfo>], op: O) -> Vec<Option<O::Output>> {
-        let questions: Vec<_> = tablets.iter().map(|tablet| self.ask(tablet, op.clone())).collect();
+    async fn ask_all<O: Op + Clone>(
+        &self,
+        tablets: &[Arc<TabletInfo>],
+        op: O,
+        patience: &Patience,
+    ) -> Vec<Option<O::Output>> {
+        let questions: Vec<_> = tablets.iter().map(|tablet| self.ask(tablet, op.clone(), patience)).collect();
         join_all(questions).await
     }
 
-    async fn ask<O: Op>(&self, tablet: &TabletInfo, op: O) -> Option<O::Output> {
+    async fn ask<O: Op>(&self, tablet: &TabletInfo, op: O, patience: &Patience) -> Option<O::Output> {
         let request = Request::to(tablet, self.host.clock.now(), op);
         let reply = self.net.call(tablet.owner.node, Lane::Commit, &request);
-        let response = timeout(PATIENCE, reply).await.ok()?.ok()?;
+        let response = patience.wait(reply).await?.ok()?;
         self.host.clock.observe(response.clock);
         response.result.ok()
     }

@@ -20,6 +20,8 @@ const MAX_HELD: usize = 65_536;
 
 /// The log calls itself stuck after half a second, and control wants to hear of a second.
 const STALL: Duration = Duration::from_millis(500);
+/// A long link starts with a small window, so the first bulk on it takes up to this many round trips more.
+const STALL_ROUND_TRIPS: u32 = 20;
 
 /// Control repeats a wish for as long as it means it.
 const WISH_TERM: Duration = Duration::from_secs(2);
@@ -158,13 +160,18 @@ impl Slot {
         self.state.lock().set_trouble(Some(&why));
     }
 
+    pub fn clear_trouble(&self) {
+        self.state.lock().set_trouble(None);
+    }
+
     pub fn set_lost_log(&self, loss: Option<Loss>, map: Arc<ClusterMap>) {
         self.state.lock().lost_log = loss.map(|loss| (loss, map));
     }
 
     pub(super) fn report(&self, node: &Node, map: &ClusterMap) -> TabletReport {
         let state = self.state.lock();
-        let stalled = state.trouble.as_ref().is_some_and(|(_, since)| since.elapsed() >= STALL);
+        let stall = STALL + STALL_ROUND_TRIPS * node.net.round_trip();
+        let stalled = state.trouble.as_ref().is_some_and(|(_, since)| since.elapsed() >= stall);
         let trouble = state.trouble.as_ref().map(|(why, _)| why.clone());
         let Some(tablet) = &state.tablet else {
             let trouble = trouble.or_else(|| Some("it is changing owner".into()));

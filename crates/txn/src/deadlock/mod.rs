@@ -14,9 +14,7 @@ use lg_mux::{Call, Lane};
 use lg_tablet::protocol::{Blockers, Op, Suspects, Untangle, WaitsAmong, WaitsFor};
 use lg_types::{HashMap, KeyRange, NodeId, TableId, TxnId};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
-use crate::gateway::TICK;
 use crate::{Gateway, Table};
 
 /// Keys at whose tablets a transaction may be waiting.
@@ -89,22 +87,22 @@ impl Gateway {
                     false
                 });
             }
-            let ask = |(node, txns)| timeout(TICK, self.net.call(node, Lane::Commit, &WaitingAt(txns)));
+            let ask = |(node, txns)| self.searches.wait(self.net.call(node, Lane::Commit, &WaitingAt(txns)));
             let answers = join_all(new.into_iter().map(ask)).await;
             done = reached.len();
-            reached.extend(answers.into_iter().filter_map(|answer| answer.ok()?.ok()).flatten());
+            reached.extend(answers.into_iter().filter_map(|answer| answer?.ok()).flatten());
             waits.extend(reached[done..].iter().map(|(txn, _)| (*txn, true)));
         }
         met_twice.then_some(reached)
     }
 
-    /// Leaves out owners that are slow to answer. Their suspects will be named again.
+    /// Leaves out owners that are slow to answer. Their suspects will be named again, and then they get longer.
     async fn gather<T: Ord, O: Op<Output = Vec<T>> + Clone>(
         &self,
         asks: impl Iterator<Item = (Keys, O)>,
     ) -> BTreeSet<T> {
         let ask = async |((table, range), op): (Keys, O)| {
-            timeout(TICK, self.ask_each(Table::system(table), &range, |_| op.clone())).await.ok()?.ok()
+            self.searches.wait(self.ask_each(Table::system(table), &range, |_| op.clone())).await?.ok()
         };
         join_all(asks.map(ask)).await.into_iter().flatten().flatten().flatten().collect()
     }
