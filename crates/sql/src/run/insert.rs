@@ -1,8 +1,8 @@
 //! Runs `INSERT`, with or without `ON CONFLICT`.
 
 use lg_query::plan::{OnConflict, RowLock};
-use lg_txn::Locking;
-use lg_types::{HashSet, Key, Result, error};
+use lg_txn::{Isolation, Locking};
+use lg_types::{HashMap, HashSet, Key, Result, error};
 use lg_value::{Env, Expr, Inputs, Kind, Row, Value};
 
 use super::eval::is_whole_row;
@@ -163,6 +163,7 @@ impl Session {
         let (stored, locking) =
             (&writing.stored, Locking { to_fill: true, ..self.locking(RowLock::TO_WRITE) });
         rows.iter().try_for_each(|row| self.check(writing, row, arguments))?;
+        self.lease_likely_rows(stored, on_conflict, &rows, locking).await?;
         // With these held, the rows below are decided without further round trips.
         for &arbiter in &on_conflict.arbiters {
             let (storage, keys): (Vec<_>, Vec<_>) =
@@ -206,6 +207,36 @@ impl Session {
             self.txn.take_owed(self.patience()).await?;
         }
         Ok(())
+    }
+
+    /// Every other writer leases a row before its index entries, so an upsert that began with those would deadlock
+    /// with them. It first looks which rows it is going to write.
+    async fn lease_likely_rows(
+        &mut self,
+        stored: &Stored,
+        on_conflict: &OnConflict,
+        rows: &[Values],
+        locking: Locking,
+    ) -> Result<()> {
+        let Some(&Some(arbiter)) = on_conflict.arbiters.first() else { return Ok(()) };
+        // There the look would itself lease the entries.
+        if self.transaction.isolation() == Isolation::Serializable {
+            return Ok(());
+        }
+        let index = &stored.table.indexes[arbiter];
+        let wanted: Vec<_> = rows.iter().map(|row| index::unique_key(index, row)).collect();
+        let keys = wanted.iter().flatten().cloned().collect();
+        let found: HashMap<_, _> =
+            self.txn.get_all(index::storage(index), keys, None).await?.into_iter().collect();
+        let mut likely = Vec::new();
+        for (row, wanted) in rows.iter().zip(&wanted) {
+            match wanted.as_ref().and_then(|key| found.get(key)) {
+                Some(entry) if on_conflict.update.is_some() => likely.push(index::row_key(entry)?),
+                Some(_) => {}
+                None => likely.push(stored.layout.key_of(row)),
+            }
+        }
+        self.lease_keys(stored.storage(), likely.iter(), locking).await.map(drop)
     }
 
     /// The key of a row that `proposed` clashes with.

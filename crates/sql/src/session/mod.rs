@@ -338,6 +338,7 @@ impl Session {
                 return Err(error);
             } else if (alone || first)
                 && (outdated || lost_a_lease(&error, level) || error.state == SqlState::CONTENDED)
+                || alone && error.state == SqlState::DEADLOCK
             {
                 Box::pin(self.restart_transaction()).await;
                 if let Some(draft) = self.transaction.draft.take() {
