@@ -172,8 +172,10 @@ impl Segments {
             };
             state = if error.state == SqlState::DISK_FULL { error.state } else { state };
             cause = format!(" (node {}: {})", segment.stores[position], error.message);
+            // The map does not tell which disks have room, so every full one may refuse once.
+            let is_news = error.state == SqlState::DISK_FULL && !shunned.contains(&segment.stores[position]);
             shunned.extend(stores[position].take());
-            failures += 1;
+            failures += usize::from(!is_news);
         }
         Ok(segment)
     }

@@ -192,6 +192,18 @@ async fn a_flush_needs_six_synced_stores_and_uses_spares() {
     cluster.check(&table).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_flush_finds_the_few_disks_that_have_room() {
+    let (mut cluster, mut table) = loaded(6).await;
+    for node in (9..=40).map(NodeId) {
+        cluster.disks.insert(node, lg_shard::MemoryDisk::new(node.0.into()));
+        cluster.boot(node).await;
+    }
+    (1..=34).for_each(|node| cluster.disks[&NodeId(node)].set_full(true));
+    cluster.load(1000..1100, &mut table).await;
+    cluster.check(&table).await.unwrap();
+}
+
 /// On a real disk each would keep one of the threads that the node needs to open its tablets.
 #[tokio::test(start_paused = true)]
 async fn only_a_few_shards_wait_on_a_disk_that_hangs() {
