@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use futures::future::try_join_all;
 use lg_mux::Lane;
 use lg_tablet::protocol::{Now, Pin, SNAPSHOT_TERM};
-use lg_types::{KeyRange, Result, SqlState, TableId, Timestamp};
+use lg_types::{KeyRange, Result, SqlState, TableId, Timestamp, error};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -19,11 +19,24 @@ struct Taken {
     at: Timestamp,
     ranges: Vec<(TableId, KeyRange)>,
     is_guess: bool,
+    /// It was meant for every table, but the map may have lacked some.
+    is_partial: bool,
 }
 
 impl Snapshot {
     pub(crate) fn is_guess(&self) -> bool {
         self.0.is_guess
+    }
+
+    /// Fails if it may lack writes to `table` that were acknowledged before it was taken.
+    pub(crate) fn check_covers(&self, table: TableId) -> Result<()> {
+        if self.0.is_partial && !self.0.ranges.iter().any(|(asked, _)| *asked == table) {
+            return Err(error!(
+                SERIALIZATION_FAILURE,
+                "this node did not know the table when the snapshot was taken"
+            ));
+        }
+        Ok(())
     }
 
     pub fn at(&self) -> Timestamp {
@@ -45,10 +58,19 @@ impl Gateway {
     /// A snapshot for a few quick scans, which costs no round trip. A scan that meets a later write cannot tell
     /// whether that was acknowledged first, and fails with `SNAPSHOT_TOO_OLD`.
     pub fn guess_snapshot(&self) -> Snapshot {
-        Snapshot(Arc::new(Taken { at: self.host.clock.now(), ranges: Vec::new(), is_guess: true }))
+        Snapshot(Arc::new(Taken {
+            at: self.host.clock.now(),
+            ranges: Vec::new(),
+            is_guess: true,
+            is_partial: false,
+        }))
     }
 
     pub(crate) async fn snapshot_of(&self, ranges: Vec<(TableId, KeyRange)>) -> Result<Snapshot> {
+        self.take_snapshot(ranges, false).await
+    }
+
+    async fn take_snapshot(&self, ranges: Vec<(TableId, KeyRange)>, is_partial: bool) -> Result<Snapshot> {
         let clocks = ranges.iter().map(|(table, range)| async {
             match self.ask_each(Table::system(*table), range, |_| Now).await {
                 // Dropped meanwhile. Whoever reads it will hear so.
@@ -59,7 +81,7 @@ impl Gateway {
         for clock in try_join_all(clocks).await?.into_iter().flatten() {
             self.host.clock.observe(clock);
         }
-        let taken = Arc::new(Taken { at: self.host.clock.now(), ranges, is_guess: false });
+        let taken = Arc::new(Taken { at: self.host.clock.now(), ranges, is_guess: false, is_partial });
         self.snapshots.0.lock().push((Arc::downgrade(&taken), Instant::now()));
         self.busy.notify_one();
         Ok(Snapshot(taken))
@@ -67,9 +89,9 @@ impl Gateway {
 
     pub(crate) async fn snapshot_of_everything(&self) -> Result<Snapshot> {
         // A table that this node has not heard of yet would be left unasked.
-        let _ = self.control.refresh().await;
+        let is_partial = self.control.refresh().await.is_err();
         let tables = self.control.map().tables.keys().map(|&table| (table, KeyRange::default())).collect();
-        let snapshot = self.snapshot_of(tables).await?;
+        let snapshot = self.take_snapshot(tables, is_partial).await?;
         // At once, since a tablet that moves takes along only the snapshots that it has heard of.
         self.pin(&snapshot.0);
         Ok(snapshot)
