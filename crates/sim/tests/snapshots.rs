@@ -34,7 +34,7 @@ async fn start(network: &MemoryNetwork, id: u16) -> Node {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_table_that_its_node_had_not_heard_of_is_not_shown_as_empty() {
+async fn a_table_that_its_node_had_not_heard_of_is_refused() {
     let network = MemoryNetwork::new(1);
     let nodes = join_all((1..=8).map(|id| start(&network, id))).await;
     sleep(5 * SECOND).await;

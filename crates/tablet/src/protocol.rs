@@ -243,6 +243,8 @@ pub struct Locked {
     pub page: Page,
     /// No change of a row's key has become visible in this tablet since then.
     pub rekeyed: Timestamp,
+    /// When this owner last freed the leases of a commit that [locked the table](Writes::locks_table).
+    pub table_unlocked: Timestamp,
 }
 
 /// Keeps a place in line for a [`Lock`] of this span that is still at an earlier tablet. [`Unlock`] gives it up.
@@ -340,9 +342,17 @@ pub struct Writes {
     pub layout: Option<Layout>,
     /// The transaction changed the key of some row in this table.
     pub rekeys: bool,
+    /// The transaction ran `LOCK TABLE` on this table.
+    pub locks_table: bool,
     /// The positions in `rows` whose leases it has yet to take, each with whether the key must have no row.
     /// It waits only briefly, and only for writes that are being saved. Otherwise it fails as [`contended`].
     pub takes: Vec<(u32, bool)>,
+    /// Those rows were computed from this time on. If a `LOCK TABLE` has ended since, it fails as [`table_was_locked`].
+    pub relies_since: Option<Timestamp>,
+}
+
+pub fn table_was_locked() -> Error {
+    Error::new(SqlState::CONTENDED, "could not serialize access due to a concurrent LOCK TABLE")
 }
 
 pub fn contended() -> Error {
@@ -397,6 +407,8 @@ pub struct Apply {
     pub under: Option<Hold>,
     pub wait: Wait,
     pub change: Change,
+    /// As [`Writes::relies_since`].
+    pub relies_since: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -82,6 +82,10 @@ pub struct Tablet {
     pub rekeyed: Timestamp,
     /// The undecided or unsaved writers that may change a row's key.
     pub rekeying: Vec<Holder>,
+    /// See [`Locked::table_unlocked`](crate::protocol::Locked::table_unlocked).
+    pub table_unlocked: Timestamp,
+    /// The undecided or unsaved commits that have locked the table.
+    pub table_lockers: Vec<Holder>,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
     expired: BTreeMap<(NodeId, Option<Arc<str>>), u32>,
     /// What is left of its [`SLICE`]. Only a tick or news from the log renews it, and those run in tasks of
@@ -118,6 +122,8 @@ impl Tablet {
         let mut tablet = Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
+            table_unlocked: Timestamp::MIN,
+            table_lockers: Vec::new(),
             host,
             range: from.range,
             saved_ceiling: from.ledger.ceiling,
@@ -363,6 +369,9 @@ impl Tablet {
         if self.rekeying.contains(&holder) {
             self.rekeying.retain(|other| *other != holder);
             self.rekeyed = self.host.clock.now();
+        }
+        if self.table_lockers.extract_if(.., |other| *other == holder).count() > 0 {
+            self.table_unlocked = self.host.clock.now();
         }
         self.locks.end(holder);
         self.parked.wake_for(holder, by_save);

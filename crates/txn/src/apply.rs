@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use lg_tablet::protocol::{Applied, Apply, Count, Hold, Wait};
-use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Token, TxnId};
+use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Timestamp, Token, TxnId};
 use lg_value::Change;
 
 use crate::deadline::{Deadline, Overdue};
@@ -53,7 +53,7 @@ impl Session {
             return Err(write_under_shared_lease());
         }
         let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
-        let asking = Asking { session: self.number, under, wait };
+        let asking = Asking { session: self.number, under, wait, relies_since: self.statement.relies_since };
         let apply = pin!(self.gateway.apply(table, key, change, asking, cancel));
         let applied = self.attached.guard(token.as_slice(), apply).await?;
         if let Some(token) = token.filter(|_| change.plan.releases && applied.affected) {
@@ -75,6 +75,7 @@ struct Asking {
     session: u32,
     under: Option<Hold>,
     wait: Wait,
+    relies_since: Option<Timestamp>,
 }
 
 impl Gateway {
@@ -89,7 +90,7 @@ impl Gateway {
         table: Table,
         key: &Key,
         change: &Change,
-        Asking { session, under, wait }: Asking,
+        Asking { session, under, wait, relies_since }: Asking,
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
         let identity = Identity::new(self);
@@ -103,6 +104,7 @@ impl Gateway {
                 under: under.clone(),
                 wait: if cancelled.load(Relaxed) { Wait::For(Duration::ZERO) } else { deadline.left() },
                 change: change.clone(),
+                relies_since,
             }
         };
         let asked = pin!(self.ask(Route::saving(table), key, request));

@@ -40,6 +40,8 @@ pub(crate) struct Owed {
     pub table: Table,
     rivals: Rivals,
     pub keys: FewMap<Key, bool>,
+    /// See [`Session::rely_since`]. It is that of the first statement to owe any.
+    pub relies_since: Option<Timestamp>,
 }
 
 /// The keys that should have had no row.
@@ -75,7 +77,8 @@ impl Session {
             Box::pin(self.vouch_for(Timestamp::MIN)).await?;
         }
         for Claims { table, rivals, keys } in later {
-            let new = || Box::new(Owed { table, rivals, keys: FewMap::default() });
+            let relies_since = self.statement.relies_since;
+            let new = || Box::new(Owed { table, rivals, keys: FewMap::default(), relies_since });
             let owed = self.txn.footprint(table.id).owed.get_or_insert_with(new);
             owed.rivals = owed.rivals.max(rivals);
             owed.keys.extend(keys);
@@ -85,6 +88,9 @@ impl Session {
 
     /// Takes the leases that are owed. Fails with `CONTENDED` if a key has a row that should not.
     pub async fn take_owed(&mut self, wait: Wait) -> Result<()> {
+        let since =
+            self.txn.tables.values().filter_map(|footprint| footprint.owed.as_ref()?.relies_since).min();
+        let outer = std::mem::replace(&mut self.statement.relies_since, since);
         let owed = self.txn.tables.values_mut().filter_map(|footprint| footprint.owed.take());
         let claims = |owed: Box<Owed>| Claims {
             table: owed.table,
@@ -93,7 +99,9 @@ impl Session {
         };
         let all = owed.map(claims).collect();
         // Separate statements would have met at their first key, so these must too.
-        if self.take_in_rounds(all, wait, true).await?.is_empty() { Ok(()) } else { Err(contended()) }
+        let occupied = self.take_in_rounds(all, wait, true).await;
+        self.rely_since(outer);
+        if occupied?.is_empty() { Ok(()) } else { Err(contended()) }
     }
 
     /// Leaves only the keys that no explicit lease covers.
@@ -138,7 +146,7 @@ impl Session {
 
     /// No round asks for two tables in which there may be rivals.
     async fn take_in_rounds(&mut self, mut all: Vec<Claims>, wait: Wait, in_order: bool) -> Result<Occupied> {
-        let (mut occupied, mut newest) = (Vec::new(), Timestamp::MIN);
+        let (mut occupied, mut newest, mut in_time) = (Vec::new(), Timestamp::MIN, Ok(()));
         while !all.is_empty() {
             all.sort_unstable_by_key(|claims| (claims.rivals, claims.table.id));
             let contested = all.iter().find(|claims| claims.rivals != Rivals::None);
@@ -179,6 +187,7 @@ impl Session {
             let grants = holder.wait(self.number, deadline, pin!(try_join_all(asks))).await??;
             for (Claims { table, keys, .. }, grants) in round.into_iter().zip(grants) {
                 for (leg, grant) in grants {
+                    in_time = in_time.and(self.check_not_overtaken(table.id, &grant));
                     let footprint = self.note_grant(table, &grant);
                     for span in leg.items {
                         if !footprint.holds(span, Mode::Exclusive) {
@@ -195,6 +204,7 @@ impl Session {
                     }
                 }
             }
+            in_time.clone()?;
         }
         if self.txn.isolation == Isolation::Serializable {
             Box::pin(self.vouch_for(newest)).await?;

@@ -23,6 +23,7 @@ pub(crate) struct Footprint {
     pub writes: FewMap<Key, Option<Row>>,
     pub layout: Option<Box<Layout>>,
     pub rekeys: bool,
+    pub locks_table: bool,
     /// The latest saved write of the keys that it has leased, as far as it has read them.
     pub newest: Timestamp,
     pub owed: Option<Box<Owed>>,
@@ -112,6 +113,8 @@ impl Footprint {
             rows,
             layout: self.layout.as_deref().cloned(),
             rekeys: self.rekeys,
+            locks_table: self.locks_table,
+            relies_since: self.owed.as_ref().and_then(|owed| owed.relies_since),
         }
     }
 }

@@ -36,6 +36,7 @@ mod route;
 mod session;
 mod snapshot;
 mod statement;
+mod table_lock;
 mod vouch;
 
 pub use acquire::Terms;
@@ -44,7 +45,7 @@ pub use deadline::went_unanswered;
 pub use explicit::LeaseName;
 pub use first_free::Candidates;
 pub use gateway::Gateway;
-pub use lg_tablet::protocol::{Applied, Count, Wait};
+pub use lg_tablet::protocol::{Applied, Count, Wait, table_was_locked};
 pub use lock::{Locked, Locking};
 pub use lost::Heir;
 pub use read::{Reading, Scan};

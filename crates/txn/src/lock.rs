@@ -187,11 +187,12 @@ impl Session {
                 progress.locked.skipped.extend(spans.iter().filter_map(|span| span.clip(&rest)));
             }
         }
+        let in_time = grants.first().map_or(Ok(()), |(_, grant)| self.check_not_overtaken(table.id, grant));
         for (leg, grant) in grants {
             self.record(table, &leg, grant, locking, progress);
         }
         progress.locked.skipped.sort_by(|a, b| a.start().cmp(b.start()));
-        Ok(())
+        in_time
     }
 
     pub(crate) fn note_grant(&mut self, table: Table, grant: &Grant) -> &mut Footprint {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lg_types::{Span, TableId, Token};
+use lg_types::{Span, TableId, Timestamp, Token};
 use smallvec::SmallVec;
 use tokio::time::timeout;
 
@@ -17,6 +17,8 @@ pub(crate) struct Statement {
     pub writes: bool,
     /// It writes, and has released every lease that the connection has.
     pub has_released_all: bool,
+    /// See [`Session::rely_since`].
+    pub relies_since: Option<Timestamp>,
     asked: SmallVec<[Asked; 1]>,
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use lg_query::{Effect, Results, Yields};
+use lg_txn::table_was_locked;
 use lg_types::{Result, Timestamp};
 use lg_value::Value;
 
@@ -35,7 +36,13 @@ impl Session {
         }
     }
 
-    /// Starts again if a row may have moved. It keeps its leases, so fewer rows can do that each time.
+    /// What the statement reads from `now` on, and its sequence values, must be newer than a `LOCK TABLE` that it meets.
+    pub fn rely_from(&mut self, now: Timestamp) {
+        self.txn.rely_since(Some(now));
+    }
+
+    /// Starts again if a row may have moved, or `LOCK TABLE` has overtaken it. It keeps its leases, so fewer can
+    /// do that each time.
     pub(super) async fn run_in_batches(
         &mut self,
         program: &Program,
@@ -45,17 +52,17 @@ impl Session {
         let bookmark = self.bookmark();
         loop {
             let mut execution = self.execution(arguments);
+            self.rely_from(execution.began);
             let result = if program.stages.is_empty() {
                 self.run_body(&program.body, &execution).await
             } else {
                 Box::pin(self.run_stages(program, &mut execution)).await
             };
+            self.txn.rely_since(None);
             match result {
-                Err(error)
-                    if error == row_may_have_moved() && !self.progress.acted && !self.progress.wrote =>
-                {
-                    self.return_to(&bookmark)
-                }
+                Err(error) if self.progress.acted || self.progress.wrote => return Err(error),
+                Err(error) if error == row_may_have_moved() => self.return_to(&bookmark),
+                Err(error) if error == table_was_locked() => self.return_to(&bookmark),
                 result => return result,
             }
         }

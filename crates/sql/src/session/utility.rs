@@ -152,6 +152,7 @@ impl Session {
             self.catalog().check_privilege(&self.role, name, Privilege::Update)?;
             let locking = Locking { wait, ..Locking::without_rows(mode) };
             self.lease(stored.storage(), vec![Span::Range(KeyRange::default())], locking).await?;
+            self.txn.note_table_lock(stored.table.id);
         }
         self.transaction.holds_tables = true;
         Ok(())

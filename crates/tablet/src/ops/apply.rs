@@ -28,6 +28,7 @@ impl Apply {
 
     /// Computes on `ride`, and logs the answer.
     fn compute(&self, tablet: &mut Tablet, ride: &mut Ride) -> Step<Applied> {
+        tablet.check_not_overtaken(self.relies_since)?;
         let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
         let outcome = self.change.run_at_owner(layout, ride.row.as_ref())?;
         let affected = outcome.write != Write::Nothing;

@@ -13,7 +13,7 @@ use crate::job::{After, Need, Progress, Serve, Step, Stop};
 use crate::ledger::{Batch, MANY_COMMITTED, Outcome, Prepared};
 use crate::protocol::{
     Commit, Decide, Hold, Inquire, MAX_SPANS, Once, OpenPrepares, Prepare, Retire, Vote, Wait, Window,
-    Writes, contended,
+    Writes, contended, table_was_locked,
 };
 use crate::record::Entry;
 use crate::saving::Effect;
@@ -97,10 +97,17 @@ impl Tablet {
         }
         self.locks.set_term(holder, Term::Pinned { at, prepared });
         self.rekeying.extend(writes.rekeys.then_some(holder));
+        self.table_lockers.extend(writes.locks_table.then_some(holder));
         if progress.fences.len() > MAX_FENCES && writes.holds.iter().all(|hold| hold.user.is_none()) {
             progress.fences = self.widen(holder, &writes.rows, Token(at.0));
         }
         Ok(Batch { at, rows: std::mem::take(&mut writes.rows), layout: writes.layout.take().map(Arc::new) })
+    }
+
+    /// Call once the request has its lease.
+    pub(super) fn check_not_overtaken(&self, relies_since: Option<Timestamp>) -> Step<()> {
+        let is_late = relies_since.is_some_and(|since| self.table_unlocked > since);
+        if is_late { Err(table_was_locked().into()) } else { Ok(()) }
     }
 
     fn take_owed(
@@ -127,6 +134,7 @@ impl Tablet {
             };
             vacant.extend(must_be_vacant.then_some(span));
         }
+        self.check_not_overtaken(writes.relies_since)?;
         let window = Window { max_rows: (!vacant.is_empty()).into(), reverse: false };
         let page = self.page(&vacant, None, window, progress)?;
         if page.rows.is_empty() && page.rest.is_none() { Ok(()) } else { Err(contended().into()) }

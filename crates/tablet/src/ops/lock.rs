@@ -44,7 +44,16 @@ impl Serve for Lock {
             tablet.page(&taken, None, self.window, progress)?
         };
         let skipped = std::mem::take(&mut progress.skipped);
-        Ok((Locked { token: Token(fresh.0), skipped, page, rekeyed: tablet.rekeyed }, After::Confirmed))
+        Ok((
+            Locked {
+                token: Token(fresh.0),
+                skipped,
+                page,
+                rekeyed: tablet.rekeyed,
+                table_unlocked: tablet.table_unlocked,
+            },
+            After::Confirmed,
+        ))
     }
 
     fn txn(&self) -> Option<TxnId> {

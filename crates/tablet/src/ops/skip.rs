@@ -116,7 +116,13 @@ impl Serve for LockFirst {
         spans.sort_by(|a, b| a.start().cmp(b.start()));
         spans.dedup();
         let page = tablet.page(&spans, None, Window { max_rows: u32::MAX, reverse: false }, progress)?;
-        let grant = Locked { token: Token(fresh.0), skipped: Vec::new(), page, rekeyed: tablet.rekeyed };
+        let grant = Locked {
+            token: Token(fresh.0),
+            skipped: Vec::new(),
+            page,
+            rekeyed: tablet.rekeyed,
+            table_unlocked: tablet.table_unlocked,
+        };
         Ok(((taken, grant), After::Confirmed))
     }
 

@@ -134,7 +134,14 @@ async fn shared_and_missing_leases_do_not_write() {
 }
 
 fn add(c: &Cluster, amount: i64) -> Apply {
-    Apply { once: c.once(), key: key(1), under: None, wait: Wait::Forever, change: Change::add(1, amount) }
+    Apply {
+        once: c.once(),
+        key: key(1),
+        under: None,
+        wait: Wait::Forever,
+        change: Change::add(1, amount),
+        relies_since: None,
+    }
 }
 
 #[tokio::test(start_paused = true)]

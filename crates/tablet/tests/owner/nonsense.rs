@@ -77,7 +77,7 @@ impl Noise {
             7 => {
                 let (under, change) =
                     (self.rng.bool().then(|| self.hold()), Change::add(self.rng.usize(..4), 1));
-                ok(c, Apply { once, key: lease.key, under, wait, change }).await.is_some()
+                ok(c, Apply { once, key: lease.key, under, wait, change, relies_since: None }).await.is_some()
             }
             8 => ok(c, Release { once, leases: vec![lease.clone(), lease], role }).await.is_some(),
             9 => ok(c, FindLeases { span: self.span() }).await.is_some(),
