@@ -196,6 +196,7 @@ impl Binder<'_> {
         let value = self.typer().coerce(value, &to, Coercion::Explicit)?;
         // Even a cast that changes nothing stays, to show that this precision or length was declared.
         Ok(match (&to, &value.kind) {
+            (_, Kind::Column(_)) => value,
             (Type::Numeric(Some(_)) | Type::Varchar(Some(_)), kind)
                 if *kind != Kind::Cast(Coercion::Explicit) =>
             {

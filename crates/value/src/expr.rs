@@ -51,6 +51,8 @@ pub enum Kind {
     Switch,
     /// The first argument, or NULL if a cast to the type of the second makes them equal.
     NullIf,
+    /// Its argument, or NULL if that meets a value which it cannot compute with.
+    Attempt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -258,6 +260,10 @@ impl Expr {
                     value
                 }
             }
+            (Kind::Attempt, [arg]) => match arg.eval(env) {
+                Err(error) if matches!(&error.state.as_str()[..2], "21" | "22") => Value::Null,
+                value => value?,
+            },
             (Kind::Coalesce, args) => {
                 let mut values = args.iter().map(|arg| arg.eval(env));
                 values.find(|value| !matches!(value, Ok(Value::Null))).transpose()?.into()

@@ -93,10 +93,12 @@ impl Binder<'_> {
             JoinCondition::Cross => (Vec::new(), Vec::new()),
             JoinCondition::On(on) => {
                 let visible = [&left.fields[..], &right.fields].concat();
-                (
-                    Vec::new(),
-                    self.seeing(visible, |binder| binder.conditions(on, Clause::Scalar("JOIN conditions")))?,
-                )
+                let clause = if kind == JoinKind::Inner {
+                    Clause::Scalar("JOIN conditions")
+                } else {
+                    super::OUTER_JOIN
+                };
+                (Vec::new(), self.seeing(visible, |binder| binder.conditions(on, clause))?)
             }
             JoinCondition::Using(names) => self.using(names.clone(), &kind, [&mut left, &mut right])?,
             JoinCondition::Natural(_) => {

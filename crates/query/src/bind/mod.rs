@@ -29,7 +29,7 @@ use lg_catalog::{Catalog, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
-use lg_value::{Expr, Type};
+use lg_value::{Expr, Kind, Type};
 
 pub use first::Yields;
 pub use statement::{Bound, Effort, Namespace};
@@ -104,6 +104,9 @@ struct Level {
     /// For the set-returning functions.
     expand: Option<Op>,
 }
+
+/// Its subqueries go to one side or the other, where a guard that reads both has no place.
+const OUTER_JOIN: Clause = Clause::Scalar("outer JOIN conditions");
 
 /// Where an expression stands, which decides what it may contain.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -351,11 +354,16 @@ impl Scope for Binder<'_> {
     }
 
     fn guard_prelude(&mut self, first: usize, reached: &dyn Fn() -> Expr) {
-        if self.steps().len() > first
-            && let reached = reached()
-            && !self.varies(&reached)
-        {
-            self.guard_steps(first, &reached);
+        if self.steps().len() == first || self.level().clause == OUTER_JOIN {
+            return;
+        }
+        // A window reads every row, whichever branch that takes.
+        let feeds_window =
+            !steps::adds(&self.steps()[first..]).is_disjoint(&steps::reads(&self.level().windows));
+        let reached = reached();
+        if !feeds_window && !self.varies(&reached) {
+            // This runs for every row, also for those that an AND around the expression would stop.
+            self.guard_steps(first, &Expr::new(Kind::Attempt, Type::Bool, vec![reached]));
         }
     }
 
