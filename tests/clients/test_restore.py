@@ -121,13 +121,13 @@ def test_a_directory_that_was_there_becomes_private(shared, tmp_path):
     assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
 
 
-def test_a_restore_in_place_keeps_the_clock_and_the_fate_of_transactions(shared, empty, tmp_path):
+def test_a_restore_in_place_leaps_and_keeps_the_fate_of_transactions(shared, empty, tmp_path):
     with empty.transaction(force_rollback=True):
         [(rolled_back,)] = empty.execute("SELECT txid_current()")
     shared.command("backup", tmp_path)
     shared.command("restore", tmp_path)
     [(now, status)] = empty.execute("SELECT leasegrid_clock(0), txid_status(%s)", (rolled_back,))
-    assert now - rolled_back < 1800 * 10**6 * 4096
+    assert now - rolled_back > 3600 * 10**6 * 4096
     assert status == "aborted"
 
 

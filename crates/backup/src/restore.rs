@@ -26,8 +26,8 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     let in_place = manifest.cluster == Some(cluster_id(&mut client).await?);
     if tokens == Tokens::Rise {
         let age = tokens::age([manifest.taken, manifest.taken_on_node], tokens::dates(&mut client).await?);
-        // The cluster that issued the old tokens is past them all, and a leap would outrun its other backups.
-        let floor = tokens::floor(manifest.clock, (!in_place).then_some(age))?;
+        // Also in the backup's own cluster, which may be on old disks, or have been stood in for by another.
+        let floor = tokens::floor(manifest.clock, age)?;
         // Each tablet's owner hears of this reading when the table is created, and issues only higher tokens.
         client.run(&format!("SELECT leasegrid_clock({floor})")).await?;
     }

@@ -34,14 +34,13 @@ pub(crate) fn age(taken: [u64; 2], today: [u64; 2]) -> Duration {
 }
 
 /// Above the backup's `clock`, and given its `age`, above where that clock has got to since.
-pub(crate) fn floor(clock: i64, age: Option<Duration>) -> Result<Timestamp> {
+pub(crate) fn floor(clock: i64, age: Duration) -> Result<Timestamp> {
     let clock = Timestamp(clock as u64);
     ensure!(
         !clock.plus(MARGIN).is_near_the_end(),
         "the backup's cluster had almost run out of tokens, so new ones cannot be higher: \
          reset whatever they fence outside the cluster, and add --restart-tokens"
     );
-    let Some(age) = age else { return Ok(clock) };
     // An earlier restore of this backup has used up the margin of its time. So the margin keeps growing, to cover
     // the leaps since then, and ever more slowly, to spare tokens: by a day at one day, and by 19 days at one year.
     let growth = Duration::from_secs((age.as_secs() * DAY.as_secs()).isqrt());
@@ -57,7 +56,7 @@ mod tests {
 
     fn lead(age: Duration) -> Duration {
         let clock = Timestamp::MIN.plus(30 * YEAR);
-        floor(clock.0 as i64, Some(age)).unwrap().since(clock)
+        floor(clock.0 as i64, age).unwrap().since(clock)
     }
 
     #[test]
@@ -66,7 +65,7 @@ mod tests {
         for (taken, today) in [(TAKEN, 0), (0, TAKEN), (TAKEN, TAKEN + 80 * YEAR.as_secs())] {
             assert_eq!(lead(age([taken; 2], [today; 2])), MARGIN);
         }
-        assert!(floor(i64::MAX - 1, None).is_err() && floor(-5, Some(DAY)).is_err());
+        assert!(floor(i64::MAX - 1, Duration::ZERO).is_err() && floor(-5, DAY).is_err());
     }
 
     #[test]

@@ -55,7 +55,13 @@ pub(super) fn declared_columns(root: &Plan, shared: &[Rooted]) -> Ids {
 
 fn is_declared(value: &Expr, columns: &Ids) -> bool {
     let declared = |arg| is_declared(arg, columns);
+    let calls = |expr: &Expr, names: &[&str]| matches!(expr.kind, Kind::Call(function) if names.contains(&function.name()));
     match (&value.kind, &value.args[..]) {
+        (Kind::Cast(Coercion::Assignment), [call]) if calls(call, &["nullif"]) => match &call.args[0] {
+            Expr { kind: Kind::Cast(Coercion::Assignment), args, .. } => declared(&args[0]),
+            first => declared(first),
+        },
+        (Kind::Call(_), args) if calls(value, &["greatest", "least"]) => args.iter().all(declared),
         (Kind::Cast(how), _) => *how == Coercion::Explicit,
         (Kind::Column(id), _) => columns.contains(id),
         (Kind::External(ONLY_ROW), [_, only]) => declared(only),

@@ -1,0 +1,42 @@
+"""A restore cannot know of the leap that another, older backup caused in a cluster that is gone. So: take two backups,
+restore the older in place, lose the cluster, and restore the newer into a new one. Its tokens are below the old one's."""
+
+import asyncio
+import os
+import sys
+
+from cluster import cli
+from lib import PORT, ask, cluster, verdict
+
+CONTROL = os.environ.get("CONTROL")
+FLAGS = "--memory-mib 512 --row-cache-mib 16 --threads 1"
+
+
+async def run(c, *statements):
+    for sql in statements:
+        assert not isinstance(got := await ask(c, 1, sql), str), (sql[:80], got)
+    return got
+
+
+async def main():
+    with cluster(FLAGS, 6) as old, cluster(FLAGS, 6, PORT + 10) as new:
+        await run(old, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+        print(cli("backup", f"{old.root}/older", "--url", old.url(1)))
+        await asyncio.sleep(30)
+        print(cli("backup", f"{old.root}/backup", "--url", old.url(1)))
+        if not CONTROL:
+            await run(old, "DROP TABLE t")
+            print(cli("restore", f"{old.root}/older", "--url", old.url(1)))
+        await asyncio.sleep(3)
+        old.kill(*old.members)
+        for i in old.members:
+            old.start(i)
+        assert not (problems := old.wait_healthy(60)), problems
+        [[before]] = await run(old, "SELECT lease_acquire('t', 1)")
+        old.stop()
+        print(cli("restore", f"{old.root}/backup", "--url", new.url(1)))
+        [[after]] = await run(new, "SELECT lease_acquire('t', 1)")
+        return verdict(f"a token above {before}", f"{after} ({int(after) - int(before):+})", int(after) > int(before))
+
+
+sys.exit(asyncio.run(main()))
