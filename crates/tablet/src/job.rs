@@ -79,6 +79,8 @@ pub struct Progress {
     pub throttled_since: Option<Instant>,
     /// Writes admitted after this are not its concern.
     pub arrived: Option<Timestamp>,
+    /// See [`Request::waited`](crate::protocol::Request::waited).
+    pub first_sent: Option<Instant>,
     /// When a read of the latest rows chose to become a snapshot.
     pub cut: Option<Timestamp>,
     pub skipped: Vec<u32>,

@@ -45,6 +45,8 @@ pub struct Request<O> {
     /// The layout version that the sender planned with, if it matters. Any other fails with
     /// `STALE_PLAN`, also when the layout changed while the request waited.
     pub layout: Option<u32>,
+    /// How long ago its first copy was sent, whose place in line it takes. Gateways' clocks differ too much to say when.
+    pub waited: Option<Duration>,
     /// The sender cannot reach the owner, and asks the receiver to pass this on to it, on that lane.
     pub forward: Option<(NodeId, Lane)>,
     pub op: O,
@@ -54,7 +56,7 @@ impl<O> Request<O> {
     /// Straight to the owner, whatever the table's layout.
     pub fn to(tablet: &TabletInfo, clock: Timestamp, op: O) -> Request<O> {
         let TabletInfo { table, id, epoch, .. } = *tablet;
-        Request { table, tablet: id, epoch, clock, layout: None, forward: None, op }
+        Request { table, tablet: id, epoch, clock, layout: None, waited: None, forward: None, op }
     }
 }
 

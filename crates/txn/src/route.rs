@@ -258,7 +258,10 @@ impl Gateway {
     ) -> impl Future<Output = Result<Option<O::Output>>> {
         // Not `async`, since a future keeps room for its arguments until it ends.
         let Route { lane, table, .. } = retry.route;
-        let request = Request { layout: table.version, ..Request::to(tablet, self.host.clock.now(), op) };
+        let waited = retry.first_sent.map(|sent| sent.elapsed());
+        retry.first_sent.get_or_insert_with(Instant::now);
+        let request =
+            Request { layout: table.version, waited, ..Request::to(tablet, self.host.clock.now(), op) };
         let reply = match lane {
             Lane::Lease => Either::Left(Box::pin(self.call_hedged(tablet, request))),
             _ => Either::Right(self.net.call(tablet.owner.node, lane, &request)),
@@ -353,6 +356,7 @@ impl Gateway {
 pub(crate) struct Retry {
     route: Route,
     sent_to: Option<(TabletId, Epoch)>,
+    first_sent: Option<Instant>,
     resent: Option<Instant>,
     since: Option<Instant>,
     backoff: Duration,
@@ -360,7 +364,7 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub fn new(route: Route) -> Retry {
-        Retry { route, sent_to: None, resent: None, since: None, backoff: Duration::ZERO }
+        Retry { route, sent_to: None, first_sent: None, resent: None, since: None, backoff: Duration::ZERO }
     }
 
     /// The tablet has a new owner, or one that was reached, so there is fresh hope.

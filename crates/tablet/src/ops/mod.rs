@@ -102,8 +102,9 @@ impl Tablet {
             Wait::For(limit) => !limit.is_zero() && progress.deadline.is_none_or(|deadline| now < deadline),
             Wait::Skip => false,
         };
-        let turn =
-            Turn { arrived: *progress.arrived.get_or_insert(want.fresh), queues: queue, reserves: false };
+        let here = *progress.arrived.get_or_insert(want.fresh);
+        let arrived = progress.first_sent.map_or(here, |sent| want.fresh.minus(now - sent).min(here));
+        let turn = Turn { arrived, queues: queue, reserves: false };
         if self.locks.lock(Holder::Txn(want.txn), span, want.mode, Token(want.fresh.0), turn) {
             return Ok(true);
         }

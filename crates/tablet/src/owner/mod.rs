@@ -21,6 +21,7 @@ use lg_types::cluster::{ClusterMap, Control, TabletInfo, Wish};
 use lg_types::{HashMap, Host, Patience, TabletId};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::Instant;
 
 use crate::Config;
 use crate::guests;
@@ -122,7 +123,8 @@ impl Node {
             if let Err(error) = heard {
                 return reply(Err(Refusal::Failed(error)));
             }
-            let job = job::new(request.op, request.layout, reply);
+            let mut job = job::new(request.op, request.layout, reply);
+            job.progress().first_sent = request.waited.and_then(|waited| Instant::now().checked_sub(waited));
             if let Some(slot) = node.slot(request.tablet).filter(|slot| slot.info.epoch == request.epoch) {
                 slot.submit(job);
             }

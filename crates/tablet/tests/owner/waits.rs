@@ -1,11 +1,13 @@
 //! Long lines, long waits and deadlocks.
 
+mod endings;
+
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::join_all;
 use lg_tablet::Config;
-use lg_tablet::protocol::{Once, Wait};
+use lg_tablet::protocol::{LeaseRef, Once, Release, Wait};
 use lg_txn::{Locking, Session, Table, Terms};
 use lg_types::Mode::{self, Exclusive, Shared};
 use lg_types::cluster::Wish;
@@ -267,4 +269,36 @@ async fn a_time_limit_is_kept_through_moves_and_with_three_nodes_down() {
     // Only a statement that saves in the same request cannot know what became of it.
     expected[4] = SqlState::OUTCOME_UNKNOWN;
     assert_eq!(wait_three_seconds(&c).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiters_keep_their_order_through_a_failover() {
+    let c = Cluster::start().await;
+    c.load(1..2, 0).await;
+    let mut holder = c.gateway.session("test");
+    let token = holder.acquire(Table::system(TABLE), vec![at(1)], &terms(SECOND)).await.unwrap()[0];
+    let served = RefCell::new(Vec::new());
+    let waiters = (0..21).map(async |n| {
+        sleep(n * 10 * MILLI).await;
+        let mut session = c.gateway.session("test");
+        match n % 3 {
+            0 => add_one(&c, 1, Wait::Forever).await.unwrap(),
+            1 => take(&mut session, TABLE, at(1), Exclusive).await.unwrap(),
+            _ => {
+                let brief = Terms { ttl: SECOND, ..terms(60 * SECOND) };
+                session.acquire(Table::system(TABLE), vec![at(1)], &brief).await.unwrap();
+            }
+        }
+        served.borrow_mut().push(n);
+        sleep(100 * MILLI).await;
+    });
+    let fail_over = async {
+        sleep(SECOND).await;
+        c.kill(c.owner());
+        sleep(5 * SECOND).await;
+        let leases = vec![LeaseRef { key: key(1), token }];
+        c.ask(TABLE, 1, Release { once: c.once(), leases, role: "test".into() }).await.unwrap();
+    };
+    tokio::join!(join_all(waiters), fail_over);
+    assert_eq!(served.into_inner(), Vec::from_iter(0..21));
 }
