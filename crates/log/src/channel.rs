@@ -88,6 +88,8 @@ pub(crate) struct Channel {
     kind: Kind,
     condition: Condition,
     troubled_at: Option<Instant>,
+    /// The store's memory was full, and it has taken only pressed records since.
+    pub is_crowded: bool,
     flights: VecDeque<Flight>,
     /// The logs that have something to send, each with the store's seat in it.
     pub queue: VecDeque<(u64, usize)>,
@@ -98,6 +100,7 @@ struct Flight {
     sent_at: Instant,
     /// It could not take all that was queued.
     was_full: bool,
+    presses: bool,
     parts: Vec<Part>,
 }
 
@@ -117,6 +120,7 @@ impl Channel {
             kind,
             condition: Condition::Prompt,
             troubled_at: None,
+            is_crowded: false,
             flights: VecDeque::new(),
             queue: VecDeque::new(),
         }
@@ -183,8 +187,8 @@ impl Channel {
         late
     }
 
-    pub fn sent(&mut self, id: u64, parts: Vec<Part>, now: Instant) {
-        self.flights.push_back(Flight { id, sent_at: now, was_full: !self.queue.is_empty(), parts });
+    pub fn sent(&mut self, id: u64, parts: Vec<Part>, presses: bool, now: Instant) {
+        self.flights.push_back(Flight { id, sent_at: now, was_full: !self.queue.is_empty(), presses, parts });
     }
 
     pub fn awaits(&self, id: u64) -> bool {
@@ -196,11 +200,13 @@ impl Channel {
         let flight = self.flights.pop_front_if(|flight| flight.id == id)?;
         patience.observe(now - flight.sent_at);
         self.condition = Condition::Prompt;
+        self.is_crowded &= flight.presses;
         Some(flight.parts)
     }
 
     /// Gives up on every request in flight, and returns their parts.
     pub fn fail(&mut self, why: Trouble, now: Instant) -> Vec<Part> {
+        self.is_crowded |= why == Unable::MemoryFull.into();
         let pause = match self.condition {
             Condition::Failed { pause, .. } => (pause * 2).clamp(FIRST_RETRY, LAST_RETRY),
             _ => Duration::ZERO,

@@ -192,6 +192,12 @@ impl Log {
         self.change(|tail| tail.trim(through));
     }
 
+    /// Has the payloads so far taken even by stores whose memory is full. It is for those that must be saved before
+    /// a log can be trimmed or dropped, and the caller bounds them.
+    pub fn press(&self) {
+        self.change(Tail::press);
+    }
+
     /// Payload bytes that are not yet saved. The caller bounds them.
     pub fn unsaved_bytes(&self) -> usize {
         self.shared.writer.lock().tail(self.key).unsaved_bytes()

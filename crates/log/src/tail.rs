@@ -32,6 +32,8 @@ pub(crate) struct Tail {
     announced: u64,
     unsaved: VecDeque<Record>,
     unsaved_bytes: usize,
+    /// See [`crate::Log::press`].
+    pressed: u64,
     wanted: Ticket,
     confirmed: Ticket,
     notice: Notice,
@@ -97,6 +99,7 @@ impl Tail {
             announced: 0,
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
+            pressed: 0,
             wanted: Ticket::default(),
             confirmed: Ticket::default(),
             notice: Notice { version: 1, ..Notice::default() },
@@ -172,6 +175,15 @@ impl Tail {
             self.notice.trimmed = through.0;
             self.notice.version += 1;
         }
+    }
+
+    pub fn press(&mut self) {
+        self.pressed = self.last();
+    }
+
+    /// Whether `seat` has yet to be sent a record that was pressed.
+    pub fn presses(&self, seat: usize) -> bool {
+        self.seats[seat].sent.max(self.saved) < self.pressed && self.senders.contains(&seat)
     }
 
     pub fn has_unannounced(&self) -> bool {

@@ -158,7 +158,7 @@ impl Writer {
         let farewell = |seat: usize| {
             let (Member { node, boot }, mut appends) = (self.links[tail.seats[seat].link].member, Vec::new());
             tail.pack_news(seat, 0, &mut self.scratch, &mut appends);
-            (node, Appends { boot, appends: appends.into() })
+            (node, Appends { boot, presses: false, appends: appends.into() })
         };
         seats.map(farewell).collect()
     }
@@ -267,8 +267,9 @@ impl Batch {
     ) {
         let (kind, is_probe) = (self.request.kind, channel.wants_probe(self.now));
         let (mut parts, mut appends, mut confirms) = (Vec::new(), Vec::new(), Vec::new());
-        // A probe has no records, but it does have trims, which a store that is out of memory needs.
-        let limit = if is_probe { 0 } else { REQUEST_BYTES };
+        let is_pressing =
+            |(key, seat): &(u64, usize)| logs.get(key).is_some_and(|log| log.tail.presses(*seat));
+        let presses = channel.is_crowded && channel.queue.iter().any(is_pressing);
         for _ in 0..channel.queue.len() {
             let Some((key, seat)) = channel.queue.pop_front_if(|_| appends.len() < REQUEST_BYTES) else {
                 break;
@@ -278,7 +279,14 @@ impl Batch {
                 let sent = match kind {
                     Kind::Append => {
                         appends.reserve(4096);
-                        tail.pack_news(seat, limit, scratch, &mut appends)
+                        // Even without records it brings trims, which a store that is out of memory needs.
+                        let has_records = if presses { tail.presses(seat) } else { !is_probe };
+                        tail.pack_news(
+                            seat,
+                            if has_records { REQUEST_BYTES } else { 0 },
+                            scratch,
+                            &mut appends,
+                        )
                     }
                     Kind::Confirm => {
                         confirms.push(tail.id());
@@ -296,11 +304,11 @@ impl Batch {
         if parts.is_empty() && !is_probe {
             return;
         }
-        channel.sent(self.request.serial, parts, self.now);
+        channel.sent(self.request.serial, parts, presses, self.now);
         let Member { node, boot } = self.to;
         match kind {
             Kind::Append => {
-                actions.appends.push((node, self.request, Appends { boot, appends: appends.into() }))
+                actions.appends.push((node, self.request, Appends { boot, presses, appends: appends.into() }))
             }
             Kind::Confirm => actions.confirms.push((node, self.request, Confirm { boot, logs: confirms })),
         }

@@ -39,7 +39,10 @@ async fn write(from: &Node, info: &TabletInfo, boot: BootId, fence: Fence, floor
         fences: &packed(&fence),
         shards: &packed(&Shard { record: 1, position: 0, continues: false, len: 4, bytes: b"x" }),
     };
-    from.net.call(STORE, Lane::Commit, &Appends { boot, appends: packed(&append).into() }).await.unwrap()
+    from.net
+        .call(STORE, Lane::Commit, &Appends { boot, presses: false, appends: packed(&append).into() })
+        .await
+        .unwrap()
 }
 
 fn fenced(token: u64) -> Verdict {
@@ -67,7 +70,7 @@ async fn a_lower_token_is_rejected_also_after_a_restart() {
         nodes.push(start(2).await);
         real::introduce(&nodes);
         // Lets the client notice that its old connection has closed.
-        let probe = Appends { boot: first_boot, appends: Bytes::new() };
+        let probe = Appends { boot: first_boot, presses: false, appends: Bytes::new() };
         while client.net.call(STORE, Lane::Commit, &probe).await.is_err() {}
 
         assert_eq!(write(&client, &info, first_boot, fence(b"k", 35), None).await, Err(Unable::Restarted));

@@ -143,8 +143,8 @@ impl Compaction {
                 // What lies beneath a lost file goes with it, as that may have changed or deleted any of those rows.
                 let mut layers: Vec<_> = layers.into_iter().rev().map_while(|layer| layer).collect();
                 layers.reverse();
-                if !layers.is_empty() {
-                    out.push(layout, &merge::ordered(&layers, self.replaced.start > 0)?).await?;
+                for batch in merge::ordered(&layers, self.replaced.start > 0) {
+                    out.push(layout, &batch?).await?;
                 }
             }
         }

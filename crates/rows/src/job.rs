@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::Lane;
-use lg_segment::{Batch, Builder, Destinations, Entry, Filter, Segment, SegmentId, ShardRef};
+use lg_segment::{Batch, Builder, Destinations, Entry, Filter, Layer, Segment, SegmentId, ShardRef};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
 use lg_value::Layout;
@@ -276,7 +276,9 @@ impl<'a> Output<'a> {
             };
             let step;
             (step, rest) = rest.split_at(rest.iter().take_while(fits).count());
-            self.push(layout, &Batch::from_entries(layout, &columns, step)?).await?;
+            for batch in Layer::of_entries(layout, &columns, step.into()).batches() {
+                self.push(layout, &batch?).await?;
+            }
         }
         Ok(())
     }

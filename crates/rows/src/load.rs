@@ -67,6 +67,8 @@ impl Rows {
     pub fn adopt(&mut self, loaded: &Loaded, at: Timestamp) -> Manifest {
         let mut next = self.current().clone();
         let mut run = Run(loaded.run.segments_in(&self.range).to_vec());
+        // A late copy comes to the same epoch as the one that was answered, after which rows may be removed.
+        run.0.retain(|new| self.offered.insert(new.id));
         run.0.retain(|new| next.manifest.segments().all(|old| old.id != new.id));
         if !run.0.is_empty() {
             self.redundancy.doubt(run.0.iter().flat_map(|segment| segment.stores));

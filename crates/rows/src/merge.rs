@@ -2,9 +2,11 @@
 //!
 //! Only the keys are walked row by row. The columns are then filtered or interleaved by Arrow's kernels.
 
-use arrow::array::{Array, AsArray, BooleanArray, BooleanBufferBuilder};
+use std::ops::Range;
+
+use arrow::array::{Array, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder};
 use arrow::compute::{FilterBuilder, interleave};
-use lg_segment::Batch;
+use lg_segment::{Batch, Layer};
 use lg_types::{Error, Result};
 
 /// A key's newest version so far, by layer and row.
@@ -15,8 +17,8 @@ type Winner<'a> = (&'a [u8], (usize, usize));
 pub(crate) struct Newer<'a>(Vec<Winner<'a>>);
 
 impl<'a> Newer<'a> {
-    pub fn add(&mut self, layer: &'a Batch) {
-        self.0 = add_older(&self.0, 0, layer);
+    pub fn add(&mut self, layer: &'a Layer) {
+        self.0 = add_older(&self.0, 0, &layer.keys);
     }
 
     /// The rows of an older layer, or of a stretch of one, that are neither hidden nor deleted. No keys.
@@ -27,7 +29,7 @@ impl<'a> Newer<'a> {
             let (mut next, first) = (0, self.0.partition_point(|(key, _)| *key < older.keys.value(0)));
             for &(key, _) in &self.0[first..] {
                 let found;
-                (next, found) = seek(older, next, key);
+                (next, found) = seek(&older.keys, next, key);
                 if found {
                     live.set_bit(next, false);
                     next += 1;
@@ -47,49 +49,69 @@ fn keep(batch: &Batch, rows: BooleanArray) -> Result<Batch> {
     Ok(Batch { keys, deleted: deleted.into(), columns: columns.collect::<Result<_>>()? })
 }
 
-/// Each key's newest version, in key order. Oldest layer first, and at least one.
-pub(crate) fn ordered(layers: &[Batch], keep_deletions: bool) -> Result<Batch> {
+/// Each key's newest version, in key order. Oldest layer first.
+pub(crate) fn ordered<'a>(
+    layers: &'a [Layer],
+    keep_deletions: bool,
+) -> Box<dyn Iterator<Item = Result<Batch>> + Send + 'a> {
     if let [only] = layers
         && (keep_deletions || only.deleted.true_count() == 0)
     {
-        return Ok(only.clone());
+        return Box::new(only.batches());
     }
-    let add = |winners: Vec<_>, (number, layer)| add_older(&winners, number, layer);
+    let add = |winners: Vec<_>, (number, layer): (_, &'a Layer)| add_older(&winners, number, &layer.keys);
     let winners = layers.iter().enumerate().rev().fold(Vec::new(), add);
-    let is_kept = |&(layer, row): &(usize, usize)| keep_deletions || !layers[layer].deleted.value(row);
-    let picks: Vec<_> = winners.into_iter().map(|(_, pick)| pick).filter(is_kept).collect();
+    let picks: Vec<_> = winners.into_iter().map(|(_, pick)| pick).collect();
+    // A stretch of keys, with the deleted ones counted, spans at most as many rows of each layer.
+    let step = layers.iter().map(|layer| layer.batch_rows() / layers.len()).min().unwrap_or(0).max(1);
+    Box::new((0..picks.len()).step_by(step).map(move |start| {
+        let is_kept = |&(layer, row): &(usize, usize)| keep_deletions || !layers[layer].deleted.value(row);
+        gather(layers, picks[start..].iter().take(step).copied().filter(is_kept).collect())
+    }))
+}
+
+/// The rows that `picks` name by layer and row. Those of each layer ascend.
+fn gather(layers: &[Layer], mut picks: Vec<(usize, usize)>) -> Result<Batch> {
+    let mut spans = vec![None::<Range<usize>>; layers.len()];
+    for (layer, row) in &mut picks {
+        let span = spans[*layer].get_or_insert(*row..*row);
+        span.end = *row + 1;
+        *row -= span.start;
+    }
+    let parts = layers.iter().zip(spans).map(|(layer, span)| layer.batch(span.unwrap_or_default()));
+    let parts = parts.collect::<Result<Vec<_>>>()?;
     let gather = |column: &dyn Fn(&Batch) -> &dyn Array| {
-        interleave(&layers.iter().map(column).collect::<Vec<_>>(), &picks).map_err(Error::internal)
+        interleave(&parts.iter().map(column).collect::<Vec<_>>(), &picks).map_err(Error::internal)
     };
-    let columns = (0..layers[0].columns.len()).map(|column| gather(&|layer| &layer.columns[column]));
+    let columns = (0..parts[0].columns.len()).map(|column| gather(&|part| &part.columns[column]));
     Ok(Batch {
-        keys: gather(&|layer| &layer.keys)?.as_binary().clone(),
-        deleted: gather(&|layer| &layer.deleted)?.as_boolean().clone(),
+        keys: gather(&|part| &part.keys)?.as_binary().clone(),
+        deleted: gather(&|part| &part.deleted)?.as_boolean().clone(),
         columns: columns.collect::<Result<_>>()?,
     })
 }
 
-fn add_older<'a>(newer: &[Winner<'a>], number: usize, layer: &'a Batch) -> Vec<Winner<'a>> {
-    let own = |row| (layer.keys.value(row), (number, row));
-    let (mut winners, mut next) = (Vec::with_capacity(newer.len() + layer.len()), 0);
+fn add_older<'a>(newer: &[Winner<'a>], number: usize, keys: &'a BinaryArray) -> Vec<Winner<'a>> {
+    let own = |row| (keys.value(row), (number, row));
+    let (mut winners, mut next) = (Vec::with_capacity(newer.len() + keys.len()), 0);
     for &winner in newer {
-        let (position, found) = seek(layer, next, winner.0);
+        let (position, found) = seek(keys, next, winner.0);
         winners.extend((next..position).map(own));
         winners.push(winner);
         next = position + usize::from(found);
     }
-    winners.extend((next..layer.len()).map(own));
+    winners.extend((next..keys.len()).map(own));
     winners
 }
 
 /// The first row from `start` whose key is not below `key`, and whether it is equal. Its steps double,
 /// so a few changes to many rows cost little.
 #[inline]
-fn seek(layer: &Batch, start: usize, key: &[u8]) -> (usize, bool) {
-    let (mut low, mut high, mut step) = (start, layer.len(), 1);
+fn seek(keys: &BinaryArray, start: usize, key: &[u8]) -> (usize, bool) {
+    let (mut low, mut high, mut step) = (start, keys.len(), 1);
     while low < high {
         let probe = low + (step - 1).min((high - low) / 2);
-        match layer.keys.value(probe).cmp(key) {
+        match keys.value(probe).cmp(key) {
             std::cmp::Ordering::Less => (low, step) = (probe + 1, step * 2),
             std::cmp::Ordering::Equal => return (probe, true),
             std::cmp::Ordering::Greater => high = probe,

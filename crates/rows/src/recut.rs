@@ -38,6 +38,7 @@ impl Rows {
             maintaining: Weak::new(),
             redundancy: self.redundancy.clone(),
             sheds: false,
+            offered: BTreeSet::new(),
             tally: Default::default(),
             heads: Default::default(),
             range,

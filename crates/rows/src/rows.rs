@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use lg_segment::{Segment, ShardRef};
+use lg_segment::{Segment, SegmentId, ShardRef};
 use lg_types::{Key, KeyRange, NodeId, Result, TableId, Timestamp};
 use lg_value::{Layout, Row};
 use tokio::time::Instant;
@@ -42,6 +42,8 @@ pub struct Rows {
     pub(crate) inherited_at: Option<Timestamp>,
     /// When it last adopted a load, whose rows are in no memtable and in no earlier state.
     pub(crate) adopted_at: Timestamp,
+    /// The loaded segments that it has been offered, which compaction may since have replaced.
+    pub(crate) offered: BTreeSet<SegmentId>,
     /// The last timestamp that was put, and how many rows in a row had it.
     pub(crate) streak: (Timestamp, u64),
     pub(crate) flushing: Weak<Claim>,
@@ -91,6 +93,7 @@ impl Rows {
             saved_revision: manifest.revision,
             inherited_at: (manifest.revision > 0).then(|| storage.host.clock.now()),
             adopted_at: Timestamp::MIN,
+            offered: BTreeSet::new(),
             streak: Default::default(),
             flushing: Weak::new(),
             maintaining: Weak::new(),

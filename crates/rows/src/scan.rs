@@ -4,6 +4,7 @@
 //! keys, and the owner's unflushed rows, are brought to it. Where those are many, the part can be
 //! scattered: they are then read where they are, and only their keys travel, to hide the older versions.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -11,7 +12,7 @@ use arrow::datatypes::{Field, Schema};
 use async_stream::try_stream;
 use futures::stream::BoxStream;
 use lg_mux::Lane;
-use lg_segment::{Batch, ColumnBounds, Entry, File, Projection, Scan};
+use lg_segment::{Batch, ColumnBounds, Entry, File, Layer, Projection, Scan};
 use lg_types::{Error, HashMap, KeyRange, NodeId, Result, Timestamp, error};
 use lg_value::Layout;
 use serde::{Deserialize, Serialize};
@@ -160,7 +161,7 @@ struct Layers<'a> {
     /// Usually far the largest, so it is decoded only as it is used.
     oldest: Option<Scan<'a>>,
     /// Oldest first, each with whether its rows are wanted.
-    newer: Vec<(Batch, bool)>,
+    newer: Vec<(Layer<'a>, bool)>,
     /// They must be merged, and so they have their keys.
     overlap: bool,
 }
@@ -178,8 +179,8 @@ impl Storage {
             let Layers { oldest, newer, overlap } = storage.read_part(&part, &options).await?;
             if options.ordered && overlap {
                 let layers: Vec<_> = oldest.map(Scan::rest).transpose()?.into_iter().chain(newer.into_iter().map(|(layer, _)| layer)).collect();
-                if !layers.is_empty() {
-                    for batch in to_arrow(merge::ordered(&layers, false)?, &options.columns)? {
+                for merged in merge::ordered(&layers, false) {
+                    for batch in to_arrow(merged?, &options.columns)? {
                         yield batch;
                     }
                 }
@@ -188,8 +189,10 @@ impl Storage {
             let mut hiding = merge::Newer::default();
             for (layer, is_shown) in newer.iter().rev() {
                 if *is_shown {
-                    for batch in to_arrow(hiding.visible(layer)?, &options.columns)? {
-                        yield batch;
+                    for rows in layer.batches() {
+                        for batch in to_arrow(hiding.visible(&rows?)?, &options.columns)? {
+                            yield batch;
+                        }
                     }
                 }
                 if overlap {
@@ -198,8 +201,10 @@ impl Storage {
             }
             let Some(mut oldest) = oldest else { return };
             while let Some(stretch) = oldest.next(BATCH_ROWS, BATCH_STORED_BYTES)? {
-                for batch in to_arrow(hiding.visible(&stretch)?, &options.columns)? {
-                    yield batch;
+                for rows in stretch.batches() {
+                    for batch in to_arrow(hiding.visible(&rows?)?, &options.columns)? {
+                        yield batch;
+                    }
                 }
             }
         })
@@ -232,9 +237,9 @@ impl Storage {
             newer.push((scan.rest()?, share.is_shown));
         }
         let shows_recent = part.recent.as_ref().is_some_and(|(_, recent)| !recent.keys_only);
-        for (entries, is_shown) in [(&recent[..], shows_recent), (overlay, true)] {
+        for (entries, is_shown) in [(Cow::Owned(recent), shows_recent), (Cow::Borrowed(overlay), true)] {
             if !entries.is_empty() {
-                newer.push((Batch::from_entries(layout, columns_if(is_shown), entries)?, is_shown));
+                newer.push((Layer::of_entries(layout, columns_if(is_shown), entries), is_shown));
             }
         }
         Ok(Layers { oldest, newer, overlap })

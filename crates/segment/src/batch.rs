@@ -19,13 +19,19 @@ pub struct Batch {
 impl Batch {
     /// `columns` are positions in `layout`.
     pub fn from_entries(layout: &Layout, columns: &[usize], entries: &[Entry]) -> Result<Batch> {
+        let (keys, deleted) = Batch::keys_of(entries);
+        Ok(Batch { keys, deleted, columns: Batch::columns_of(layout, columns, entries)? })
+    }
+
+    /// With which of them are deleted.
+    pub(crate) fn keys_of(entries: &[Entry]) -> (BinaryArray, BooleanArray) {
+        let keys = BinaryArray::from_iter_values(entries.iter().map(|(key, _)| &key[..]));
+        (keys, BooleanArray::new(entries.iter().map(|(_, row)| row.is_none()).collect(), None))
+    }
+
+    pub(crate) fn columns_of(layout: &Layout, columns: &[usize], entries: &[Entry]) -> Result<Vec<ArrayRef>> {
         let nulls = Row::encode(layout.columns.iter().map(|_| &Value::Null));
-        let rows = entries.iter().map(|(_, row)| row.as_ref().unwrap_or(&nulls));
-        Ok(Batch {
-            keys: BinaryArray::from_iter_values(entries.iter().map(|(key, _)| &key[..])),
-            deleted: BooleanArray::new(entries.iter().map(|(_, row)| row.is_none()).collect(), None),
-            columns: lg_columns::from_rows(layout, columns, rows)?,
-        })
+        lg_columns::from_rows(layout, columns, entries.iter().map(|(_, row)| row.as_ref().unwrap_or(&nulls)))
     }
 
     pub fn len(&self) -> usize {

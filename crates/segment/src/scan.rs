@@ -12,8 +12,9 @@ use lg_value::Layout;
 
 use crate::descriptor::Extent;
 use crate::format::{DELETED, FIRST_VALUE, Index, KEY, Pages, from_section};
+use crate::layer::Values;
 use crate::rebuild::Access;
-use crate::{Batch, Cache, ColumnBounds, Segment, Segments, ShardRef, Weighed};
+use crate::{Cache, ColumnBounds, Layer, Segment, Segments, ShardRef, Weighed};
 
 /// What a scan wants of a file.
 #[derive(Clone, Copy)]
@@ -43,14 +44,14 @@ pub struct Scan<'a> {
 
 impl Segments {
     /// A file's rows in `range`. It blocks and computes, so poll it off the core thread.
-    pub async fn scan(
+    pub async fn scan<'a>(
         &self,
         segment: &Segment,
         position: usize,
-        range: &KeyRange,
-        wanted: Projection<'_>,
+        range: &'a KeyRange,
+        wanted: Projection<'a>,
         lane: Lane,
-    ) -> Result<Batch> {
+    ) -> Result<Layer<'a>> {
         self.open_scan(segment, position, range, wanted, lane).await?.rest()
     }
 
@@ -107,9 +108,9 @@ impl Segments {
     }
 }
 
-impl Scan<'_> {
+impl<'a> Scan<'a> {
     /// The next whole blocks, up to about `rows` rows or `stored_bytes` of pages.
-    pub fn next(&mut self, rows: usize, stored_bytes: usize) -> Result<Option<Batch>> {
+    pub fn next(&mut self, rows: usize, stored_bytes: usize) -> Result<Option<Layer<'a>>> {
         let Scan { wanted, index, columns, cursors, bytes, .. } = self;
         let most = stored_bytes.saturating_mul(self.blocks.len()).div_ceil(bytes.len().max(1));
         let blocks = index.leading(&self.blocks[self.decoded_blocks..], rows);
@@ -135,15 +136,16 @@ impl Scan<'_> {
             true => pages.decode(DELETED)?.as_boolean().clone(),
             false => BooleanArray::new(BooleanBuffer::new_unset(rows), None),
         };
-        let decode = |&column: &usize| match &wanted.layout.columns[column] {
-            _ if FIRST_VALUE + column < index.columns() => pages.decode(FIRST_VALUE + column),
-            added => lg_columns::from_values(&added.ty, std::iter::repeat_n(&added.missing, rows)),
+        let decode = |&column: &usize| {
+            (FIRST_VALUE + column < index.columns()).then(|| pages.decode(FIRST_VALUE + column)).transpose()
         };
-        Ok(Some(Batch { keys, deleted, columns: wanted.columns.iter().map(decode).collect::<Result<_>>()? }))
+        let values = Values::Columns(wanted.columns.iter().map(decode).collect::<Result<_>>()?);
+        Ok(Some(Layer { keys, deleted, layout: wanted.layout, columns: wanted.columns, values }))
     }
 
-    pub fn rest(mut self) -> Result<Batch> {
+    pub fn rest(mut self) -> Result<Layer<'a>> {
         let Projection { layout, columns, .. } = self.wanted;
-        self.next(usize::MAX, usize::MAX)?.map_or_else(|| Batch::from_entries(layout, columns, &[]), Ok)
+        let empty = || Layer::of_entries(layout, columns, Vec::new().into());
+        Ok(self.next(usize::MAX, usize::MAX)?.unwrap_or_else(empty))
     }
 }

@@ -97,6 +97,8 @@ pub struct Append<'a> {
 pub struct Appends {
     /// The run of the store that the logs' epochs name.
     pub boot: BootId,
+    /// Its shards must be saved before their logs can shrink, so a store whose memory is full takes them too.
+    pub presses: bool,
     /// Packed [`Append`]s.
     pub appends: Bytes,
 }

@@ -40,7 +40,8 @@ const AMPLE_BYTES: usize = 64 << 10;
 pub struct Config {
     /// The size of each journal file, in whole blocks. An idle store keeps two, a busy one at least six.
     pub file_bytes: usize,
-    /// Shards are refused once the untrimmed logs hold this much. Owners normally keep them far smaller.
+    /// Shards that are not pressed are refused once the untrimmed logs hold this much. Owners normally keep them
+    /// far smaller.
     pub max_held_bytes: usize,
 }
 
@@ -246,15 +247,16 @@ impl Shared {
     fn judge(&self, request: &Appends, state: &mut State) -> Verdict {
         self.check_disk()?;
         let (map, mut refused) = (self.map.borrow().clone(), Vec::new());
+        let check_memory = |state: &State| if request.presses { Ok(()) } else { self.check_memory(state) };
         for (index, append) in (0..).zip(unpack::<Append>(&request.appends)) {
             let append = append?;
             if !append.shards.is_empty() {
-                self.check_memory(state)?;
+                check_memory(state)?;
             }
             refused.extend(state.shelf.append(&append, &map)?.map(|refusal| (index, refusal)));
         }
         // Otherwise a probe would say that all is well.
-        self.check_memory(state).map(|()| refused)
+        check_memory(state).map(|()| refused)
     }
 
     fn confirm(&self, request: &Confirm) -> Verdict {

@@ -15,6 +15,8 @@ const SAMPLES: usize = 1024;
 const LEAST_SAMPLES: usize = 32;
 /// One request in this many is sampled.
 const STRIDE: usize = 3;
+/// No row has a longer key, but a request may name one, and a cut enters every node's map.
+const MAX_SAMPLE_BYTES: usize = 4096;
 
 pub struct Load {
     pub per_second: f32,
@@ -56,7 +58,7 @@ impl Load {
         if self.is_idle() {
             self.since = now;
         }
-        if self.requests.is_multiple_of(STRIDE) {
+        if self.requests.is_multiple_of(STRIDE) && key.len() <= MAX_SAMPLE_BYTES {
             match self.samples.get_mut(self.requests / STRIDE % SAMPLES) {
                 Some(oldest) => oldest.clone_from(key),
                 None => self.samples.push(key.clone()),
@@ -138,6 +140,18 @@ mod tests {
 
     fn cut_for(key: impl FnMut(u32) -> u32) -> Option<u32> {
         load_of(key).cuts(2).map(|cuts| u32::from_be_bytes(cuts[0][..].try_into().unwrap()))
+    }
+
+    #[test]
+    fn a_key_that_no_row_could_have_is_never_a_cut() {
+        let mut load = Load::new(0.0);
+        let (start, keys) = (load.since, [&b"a"[..], b"a", &[b'm'; 5000], b"z", b"z"].map(Key::from));
+        for window in 1..=3 {
+            keys.iter().cycle().take(1500).for_each(|key| load.count(key, start));
+            load.tick(start + LEAST_WINDOW * window);
+        }
+        let cuts = load.cuts(8).unwrap();
+        assert!(cuts.iter().all(|cut| cut.len() == 1));
     }
 
     #[test]

@@ -25,6 +25,7 @@ pub enum Effect {
     Answer(Box<dyn Job>),
     /// Answers once the job's ticket is confirmed too.
     Confirm(Box<dyn Job>),
+    /// For a flush, or the start or end of an epoch. Only those make room in a full store, so they may overfill it.
     Signal(oneshot::Sender<()>),
 }
 
@@ -106,6 +107,9 @@ impl Saving {
             self.last = append(&mut self.record, &self.log, &self.fences);
             self.fences.clear();
             self.fences.shrink_to(64);
+        }
+        if self.unplaced.iter().any(|effect| matches!(effect, Effect::Signal(_))) {
+            self.log.press();
         }
         self.effects.extend(self.unplaced.drain(..).map(|effect| (self.last, effect)));
         self.last

@@ -1,6 +1,7 @@
 //! Tablets' rows on eight simulated stores.
 
 mod cluster;
+mod defaults;
 mod faults;
 mod machines;
 mod model;

@@ -30,6 +30,7 @@ struct State {
     sync_time: Duration,
     least_sync_time: Duration,
     full: bool,
+    nearly_full: bool,
     reads_fail: bool,
     fail_next_sync: bool,
     stopped: bool,
@@ -54,6 +55,7 @@ impl MemoryDisk {
             sync_time: Duration::ZERO,
             least_sync_time: Duration::ZERO,
             full: false,
+            nearly_full: false,
             reads_fail: false,
             fail_next_sync: false,
             stopped: false,
@@ -146,6 +148,11 @@ impl MemoryDisk {
         self.state.lock().full = full;
     }
 
+    /// It then takes no segment, but still journals.
+    pub fn set_nearly_full(&self, nearly_full: bool) {
+        self.state.lock().nearly_full = nearly_full;
+    }
+
     /// Each sync takes a random time up to this.
     pub fn set_sync_time(&self, time: Duration) {
         self.state.lock().sync_time = time;
@@ -221,6 +228,10 @@ fn put(contents: &mut Vec<u8>, offset: usize, data: &[u8]) {
 
 #[async_trait::async_trait]
 impl Disk for MemoryDisk {
+    async fn is_nearly_full(&self) -> io::Result<bool> {
+        Ok(self.state.lock().nearly_full)
+    }
+
     async fn list(&self, dir: &str) -> io::Result<Vec<FileInfo>> {
         let files = &self.state.lock().files;
         let inside = files.iter().filter_map(|(path, file)| {

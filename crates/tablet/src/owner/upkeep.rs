@@ -48,6 +48,7 @@ pub enum Change {
 
 /// Flushes whenever the log has grown, until the tablet should move, split or merge.
 pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
+    let mut checkpoint = None;
     loop {
         let due = |tablet: &mut Tablet, wish: Option<Wish>| {
             tablet.flush_after = node.flush_after();
@@ -69,7 +70,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         };
         let (flush_due, change) = slot.until(look).await;
         let mut failed = false;
-        if flush_due && let Err(error) = flush(node, slot).await {
+        if flush_due && let Err(error) = flush(node, slot, &mut checkpoint).await {
             tracing::warn!("tablet {} could not flush: {error}", slot.info.id);
             failed = true;
             // Dropping a table frees space, and must write to the catalog.
@@ -133,13 +134,23 @@ pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {
 }
 
 /// Checkpoints, writes out every row logged before that, and only then trims.
-async fn flush(node: &Node, slot: &Arc<Slot>) -> Result<()> {
-    let (before, bytes) = slot.on(|tablet| (tablet.checkpoint(), tablet.saving.appended())).await;
-    slot.settled().await;
-    install(node, slot, slot.on(|tablet| tablet.rows.flush()).await, before).await?;
+///
+/// Nothing can be trimmed while flushes fail, so a failed one leaves its `checkpoint` to the next.
+async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)>) -> Result<()> {
+    let (before, bytes) = match *checkpoint {
+        Some(saved) => saved,
+        None => {
+            let logged = slot.on(|tablet| (tablet.checkpoint(), tablet.saving.appended())).await;
+            slot.settled().await;
+            *checkpoint.insert(logged)
+        }
+    };
+    let manifest_bytes = install(node, slot, slot.on(|tablet| tablet.rows.flush()).await, before).await?;
+    *checkpoint = None;
     let trim = |tablet: &mut Tablet| {
         tablet.saving.log().trim(before);
-        (tablet.flushed_bytes, tablet.cannot_flush) = (bytes, false);
+        // What every flush logs is no reason for another.
+        (tablet.flushed_bytes, tablet.cannot_flush) = (bytes + manifest_bytes, false);
         tablet.parked.wake_on_change();
         // A split, or its segments to compact, may be due now.
         tablet.urgent = true;
@@ -149,7 +160,8 @@ async fn flush(node: &Node, slot: &Arc<Slot>) -> Result<()> {
 }
 
 /// Runs a job and saves the list of segments that results, which holds all rows logged up to `flushed`.
-async fn install(node: &Node, slot: &Arc<Slot>, job: Option<Job>, flushed: Lsn) -> Result<()> {
+/// Returns how many bytes of log that took.
+async fn install(node: &Node, slot: &Arc<Slot>, job: Option<Job>, flushed: Lsn) -> Result<u64> {
     let edit = match job {
         Some(job) => Some(job.run(stores_for(&node.control.map(), slot)).await?),
         None => None,
@@ -158,16 +170,16 @@ async fn install(node: &Node, slot: &Arc<Slot>, job: Option<Job>, flushed: Lsn) 
         let changed = edit.is_some_and(|edit| tablet.rows.install(edit));
         (changed || flushed != Lsn::default()).then(|| {
             let manifest = tablet.rows.manifest();
-            let revision = manifest.revision;
+            let (revision, start) = (manifest.revision, tablet.saving.appended());
             tablet.log(Entry::Segments { manifest, flushed });
-            revision
+            tablet.saving.join();
+            (revision, tablet.saving.appended() - start)
         })
     };
-    if let Some(revision) = slot.on(log).await {
-        slot.settled().await;
-        slot.on(|tablet| tablet.rows.manifest_saved(revision)).await;
-    }
-    Ok(())
+    let Some((revision, bytes)) = slot.on(log).await else { return Ok(0) };
+    slot.settled().await;
+    slot.on(|tablet| tablet.rows.manifest_saved(revision)).await;
+    Ok(bytes)
 }
 
 fn stores_for(map: &ClusterMap, slot: &Slot) -> Vec<NodeId> {

@@ -33,6 +33,8 @@ pub struct Cluster {
     /// Owns nothing, and never fails.
     pub gateway: Arc<Gateway>,
     running: Mutex<BTreeMap<NodeId, (Tablets, Arc<Storage>)>>,
+    stores: Mutex<BTreeMap<NodeId, Store>>,
+    store_config: lg_shard::Config,
     config: Config,
     host: Arc<Host>,
     pub net: Net,
@@ -75,6 +77,10 @@ impl Cluster {
     }
 
     pub async fn with(config: Config) -> Cluster {
+        Cluster::with_stores(config, Default::default()).await
+    }
+
+    pub async fn with_stores(config: Config, store_config: lg_shard::Config) -> Cluster {
         let (network, control) = (MemoryNetwork::new(1), LocalCluster::default());
         network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
         let (host, net) =
@@ -87,6 +93,8 @@ impl Cluster {
             gateway: Gateway::start(host.clone(), net.clone(), view),
             disks: (1..=8).map(|id| (NodeId(id), MemoryDisk::new(id.into()))).collect(),
             running: Mutex::default(),
+            stores: Mutex::default(),
+            store_config,
             started: Instant::now(),
             network,
             control,
@@ -110,8 +118,10 @@ impl Cluster {
         let host = Host::simulated(node, wall, self.host.random());
         let (net, control, disk) =
             (self.network.start(node), self.control.join(&host), self.disks[&node].clone());
-        let store = Store::open(host.clone(), disk.clone(), control.watch(), Default::default()).await;
-        store.unwrap().serve(&net).await.unwrap();
+        let store =
+            Store::open(host.clone(), disk.clone(), control.watch(), self.store_config).await.unwrap();
+        store.serve(&net).await.unwrap();
+        self.stores.lock().insert(node, store);
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
         let rows = lg_rows::Config { row_cache_bytes: 32 << 10, ..Default::default() };
         let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), rows).await.unwrap();
@@ -119,6 +129,11 @@ impl Cluster {
             node,
             (Tablets::start(host, net, control, logs, storage.clone(), self.config.clone()), storage),
         );
+    }
+
+    /// By the store that holds most.
+    pub fn held_log_bytes(&self) -> usize {
+        self.stores.lock().values().map(Store::held_bytes).max().unwrap()
     }
 
     pub fn storage(&self, node: NodeId) -> Arc<Storage> {

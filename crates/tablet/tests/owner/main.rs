@@ -5,6 +5,7 @@ mod counters;
 mod detours;
 mod full_disks;
 mod leases;
+mod log_size;
 mod losses;
 mod nonsense;
 mod prepares;
