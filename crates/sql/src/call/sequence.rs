@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lg_catalog::{Catalog, Oid, Privilege, Sequence, Table};
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
 
@@ -21,6 +21,8 @@ pub struct Sequences {
     drawn: Vec<Reserved>,
     /// Those of a try that failed. Nobody has seen their values, so the next try gives them out again.
     spare: VecDeque<Reserved>,
+    /// None of the present request's reservations is older.
+    pub drawn_since: Option<Timestamp>,
 }
 
 pub struct SequenceMark {
@@ -62,7 +64,13 @@ impl Sequences {
 
     /// No statement of the request can be tried again.
     pub fn end_request(&mut self) {
-        (self.drawn, self.spare) = Default::default();
+        (self.drawn, self.spare, self.drawn_since) = Default::default();
+    }
+
+    /// The next try gives out no value that an earlier one took, as a sequence may have been set since.
+    pub fn draw_afresh(&mut self) {
+        (self.spare, self.drawn_since) = Default::default();
+        self.forget_surplus();
     }
 
     pub fn mark(&self) -> SequenceMark {
@@ -148,6 +156,7 @@ impl Session {
             }
             let left = sequence.cache.max(rows_left as i64);
             let step = left.checked_mul(sequence.increment).ok_or_else(|| exhausted(&sequence))?;
+            self.sequences.drawn_since.get_or_insert_with(|| self.node.host.clock.now());
             let end = match self.advance_counter(&sequence, step).await {
                 Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => {
                     return Err(exhausted(&sequence));

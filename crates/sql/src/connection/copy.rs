@@ -116,7 +116,14 @@ impl Connection {
         }
         lg_memory::reserve(rows.iter().flatten().map(Value::bytes).sum())?;
         loop {
-            let stale = match self.insert_rows(insert, rows.clone(), arguments).await {
+            self.session.rely_from(self.session.node.host.clock.now());
+            let inserted = self.insert_rows(insert, rows.clone(), arguments).await;
+            self.session.txn.rely_since(None);
+            let stale = match inserted {
+                Err(error) if error == lg_txn::table_was_locked() && !self.session.progress.wrote => {
+                    self.session.sequences.draw_afresh();
+                    continue;
+                }
                 Err(error) if error.state == SqlState::STALE_PLAN && !self.session.progress.wrote => error,
                 result => return result.map(|()| count),
             };

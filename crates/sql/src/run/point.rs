@@ -1,6 +1,7 @@
 //! Statements that name one row by its key. They work on the row as it is stored, with no batch or cursor.
 
 use lg_query::plan::RowLock;
+use lg_txn::table_was_locked;
 use lg_types::{Error, Key, Result, SqlState, Token, error};
 use lg_value::{Change, Encoded, Outcome, Row, Type, Value, Write};
 
@@ -8,7 +9,7 @@ use super::insert::stable_values;
 use super::{Arguments, Count, Output, Values, write};
 use crate::heavy::LIGHT_BYTES;
 use crate::program::{Body, Point, Program, Stored};
-use crate::session::Session;
+use crate::session::{Later, Session};
 
 /// The row is encoded whole, and only after the commit. So one that few nodes have room for is refused before it.
 const MAX_RETURNED_BYTES: usize = 256 << 20;
@@ -155,7 +156,17 @@ impl Session {
             || matches!(plan.action, lg_value::Action::Insert(lg_value::Conflict::Update(_)));
         let params = if needs_params { arguments.params.clone() } else { Vec::new() };
         let change = Change { plan: plan.clone(), params, context: arguments.context, proposed };
-        match self.txn.apply(stored.storage(), key.clone(), &change, self.patience(), &mut interrupt).await {
+        self.txn.rely_since(self.sequences.drawn_since);
+        let applied =
+            self.txn.apply(stored.storage(), key.clone(), &change, self.patience(), &mut interrupt).await;
+        self.txn.rely_since(None);
+        let is_overtaken = applied.as_ref().is_err_and(|error| *error == table_was_locked());
+        match applied {
+            Err(_) if is_overtaken && !self.progress.acted => {
+                self.sequences.draw_afresh();
+                // It keeps its lease this time, so that it need not wait for one lock after another.
+                self.progress.later = Later::Nothing;
+            }
             Err(error) if error.state == SqlState::TOO_COSTLY => {}
             applied => {
                 let applied = applied?;
@@ -164,7 +175,7 @@ impl Session {
         }
         let in_session = Box::pin(async {
             self.venue.heavy().await;
-            if change.proposed.is_none() {
+            if change.proposed.is_none() || is_overtaken {
                 return self.run(program, arguments).await;
             }
             // The row to insert is not computed again, as that may have drawn from a sequence.

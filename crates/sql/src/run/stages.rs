@@ -38,7 +38,7 @@ impl Session {
 
     /// What the statement reads from `now` on, and its sequence values, must be newer than a `LOCK TABLE` that it meets.
     pub fn rely_from(&mut self, now: Timestamp) {
-        self.txn.rely_since(Some(now));
+        self.txn.rely_since(Some(self.sequences.drawn_since.unwrap_or(now)));
     }
 
     /// Starts again if a row may have moved, or `LOCK TABLE` has overtaken it. It keeps its leases, so fewer can
@@ -62,7 +62,10 @@ impl Session {
             match result {
                 Err(error) if self.progress.acted || self.progress.wrote => return Err(error),
                 Err(error) if error == row_may_have_moved() => self.return_to(&bookmark),
-                Err(error) if error == table_was_locked() => self.return_to(&bookmark),
+                Err(error) if error == table_was_locked() => {
+                    self.return_to(&bookmark);
+                    self.sequences.draw_afresh();
+                }
                 result => return result,
             }
         }
