@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 /// Few at a time, so that a console on a large cluster does not swamp its node with handshakes.
 const ASKED_AT_ONCE: usize = 32;
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
+/// Longer than an election, and well within a scraper's usual 10 s.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reading {
@@ -83,6 +85,8 @@ impl Reading {
 struct Scrape {
     reading: Reading,
     counters: Vec<(&'static str, &'static str, u64)>,
+    /// Whether the leader has just confirmed the map. In an outage it stays as it was before.
+    is_current: bool,
     states: Vec<NodeState>,
     tablets_owned: u64,
     tablets_opening: u64,
@@ -106,6 +110,7 @@ fn counters(meters: &Meters) -> Vec<(&'static str, &'static str, u64)> {
 }
 
 pub async fn scrape(node: &Node) -> String {
+    let is_current = matches!(tokio::time::timeout(LEADER_TIMEOUT, node.plane.refresh()).await, Ok(Ok(_)));
     let (map, me) = (node.plane.map(), node.host.node);
     let states = map.nodes.values().map(|node| node.state).collect();
     let count = move || {
@@ -113,11 +118,12 @@ pub async fn scrape(node: &Node) -> String {
         owned.fold((0, 0), |(all, opening), tablet| (all + 1, opening + u64::from(!tablet.is_open())))
     };
     let (tablets_owned, tablets_opening) = node.host.blocking(count).await;
-    let (reading, leads) = (Reading::take(node).await, node.plane.leader() == Some(me));
+    let (reading, leads) = (Reading::take(node).await, is_current && node.plane.leader() == Some(me));
     let (mut registry, mut text) = (Registry::with_prefix("leasegrid"), String::new());
     registry.register_collector(Box::new(Scrape {
         reading,
         counters: counters(&node.host.meters),
+        is_current,
         states,
         tablets_owned,
         tablets_opening,
@@ -160,8 +166,6 @@ impl Collector for Scrape {
         for (name, help, value) in [
             ("client_memory_bytes", "What clients make this node hold.", memory.held as u64),
             ("client_memory_budget_bytes", "The most that they may.", memory.budget as u64),
-            ("tablets", "Tablets that this node owns.", self.tablets_owned),
-            ("tablets_opening", "Those of them that do not serve yet.", self.tablets_opening),
             ("links", "Open connections to other nodes.", reading.links),
             ("log_bytes", "Log shards that this node's store holds.", reading.log_bytes),
             (
@@ -172,6 +176,11 @@ impl Collector for Scrape {
             ("control_leader", "1 on the node that leads the control plane.", self.leads.into()),
         ] {
             metric(Gauge, name, help, "", &[("", value)])?;
+        }
+        if self.is_current {
+            metric(Gauge, "tablets", "Tablets that this node owns.", "", &[("", self.tablets_owned)])?;
+            let help = "Those of them that do not serve yet.";
+            metric(Gauge, "tablets_opening", help, "", &[("", self.tablets_opening)])?;
         }
         let by_lane = |values: [u64; 4]| Lane::ALL.map(|lane| (lane.name(), values[lane as usize]));
         metric(Counter, "sent_bytes", "Bytes sent to other nodes.", "lane", &by_lane(reading.bytes_sent))?;
@@ -184,8 +193,14 @@ impl Collector for Scrape {
             NodeState::Lost,
             NodeState::Removed,
         ];
-        let counts =
-            states.map(|state| (state.as_str(), self.states.iter().filter(|s| **s == state).count() as u64));
+        let count = |state| self.states.iter().filter(|s| **s == state).count() as u64;
+        let counts: Vec<_> = match self.is_current {
+            true => {
+                states.iter().map(|state| (state.as_str(), count(*state))).chain([("unknown", 0)]).collect()
+            }
+            // A node that has no map yet knows only of itself.
+            false => vec![("unknown", (self.states.len() as u64 - count(NodeState::Removed)).max(1))],
+        };
         metric(Gauge, "nodes", "The cluster's nodes, as this node sees them.", "state", &counts)?;
 
         let bounds = Latencies::BOUNDS_MS.iter().map(|millis| millis / 1000.0).chain([f64::MAX]);

@@ -91,7 +91,10 @@ impl FromRequestParts<Arc<Site>> for Admin {
         if !request.extensions.get().is_some_and(|listener::Private(private)| *private) {
             return Err((StatusCode::FORBIDDEN, "from another machine, log in over https".into()));
         }
-        let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let header = request
+            .headers
+            .get(header::AUTHORIZATION)
+            .and_then(|value| str::from_utf8(value.as_bytes()).ok());
         let password = header.and_then(|header| header.strip_prefix("Bearer "));
         let known = password.is_some_and(|password| site.secrets.is_password(password));
         if !known {

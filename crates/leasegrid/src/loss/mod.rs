@@ -4,7 +4,7 @@
 //! the assessment that the operator saw, and is refused if things have changed since.
 
 mod command;
-mod names;
+pub mod names;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

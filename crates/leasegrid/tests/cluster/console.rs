@@ -59,13 +59,37 @@ impl Browser {
         self.call("POST", &format!("/element/{field}/value"), json!({ "text": format!("{password}\n") }));
     }
 
+    /// Shows the console of node 1, whose address it returns.
+    fn open(&self, cluster: &Cluster) -> String {
+        let address = cluster.status()["nodes"][0]["http_addr"].as_str().unwrap().to_owned();
+        self.call("POST", "/url", json!({ "url": format!("http://{address}") }));
+        address
+    }
+
+    fn log_in_to(&self, cluster: &Cluster) {
+        self.log_in(std::fs::read_to_string(cluster.dir().join("secrets/password")).unwrap().trim());
+        self.see("#node-count", "8 of 8 up");
+    }
+
+    fn evaluate(&self, expression: &str, argument: &str) -> String {
+        let script = json!({ "script": format!("return {expression} ?? ''"), "args": [argument] });
+        self.call("POST", "/execute/sync", script).as_str().unwrap().into()
+    }
+
+    fn text(&self, selector: &str) -> String {
+        self.evaluate("document.querySelector(arguments[0])?.innerText", selector)
+    }
+
     /// Waits until the text is visible there.
     fn see(&self, selector: &str, text: &str) {
-        let read =
-            json!({ "script": "return document.querySelector(arguments[0]).innerText", "args": [selector] });
-        eventually(text, || {
-            self.call("POST", "/execute/sync", read.clone()).as_str().unwrap().contains(text)
-        });
+        eventually(text, || self.text(selector).contains(text));
+    }
+
+    /// How many unconnected pieces the plot of commits has.
+    fn pieces(&self) -> usize {
+        self.evaluate("document.querySelector(arguments[0])?.getAttribute('d')", "#commits path")
+            .matches('M')
+            .count()
     }
 }
 
@@ -101,13 +125,12 @@ async fn the_console_needs_a_login_and_shows_markup_as_text() {
     tokio::spawn(async move { analyst.batch_execute(&endless).await });
 
     let browser = Browser::start();
-    let address = cluster.status()["nodes"][0]["http_addr"].as_str().unwrap().to_owned();
-    browser.call("POST", "/url", json!({ "url": format!("http://{address}") }));
+    browser.open(&cluster);
     browser.log_in("guess");
     browser.see("#refusal", "the password is wrong");
     assert!(browser.find("#nodes div").is_empty());
 
-    browser.log_in(std::fs::read_to_string(cluster.dir().join("secrets/password")).unwrap().trim());
+    browser.log_in_to(&cluster);
     browser.see("body", "All data is writable");
     browser.see("#contended", MARKUP);
     browser.see("#queries", MARKUP);
@@ -116,4 +139,125 @@ async fn the_console_needs_a_login_and_shows_markup_as_text() {
 
     cluster.kill(8);
     browser.see("#node-count", "7 of 8 up");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn the_console_withdraws_its_figures_while_its_node_is_silent() {
+    let (cluster, browser) = (Cluster::start(), Browser::start());
+    browser.open(&cluster);
+    browser.log_in_to(&cluster);
+    eventually("a line", || browser.pieces() > 0);
+    for is_killed in [false, true] {
+        if is_killed {
+            cluster.kill(1)
+        } else {
+            cluster.pause(1)
+        }
+        browser.see("#node-count", "unknown");
+        browser.see("#redundancy-text", "unknown");
+        browser.see("#commits", "commits –");
+        browser.see("#contended", "Unknown");
+        browser.see("#queries", "Unknown");
+        assert!(browser.find("#nodes .up").is_empty());
+        let pieces = browser.pieces();
+        if is_killed {
+            cluster.up()
+        } else {
+            cluster.resume(1)
+        }
+        eventually("a new line", || browser.pieces() > pieces);
+        browser.see("#node-count", "8 of 8 up");
+    }
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn without_a_leader_the_states_of_nodes_are_unknown() {
+    let (cluster, browser) = (Cluster::start(), Browser::start());
+    let address = browser.open(&cluster);
+    browser.log_in_to(&cluster);
+    let status = cluster.wait_until_healthy();
+    let voters =
+        status["nodes"].as_array().unwrap().iter().filter(|node| node["voter"] == true && node["id"] != 1);
+    voters.take(3).for_each(|node| cluster.kill(node["id"].as_u64().unwrap() as u16));
+
+    browser.see("#findings", "no leader answers");
+    browser.see("#node-count", "unknown");
+    browser.see("#silent", "Only 5 of 8 nodes answer");
+    assert!(browser.find("#nodes .up").is_empty());
+    let (mut stream, mut metrics) = (TcpStream::connect(address).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut metrics).unwrap();
+    let counts: Vec<_> = metrics.lines().filter(|line| line.starts_with("leasegrid_nodes")).collect();
+    assert_eq!(counts, ["leasegrid_nodes{state=\"unknown\"} 8"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Chromium and chromedriver"]
+async fn the_console_lists_holders_of_ranges_and_writes_and_says_what_it_leaves_out() {
+    let (cluster, browser) = (Cluster::start(), Browser::start());
+    let (holder, loader) = (cluster.connect(2).await, cluster.connect(4).await);
+    holder.batch_execute("CREATE TABLE t (id int PRIMARY KEY, v int)").await.unwrap();
+    holder.batch_execute("INSERT INTO t SELECT i, 0 FROM generate_series(1, 200) AS i").await.unwrap();
+    // As text, none of the waiters' keys lies between these two.
+    holder.batch_execute("BEGIN; UPDATE t SET v = 1 WHERE id BETWEEN 9 AND 100").await.unwrap();
+    let _copy = loader.copy_in::<_, &[u8]>("COPY t FROM STDIN").await.unwrap();
+    let wait_for = async |id: i32| {
+        let waiter = cluster.connect(3).await;
+        tokio::spawn(
+            async move { waiter.batch_execute(&format!("UPDATE t SET v = 2 WHERE id = {id}")).await },
+        );
+    };
+    wait_for(15).await;
+    browser.open(&cluster);
+    browser.log_in_to(&cluster);
+    browser.see("#contended", "transaction on node 2 (exclusive) with 9 to ");
+    browser.see("#queries", "UPDATE t SET v = 2 WHERE id = 15");
+    browser.see("#queries", "COPY t FROM STDIN");
+    for id in 20..42 {
+        wait_for(id).await;
+    }
+    browser.see("#contended", "3 more are not shown");
+    browser.see("#queries", "4 more are not shown");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn a_password_may_be_in_any_script() {
+    let (cluster, browser) = (Cluster::start(), Browser::start());
+    cluster.succeed("down", &[]);
+    std::fs::write(cluster.dir().join("secrets/password"), "пароль-é-密码").unwrap();
+    cluster.up();
+    browser.open(&cluster);
+    browser.log_in("догадка");
+    browser.see("#refusal", "the password is wrong");
+    browser.log_in_to(&cluster);
+    browser.see("#queries", "No query is running");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Chromium and chromedriver"]
+async fn a_renewal_slower_than_the_last_bucket_is_plotted_as_such() {
+    let (cluster, browser) = (Cluster::start(), Browser::start());
+    let holder = cluster.connect(1).await;
+    holder.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    holder.batch_execute("SELECT lease_acquire('t', 1, ttl => '300s')").await.unwrap();
+    browser.open(&cluster);
+    browser.log_in_to(&cluster);
+    // On a busy machine a reading may be missed, and the renewal with it.
+    for _ in 0..5 {
+        browser.see("#renewals", "p99");
+        (2..=8).for_each(|node| cluster.pause(node));
+        let resume = async {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            (2..=8).for_each(|node| cluster.resume(node));
+        };
+        tokio::join!(holder.batch_execute("SELECT lease_renew()"), resume).0.unwrap();
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        if browser.text("#renewals").contains("≥ 3,000") {
+            return;
+        }
+    }
+    panic!("the plot shows {}", browser.text("#renewals"));
 }

@@ -183,7 +183,7 @@ async fn metrics_are_public_and_the_console_data_is_not() {
     assert!(metrics.contains("\nleasegrid_nodes{state=\"up\"} 8\n"), "{metrics}");
 
     let password = std::fs::read_to_string(cluster.dir().join("secrets/password")).unwrap();
-    for path in ["/api/status", "/api/readings", "/api/activity"] {
+    for path in ["/api/status", "/api/readings", "/api/contended", "/api/queries"] {
         assert!(get(&cluster, path, "guess").starts_with("HTTP/1.0 401"));
         let answer = get(&cluster, path, password.trim());
         assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
