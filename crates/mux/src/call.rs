@@ -16,6 +16,8 @@ use crate::command::{Caller, Command, Encoded, check_size, decode, encode};
 pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     /// Unique among all calls and streams.
     const METHOD: u16;
+    /// Calls of this type need not keep their order, so one may overtake a larger one.
+    const IS_INDEPENDENT: bool = false;
     /// `()` for a request that is only ever sent with [`crate::Net::notify`].
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }

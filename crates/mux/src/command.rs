@@ -19,7 +19,7 @@ use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, S
 pub(crate) type Encoded = SmallVec<[u8; 96]>;
 
 pub(crate) enum Command {
-    Call { to: NodeId, lane: Lane, method: u16, body: Encoded, waiter: Option<Waiter> },
+    Call { to: NodeId, lane: Lane, method: u16, body: Encoded, waiter: Option<Waiter>, is_independent: bool },
     Reply { to: NodeId, session: u64, lane: Lane, id: u64, body: Result<Encoded, NetError> },
     Open { to: NodeId, lane: Lane, method: u16, body: Encoded, ends: Ends },
     Stream { peer: NodeId, key: u64, command: StreamCommand },
@@ -76,6 +76,11 @@ pub(crate) enum Waiter {
 }
 
 impl Waiter {
+    /// Whether a task still waits for the reply.
+    pub fn is_task(&self) -> bool {
+        matches!(self, Waiter::Future(future) if !future.is_closed())
+    }
+
     pub fn complete(self, reply: Result<Cow<[u8]>, NetError>) {
         match (self, reply) {
             (Waiter::Future(future), reply) => drop(future.send(reply.map(|body| match body {

@@ -73,8 +73,8 @@ pub(crate) enum Header {
         lane: Lane,
         kind: Kind,
         paced: bool,
-        /// Which of the lane's two queues it left by. Their pieces may alternate.
-        aside: bool,
+        /// Which of the lane's lines it left by. Their pieces may alternate.
+        line: u8,
         rest: u32,
     },
     Credit {

@@ -34,8 +34,9 @@ const MAX_NOISE_MICROS: f64 = 8000.0;
 const BURST_MICROS: f64 = TARGET_MICROS / 6.0;
 const FLOOR: f64 = 6.0 * PACKET_BYTES as f64;
 const START: f64 = 32768.0;
-/// Bytes a microsecond that bulk keeps when a queue of someone else's making never drains.
-const MIN_RATE: f64 = 0.5;
+/// Bytes a microsecond that bulk keeps when a queue of someone else's making never drains. Its own queue looks the
+/// same, so a link that carries less than this for each of its nodes would fill without bound.
+const MIN_RATE: f64 = 0.05;
 /// Long enough that bursts do not pass for the link's rate.
 const METER_MICROS: u64 = 10_000;
 /// A round keeps only its latest samples, which bounds memory.
@@ -167,5 +168,24 @@ impl Limit {
             self.bytes = (self.bytes * ideal.min(MAX_GROWTH)).min(ceiling.max(self.bytes));
         }
         self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thin_link_keeps_no_long_queue_of_its_own() {
+        for bytes_a_micro in [0.125, 0.375] {
+            let (mut limit, mut now) = (Limit::default(), 0);
+            while now < 30_000_000 {
+                now += (PACKET_BYTES as f64 / bytes_a_micro) as u64;
+                let queueing = (limit.bytes() as f64 / bytes_a_micro) as u64;
+                limit.was_reached();
+                limit.observe(PACKET_BYTES, &News { queueing, ..News::default() }, now);
+            }
+            assert!(limit.queueing < 100_000, "{} µs at {bytes_a_micro} bytes a µs", limit.queueing);
+        }
     }
 }

@@ -16,7 +16,7 @@ use crate::budget::Class;
 use crate::command::{Caller, Commands, Encoded, Handler, Session, StreamCommand, Waiter, decode, encode};
 use crate::credit::{Pool, Window};
 use crate::frame::{self, Header, Kind, Violation};
-use crate::outbox::Outbox;
+use crate::outbox::{LINES, Outbox};
 use crate::pacing::{Budgets, Pacing};
 use crate::stream::{Delivery, Ends, cost};
 use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError};
@@ -71,8 +71,8 @@ pub(crate) struct Link {
 pub(crate) struct ConnectionState {
     pub pacing: Pacing,
     nearby: bool,
-    /// The unfinished message of each lane's two queues.
-    partial: [[Vec<u8>; 2]; 4],
+    /// The unfinished message of each lane's lines.
+    partial: [[Vec<u8>; LINES]; 4],
     frames_sent: u64,
     frames_received: u64,
     silent_seconds: u32,
@@ -140,12 +140,23 @@ impl Link {
         self.calls.drain().for_each(|waiter| waiter.complete(Err(error.clone())));
     }
 
-    pub fn call(&mut self, lane: Lane, method: u16, body: Encoded, waiter: Option<Waiter>, now: u64) {
+    pub fn call(
+        &mut self,
+        lane: Lane,
+        method: u16,
+        body: Encoded,
+        waiter: Option<Waiter>,
+        is_independent: bool,
+        now: u64,
+    ) {
         let kind = match waiter {
             Some(waiter) => Kind::Call { method, id: self.calls.insert(waiter) as u64 },
             None => Kind::Notify { method },
         };
-        self.outbox.push(lane, kind, body, now);
+        match is_independent {
+            true => self.outbox.push_independent(lane, kind, body, now),
+            false => self.outbox.push(lane, kind, body, now),
+        }
     }
 
     pub fn reply(&mut self, lane: Lane, id: u64, body: Result<Encoded, NetError>, now: u64) {
@@ -186,8 +197,14 @@ impl Link {
         }
     }
 
-    pub fn queued_bytes(&self) -> usize {
-        self.outbox.queued_bytes()
+    /// The queued requests that no task here waits for, so that nothing stops more from piling up. The rest is
+    /// bounded by those who wait for it at either end, or by credit, and they would only ask for it again.
+    pub fn unawaited_bytes(&self) -> usize {
+        let is_unawaited = |kind| match kind {
+            Kind::Call { id, .. } => !self.calls.get(id as usize).is_some_and(Waiter::is_task),
+            kind => matches!(kind, Kind::Notify { .. }),
+        };
+        self.outbox.messages().filter(|&(kind, _)| is_unawaited(kind)).map(|(_, bytes)| bytes).sum()
     }
 
     /// Nothing is queued, and nothing awaited on either side.
@@ -240,13 +257,13 @@ impl Link {
         self.state.silent_seconds = 0;
         while let Some((header, payload)) = frame::read(input)? {
             match header {
-                Header::Piece { lane, kind, paced, aside, rest } => {
+                Header::Piece { lane, kind, paced, line, rest } => {
                     self.state.idle_seconds = 0;
                     if paced {
                         self.state.pacing.received(Class::of(lane), payload.len().max(1) as u64, shared.now);
                     }
                     self.bytes_received[lane as usize] += payload.len() as u64;
-                    self.receive_piece((lane, aside), kind, payload, rest as usize, shared)?;
+                    self.receive_piece((lane, line), kind, payload, rest as usize, shared)?;
                 }
                 Header::Credit { key, bytes } => self.outbox.add_credit(key ^ 1, bytes),
                 Header::Report(report) => self.state.pacing.hear(report, shared.idle, shared.now),
@@ -274,7 +291,7 @@ impl Link {
 
     fn receive_piece(
         &mut self,
-        (lane, aside): (Lane, bool),
+        (lane, line): (Lane, u8),
         kind: Kind,
         payload: &[u8],
         rest: usize,
@@ -285,7 +302,9 @@ impl Link {
                 Some(stream) => &mut stream.partial,
                 None => return Ok(()),
             },
-            _ => &mut self.state.partial[lane as usize][usize::from(aside)],
+            _ => self.state.partial[lane as usize]
+                .get_mut(usize::from(line))
+                .ok_or(Violation::Frame("a piece of an unknown line"))?,
         };
         if partial.len() + payload.len() + rest > MAX_MESSAGE_BYTES {
             return Err(Violation::Frame("a message over the size limit"));

@@ -22,7 +22,7 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Calls, notifications, replies and stream openings arrive in the order they were queued, for each
 /// peer and lane, also when the peer is this node. There are two exceptions, for messages of over 4 KiB.
 /// Such a reply may be overtaken by anything. Such a request, and those that wait for it, may be overtaken by
-/// anything but a notification or a call of the same type.
+/// anything but a notification or a call of the same type. See also [`Call::IS_INDEPENDENT`].
 ///
 /// When a connection breaks, what was queued on it is lost and its calls fail; the next message dials
 /// again. Callers own timeouts and retries.
@@ -116,7 +116,14 @@ impl Net {
     }
 
     fn request<C: Call>(&self, to: NodeId, lane: Lane, request: &C, waiter: Option<Waiter>) {
-        self.send(Command::Call { to, lane, method: C::METHOD, body: encode(request), waiter });
+        self.send(Command::Call {
+            to,
+            lane,
+            method: C::METHOD,
+            body: encode(request),
+            waiter,
+            is_independent: C::IS_INDEPENDENT,
+        });
     }
 
     /// Handles calls and notifications of type `C`, in place of any earlier handler. It runs on the

@@ -28,8 +28,8 @@ use crate::link::{Closing, Link, Shared, TURN_BYTES, Tick};
 use crate::wire::Wire;
 use crate::{Lane, LaneStats, MAX_MESSAGE_BYTES, Net, NetError, PeerChange, PeerEvent};
 
-/// A peer that lets this much pile up is cut off, which fails its calls and frees the memory.
-const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// A peer that lets this much pile up that nobody waits for is cut off, which fails its calls and frees the memory.
+const MAX_UNAWAITED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 const TICK: Duration = Duration::from_secs(1);
 const WRITE_OFF_CHECK: Duration = Duration::from_millis(10);
 const NEXT_TIMER_TICK: Duration = Duration::from_micros(1);
@@ -257,11 +257,15 @@ impl Node {
             self.commit_messages += 1;
         }
         match command {
-            Command::Call { to, lane, method, body, waiter } => match (check_size(&body), waiter) {
-                (Ok(()), waiter) => self.link_to(to).call(lane, method, body, waiter, now),
-                (Err(error), Some(waiter)) => waiter.complete(Err(error)),
-                (Err(error), None) => tracing::error!(method, "dropped a notification: {error}"),
-            },
+            Command::Call { to, lane, method, body, waiter, is_independent } => {
+                match (check_size(&body), waiter) {
+                    (Ok(()), waiter) => {
+                        self.link_to(to).call(lane, method, body, waiter, is_independent, now)
+                    }
+                    (Err(error), Some(waiter)) => waiter.complete(Err(error)),
+                    (Err(error), None) => tracing::error!(method, "dropped a notification: {error}"),
+                }
+            }
             Command::Open { to, lane, method, body, ends } => match check_size(&body) {
                 Ok(()) => self.link_to(to).open(lane, method, body, ends, now),
                 Err(error) => ends.fail(error),
@@ -359,20 +363,27 @@ impl Node {
     }
 
     fn write_all(&mut self) {
+        self.account();
+        // Small messages must not queue behind the bulk of their own turn. A long turn can afford to write twice.
+        if self.shared.budgets[0].outbound.limit.is_bursty() {
+            self.write_dirty();
+            // Writing to oneself is also reading, and nothing else would tell the budgets of what came.
+            self.account();
+        }
+        if self.permit() {
+            self.dirty.sort_by_key(|id| self.peers.get(id).map(|peer| peer.link.state.pacing.allowance()));
+        }
+        self.write_dirty();
+    }
+
+    /// Tells the budgets what has changed on the links, and grants what they now have room for.
+    fn account(&mut self) {
         for id in &self.dirty {
             if let Some(peer) = self.peers.get_mut(id) {
                 peer.link.account(&mut self.shared);
             }
         }
         self.grant();
-        // Small messages must not queue behind the bulk of their own turn. A long turn can afford to write twice.
-        if self.shared.budgets[0].outbound.limit.is_bursty() {
-            self.write_dirty();
-        }
-        if self.permit() {
-            self.dirty.sort_by_key(|id| self.peers.get(id).map(|peer| peer.link.state.pacing.allowance()));
-        }
-        self.write_dirty();
     }
 
     fn write_dirty(&mut self) {
@@ -427,9 +438,6 @@ impl Node {
         self.read_clock();
         let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
         peer.dirty = false;
-        if peer.link.queued_bytes() > MAX_QUEUED_BYTES {
-            return Err(io::Error::other("512 MiB are queued for it"));
-        }
         let out = &mut self.write_buffer;
         out.clear();
         let more = match &mut peer.phase {
@@ -462,6 +470,10 @@ impl Node {
         self.shared.budgets.iter_mut().for_each(|budgets| budgets.set_serving(is_serving));
         let mut dead = Vec::new();
         for (id, peer) in &mut self.peers {
+            if peer.link.unawaited_bytes() > MAX_UNAWAITED_BYTES {
+                dead.push((*id, io::Error::other("512 MiB are queued for it")));
+                continue;
+            }
             let tick = match &mut peer.phase {
                 Phase::Open { .. } => peer.link.tick(),
                 Phase::Greeting { deadline, .. } if *deadline < Instant::now() => Tick::Dead,
@@ -470,10 +482,10 @@ impl Node {
             match tick {
                 Tick::Nothing => {}
                 Tick::Transmit => peer.mark(&mut self.dirty),
-                Tick::Dead => dead.push(*id),
+                Tick::Dead => dead.push((*id, io::ErrorKind::TimedOut.into())),
             }
         }
-        dead.into_iter().for_each(|id| self.disconnect(id, io::ErrorKind::TimedOut.into()));
+        dead.into_iter().for_each(|(id, error)| self.disconnect(id, error));
         self.measure_distance();
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Each lane has a queue of messages and any number of streams, which take turns.
 //! Small messages leave at once, highest lane first. The rest is *paced*: it waits for the budgets.
-//! So that they do not hold up the small ones meanwhile, large calls and replies wait *aside*.
+//! So that they do not hold up the small ones meanwhile, large calls and replies wait *aside*, in
+//! lines of their own that also take turns.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,6 +27,14 @@ const STREAM_TURN_BYTES: usize = 256 << 10;
 /// The lowest lane has first claim on one in this many of the frames that are not writers'.
 const BACKGROUND_TURN: usize = 4;
 
+/// A lane's first line has all that is not aside.
+const MAIN: usize = 0;
+/// Large requests that keep their order, and the requests that must follow them.
+const IN_ORDER: usize = 1;
+/// The other lines have large replies and independent calls, by size, so that none waits for a far larger one.
+const LINE_BYTES: [usize; 3] = [128 << 10, 1 << 20, 8 << 20];
+pub(crate) const LINES: usize = IN_ORDER + 2 + LINE_BYTES.len();
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     lanes: [LaneQueue; 4],
@@ -35,13 +44,11 @@ pub(crate) struct Outbox {
 
 #[derive(Default)]
 struct LaneQueue {
-    messages: VecDeque<Message>,
-    /// How many messages have left whole.
-    departed: u64,
-    /// Large calls and replies, and what must follow those calls.
-    aside: VecDeque<Message>,
-    /// The methods of the calls in `aside`, in order.
-    methods_aside: VecDeque<u16>,
+    lines: [Line; LINES],
+    /// The methods of the requests in the line [`IN_ORDER`].
+    methods_in_order: VecDeque<u16>,
+    /// Which of the lines aside had the last turn.
+    last_aside: usize,
     aside_goes_next: bool,
     /// Streams with data, in order of turn.
     turns: VecDeque<u64>,
@@ -52,15 +59,29 @@ struct LaneQueue {
     wait_micros: u64,
 }
 
+#[derive(Default)]
+struct Line {
+    messages: VecDeque<Message>,
+    /// How many messages have left whole.
+    departed: u64,
+    /// How many must leave for all its requests to have left.
+    last_request: u64,
+}
+
+impl Line {
+    fn pushed(&self) -> u64 {
+        self.departed + self.messages.len() as u64
+    }
+}
+
 struct Message {
     kind: Kind,
     body: Body,
     /// How much of it has left.
     sent: usize,
     paced: bool,
-    aside: bool,
-    /// It must follow this many of the lane's messages that are not aside.
-    after: u64,
+    /// For a request aside, how many messages of each line it must follow.
+    after: Option<Box<[u64; LINES]>>,
     queued_at: u64,
 }
 
@@ -99,33 +120,53 @@ struct Outgoing {
 
 impl Outbox {
     pub fn push(&mut self, lane: Lane, kind: Kind, body: Encoded, now: u64) {
-        self.push_body(lane, kind, Body::Encoded(body), now);
+        self.push_body(lane, kind, Body::Encoded(body), false, now);
     }
 
-    fn push_body(&mut self, lane: Lane, kind: Kind, body: Body, now: u64) {
+    /// See [`crate::Call::IS_INDEPENDENT`].
+    pub fn push_independent(&mut self, lane: Lane, kind: Kind, body: Encoded, now: u64) {
+        self.push_body(lane, kind, Body::Encoded(body), true, now);
+    }
+
+    fn push_body(&mut self, lane: Lane, kind: Kind, body: Body, is_independent: bool, now: u64) {
         let lane = effective(lane);
         let (queue, most) = (&mut self.lanes[lane as usize], UNPACED_BYTES[lane as usize]);
         let paced = !body.is_empty() && (body.len() > most || queue.unpaced_bytes > 4 * most);
         *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();
         let is_large = body.len() > most;
-        let aside = switches().lanes
-            && match kind {
-                Kind::Call { method, .. } => is_large || queue.methods_aside.contains(&method),
-                // It may cancel any of them.
-                Kind::Notify { .. } => is_large || !queue.methods_aside.is_empty(),
-                Kind::Reply { .. } => is_large,
-                _ => false,
-            };
-        let method = kind.method().filter(|_| aside);
-        queue.methods_aside.extend(method);
-        let after = method.map_or(0, |_| queue.pushed());
-        queue.line(aside).push_back(Message { kind, body, sent: 0, paced, aside, after, queued_at: now });
+        let by_size = || IN_ORDER + 1 + LINE_BYTES.partition_point(|&most| most < body.len());
+        let line = match kind {
+            _ if !switches().lanes => MAIN,
+            Kind::Call { .. } if is_independent => {
+                if is_large {
+                    by_size()
+                } else {
+                    MAIN
+                }
+            }
+            Kind::Call { method, .. } if is_large || queue.methods_in_order.contains(&method) => IN_ORDER,
+            // It may cancel any of them.
+            Kind::Notify { .. } if is_large || queue.has_requests_aside() => IN_ORDER,
+            Kind::Reply { .. } if is_large => by_size(),
+            _ => MAIN,
+        };
+        let mut after = None;
+        if let Some(method) = kind.method().filter(|_| line != MAIN) {
+            let is_notification = matches!(kind, Kind::Notify { .. });
+            let mut counts =
+                queue.lines.each_ref().map(|line| if is_notification { line.last_request } else { 0 });
+            counts[MAIN] = queue.lines[MAIN].pushed();
+            after = Some(Box::new(counts));
+            queue.lines[line].last_request = queue.lines[line].pushed() + 1;
+            queue.methods_in_order.extend((line == IN_ORDER).then_some(method));
+        }
+        queue.lines[line].messages.push_back(Message { kind, body, sent: 0, paced, after, queued_at: now });
     }
 
     /// Adds a stream, whose opening message is already queued or came from the peer.
     pub fn add_stream(&mut self, key: u64, lane: Lane, gate: GateKeeper) {
         let lane = effective(lane);
-        let after = self.lanes[lane as usize].pushed();
+        let after = self.lanes[lane as usize].lines[MAIN].pushed();
         self.streams.insert(
             key,
             Outgoing { lane, gate, messages: VecDeque::new(), after, bytes: 0, finished: false },
@@ -140,24 +181,16 @@ impl Outbox {
         // A short stream need not wait a round trip for a grant. A detour's bytes were paced from end to end.
         if stream.bytes <= UNPACED_BYTES[Lane::Exchange as usize] || lane == Lane::Lease || !switches().lanes
         {
-            stream.after = queue.pushed() + 1;
+            stream.after = queue.lines[MAIN].pushed() + 1;
             stream.gate.0.sent(body.len());
-            return self.push_body(lane, kind, body, now);
+            return self.push_body(lane, kind, body, false, now);
         }
         if stream.messages.is_empty() {
             queue.turns.push_back(key);
         }
         // An empty message is charged one byte, so that it asks for a turn like any other.
         queue.paced_bytes += body.len().max(1);
-        stream.messages.push_back(Message {
-            kind,
-            body,
-            sent: 0,
-            paced: true,
-            aside: false,
-            after: 0,
-            queued_at: now,
-        });
+        stream.messages.push_back(Message { kind, body, sent: 0, paced: true, after: None, queued_at: now });
     }
 
     /// Ends a stream: after its data if it finished, at once if it failed.
@@ -205,23 +238,29 @@ impl Outbox {
         self.lanes.iter().map(|queue| queue.paced_bytes + queue.unpaced_bytes).sum()
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.streams.is_empty()
-            && self.lanes.iter().all(|queue| queue.messages.is_empty() && queue.aside.is_empty())
+    /// The kind and unsent bytes of each message that is not in a stream's own queue.
+    pub fn messages(&self) -> impl Iterator<Item = (Kind, usize)> {
+        let lines = self.lanes.iter().flat_map(|queue| &queue.lines);
+        lines.flat_map(|line| &line.messages).map(|message| (message.kind, message.unsent()))
     }
 
-    /// The lane of the first message that may leave at once, and whether it is aside.
-    pub fn next_unpaced(&self) -> Option<(usize, bool)> {
+    pub fn is_idle(&self) -> bool {
+        self.streams.is_empty() && self.messages().next().is_none()
+    }
+
+    /// The lane and line of the first message that may leave at once.
+    pub fn next_unpaced(&self) -> Option<(usize, usize)> {
         self.lanes.iter().enumerate().find_map(|(lane, queue)| {
-            let mut fronts = queue.next_aside().into_iter().chain(queue.messages.front());
-            fronts.find(|message| !message.paced).map(|message| (lane, message.aside))
+            // The lines by size hold only paced messages.
+            let is_due = |&line: &usize| queue.next_in(line).is_some_and(|message| !message.paced);
+            [IN_ORDER, MAIN].into_iter().find(is_due).map(|line| (lane, line))
         })
     }
 
     /// Writes the next frame, taking at most `allowance` paced bytes. Returns how many it took.
     pub fn write_frame(&mut self, out: &mut Vec<u8>, allowance: ByClass, now: u64) -> Option<(Class, u64)> {
-        if let Some((lane, aside)) = self.next_unpaced() {
-            self.lanes[lane].write_message(Lane::ALL[lane], aside, out, MAX_PAYLOAD, now);
+        if let Some((lane, line)) = self.next_unpaced() {
+            self.lanes[lane].write_message(Lane::ALL[lane], line, out, MAX_PAYLOAD, now);
             return Some((Class::Writers, 0));
         }
         let mut lanes = Lane::ALL;
@@ -238,20 +277,23 @@ impl Outbox {
     fn write_paced(&mut self, lane: Lane, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
         let queue = &mut self.lanes[lane as usize];
         queue.aside_goes_next ^= true;
-        let is_alone = queue.messages.is_empty() && queue.turns.is_empty();
-        if queue.next_aside().is_some() && (queue.aside_goes_next || is_alone) {
-            return queue.write_message(lane, true, out, most, now);
+        let has_no_messages = queue.lines[MAIN].messages.is_empty();
+        let is_alone = has_no_messages && queue.turns.is_empty();
+        if let Some(line) = queue.next_aside().filter(|_| queue.aside_goes_next || is_alone) {
+            queue.last_aside = line;
+            return queue.write_message(lane, line, out, most, now);
         }
         queue.streams_go_next ^= true;
-        let key = queue.turns.front().copied().filter(|_| queue.streams_go_next || queue.messages.is_empty());
-        let stream =
-            key.and_then(|key| self.streams.get_mut(&key)).filter(|stream| stream.after <= queue.departed);
+        let key = queue.turns.front().copied().filter(|_| queue.streams_go_next || has_no_messages);
+        let stream = key
+            .and_then(|key| self.streams.get_mut(&key))
+            .filter(|stream| stream.after <= queue.lines[MAIN].departed);
         let Some((key, stream)) = key.zip(stream) else {
-            return queue.write_message(lane, false, out, most, now);
+            return queue.write_message(lane, MAIN, out, most, now);
         };
 
         let message = stream.messages.front_mut().expect("a stream in line has data");
-        let taken = queue.write_piece(lane, message, out, most, now);
+        let taken = queue.write_piece((lane, MAIN), message, out, most, now);
         if message.unsent() == 0 {
             stream.gate.0.sent(message.sent);
             stream.messages.pop_front();
@@ -270,7 +312,10 @@ impl Outbox {
     /// Returns the memory of past bursts.
     pub fn shrink(&mut self) {
         self.streams.shrink_to_fit();
-        self.lanes.iter_mut().for_each(|queue| queue.messages.shrink_to_fit());
+        self.lanes
+            .iter_mut()
+            .flat_map(|queue| &mut queue.lines)
+            .for_each(|line| line.messages.shrink_to_fit());
     }
 
     pub fn stats(&self) -> [LaneStats; 4] {
@@ -289,26 +334,32 @@ impl Outbox {
 }
 
 impl LaneQueue {
-    fn pushed(&self) -> u64 {
-        self.departed + self.messages.len() as u64
+    fn has_requests_aside(&self) -> bool {
+        self.lines.iter().any(|line| line.last_request > line.departed)
     }
 
-    fn next_aside(&self) -> Option<&Message> {
-        self.aside.front().filter(|message| message.after <= self.departed)
+    /// The first message of a line, unless it must wait for one in another.
+    fn next_in(&self, line: usize) -> Option<&Message> {
+        let have_left =
+            |after: &[u64; LINES]| after.iter().zip(&self.lines).all(|(&n, line)| n <= line.departed);
+        self.lines[line].messages.front().filter(|message| message.after.as_deref().is_none_or(have_left))
     }
 
-    fn line(&mut self, aside: bool) -> &mut VecDeque<Message> {
-        if aside { &mut self.aside } else { &mut self.messages }
+    /// The line aside whose turn it is.
+    fn next_aside(&self) -> Option<usize> {
+        (self.last_aside + 1..LINES)
+            .chain(IN_ORDER..=self.last_aside)
+            .find(|&line| self.next_in(line).is_some())
     }
 
-    fn write_message(&mut self, lane: Lane, aside: bool, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
-        let mut message = self.line(aside).pop_front().expect("the lane has a message");
-        let taken = self.write_piece(lane, &mut message, out, most, now);
+    fn write_message(&mut self, lane: Lane, line: usize, out: &mut Vec<u8>, most: usize, now: u64) -> usize {
+        let mut message = self.lines[line].messages.pop_front().expect("the line has a message");
+        let taken = self.write_piece((lane, line), &mut message, out, most, now);
         if message.unsent() == 0 {
-            self.departed += u64::from(!aside);
-            self.methods_aside.pop_front_if(|_| aside && message.kind.method().is_some());
+            self.lines[line].departed += 1;
+            self.methods_in_order.pop_front_if(|_| line == IN_ORDER);
         } else {
-            self.line(aside).push_front(message);
+            self.lines[line].messages.push_front(message);
         }
         taken
     }
@@ -316,18 +367,18 @@ impl LaneQueue {
     /// Returns the paced bytes that the piece counts for.
     fn write_piece(
         &mut self,
-        lane: Lane,
+        (lane, line): (Lane, usize),
         message: &mut Message,
         out: &mut Vec<u8>,
         most: usize,
         now: u64,
     ) -> usize {
-        let Message { kind, paced, aside, .. } = *message;
+        let Message { kind, paced, .. } = *message;
         let size = message.unsent().min(most);
         let rest = (message.unsent() - size) as u32;
         frame::write(
             out,
-            &Header::Piece { lane, kind, paced, aside, rest },
+            &Header::Piece { lane, kind, paced, line: line as u8, rest },
             &message.body[message.sent..][..size],
         );
         message.sent += size;

@@ -31,8 +31,8 @@ pub struct Segments {
     pub(crate) control: Arc<dyn Control>,
     pub(crate) config: Config,
     pub(crate) store: Arc<Store>,
-    pub(crate) hedges: Semaphore,
-    /// When each store last answered a lookup.
+    pub(crate) hedges: Arc<Semaphore>,
+    /// When each store last answered on the commit lane.
     pub(crate) last_answers: parking_lot::Mutex<HashMap<NodeId, Instant>>,
     /// A segment always takes the same one of these turns.
     pub(crate) restores: [Mutex<()>; MAX_RESTORES],
@@ -74,7 +74,8 @@ impl Segments {
                 (upkeep.scrub_suspects(notices.suspects), upkeep.sweep_forever(notices.released));
             futures::future::join3(upkeep.scrub_forever(), suspects, sweep).await;
         });
-        let (scan_indexes, hedges) = (crate::cache(config.index_cache_bytes, 4), Semaphore::new(MAX_HEDGES));
+        let (scan_indexes, hedges) =
+            (crate::cache(config.index_cache_bytes, 4), Arc::new(Semaphore::new(MAX_HEDGES)));
         let segments = Arc::new(Segments {
             scan_bounds: crate::cache(config.index_cache_bytes / 4, 4),
             mirrors: crate::cache(config.block_cache_bytes, 1),
@@ -117,10 +118,14 @@ impl Segments {
     /// Makes a call that changes nothing. A broken connection earns a second try: it may have led to an
     /// earlier run of the node, and with two other stores away there is no way round this one.
     pub async fn ask<C: Call>(&self, node: NodeId, lane: Lane, call: &C) -> Result<C::Reply, NetError> {
-        match self.net.call(node, lane, call).await {
+        let reply = match self.net.call(node, lane, call).await {
             Err(NetError::Broken) => self.net.call(node, lane, call).await,
             reply => reply,
+        }?;
+        if lane == Lane::Commit {
+            self.last_answers.lock().insert(node, Instant::now());
         }
+        Ok(reply)
     }
 
     /// The rows of sorted, disjoint spans in one file. One round trip, unless its store fails.
@@ -136,11 +141,7 @@ impl Segments {
             return found;
         }
         let lookup = Lookup { shard: segment.shard(file), index: segment.files[file].index, spans, limit };
-        let direct = async {
-            let found = self.ask(segment.stores[file], Lane::Commit, &lookup).await?;
-            self.last_answers.lock().insert(segment.stores[file], Instant::now());
-            found
-        };
+        let direct = async { self.ask(segment.stores[file], Lane::Commit, &lookup).await? };
         let access = segment.access(file, Lane::Commit);
         let rebuild = || async {
             let index = match self.store.indexes.get(&lookup.shard) {

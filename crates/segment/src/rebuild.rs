@@ -5,13 +5,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use lg_mux::Lane;
 use lg_shard::coding::{self, DATA, SHARDS};
 use lg_types::{Error, NodeId, Result, error};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::descriptor::Extent;
 use crate::protocol::{Read, Suspect};
@@ -26,7 +26,10 @@ pub const BULK_PATIENCE: Duration = Duration::from_secs(600);
 /// A store that answers other lookups is only busy, and a rebuild moves a hundred times a row's bytes. So it
 /// gets this many times as long.
 const BUSY_STORE_PATIENCE: usize = 32;
+/// A lookup fails once its stores have been silent for this long.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
+/// While they answer others it is only in line, and waits this many times as long.
+const BUSY_LOOKUP_PATIENCE: usize = 12;
 /// Without this a long row would always seem late, and the answers that lost each race would pile up on their stores.
 const LONG_ROW_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -70,11 +73,10 @@ impl Segments {
     /// Asks the shard's store, and starts `rebuild` too if that store is down, fails or is slow.
     pub(crate) async fn hedge<T, F: Future<Output = Result<T>>>(
         &self,
-        Access { segment, position, lane }: Access<'_>,
+        access @ Access { segment, position, lane }: Access<'_>,
         direct: impl Future<Output = Result<T>>,
         rebuild: impl FnOnce() -> F,
     ) -> Result<T> {
-        let patience = if lane == Lane::Commit { LOOKUP_PATIENCE } else { BULK_PATIENCE };
         let is_long = || segment.files.get(position).is_some_and(|file| file.long_row_bytes().is_some());
         // Boxed, so that the common case does not carry its size.
         let rebuild = || Box::pin(rebuild());
@@ -82,15 +84,15 @@ impl Segments {
             if !self.is_live(segment.stores[position]) {
                 return or_else(rebuild().await, direct).await;
             }
-            let mut direct = pin!(direct);
+            let (mut direct, asked) = (pin!(direct), Instant::now());
             let late = async {
                 self.until_late(&segment.stores[position..=position], lane).await;
                 if lane == Lane::Commit && is_long() {
                     sleep(LONG_ROW_PATIENCE).await;
                 }
-                self.hedges.acquire().await
+                self.hedges.clone().acquire_owned().await
             };
-            let _permit = tokio::select! { biased;
+            let permit = tokio::select! { biased;
                 result = &mut direct => return match result {
                     Ok(value) => Ok(value),
                     Err(_) => rebuild().await,
@@ -98,23 +100,48 @@ impl Segments {
                 permit = late => permit,
             };
             match select(direct, rebuild()).await {
-                Either::Left((Ok(value), _)) => Ok(value),
+                Either::Left((Ok(value), _)) => {
+                    if lane == Lane::Commit {
+                        // The rebuild's answers still come, through a line about as long, and count until then.
+                        tokio::spawn(sleep(asked.elapsed()).map(|()| drop(permit)));
+                    }
+                    Ok(value)
+                }
                 Either::Left((Err(_), rebuild)) => rebuild.await,
                 Either::Right((result, direct)) => or_else(result, direct).await,
             }
         };
-        timeout(patience, attempts).await.unwrap_or_else(|_| Err(unreadable(segment, "they did not answer")))
+        tokio::select! { biased;
+            result = attempts => result,
+            () = self.until_hopeless(access) => Err(unreadable(segment, "they did not answer")),
+        }
+    }
+
+    async fn until_hopeless(&self, Access { segment, position, lane }: Access<'_>) {
+        if lane != Lane::Commit {
+            return sleep(BULK_PATIENCE).await;
+        }
+        let answers = |&store: &NodeId| !self.is_silent(store, LOOKUP_PATIENCE);
+        for _ in 0..BUSY_LOOKUP_PATIENCE {
+            sleep(LOOKUP_PATIENCE).await;
+            if !answers(&segment.stores[position])
+                && segment.stores.iter().filter(|store| answers(store)).count() < DATA
+            {
+                return;
+            }
+        }
+    }
+
+    fn is_silent(&self, store: NodeId, time: Duration) -> bool {
+        self.last_answers.lock().get(&store).is_none_or(|at| at.elapsed() >= time)
     }
 
     /// Returns when it is time to stop relying on all of `stores`.
     async fn until_late(&self, stores: &[NodeId], lane: Lane) {
         if lane == Lane::Commit {
-            let is_silent = |store| {
-                self.last_answers.lock().get(store).is_none_or(|at| at.elapsed() >= self.config.hedge_after)
-            };
             for _ in 0..BUSY_STORE_PATIENCE {
                 sleep(self.config.hedge_after).await;
-                if stores.iter().any(is_silent) {
+                if stores.iter().any(|&store| self.is_silent(store, self.config.hedge_after)) {
                     break;
                 }
             }

@@ -14,7 +14,7 @@ pub fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, String> {
     shared.handlers.insert(1, Handler::Stream(Box::new(|_, _, _, _| {})));
     let mut link = Link::new(NodeId(2), 1, commands.clone());
     link.connected(false);
-    link.call(Lane::Commit, 0, vec![0; 100_000].into(), Some(Waiter::Callback(Box::new(|_| {}))), 0);
+    link.call(Lane::Commit, 0, vec![0; 100_000].into(), Some(Waiter::Callback(Box::new(|_| {}))), false, 0);
     let (ends, _sender, _receiver) = Ends::new(&commands, NodeId(2), 0);
     link.open(Lane::Exchange, 1, Encoded::new(), ends, 0);
     link.stream_command(0, StreamCommand::Send(vec![0; 100_000].into()), &mut shared);

@@ -23,15 +23,19 @@ fn header() -> impl Strategy<Value = Header> {
         [calls, streams].concat()[kind]
     });
     prop_oneof![
-        (0..4usize, kind, any::<(bool, bool)>(), prop_oneof![5 => 0..3u32, 1 => any::<u32>()]).prop_map(
-            |(lane, kind, (paced, aside), rest)| Header::Piece {
+        (
+            0..4usize,
+            kind,
+            (any::<bool>(), 0..=crate::outbox::LINES as u8),
+            prop_oneof![5 => 0..3u32, 1 => any::<u32>()]
+        )
+            .prop_map(|(lane, kind, (paced, line), rest)| Header::Piece {
                 lane: Lane::ALL[lane],
                 kind,
                 paced,
-                aside,
+                line,
                 rest
-            }
-        ),
+            }),
         (0..4u64, any::<u32>()).prop_map(|(key, bytes)| Header::Credit { key, bytes }),
         ([number(), number(), number(), number(), number()], any::<[bool; 3]>()).prop_map(
             |(numbers, flags)| {

@@ -332,3 +332,18 @@ async fn a_small_segment_survives_three_losses_if_one_of_them_held_no_rows() {
     assert_eq!(cluster.trouble(), None);
     cluster.check(&table).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_waits_its_turn_while_its_stores_answer_others() {
+    let (cluster, _) = loaded(4).await;
+    reopen(&cluster);
+    let cluster = &cluster;
+    let lookups = (0..200).map(|number: u32| async move {
+        tokio::time::sleep(number * SECOND / 20).await;
+        // The line grows until an answer takes six seconds.
+        let delay = (number * SECOND / 50).min(3 * SECOND);
+        cluster.network.set_delay(delay, delay);
+        cluster.get(&key(i64::from(number * 37 % 400 * 2)), None).await.unwrap();
+    });
+    futures::future::join_all(lookups).await;
+}
