@@ -65,6 +65,27 @@ impl Catalog {
         self.is_superuser(role) || self.is_member(role, other)
     }
 
+    pub fn may_create(&self, role: &str) -> bool {
+        self.is_superuser(role)
+            || self.roles.values().any(|other| other.create && self.is_member(role, &other.name))
+    }
+
+    /// Whether it may change any relation's definition, which `TRUNCATE` does too.
+    pub fn may_define(&self, role: &str) -> bool {
+        let of_views = self.views.values().map(|view| &view.access);
+        let mut others = of_views.chain(self.sequences.values().map(|sequence| &sequence.access));
+        self.may_create(role)
+            || self.tables.keys().any(|name| self.check_privilege(role, name, Privilege::Truncate).is_ok())
+            || others.any(|access| self.is_member(role, &access.owner))
+    }
+
+    /// Whether it may write the rows of any table.
+    pub fn may_write(&self, role: &str) -> bool {
+        let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete, Privilege::Truncate];
+        let may = |name: &String| writes.iter().any(|&write| self.check_privilege(role, name, write).is_ok());
+        self.may_create(role) || self.tables.keys().any(may)
+    }
+
     pub fn check_privilege(&self, role: &str, relation: &str, privilege: Privilege) -> Result<()> {
         let access = self.access(relation).ok_or_else(|| no_such_relation(relation))?;
         let granted = |(grantee, privileges): (&String, &BTreeSet<Privilege>)| {

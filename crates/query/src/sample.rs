@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use lg_mux::{Call, Lane};
 use lg_rows::{ScanOptions, ScanPart};
 use lg_types::{KeyRange, Result, TableId};
+use lg_value::Type;
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
@@ -28,7 +29,10 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const KEPT_SAMPLES: usize = 128;
 const MAX_SAMPLE_BYTES: usize = 1 << 20;
 
-pub struct Samples(quick_cache::sync::Cache<(TableId, Vec<usize>, Vec<KeyRange>), Kept>);
+/// Columns go with their types, since one that is added and rolled back leaves its position to the next.
+type Scanned = (TableId, Vec<(usize, Type)>, Vec<KeyRange>);
+
+pub struct Samples(quick_cache::sync::Cache<Scanned, Kept>);
 
 #[derive(Clone)]
 struct Kept {
@@ -66,10 +70,9 @@ impl Samples {
         options: &ScanOptions,
         parts: &[ScanPart],
     ) -> Option<Batch> {
-        let (key, rows) = (
-            (table, options.columns.clone(), ranges.to_vec()),
-            parts.iter().map(|part| part.rows).sum::<u64>(),
-        );
+        let columns = options.columns.iter().map(|&at| (at, options.layout.columns[at].ty.clone())).collect();
+        let (key, rows) =
+            ((table, columns, ranges.to_vec()), parts.iter().map(|part| part.rows).sum::<u64>());
         let is_fresh = |kept: &Kept| {
             kept.taken.elapsed() < LIFETIME && (kept.of_rows / 2..=kept.of_rows * 2).contains(&rows)
         };

@@ -22,6 +22,7 @@ mod statement;
 mod store;
 mod syntax;
 mod system;
+mod trust;
 mod watch;
 
 pub use heavy::in_connection;

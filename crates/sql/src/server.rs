@@ -247,7 +247,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
     };
     login.authenticate(name, &verifier).await?;
     if name != ADMIN {
-        node.check_rights().await.map_err(|error| error!(CANNOT_CONNECT_NOW, "{}", error.message))?;
+        node.confirm_catalog().await.map_err(|error| error!(CANNOT_CONNECT_NOW, "{}", error.message))?;
     }
     // The password may have changed meanwhile, or the copy have been old.
     let role = find_role().filter(|role| name == ADMIN || role.verifier.as_ref() == Some(&verifier));

@@ -14,6 +14,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use crate::activity::shown;
+use crate::connection::Untold;
 use crate::heavy::LIGHT_TEXT_BYTES;
 use crate::program::{Columns, Insert, Point, Program};
 use crate::run::{Arguments, count_calls};
@@ -57,6 +58,19 @@ pub enum Kind {
     Utility(Command),
 }
 
+impl Kind {
+    /// Whether the connection runs it, or takes its rows.
+    pub fn needs_connection(&self) -> bool {
+        match self {
+            Kind::Planned(planning) => matches!(planning.purpose, Purpose::Declare { .. } | Purpose::Copy(_)),
+            Kind::Utility(command) => matches!(
+                command,
+                Command::Empty | Command::Execute { .. } | Command::Fetch { .. } | Command::CopyFrom { .. }
+            ),
+        }
+    }
+}
+
 pub struct Planning {
     pub program: Program,
     pub purpose: Purpose,
@@ -66,10 +80,24 @@ pub struct Planning {
     pub unreadable: Vec<TableId>,
     /// The plan's own result.
     pub columns: Arc<Columns>,
-    /// It reads views or the catalog itself, where no tablet could refuse a stale plan.
-    pub needs_fresh_catalog: bool,
+    pub reliance: Reliance,
+    /// It lists tables by name, so it should know the newest.
+    pub names_tables: bool,
     /// About how much memory it took to bind. A short text may name a large view.
     bytes: usize,
+}
+
+/// How far a plan's answer depends on its catalog being the latest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reliance {
+    /// It names nothing, and its calls check for themselves. So a renewal never waits for the catalog.
+    None,
+    /// For privileges, and for tables whose tablets would refuse an old plan.
+    OnTables,
+    /// Also for indexes or constraints, which can decide the answer before any such tablet is asked.
+    OnAll,
+    /// It reads views, or the catalog itself, where even a new name would show.
+    OnLatest,
 }
 
 /// What becomes of a plan's rows.
@@ -86,6 +114,8 @@ pub struct Bound<'a> {
     pub arguments: Arguments,
     /// The client's own text, if it was never told the statement's types.
     pub simple: Option<&'a str>,
+    /// While its result can still change.
+    pub untold: Option<Untold>,
 }
 
 impl Bound<'_> {
@@ -151,6 +181,14 @@ fn check_readable(catalog: &Catalog, role: &str, relation: &str) -> Result<()> {
     view.reads(catalog).iter().try_for_each(|inner| check_readable(catalog, &view.access.owner, inner))
 }
 
+/// Whether a client that was told of the one would read the other rightly.
+pub fn same_result(a: Option<&Columns>, b: Option<&Columns>) -> bool {
+    fn described(columns: Option<&Columns>) -> impl Iterator<Item = (&String, u32, i32)> {
+        columns.into_iter().flatten().map(|(name, ty)| (name, ty.oid(), ty.modifier()))
+    }
+    described(a).eq(described(b))
+}
+
 fn text_column(name: &str) -> (String, Type) {
     (name.into(), Type::Text)
 }
@@ -158,10 +196,19 @@ fn text_column(name: &str) -> (String, Type) {
 impl Session {
     /// `declared` has `Type::Unknown` for the parameters whose types are left to us.
     pub async fn prepare(&mut self, text: &str, declared: &[Type]) -> Result<Arc<Statement>> {
-        if let Some(statement) = self.cached(text, declared) {
+        loop {
+            let statement = match self.cached(text, declared) {
+                Some(statement) => statement,
+                None => Box::pin(self.prepare_anew(text, declared)).await?,
+            };
+            if self.doubts(&statement) {
+                Box::pin(self.check_for(&statement)).await?;
+                if matches!(&statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog)) {
+                    continue;
+                }
+            }
             return Ok(statement);
         }
-        Box::pin(self.prepare_anew(text, declared)).await
     }
 
     /// A statement of the simple protocol.
@@ -170,7 +217,7 @@ impl Session {
         if !statement.params.is_empty() {
             return Err(error!(UNDEFINED_PARAMETER, "there is no parameter ${}", statement.params.len()));
         }
-        Ok(Bound { statement, arguments: Arguments::default(), simple: Some(text) })
+        Ok(Bound { statement, arguments: Arguments::default(), simple: Some(text), untold: None })
     }
 
     /// Reads the parameters that a client gives `statement`.
@@ -193,7 +240,7 @@ impl Session {
             };
             arguments.params.push(bytes.map_or(Ok(Value::Null), read)?.checked()?);
         }
-        Ok(Bound { statement, arguments, simple: None })
+        Ok(Bound { statement, arguments, simple: None, untold: None })
     }
 
     /// So that a script with a mistake in it runs none of its statements.
@@ -208,21 +255,21 @@ impl Session {
     pub async fn rebind(&mut self, bound: &mut Bound<'_>) -> Result<()> {
         bound.statement = match bound.simple {
             Some(text) => self.prepare_simple(text).await?.statement,
+            None if bound.untold.is_some() => {
+                self.prepare(&bound.statement.text, &bound.statement.params).await?
+            }
             None => self.prepare_again(&bound.statement).await?,
         };
         Ok(())
     }
 
-    /// For a client that was told the types of `old`.
+    /// For a client that was told the columns of `old`.
     pub async fn prepare_again(&mut self, old: &Statement) -> Result<Arc<Statement>> {
         let new = self.prepare(&old.text, &old.params).await?;
-        let types = |statement: &Statement| {
-            statement.columns.iter().flat_map(|all| all.iter()).map(|(_, ty)| ty.oid()).collect::<Vec<_>>()
-        };
-        if types(&new) == types(old) {
+        if same_result(new.columns.as_deref(), old.columns.as_deref()) {
             Ok(new)
         } else {
-            Err(error!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))
+            Err(error!(RESULT_CHANGED, "cached plan must not change result type"))
         }
     }
 
@@ -338,8 +385,8 @@ impl Session {
         let (system, held_before) = (self.system(), lg_memory::held());
         let bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
         let (params, own) = (bound.params.clone(), bound.columns.clone().map(Arc::new));
-        let needs_fresh_catalog =
-            system.shows_catalog() || bound.relations.iter().any(|name| catalog.views.contains_key(name));
+        let reads_views = bound.relations.iter().any(|name| catalog.views.contains_key(name));
+        let has_indexes = bound.tables.iter().any(|table| !table.indexes.is_empty());
         let columns = match purpose {
             Purpose::Send => own.clone(),
             Purpose::Explain { .. } => Some(Arc::new(vec![text_column("QUERY PLAN")])),
@@ -352,13 +399,22 @@ impl Session {
             _ => None,
         };
         let unreadable = self.unreadable_indexes();
+        let program = Program::new(bound, &unreadable)?;
+        let reliance = match &program.point {
+            _ if reads_views || system.shows_catalog() => Reliance::OnLatest,
+            Some(Point::Compute(_)) => Reliance::None,
+            Some(Point::Read { .. } | Point::Change { .. }) => Reliance::OnTables,
+            None if has_indexes || program.write_command.is_some() => Reliance::OnAll,
+            None => Reliance::OnTables,
+        };
         let planning = Planning {
-            program: Program::new(bound, &unreadable)?,
+            program,
             unreadable,
             purpose,
             catalog: catalog.clone(),
             columns: own.unwrap_or_default(),
-            needs_fresh_catalog,
+            reliance,
+            names_tables: system.names_tables(),
             bytes: lg_memory::held().saturating_sub(held_before),
         };
         lg_memory::reserve(0)?;

@@ -1,14 +1,13 @@
 //! The catalog as rows of an ordinary table (docs/formats/catalog.md), and each node's copy of it.
 //!
-//! Statements plan from the copy and never wait for the catalog's owner. A stale copy is harmless: a table's
-//! tablets refuse a plan made for another version, and a name that is not found is looked up afresh. Roles
-//! and views have no tablets, so a change is also announced to every node, and a copy in use is checked
-//! every second. Only one that was checked lately may say what a role can do (`session/rights.rs`).
+//! Statements plan from the copy, which is checked every second while it is in use. A name that is not found is
+//! looked up afresh, and a table's tablets refuse a plan made for another version. But nothing would refuse an
+//! old index, sequence, view or privilege, so only a copy that was checked lately is used (`session/rights.rs`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
@@ -16,6 +15,7 @@ use lg_catalog::{Catalog, Role};
 use lg_txn::{Gateway, Locking, Reading};
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
 use lg_value::{Column, Expr, Layout, Row, Type, Value, key};
+use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
@@ -25,14 +25,15 @@ use crate::ADMIN;
 use crate::resolve::Format1;
 use crate::run::Hints;
 use crate::statement::Plans;
+use crate::trust::Trust;
 
 pub const TABLE: lg_txn::Table = lg_txn::Table { id: TableId::CATALOG, version: None };
 
 const FORMAT: i64 = 2;
 const RECHECK: Duration = Duration::from_secs(1);
 
-/// How long after a check began its copy is trusted. It outlasts a takeover of the catalog's tablet.
-pub const TRUST: Duration = Duration::from_secs(3);
+/// Of all tables and views together. Every node holds them, and reads them again after each change.
+const MAX_DEFINITION_BYTES: usize = 32 << 20;
 
 /// The first column of the key. The second is a name.
 #[derive(Clone, Copy)]
@@ -106,25 +107,14 @@ pub struct Store {
     in_use: Notify,
     /// `in_use` has been told since the last check began.
     marked: AtomicBool,
-    started: Instant,
-    /// In milliseconds from `started`.
-    trusted_until: AtomicU64,
+    trust: Trust,
 }
 
 impl Store {
     pub fn start(gateway: Arc<Gateway>) -> Arc<Store> {
         let known = ArcSwap::from_pointee(Known { catalog: Arc::new(empty()), plans: Plans::default() });
-        let ((checked, in_use, marked, trusted_until), started) = (Default::default(), Instant::now());
-        let store = Arc::new(Store {
-            gateway,
-            known,
-            hints: Hints::default(),
-            checked,
-            in_use,
-            marked,
-            started,
-            trusted_until,
-        });
+        let ((hints, checked, in_use, marked), trust) = (Default::default(), Trust::none());
+        let store = Arc::new(Store { gateway, known, hints, checked, in_use, marked, trust });
         let watcher = store.clone();
         tokio::spawn(async move {
             loop {
@@ -148,7 +138,7 @@ impl Store {
     }
 
     pub fn is_trusted(&self) -> bool {
-        (self.started.elapsed().as_millis() as u64) < self.trusted_until.load(Acquire)
+        self.trust.holds_at(self.trust.now())
     }
 
     /// Has the copy checked soon.
@@ -164,7 +154,7 @@ impl Store {
         let asked = Instant::now();
         let mut checked = self.checked.lock().await;
         if checked.is_none_or(|began| began <= asked) {
-            let (began, mut txn) = (Instant::now(), self.gateway.session(ADMIN));
+            let (began, moment, mut txn) = (Instant::now(), self.trust.now(), self.gateway.session(ADMIN));
             if version_in(txn.get(TABLE, header("version", 0).0).await?.as_ref())?
                 != self.known().catalog.version
             {
@@ -178,7 +168,7 @@ impl Store {
                 self.known.store(Arc::new(Known { catalog, plans: Plans::default() }));
             }
             *checked = Some(began);
-            self.trusted_until.store((began + TRUST - self.started).as_millis() as u64, Release);
+            self.trust.renew(moment);
         }
         Ok(self.known().catalog.clone())
     }
@@ -233,6 +223,26 @@ impl Store {
             self.refresh().await
         }
     }
+}
+
+/// A catalog that is over the limit already may stay so, but not grow.
+pub fn check_size(old: &Catalog, new: &Catalog) -> Result<()> {
+    let bytes = definition_bytes(new)?;
+    if bytes > MAX_DEFINITION_BYTES && bytes > definition_bytes(old)? {
+        return Err(error!(
+            LIMIT_EXCEEDED,
+            "the definitions of tables and views would take {bytes} bytes, over the limit of {MAX_DEFINITION_BYTES}"
+        ));
+    }
+    Ok(())
+}
+
+/// A column takes far more in memory than it does stored.
+fn definition_bytes(catalog: &Catalog) -> Result<usize> {
+    let stored = postcard::serialize_with_flavor(&(&catalog.tables, &catalog.views), Size::default());
+    let of_tables = catalog.tables.values().map(|table| size_of_val(&table.columns[..]));
+    let of_views = catalog.views.values().map(|view| size_of_val(&view.columns[..]));
+    Ok(stored.map_err(lg_types::Error::internal)? + of_tables.chain(of_views).sum::<usize>())
 }
 
 /// Writes what differs between two catalogs.

@@ -113,6 +113,8 @@ impl SqlState {
     pub const STALE_PLAN: SqlState = SqlState(*b"40L01");
     /// A lease that was put off is not free, or its key is not. The SQL layer runs the statement again.
     pub const CONTENDED: SqlState = SqlState(*b"40L02");
+    /// A prepared statement would return other columns than it was described with. Clients see `0A000`.
+    pub const RESULT_CHANGED: SqlState = SqlState(*b"0AL01");
     /// An owner declined a one-row statement, and saved nothing. The SQL layer runs it in the session.
     pub const TOO_COSTLY: SqlState = SqlState(*b"40L09");
 

@@ -1,7 +1,7 @@
 //! Builds replies in one buffer, which goes out at [`Socket::send`](crate::Socket::send).
 
 use bytes::BufMut;
-use lg_types::Error;
+use lg_types::{Error, SqlState};
 
 /// Past this much, a result should be sent before more of it is made.
 const FULL_BYTES: usize = 32 << 10;
@@ -106,9 +106,13 @@ impl Writer {
         self.before + self.bytes().len() as u64
     }
 
+    pub fn is_unsent(&self, position: u64) -> bool {
+        position >= self.before + self.sent as u64
+    }
+
     /// Takes back all that follows `position`, unless some of it has been sent.
     pub fn rewind(&mut self, position: u64) -> bool {
-        let unsent = position >= self.before + self.sent as u64;
+        let unsent = self.is_unsent(position);
         if unsent {
             let kept = (position - self.before) as usize;
             self.buffer().truncate(kept);
@@ -175,9 +179,16 @@ impl Writer {
             Severity::Error => (b'E', "ERROR"),
             Severity::Fatal => (b'E', "FATAL"),
         };
-        let fields = [(b'S', word), (b'V', word), (b'C', error.state.as_str()), (b'M', &error.message)];
+        // By the name of this routine, asyncpg and JDBC know to prepare the statement again.
+        let (state, routine) = match error.state {
+            SqlState::RESULT_CHANGED => {
+                (SqlState::FEATURE_NOT_SUPPORTED, Some("RevalidateCachedQuery".into()))
+            }
+            state => (state, None),
+        };
+        let fields = [(b'S', word), (b'V', word), (b'C', state.as_str()), (b'M', &error.message)];
         let position = error.position.map(|position| position.to_string());
-        let optional = [(b'D', &error.detail), (b'P', &position)];
+        let optional = [(b'D', &error.detail), (b'P', &position), (b'R', &routine)];
         let optional = optional.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
         framed(self.buffer(), tag, |out| {
             for (code, text) in fields.into_iter().chain(optional) {

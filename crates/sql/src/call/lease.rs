@@ -241,12 +241,12 @@ impl Session {
             Err(error) => matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN),
         };
         // An old catalog would have sent it to storage that the table has left.
-        if seems_ended
-            && request.args.len() > 1
-            && Box::pin(self.node.store.try_refresh()).await.is_ok()
-            && self.node.store.known().catalog.version != version
-        {
-            return Box::pin(self.act_on_named(request)).await;
+        if seems_ended && request.args.len() > 1 {
+            Box::pin(self.node.store.try_refresh()).await?;
+            Box::pin(self.node.confirm_catalog()).await?;
+            if self.node.store.known().catalog.version != version {
+                return Box::pin(self.act_on_named(request)).await;
+            }
         }
         result
     }
@@ -305,6 +305,7 @@ impl Session {
 
     pub(super) async fn revoke(&mut self, request: &Request) -> Result<Value> {
         self.check_writable("lease_revoke()")?;
+        self.confirm_catalog().await?;
         let table = self.leased_table(&request.args[0], None).await?;
         if !self.catalog().acts_as(&self.role, &table.access.owner) {
             return Err(error!(

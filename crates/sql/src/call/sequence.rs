@@ -112,6 +112,7 @@ fn exhausted(sequence: &Sequence) -> Error {
 
 impl Session {
     async fn sequence(&mut self, name: &str, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
+        self.confirm_catalog().await?;
         let (name, role) = (relation_in_text(name)?, self.role.clone());
         self.in_catalog(|catalog: &Arc<Catalog>| {
             let sequence =

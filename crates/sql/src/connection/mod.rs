@@ -4,6 +4,7 @@ mod copy;
 mod pipeline;
 mod results;
 mod script;
+mod untold;
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -18,11 +19,12 @@ use lg_value::Type;
 use lg_wire::{Bind, Execution, Formats, Frame, Message, Severity, Socket, Target, Writer};
 use tokio::time::{Instant, Sleep};
 
+pub use self::untold::Untold;
 use crate::activity::{self, Activity, is_fatal, shown};
 use crate::heavy::LIGHT_BYTES;
 use crate::session::{Block, Session, State};
 use crate::settings::{Isolation, REPORTED, Settings};
-use crate::statement::{Bound, Kind, Statement};
+use crate::statement::{Bound, Kind, Statement, same_result};
 use crate::syntax::Command;
 use crate::watch::{Deadline, Watch};
 
@@ -40,6 +42,8 @@ pub struct Connection {
     skipping: bool,
     /// How many Executes are left of those that failed to run together.
     one_by_one: usize,
+    /// The statement that was parsed last, until it is bound.
+    parsed: Option<Untold>,
 }
 
 /// What a connection may have to wait for.
@@ -80,8 +84,19 @@ impl Drop for Connection {
 impl Connection {
     pub fn new(socket: Socket, writer: Writer, session: Session) -> Connection {
         let (activity, idle) = (session.activity.clone(), Box::pin(tokio::time::sleep(Duration::ZERO)));
-        let (deadline, reported, skipping, one_by_one) = Default::default();
-        Connection { socket, writer, session, activity, deadline, idle, reported, skipping, one_by_one }
+        let (deadline, reported, skipping, one_by_one, parsed) = Default::default();
+        Connection {
+            socket,
+            writer,
+            session,
+            activity,
+            deadline,
+            idle,
+            reported,
+            skipping,
+            one_by_one,
+            parsed,
+        }
     }
 
     /// What each of its statements touches, wherever that lies.
@@ -334,15 +349,23 @@ impl Connection {
         let statement = watch!(self).over(self.session.prepare(text, &declared)).await?;
         self.session.keep_statement(name, statement)?;
         self.writer.parse_complete();
+        self.parsed = Some(Untold::parsed(name, &self.writer));
         Ok(())
     }
 
     async fn bind(&mut self, bind: Bind<'_>) -> Result<()> {
-        let statement = self.session.named_statement(bind.statement).await?;
+        let untold = self.parsed.take().filter(|untold| untold.is_bound_by(&bind, &self.writer));
+        let statement = match self.session.statements.get(bind.statement) {
+            Some(parsed) if untold.is_some() => parsed.clone(),
+            _ => self.session.named_statement(bind.statement).await?,
+        };
         let (bound, columns) = (self.session.bind(statement.clone(), &bind)?, self.columns_of(&statement));
         columns.iter().try_for_each(|columns| bind.result_formats.check_count(columns.len()))?;
         self.session.portals.open(bind.portal, State::Bound(bound), columns, bind.result_formats, false)?;
         self.writer.bind_complete();
+        if let State::Bound(bound) = &mut self.session.portals.get_mut(bind.portal)?.state {
+            bound.untold = untold.map(|untold| untold.bound(&self.writer));
+        }
         Ok(())
     }
 
@@ -358,13 +381,15 @@ impl Connection {
         if !usual || self.skipping || length > LIGHT_BYTES {
             return None;
         }
-        let (bound, formats) = (self.session.bind(statement.clone(), &bind).ok()?, bind.result_formats);
+        let is_untold = self.parsed.as_ref().is_some_and(|untold| untold.is_bound_by(&bind, &self.writer));
+        let (mut bound, formats) = (self.session.bind(statement.clone(), &bind).ok()?, bind.result_formats);
         let columns = bound.statement.columns.as_deref();
         columns.iter().try_for_each(|columns| formats.check_count(columns.len())).ok()?;
         self.socket.reader.skip(length);
         self.writer.bind_complete();
+        bound.untold = self.parsed.take().filter(|_| is_untold).map(|untold| untold.bound(&self.writer));
         if describe {
-            results::describe(&mut self.writer, columns, &formats);
+            results::describe_bound(&mut self.writer, columns, &formats, &mut bound.untold);
         }
         Some((bound, formats))
     }
@@ -401,8 +426,9 @@ impl Connection {
     }
 
     fn describe_portal(&mut self, name: &str) -> Result<()> {
-        let portal = self.session.portals.get(name)?;
-        results::describe(&mut self.writer, portal.columns.as_deref(), &portal.formats);
+        let portal = self.session.portals.get_mut(name)?;
+        let untold = if let State::Bound(bound) = &mut portal.state { &mut bound.untold } else { &mut None };
+        results::describe_bound(&mut self.writer, portal.columns.as_deref(), &portal.formats, untold);
         Ok(())
     }
 
@@ -412,7 +438,16 @@ impl Connection {
         match &mut portal.state {
             State::Bound(bound) => {
                 self.start_statement(bound.statement.shown.clone());
-                portal.state = State::Running(self.run(bound, &portal.formats, limit, last).await?);
+                // The statement or cursor that it names may have been replaced since.
+                if let Kind::Utility(_) = bound.statement.kind
+                    && let Some(columns) = self.columns_of(&bound.statement)
+                    && !same_result(Some(&columns), portal.columns.as_deref())
+                {
+                    return Err(error!(DATATYPE_MISMATCH, "portal \"{name}\" was bound with other columns"));
+                }
+                let output = self.run(bound, &portal.formats, limit, last).await?;
+                portal.columns = bound.statement.columns.clone().or(portal.columns);
+                portal.state = State::Running(output);
             }
             State::Running(output) if output.command.is_empty() => self.writer.empty_query(),
             State::Running(_) if portal.columns.is_none() => {

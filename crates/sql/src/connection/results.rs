@@ -1,10 +1,12 @@
 //! Runs a bound statement and sends what it returns, no faster than the client reads.
 
+use std::sync::Arc;
+
 use lg_types::{Result, error};
 use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
 
-use super::{Client, Connection, watch};
+use super::{Client, Connection, Untold, watch};
 use crate::program::Columns;
 use crate::run::{ALL, Count, Output};
 use crate::session::State;
@@ -21,6 +23,18 @@ pub(super) fn describe(writer: &mut Writer, columns: Option<&Columns>, formats: 
         type_modifier: ty.modifier(),
         binary: formats.is_binary(position),
     }));
+}
+
+/// For a portal that has yet to run.
+pub(super) fn describe_bound(
+    writer: &mut Writer,
+    columns: Option<&Columns>,
+    formats: &Formats,
+    untold: &mut Option<Untold>,
+) {
+    let start = writer.position();
+    describe(writer, columns, formats);
+    *untold = untold.take().and_then(|untold| untold.described(start, writer));
 }
 
 fn data_row(out: &mut Vec<u8>, row: &[Value], columns: &Columns, formats: &Formats, context: &Context) {
@@ -84,7 +98,14 @@ impl Connection {
             }
             _ => {
                 bound.arguments.wanted = limit.map(|rows| rows as usize);
-                self.session.execute(bound, last, &mut watch!(self)).await?
+                bound.untold.take_if(|untold| !untold.holds(&self.writer));
+                let output = self.session.execute(bound, last, &mut watch!(self)).await?;
+                if let Some(untold) =
+                    bound.untold.take().filter(|_| !Arc::ptr_eq(&statement, &bound.statement))
+                {
+                    self.retell(untold, bound.statement.clone(), formats);
+                }
+                output
             }
         };
         let columns = bound.statement.columns.as_deref();

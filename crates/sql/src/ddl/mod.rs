@@ -23,7 +23,7 @@ mod view;
 
 use std::sync::Arc;
 
-use lg_catalog::{Access, Catalog, FIRST_OID, Oid, no_such_relation};
+use lg_catalog::{Access, Catalog, FIRST_OID, Oid, Role, no_such_relation};
 use lg_syntax::ast::{self, Define, RelationKind};
 use lg_types::{Error, HashSet, Result, SqlState, TableId, error};
 
@@ -90,6 +90,10 @@ impl Session {
             self.transaction.level = Isolation::ReadCommitted;
         }
         let mut editor = self.begin_edit().await?;
+        if editor.is_powerless().await? {
+            // It is refused, or finds nothing to do.
+            return editor.apply(statement).await;
+        }
         editor.session.pass_gates(statement).await?;
         if has_query && editor.session.may_fill() {
             editor.read_catalog().await?;
@@ -107,7 +111,10 @@ impl Session {
 
     pub async fn administer(&mut self, admin: &Admin) -> Result<&'static str> {
         let mut editor = self.begin_edit().await?;
-        editor.lease_catalog().await?;
+        let is_powerless = editor.is_powerless().await?;
+        if !is_powerless {
+            editor.lease_catalog().await?;
+        }
         let tag = match admin {
             Admin::CreateRole { name, options } => {
                 editor.create_role(name, options).map(|()| "CREATE ROLE")?
@@ -120,8 +127,23 @@ impl Session {
                 editor.grant(grant).map(|()| if grant.revoke { "REVOKE" } else { "GRANT" })?
             }
         };
-        editor.publish();
+        if !is_powerless {
+            editor.publish();
+        } else if let Admin::AlterRole { name, .. } = admin {
+            editor.session.transaction.new_password = editor.catalog.roles.get(name).cloned();
+        }
         Ok(tag)
+    }
+
+    /// Gives its role the password of `changed`. Call just before the commit.
+    pub async fn save_password(&mut self, changed: &Role) -> Result<()> {
+        // No other definition is read, so the transaction's own catalog may be old.
+        let mut editor = Editor { is_first: true, ..self.editor() };
+        editor.lease_catalog().await?;
+        editor.session.check_role(&editor.catalog)?;
+        editor.role(&changed.name)?.verifier.clone_from(&changed.verifier);
+        editor.publish();
+        Ok(())
     }
 
     /// Whether it loads a backup, whose definitions and rows were accepted once and must be again.
@@ -156,7 +178,7 @@ impl Session {
             false => storage_of(&draft.base).into_iter().chain(draft.created.iter().copied()).collect(),
         };
         unused.retain(|id| *id != TableId::CATALOG && !named.contains(id));
-        let result = match store::save(&mut self.txn, &draft.base, &draft.current).await {
+        let result = match self.save_draft(&draft).await {
             Ok(()) => self.txn.commit().await,
             Err(error) => {
                 self.txn.rollback().await;
@@ -168,10 +190,19 @@ impl Session {
                 self.node.announce(&draft.base, &draft.current).await;
                 destroy(&self.node, unused);
             }
-            Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {}
+            Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {
+                self.node.announce(&draft.base, &draft.current).await
+            }
             Err(_) => draft.abandon(&self.node),
         }
         result
+    }
+
+    async fn save_draft(&mut self, draft: &Draft) -> Result<()> {
+        if !matches!(self.is_restoring(), Ok(true)) {
+            store::check_size(&draft.base, &draft.current)?;
+        }
+        store::save(&mut self.txn, &draft.base, &draft.current).await
     }
 }
 
@@ -206,6 +237,16 @@ impl Editor<'_> {
             self.catalog = Catalog::clone(&*self.session.node.store.refresh().await?);
         }
         Ok(())
+    }
+
+    /// Whether its role can change nothing but its own password. Such a role is never left holding the catalog's
+    /// lease, for which every `REVOKE` would wait.
+    async fn is_powerless(&mut self) -> Result<bool> {
+        if self.session.transaction.draft.is_some() || *self.session.role == *crate::ADMIN {
+            return Ok(false);
+        }
+        self.read_catalog().await?;
+        Ok(!self.catalog.may_define(&self.session.role))
     }
 
     /// Starts its edits afresh from the catalog as it is now, unless the transaction has leased that already.
@@ -328,8 +369,7 @@ impl Editor<'_> {
 
     /// `false` if the name is taken and that is no error.
     fn may_create(&mut self, name: &str, if_not_exists: bool) -> Result<bool> {
-        let role = &self.session.role;
-        if !self.catalog.roles.values().any(|other| other.create && self.catalog.acts_as(role, &other.name)) {
+        if !self.catalog.may_create(&self.session.role) {
             return Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema public"));
         }
         self.name_is_free(name, if_not_exists)

@@ -13,6 +13,9 @@ use crate::syntax::{Grant, GrantOn, RoleOption, refuse};
 /// No new role gets this name, but 0.1.0 allowed it.
 const NONE: &str = "none";
 
+/// Hashing cannot be interrupted, and one that is hashed already is stored as it is.
+const MAX_PASSWORD_BYTES: usize = 4096;
+
 fn reserved(name: &str) -> Error {
     Error::new(SqlState(*b"42939"), format!("role name \"{name}\" is reserved"))
 }
@@ -29,7 +32,7 @@ impl Editor<'_> {
         }
     }
 
-    fn role(&mut self, name: &str) -> Result<&mut Role> {
+    pub(super) fn role(&mut self, name: &str) -> Result<&mut Role> {
         if name == ADMIN {
             return Err(Error::unsupported(format_args!("changing the role \"{ADMIN}\""))
                 .with_detail("Its password is in the cluster's secrets."));
@@ -69,6 +72,14 @@ impl Editor<'_> {
             match option {
                 RoleOption::Superuser(on) => self.role(name)?.superuser = *on,
                 RoleOption::Login(on) => self.role(name)?.login = *on,
+                RoleOption::Password(Some(password))
+                    if password.len() > MAX_PASSWORD_BYTES && !self.session.is_restoring()? =>
+                {
+                    return Err(error!(
+                        LIMIT_EXCEEDED,
+                        "a password can be at most {MAX_PASSWORD_BYTES} bytes"
+                    ));
+                }
                 RoleOption::Password(password) => {
                     self.role(name)?.verifier =
                         password.as_deref().filter(|password| !password.is_empty()).map(lg_wire::verifier);

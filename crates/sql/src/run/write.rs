@@ -1,7 +1,8 @@
 //! Buffers changes to rows together with their index entries, and keeps keys unique.
 
+use lg_catalog::{Privilege, Table};
 use lg_txn::{Claims, Rivals};
-use lg_types::{Error, HashSet, Key, Result, error};
+use lg_types::{Error, HashSet, Key, Result, SqlState, error};
 use lg_value::{Row, Value};
 
 use super::{Arguments, Values, index};
@@ -118,13 +119,19 @@ impl Session {
         let broken =
             writing.constraints.iter().try_for_each(|constraint| constraint.check(&table.name, &env));
         broken.map_err(|error| match table.primary_key {
-            Some(_) => error.with_detail(format!(
+            Some(_) if self.may_show_rows(table) => error.with_detail(format!(
                 "The failing row has the key ({})=({}).",
                 table.names(&table.key),
                 writing.show(&table.key, row, arguments)
             )),
-            None => error,
+            _ => error,
         })
+    }
+
+    /// In an error's detail. A table that is being made is its role's own, though no catalog has it yet.
+    fn may_show_rows(&self, table: &Table) -> bool {
+        let allowed = self.catalog().check_privilege(&self.role, &table.name, Privilege::Select);
+        !allowed.is_err_and(|error| error.state == SqlState::INSUFFICIENT_PRIVILEGE)
     }
 
     pub async fn write(&mut self, writing: &Writing, edits: &[Edit], arguments: &Arguments) -> Result<()> {
@@ -249,7 +256,7 @@ impl Session {
             Later::Nothing => false,
             Later::Entries => {
                 matches!(claims.rivals, Rivals::None | Rivals::BehindRows)
-                    && claims.table != writing.stored.storage()
+                    && claims.table.id != writing.stored.table.id
             }
             Later::All => true,
         };
@@ -263,7 +270,9 @@ impl Session {
             .map(|(place, position)| (to_buffer[place].1.index, &to_buffer[place].1.filled[position]));
         if let Some((index, (_, row, edit))) = clashes.min_by_key(|&(index, (.., edit))| (*edit, index)) {
             self.blame(*edit);
-            return Err(writing.duplicate(index, row, arguments)?);
+            let mut error = writing.duplicate(index, row, arguments)?;
+            error.detail.take_if(|_| !self.may_show_rows(&writing.stored.table));
+            return Err(error);
         }
         for (table, Moves { freed, filled, .. }) in to_buffer {
             freed.into_iter().try_for_each(|key| self.buffer(table, key, None))?;

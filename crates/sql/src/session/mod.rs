@@ -24,11 +24,10 @@ pub use transaction::{Block, Transaction, micros_since_1970};
 use crate::activity::Activity;
 use crate::call::{Facts, Sequences};
 use crate::heavy::Venue;
-use crate::program::Point;
 use crate::run::Output;
 use crate::server::Node;
 use crate::settings::{Isolation, Settings};
-use crate::statement::{Bound, Kind, Planning, Purpose, Statement};
+use crate::statement::{Bound, Kind, Planning, Purpose, Reliance, Statement};
 use crate::syntax::Command;
 use crate::watch::Watch;
 
@@ -178,10 +177,14 @@ impl Session {
 
     /// Whether `error` may be due to an old `catalog`, which has now been replaced.
     pub async fn may_be_outdated(&self, error: &Error, catalog: &Arc<Catalog>) -> Result<bool> {
-        if !error.state.as_str().starts_with("42") || self.transaction.catalog().is_some() {
+        if self.transaction.catalog().is_some() {
             return Ok(false);
+        } else if error.state.as_str().starts_with("42") {
+            self.node.store.refresh().await?;
+        } else {
+            self.node.confirm_catalog().await?;
         }
-        Ok(!Arc::ptr_eq(&self.node.store.refresh().await?, catalog))
+        Ok(!self.node.store.is_current(catalog))
     }
 
     /// Finds something in the catalog, or else in a fresh copy.
@@ -230,6 +233,9 @@ impl Session {
         given: &[lg_syntax::ast::Expr],
     ) -> Result<Bound<'static>> {
         let kind = self.statements.get(name).map(|statement| &statement.kind);
+        if kind.is_some_and(Kind::needs_connection) {
+            return Err(Error::unsupported("EXECUTE of a COPY, DECLARE, FETCH, EXECUTE or empty statement"));
+        }
         if matches!(kind, Some(Kind::Planned(planning)) if planning.program.writes_rows()) {
             self.txn.note_write();
         }
@@ -358,20 +364,18 @@ impl Session {
     pub async fn try_plan(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
         self.start_transaction();
         let first = !self.transaction.has_run;
-        let pins_catalog = first
-            && !self.progress.alone
-            && self.transaction.isolation() == lg_txn::Isolation::RepeatableRead;
+        let pins_catalog =
+            first && !self.progress.alone && self.choose_isolation() == lg_txn::Isolation::RepeatableRead;
         if pins_catalog {
             // The transaction keeps this copy, so an old one would hide tables from it for good.
             watch.over(Box::pin(self.node.store.refresh())).await?;
-        } else if matches!(&bound.statement.kind, Kind::Planned(planning) if planning.needs_fresh_catalog) {
+        } else if matches!(&bound.statement.kind, Kind::Planned(planning) if planning.names_tables) {
             Box::pin(self.node.store.try_refresh()).await?;
         }
-        // A renewal needs no privilege, and must not wait for the catalog.
-        if self.doubts_rights()
-            && !matches!(&bound.statement.kind, Kind::Planned(planning) if matches!(planning.program.point, Some(Point::Compute(_))))
+        if self.doubts(&bound.statement)
+            || matches!(&bound.statement.kind, Kind::Planned(planning) if planning.reliance == Reliance::OnLatest)
         {
-            watch.over(Box::pin(self.node.check_rights())).await?;
+            watch.over(Box::pin(self.check_for(&bound.statement))).await?;
         }
         self.begin_work();
         self.follow_rights()?;

@@ -64,6 +64,11 @@ impl Portals {
             .ok_or_else(|| missing(name))
     }
 
+    pub fn get_mut(&mut self, name: &str) -> Result<&mut Portal> {
+        (if name.is_empty() { self.unnamed.as_mut() } else { self.named.get_mut(name) })
+            .ok_or_else(|| missing(name))
+    }
+
     pub fn take(&mut self, name: &str) -> Result<Portal> {
         (if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) })
             .ok_or_else(|| missing(name))

@@ -1,8 +1,9 @@
-//! Makes sure that no statement runs by rights that have been taken away (journal/rights.md).
+//! Makes sure that no statement runs by definitions or rights that have been replaced (journal/rights.md).
 //!
-//! A node trusts its copy of the catalog for [`TRUST`] after each check. A change that takes rights away
-//! returns only when every node has the new catalog, or can no longer trust an old one.
+//! A node trusts its copy of the catalog for [`TRUST`] after each check. A change returns only when every node has
+//! the new catalog, or can no longer trust an old one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,13 +17,17 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::Session;
 use crate::server::Node;
-use crate::store::TRUST;
+use crate::statement::{Kind, Reliance, Statement};
+use crate::trust::TRUST;
 
-/// How long other changes wait for the nodes to reload the catalog. One that is late finds out by itself.
+/// How long a change that only adds names waits for the nodes. One that is late looks a missing name up afresh.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How long a statement waits for a catalog that cannot be read.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long the administrator waits for it, with a statement that can do without.
+const BRIEF_CHECK: Duration = Duration::from_millis(250);
 
 /// Tells a node that the catalog has changed. It answers once it has the new one.
 #[derive(Serialize, Deserialize)]
@@ -41,26 +46,15 @@ fn accesses(catalog: &Catalog) -> HashMap<Oid, &Access> {
     tables.chain(views).chain(sequences).collect()
 }
 
-/// Whether `old` allows anything that `new` does not, and that no tablet would refuse.
-fn takes_rights_away(old: &Catalog, new: &Catalog) -> bool {
-    let keeps = |old: &Access, new: &Access| {
-        let granted = |(grantee, held)| new.grants.get(grantee).is_some_and(|now| now.is_superset(held));
-        old.owner == new.owner && old.grants.iter().all(granted)
-    };
-    let after = accesses(new);
-    let role_is_kept = |old: &Arc<lg_catalog::Role>| {
-        new.roles.get(&old.name).is_some_and(|new| {
-            (old.oid, &old.verifier) == (new.oid, &new.verifier)
-                && (old.superuser <= new.superuser && old.login <= new.login && old.create <= new.create)
-                && old.member_of.is_subset(&new.member_of)
-        })
-    };
-    let view_is_kept = |(name, old): (&String, &Arc<lg_catalog::View>)| {
-        new.views.get(name).is_some_and(|new| (old.oid, &old.query) == (new.oid, &new.query))
-    };
-    !(old.roles.values().all(role_is_kept)
-        && old.views.iter().all(view_is_kept)
-        && accesses(old).into_iter().all(|(oid, old)| after.get(&oid).is_none_or(|new| keeps(old, new))))
+/// Whether every name in `old` means the same in `new`.
+fn only_adds(old: &Catalog, new: &Catalog) -> bool {
+    fn keeps<T: PartialEq>(old: &BTreeMap<String, Arc<T>>, new: &BTreeMap<String, Arc<T>>) -> bool {
+        old.iter().all(|(name, old)| new.get(name).is_some_and(|new| Arc::ptr_eq(old, new) || old == new))
+    }
+    keeps(&old.tables, &new.tables)
+        && keeps(&old.views, &new.views)
+        && keeps(&old.sequences, &new.sequences)
+        && keeps(&old.roles, &new.roles)
 }
 
 /// The tables and views of `pinned`, under the roles and privileges of `latest`, and with its sequences.
@@ -90,7 +84,7 @@ impl Node {
 
     /// Tells every node that `new` has been committed in place of `old`.
     pub async fn announce(&self, old: &Catalog, new: &Catalog) {
-        let (map, began, must_reach_all) = (self.control.map(), Instant::now(), takes_rights_away(old, new));
+        let (map, began, must_reach_all) = (self.control.map(), Instant::now(), !only_adds(old, new));
         let others = map.nodes.values().filter(|node| {
             node.id != self.host.node
                 && if must_reach_all { node.state != NodeState::Removed } else { node.state.is_live() }
@@ -98,32 +92,60 @@ impl Node {
         // An eighth more allows for clocks that run at different rates.
         let deadline = began + if must_reach_all { TRUST + TRUST / 8 } else { ANNOUNCE_TIMEOUT };
         let calls = join_all(others.map(|node| self.net.call(node.id, Lane::Commit, &Changed)));
-        let (answers, own) = tokio::join!(timeout_at(deadline, calls), self.store.refresh());
-        if must_reach_all && !(own.is_ok() && answers.is_ok_and(|all| all.iter().all(Result::is_ok))) {
+        let (answers, own) = tokio::join!(
+            timeout_at(deadline, calls),
+            timeout_at(began + CHECK_TIMEOUT, self.store.refresh())
+        );
+        if must_reach_all
+            && !(matches!(own, Ok(Ok(_))) && answers.is_ok_and(|all| all.iter().all(Result::is_ok)))
+        {
             sleep_until(deadline).await;
         }
     }
 
     /// Checks the copy of the catalog, unless it can still be trusted.
-    pub async fn check_rights(&self) -> Result<()> {
-        if self.store.is_trusted() || matches!(timeout(CHECK_TIMEOUT, self.store.refresh()).await, Ok(Ok(_)))
-        {
-            return Ok(());
+    pub async fn confirm_catalog(&self) -> Result<()> {
+        if self.store.is_trusted() { Ok(()) } else { self.check_catalog().await }
+    }
+
+    async fn check_catalog(&self) -> Result<()> {
+        match timeout(CHECK_TIMEOUT, self.store.refresh()).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(error!(
+                SYSTEM_ERROR,
+                "this node cannot read the catalog, so it cannot tell what names mean or what a role may do"
+            )),
         }
-        Err(error!(SYSTEM_ERROR, "this node cannot read the catalog, so it cannot tell what a role may do"))
     }
 }
 
 impl Session {
-    /// Whether [`Node::check_rights`] must come before the next use of a privilege.
-    pub fn doubts_rights(&self) -> bool {
-        !self.is_admin && !self.node.store.is_trusted()
+    /// Whether [`Session::check_for`] must come before `statement` is described or run.
+    pub fn doubts(&self, statement: &Statement) -> bool {
+        matches!(&statement.kind, Kind::Planned(planning) if planning.reliance != Reliance::None)
+            && !self.node.store.is_trusted()
+    }
+
+    /// Brings the node's catalog up to date. The administrator can go on without, where tablets check the plan.
+    pub async fn check_for(&self, statement: &Statement) -> Result<()> {
+        match &statement.kind {
+            Kind::Planned(planning) if self.is_admin && planning.reliance == Reliance::OnTables => {
+                let _ = timeout(BRIEF_CHECK, self.node.store.refresh()).await;
+                Ok(())
+            }
+            _ => self.node.check_catalog().await,
+        }
     }
 
     /// Call before using a privilege that no plan has checked.
     pub async fn confirm_rights(&mut self) -> Result<()> {
-        if self.doubts_rights() {
-            Box::pin(self.node.check_rights()).await?;
+        if self.is_admin { self.follow_rights() } else { self.confirm_catalog().await }
+    }
+
+    /// Call before using a definition that no plan has checked, and that no tablet would refuse.
+    pub async fn confirm_catalog(&mut self) -> Result<()> {
+        if !self.node.store.is_trusted() {
+            Box::pin(self.node.check_catalog()).await?;
             self.check_role(&self.node.store.known().catalog)?;
         }
         self.follow_rights()
@@ -146,7 +168,7 @@ impl Session {
     }
 
     /// Privileges are granted to names, so a session may use its name only while that means its own role.
-    pub(super) fn check_role(&self, catalog: &Catalog) -> Result<()> {
+    pub fn check_role(&self, catalog: &Catalog) -> Result<()> {
         match catalog.roles.get(&*self.role) {
             Some(role) if role.oid == self.activity.role_oid => Ok(()),
             _ => {

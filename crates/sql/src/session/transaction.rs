@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use lg_catalog::Catalog;
+use lg_catalog::{Catalog, Role};
 use lg_types::{Error, Result, error};
 use lg_wire::Status;
 
@@ -44,6 +44,10 @@ pub struct Transaction {
     /// Roughly, the work that its commit will be.
     pub rows_written: usize,
     pub draft: Option<Draft>,
+    /// Its own role with the password that it has set, if that is all it may change. The commit saves it.
+    pub new_password: Option<Arc<Role>>,
+    /// It is SERIALIZABLE, and its role can write nothing. So one snapshot serves, and it takes no leases.
+    only_reads: bool,
     /// New storage that the running statement is filling.
     pub fills: Vec<Fill>,
     /// A catalog no newer than its snapshot, in which a later index or table would seem empty. With it goes
@@ -58,6 +62,7 @@ struct Savepoint {
     name: String,
     writes: lg_txn::Savepoint,
     draft: Option<Arc<Catalog>>,
+    new_password: Option<Arc<Role>>,
     settings: Arc<Settings>,
     lasting_settings: Arc<Settings>,
     read_only: bool,
@@ -69,6 +74,7 @@ impl Transaction {
         match self.level {
             Isolation::ReadUncommitted | Isolation::ReadCommitted => lg_txn::Isolation::ReadCommitted,
             Isolation::RepeatableRead => lg_txn::Isolation::RepeatableRead,
+            Isolation::Serializable if self.only_reads => lg_txn::Isolation::RepeatableRead,
             Isolation::Serializable => lg_txn::Isolation::Serializable,
         }
     }
@@ -129,10 +135,21 @@ impl Session {
         self.start_transaction();
         self.txn.patience = self.patience();
         if !std::mem::replace(&mut self.transaction.has_run, true) {
-            self.txn.set_isolation(self.transaction.isolation());
-            let pinned = (self.transaction.level == Isolation::RepeatableRead).then(|| self.catalog());
+            let isolation = self.choose_isolation();
+            self.txn.set_isolation(isolation);
+            let pinned = (isolation == lg_txn::Isolation::RepeatableRead).then(|| self.catalog());
             self.transaction.pinned = pinned.map(|catalog| (catalog.clone(), catalog.version));
         }
+    }
+
+    /// For a transaction that has not run yet.
+    pub(super) fn choose_isolation(&mut self) -> lg_txn::Isolation {
+        self.transaction.only_reads = self.transaction.level == Isolation::Serializable && !self.may_write();
+        self.transaction.isolation()
+    }
+
+    fn may_write(&self) -> bool {
+        self.node.store.known().catalog.may_write(&self.role)
     }
 
     /// As [`Session::begin_work`], for a write that has no plan.
@@ -160,6 +177,11 @@ impl Session {
     pub fn check_writable(&self, command: &str) -> Result<()> {
         if self.transaction.read_only {
             return Err(error!(READ_ONLY_TRANSACTION, "cannot execute {command} in a read-only transaction"));
+        } else if self.transaction.only_reads && self.transaction.has_run && self.may_write() {
+            return Err(error!(
+                SERIALIZATION_FAILURE,
+                "could not serialize access: the transaction began while its role could only read"
+            ));
         }
         Ok(())
     }
@@ -272,6 +294,7 @@ impl Session {
             name: name.into(),
             writes: self.txn.savepoint(),
             draft: transaction.draft.as_ref().map(|draft| draft.current.clone()),
+            new_password: transaction.new_password.clone(),
             settings: self.settings.clone(),
             lasting_settings: transaction
                 .settings
@@ -296,6 +319,7 @@ impl Session {
         transaction.savepoints.truncate(position + 1);
         let savepoint = &transaction.savepoints[position];
         self.txn.rollback_to(savepoint.writes);
+        transaction.new_password.clone_from(&savepoint.new_password);
         if let Some(draft) = &mut transaction.draft {
             draft.current = savepoint.draft.as_ref().unwrap_or(&draft.base).clone();
         }
@@ -311,7 +335,7 @@ impl Session {
     pub async fn commit(&mut self) -> Result<()> {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
         let result = match &self.transaction {
-            Transaction { id: None, draft: None, .. } if !self.portals.any_to_hold() => {
+            Transaction { id: None, draft: None, new_password: None, .. } if !self.portals.any_to_hold() => {
                 match self.transaction.block {
                     Block::None => self.txn.commit_statement().await,
                     _ => self.txn.commit().await,
@@ -323,12 +347,16 @@ impl Session {
         result
     }
 
+    async fn prepare_extras(&mut self) -> Result<()> {
+        self.settle_portals(true).await?;
+        if let Some(changed) = self.transaction.new_password.take() {
+            self.save_password(&changed).await?;
+        }
+        self.transaction.id.map_or(Ok(()), |id| self.record_commit(id))
+    }
+
     async fn commit_with_extras(&mut self) -> Result<()> {
-        let ready = self
-            .settle_portals(true)
-            .await
-            .and_then(|()| self.transaction.id.map_or(Ok(()), |id| self.record_commit(id)));
-        match (ready, self.transaction.draft.take()) {
+        match (self.prepare_extras().await, self.transaction.draft.take()) {
             (Ok(()), None) => self.txn.commit().await,
             (Ok(()), Some(draft)) => self.commit_draft(draft).await,
             (Err(error), draft) => {

@@ -180,6 +180,6 @@ impl Session {
             self.venue.heavy_if(converted.may_be_slow()).await;
             arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
         }
-        Ok(Bound { statement, arguments, simple: None })
+        Ok(Bound { statement, arguments, simple: None, untold: None })
     }
 }

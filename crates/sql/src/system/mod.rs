@@ -49,6 +49,8 @@ pub struct Viewer {
     facts: Facts,
     /// Set once a statement names something that shows the catalog.
     shows_catalog: Arc<AtomicBool>,
+    /// Likewise for a view of the cluster that only takes its tables' names from there.
+    names_tables: Arc<AtomicBool>,
 }
 
 impl Session {
@@ -58,6 +60,7 @@ impl Session {
             catalog: self.catalog(),
             facts: self.facts(),
             shows_catalog: Arc::default(),
+            names_tables: Arc::default(),
         }
     }
 }
@@ -69,6 +72,10 @@ impl Viewer {
 
     pub fn shows_catalog(&self) -> bool {
         self.shows_catalog.load(Relaxed)
+    }
+
+    pub fn names_tables(&self) -> bool {
+        self.names_tables.load(Relaxed)
     }
 
     fn noting<T>(&self, found: Option<T>) -> Option<T> {
@@ -107,7 +114,7 @@ fn millis(time: std::time::Duration) -> Value {
 impl System for Viewer {
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable> {
         let table = cluster_table(schema, name).or_else(|| self.noting(catalog_table(schema, name)))?;
-        self.noting(["tablets", "leases"].contains(&name).then_some(()));
+        self.names_tables.fetch_or(["tablets", "leases"].contains(&name), Relaxed);
         Some(table)
     }
 
