@@ -68,6 +68,11 @@ impl Work {
     /// Forgets how the last statement ended.
     pub fn restart(&self, timeout: Option<Duration>) {
         self.is_cancelled.store(false, Relaxed);
+        self.proceed(timeout);
+    }
+
+    /// As [`Work::restart`], within one message, where a cancel stands until some statement has heeded it.
+    pub fn proceed(&self, timeout: Option<Duration>) {
         self.is_refused.store(false, Relaxed);
         self.set_timeout(timeout);
     }

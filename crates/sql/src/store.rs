@@ -14,7 +14,7 @@ use arc_swap::{ArcSwap, Guard};
 use lg_catalog::{Catalog, Role};
 use lg_txn::{Gateway, Locking, Reading};
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
-use lg_value::{Column, Expr, Layout, Row, Type, Value, key};
+use lg_value::{Column, Layout, Row, Type, Value, key};
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,7 +29,7 @@ use crate::trust::Trust;
 
 pub const TABLE: lg_txn::Table = lg_txn::Table { id: TableId::CATALOG, version: None };
 
-const FORMAT: i64 = 2;
+const FORMAT: i64 = 3;
 const RECHECK: Duration = Duration::from_secs(1);
 
 /// Of all tables and views together. Every node holds them, and reads them again after each change.
@@ -55,10 +55,6 @@ pub enum Section {
 pub const DEFINITION: usize = 2;
 pub const NUMBER: usize = 3;
 
-pub fn number() -> Expr {
-    Expr::column(NUMBER, Type::Int8)
-}
-
 fn layout() -> Layout {
     let columns =
         [Type::Int2, Type::Text, Type::Bytea, Type::Int8].map(|ty| Column { ty, missing: Value::Null });
@@ -73,6 +69,12 @@ fn row(section: Section, name: &str, definition: Value, number: Value) -> (Key, 
 /// Names of a fixed width sort as their numbers do.
 pub fn numbered_row(section: Section, name: u64, number: i64) -> (Key, Row) {
     row(section, &format!("{name:016x}"), Value::Null, Value::Int(number))
+}
+
+/// Beside a counter: the value that it was last set to, and whether that counts as given out.
+pub fn setting_row(counter: u64, value: i64, is_given: bool) -> (Key, Row) {
+    let given = is_given.then(|| Value::Bytes(Vec::new()));
+    row(Section::Counters, &format!("{counter:016x} set"), given.into(), Value::Int(value))
 }
 
 /// Holds the cluster's time at its last restore. It sorts after the commits, so no sweep takes it.
@@ -251,7 +253,7 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
     let format = vec![Span::Key(headers[0].0.clone())];
     let format = txn.lock(TABLE, format, Locking::new(Mode::Exclusive, lg_txn::Wait::Forever)).await?.rows;
     let mut writes: Vec<_> = headers.into_iter().map(|(key, row)| (key, Some(row))).collect();
-    if number_in(format.first().map(|(_, row)| row))? != Some(FORMAT) {
+    if number_in(format.first().map(|(_, row)| row))? < Some(2) {
         // These were upgraded as they were read. Later writes replace them.
         differences(Section::Tables, &BTreeMap::new(), &old.tables, &mut writes)?;
         differences(Section::Views, &BTreeMap::new(), &old.views, &mut writes)?;
@@ -262,7 +264,8 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
     differences(Section::Roles, &old.roles, &new.roles, &mut writes)?;
     let unused =
         old.sequences.values().filter(|old| new.sequences.values().all(|new| new.counter != old.counter));
-    writes.extend(unused.map(|sequence| (numbered_row(Section::Counters, sequence.counter, 0).0, None)));
+    let rows = |counter| [numbered_row(Section::Counters, counter, 0), setting_row(counter, 0, false)];
+    writes.extend(unused.flat_map(|sequence| rows(sequence.counter)).map(|(key, _)| (key, None)));
     let spans = writes.iter().map(|(key, _)| Span::Key(key.clone())).collect();
     txn.lock(TABLE, spans, Locking::without_rows(Mode::Exclusive)).await?;
     writes.into_iter().try_for_each(|(key, row)| txn.write(TABLE.id, key, row))
@@ -308,7 +311,7 @@ fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
             (Some(0), [Value::Text(name), _, Value::Int(version)]) if name == "version" => {
                 catalog.version = *version as u64
             }
-            (Some(0), [_, _, Value::Int(FORMAT)]) => {}
+            (Some(0), [_, _, Value::Int(2..=FORMAT)]) => {}
             (Some(0), [_, _, Value::Int(1)]) => format_1 = Some(Format1::default()),
             (Some(0), [_, _, Value::Int(other)]) => {
                 return Err(error!(

@@ -131,6 +131,12 @@ impl Reader {
         Ok(Some(Frame { tag, body, is_refused: self.refused.take().is_some() }))
     }
 
+    /// Looks at the next message, if all of it has arrived and it is well formed.
+    pub fn peek(&self) -> Option<Message<'_>> {
+        let frame = &self.buffer[..self.next_length().ok()??];
+        Message::parse(frame[0], &frame[5..]).ok()
+    }
+
     /// Looks at the next frames, if they have all arrived and are well formed.
     pub fn execution(&self) -> Option<Execution<'_>> {
         let (frame, rest) = self.buffer.split_at(self.next_length().ok()??);
@@ -164,7 +170,7 @@ impl Reader {
     }
 
     pub fn sync_is_after(&self, length: usize) -> bool {
-        self.buffer.get(length) == Some(&b'S')
+        self.buffer.get(length..).is_some_and(|rest| rest.starts_with(b"S\0\0\0\x04"))
     }
 }
 

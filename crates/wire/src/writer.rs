@@ -124,7 +124,7 @@ impl Writer {
         if self.owes_bind { BIND_COMPLETE } else { &self.buffer }
     }
 
-    pub(crate) fn unsent(&self) -> &[u8] {
+    pub fn unsent(&self) -> &[u8] {
         &self.bytes()[self.sent..]
     }
 

@@ -2,17 +2,33 @@
 //!
 //! It is advanced apart from the caller's transaction, so callers never wait for each other's
 //! commits. A restart moves the sequence to a new counter. It leases the old one's *gate* and then
-//! *freezes* it, so that callers wait until they know which counter counts.
+//! *freezes* it, so that callers wait until they know which counter counts. A change of step or limits is a
+//! restart from where the old counter stands.
 
 use std::time::Duration;
 
 use lg_catalog::{Catalog, Sequence};
 use lg_txn::{Count, Locking, Wait};
 use lg_types::{Error, Key, Mode, Result, Span, SqlState, Timestamp, TxnId, error};
-use lg_value::{Action, Change, Expr, Kind, Row, Type, Update, Value};
+use lg_value::{Row, Value};
 
 use crate::session::Session;
 use crate::store::{self, Section};
+
+/// Where a sequence stands.
+#[derive(Clone, Copy)]
+pub struct Position {
+    pub value: i64,
+    /// Otherwise `value` comes next.
+    pub is_given: bool,
+}
+
+impl Position {
+    /// `None` past the range of a `bigint`.
+    pub fn next(self, sequence: &Sequence) -> Option<i64> {
+        self.value.checked_add(if self.is_given { sequence.increment } else { 0 })
+    }
+}
 
 fn row(sequence: &Sequence, next: i64) -> (Key, Row) {
     store::numbered_row(Section::Counters, sequence.counter, next)
@@ -23,9 +39,47 @@ fn counting(sequence: &Sequence, step: i64) -> Count {
     Count { txn, key, column: store::NUMBER, stopped_by: store::DEFINITION, step, unit }
 }
 
+fn setting_key(sequence: &Sequence) -> Key {
+    store::setting_row(sequence.counter, 0, false).0
+}
+
+/// A counter that stands where it was set has not been drawn from since, or cannot go further.
+fn position(sequence: &Sequence, counter: Option<i64>, setting: Option<&Row>) -> Result<Position> {
+    let counter = counter.unwrap_or(sequence.first);
+    if counter != store::number_in(setting)?.unwrap_or(sequence.first) {
+        // It goes on counting for callers that find the sequence at its end.
+        let past_the_end =
+            (i128::from(counter) - i128::from(counter.clamp(sequence.min, sequence.max))).abs();
+        let steps = (past_the_end.unsigned_abs().div_ceil(sequence.increment.unsigned_abs().into())).max(1);
+        let value = i128::from(counter) - steps as i128 * i128::from(sequence.increment);
+        return Ok(Position {
+            value: value.clamp(sequence.min.into(), sequence.max.into()) as i64,
+            is_given: true,
+        });
+    }
+    let flag = setting.map(|row| row.get(store::DEFINITION)).transpose()?.flatten();
+    Ok(Position { value: counter, is_given: flag.is_some_and(|flag| !flag.is_null()) })
+}
+
+/// `apart` holds both of its rows.
+fn write_position(apart: &mut lg_txn::Session, sequence: &Sequence, to: Position) -> Result<()> {
+    let counter = row(sequence, to.next(sequence).unwrap_or(to.value));
+    let rows = [counter, store::setting_row(sequence.counter, to.value, to.is_given)];
+    rows.into_iter().try_for_each(|(key, row)| apart.write(store::TABLE.id, key, Some(row)))
+}
+
 /// A key that never has a row.
 fn gate(sequence: &Sequence) -> Vec<Span> {
     vec![Span::Key(row(sequence, 0).0.next())]
+}
+
+/// The counter's row, and that of its last setting.
+async fn lease_rows(apart: &mut lg_txn::Session, sequence: &Sequence) -> Result<[Option<Row>; 2]> {
+    let (keys, exclusive) =
+        ([row(sequence, 0).0, setting_key(sequence)], Locking::new(Mode::Exclusive, Wait::Forever));
+    let found =
+        apart.lock(store::TABLE, keys.iter().cloned().map(Span::Key).collect(), exclusive).await?.rows;
+    Ok(keys.map(|key| found.iter().find(|(own, _)| *own == key).map(|(_, row)| row.clone())))
 }
 
 /// At worst some values are skipped. The caller's own transaction has saved nothing.
@@ -43,9 +97,20 @@ impl Session {
         apart
     }
 
-    /// `None` if the counter has never been used.
-    pub(super) async fn read_counter(&self, sequence: &Sequence) -> Result<Option<i64>> {
-        self.count(sequence, 0).await
+    pub(super) async fn read_position(&self, sequence: &Sequence) -> Result<Position> {
+        let counter = self.count(sequence, 0).await?;
+        position(sequence, counter, self.apart().get(store::TABLE, setting_key(sequence)).await?.as_ref())
+    }
+
+    /// Whether it is in use and no restart has frozen it. If not, this waits for the restart.
+    pub(super) async fn confirm_counter(&mut self, sequence: &Sequence) -> Result<bool> {
+        let row = self.apart().get(store::TABLE, row(sequence, 0).0).await?;
+        let frozen = row.map(|row| row.get(store::DEFINITION)).transpose()?;
+        let is_open = frozen.is_some_and(|flag| flag.is_none_or(|flag| flag.is_null()));
+        if !is_open {
+            Box::pin(self.open_counter(sequence)).await?;
+        }
+        Ok(is_open)
     }
 
     /// Adds `step` to the counter, and returns the sum. After `None`, look the sequence up and try again.
@@ -61,27 +126,35 @@ impl Session {
         self.node.gateway.count(store::TABLE, counting(sequence, step)).await
     }
 
-    /// Sets the counter to `next`, and returns that. `None` is as above.
-    pub(super) async fn set_counter(&mut self, sequence: &Sequence, next: i64) -> Result<Option<i64>> {
-        let next = self.update_counter(sequence, store::NUMBER, Expr::constant(next, Type::Int8)).await?;
-        if next.is_none() {
-            Box::pin(self.open_counter(sequence)).await?;
-        }
-        Ok(next)
+    /// `None` is as above.
+    pub(super) async fn set_counter(&mut self, sequence: &Sequence, to: Position) -> Result<Option<()>> {
+        let Some((mut apart, _)) = self.hold_counter(sequence).await? else { return Ok(None) };
+        write_position(&mut apart, sequence, to)?;
+        apart.commit().await.map(Some)
     }
 
-    /// `None` if it is frozen, or has no row.
-    async fn update_counter(&self, sequence: &Sequence, column: usize, value: Expr) -> Result<Option<i64>> {
-        let thawed = Expr::new(Kind::IsNull, Type::Bool, vec![Expr::column(store::DEFINITION, Type::Bytea)]);
-        let update = Update { filter: Some(thawed), set: vec![(column, value)] };
-        let (change, mut apart) = (Change::new(Action::Update(update), vec![store::number()]), self.apart());
-        let applied =
-            apart.apply(store::TABLE, row(sequence, 0).0, &change, Wait::Forever, std::future::pending());
-        Ok(applied.await.map_err(nothing_saved)?.returned.first().and_then(Value::as_int))
+    /// Gives out a value after which the counter would pass the range of a `bigint`. `None` is as above.
+    pub(super) async fn take_at_edge(&mut self, sequence: &Sequence) -> Result<Option<Option<i64>>> {
+        self.save_true_count(sequence).await?;
+        let Some((mut apart, now)) = self.hold_counter(sequence).await? else { return Ok(None) };
+        let Some(value) = now.next(sequence).filter(|next| (sequence.min..=sequence.max).contains(next))
+        else {
+            return Ok(Some(None));
+        };
+        write_position(&mut apart, sequence, Position { value, is_given: true })?;
+        apart.commit().await.map_err(nothing_saved).map(|()| Some(Some(value)))
     }
 
     /// Waits for any restart. Then makes or thaws the counter's row, if the sequence still counts with it.
     async fn open_counter(&mut self, sequence: &Sequence) -> Result<()> {
+        match self.hold_counter(sequence).await? {
+            Some((mut apart, _)) => apart.commit().await.map_err(nothing_saved),
+            None => Ok(()),
+        }
+    }
+
+    /// As [`Session::open_counter`], in a transaction of its own that is left to commit.
+    async fn hold_counter(&mut self, sequence: &Sequence) -> Result<Option<(lg_txn::Session, Position)>> {
         let (mut apart, patience) = (self.apart(), self.patience());
         let shared = |wait| Locking { wait, ..Locking::without_rows(Mode::Shared) };
         match apart.lock(store::TABLE, gate(sequence), shared(Wait::For(Duration::ZERO))).await {
@@ -92,17 +165,45 @@ impl Session {
             }
             passed => passed?,
         };
-        let (key, exclusive) = (row(sequence, 0).0, Locking::new(Mode::Exclusive, Wait::Forever));
-        let found = apart.lock(store::TABLE, vec![Span::Key(key.clone())], exclusive).await?.rows.pop();
+        let [counter, setting] = lease_rows(&mut apart, sequence).await?;
         // The commit that retires a counter needs this lease, so from here on the answer stands.
         self.node.store.refresh().await?;
         self.follow_rights()?;
-        if self.catalog().sequences.values().any(|now| now.counter == sequence.counter) {
-            let next = store::number_in(found.as_ref().map(|(_, row)| row))?.unwrap_or(sequence.first);
-            apart.write(store::TABLE.id, key, Some(row(sequence, next).1))?;
-            apart.commit().await.map_err(nothing_saved)?;
+        if self.catalog().sequences.values().all(|now| now.counter != sequence.counter) {
+            return Ok(None);
         }
-        Ok(())
+        let counter = store::number_in(counter.as_ref())?;
+        let (key, thawed) = row(sequence, counter.unwrap_or(sequence.first));
+        apart.write(store::TABLE.id, key, Some(thawed))?;
+        Ok(Some((apart, position(sequence, counter, setting.as_ref())?)))
+    }
+
+    /// Any other write would leave its row ahead, and skip values.
+    async fn save_true_count(&self, sequence: &Sequence) -> Result<()> {
+        self.node.gateway.count(store::TABLE, Count { unit: 0, ..counting(sequence, 0) }).await.map(drop)
+    }
+
+    /// Makes callers wait until this transaction ends, and returns where the counter has stopped.
+    pub async fn freeze_counter(&mut self, sequence: &Sequence) -> Result<Position> {
+        let locking = Locking { wait: self.patience(), ..Locking::without_rows(Mode::Exclusive) };
+        self.txn.lock(store::TABLE, gate(sequence), locking).await?;
+        self.save_true_count(sequence).await?;
+        let mut apart = self.apart();
+        let [counter, setting] = lease_rows(&mut apart, sequence).await?;
+        if let Some(mut values) = counter.as_ref().map(Row::decode).transpose()? {
+            values[store::DEFINITION] = Value::Bytes(Vec::new());
+            apart.write(store::TABLE.id, row(sequence, 0).0, Some(Row::encode(&values)))?;
+        }
+        apart.commit().await.map_err(nothing_saved)?;
+        position(sequence, store::number_in(counter.as_ref())?, setting.as_ref())
+    }
+
+    /// For a counter that only this transaction knows of.
+    pub async fn start_counter(&mut self, sequence: &Sequence, at: Position) -> Result<()> {
+        let mut apart = self.apart();
+        lease_rows(&mut apart, sequence).await?;
+        write_position(&mut apart, sequence, at)?;
+        apart.commit().await.map_err(nothing_saved)
     }
 
     /// Freezes the old counters of the sequences that this transaction has restarted since its catalog was `before`.
@@ -114,13 +215,7 @@ impl Session {
                 .get(&old.name)
                 .is_some_and(|new| new.oid == old.oid && new.counter != old.counter)
             {
-                let locking = Locking { wait: self.patience(), ..Locking::without_rows(Mode::Exclusive) };
-                self.txn.lock(store::TABLE, gate(old), locking).await?;
-                // Any other write would leave its row ahead, and skip values if the restart is undone.
-                let exact = Count { unit: 0, ..counting(old, 0) };
-                self.node.gateway.count(store::TABLE, exact).await?;
-                let frozen = Expr::constant(Value::Bytes(Vec::new()), Type::Bytea);
-                self.update_counter(old, store::DEFINITION, frozen).await?;
+                self.freeze_counter(old).await?;
             }
         }
         Ok(())

@@ -91,6 +91,12 @@ pub fn needs_transaction(expr: &Expr) -> bool {
     )
 }
 
+/// Whether `expr` calls `currval` or `lastval`.
+pub fn reads_sequence(expr: &Expr) -> bool {
+    let reads = |call| matches!(call, Call::CurrentValue | Call::LastValue);
+    expr.any(&mut |part| matches!(part.kind, Kind::External(id) if signature::call_numbered(id).is_some_and(reads)))
+}
+
 /// A call with its arguments evaluated.
 pub struct Request {
     call: Call,

@@ -8,6 +8,7 @@ use lg_types::{Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
 
+use super::counter::Position;
 use crate::session::Session;
 use crate::syntax::relation_in_text;
 
@@ -43,6 +44,8 @@ struct Reserved {
     sequence: Arc<Sequence>,
     next: i64,
     left: i64,
+    /// The present statement has made sure that no restart is under way.
+    is_confirmed: bool,
 }
 
 impl Taken {
@@ -60,6 +63,13 @@ impl Sequences {
     /// What was taken ahead for one statement's rows must not come out later, out of order.
     pub fn forget_surplus(&mut self) {
         self.reserved.retain(|reserved| reserved.sequence.cache > 1);
+        self.reserved.iter_mut().for_each(|reserved| reserved.is_confirmed = false);
+    }
+
+    /// A sequence whose creation was undone leaves its OID to the next.
+    pub fn forget_missing(&mut self, catalog: &Catalog) {
+        let exists = |oid| catalog.sequences.values().any(|sequence| sequence.oid == oid);
+        self.taken.current.retain(|(oid, _)| exists(*oid));
     }
 
     /// No statement of the request can be tried again.
@@ -97,7 +107,7 @@ impl Sequences {
 
     /// The next of the values that were reserved last.
     fn take(&mut self) -> Option<i64> {
-        let Reserved { sequence, next, left } = self.reserved.last_mut()?;
+        let Reserved { sequence, next, left, .. } = self.reserved.last_mut()?;
         let value = Some(*next).filter(|next| *left > 0 && (sequence.min..=sequence.max).contains(next))?;
         (*next, *left) = (value.saturating_add(sequence.increment), *left - 1);
         self.taken.set(sequence.oid, value);
@@ -136,7 +146,7 @@ impl Session {
     /// The next value, if this statement has already taken it from the sequence.
     pub(super) fn next_reserved(&mut self, args: &[Value]) -> Option<Value> {
         let last = &self.sequences.reserved.last()?.sequence;
-        (last.cache == 1 && args[0].as_str() == Some(&last.name))
+        (last.cache == 1 && relation_in_text(args[0].as_str()?).is_ok_and(|name| name == last.name))
             .then(|| self.sequences.take())?
             .map(Value::Int)
     }
@@ -146,7 +156,12 @@ impl Session {
         loop {
             let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Update]).await?;
             if let Some(kept) = self.sequences.forget(&sequence).filter(|kept| kept.sequence == sequence) {
-                self.sequences.reserved.push(kept);
+                let is_confirmed =
+                    kept.is_confirmed || kept.left == 0 || self.confirm_counter(&sequence).await?;
+                self.sequences.reserved.push(Reserved { is_confirmed, ..kept });
+                if !is_confirmed {
+                    continue;
+                }
                 if let Some(value) = self.sequences.take() {
                     return Ok(value);
                 }
@@ -156,16 +171,21 @@ impl Session {
                 return self.sequences.begin(spare).ok_or_else(|| exhausted(&sequence));
             }
             let left = sequence.cache.max(rows_left as i64);
-            let step = left.checked_mul(sequence.increment).ok_or_else(|| exhausted(&sequence))?;
+            let (left, step) =
+                left.checked_mul(sequence.increment).map_or((1, sequence.increment), |step| (left, step));
             self.sequences.drawn_since.get_or_insert_with(|| self.node.host.clock.now());
-            let end = match self.advance_counter(&sequence, step).await {
+            let taken = match self.advance_counter(&sequence, step).await {
                 Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => {
-                    return Err(exhausted(&sequence));
+                    let value = Box::pin(self.take_at_edge(&sequence)).await?;
+                    value
+                        .map(|value| value.ok_or_else(|| exhausted(&sequence)))
+                        .transpose()?
+                        .map(|value| (value, 1))
                 }
-                end => end?,
+                end => end?.map(|end| (end - step, left)),
             };
-            if let Some(end) = end {
-                let reserved = Reserved { sequence: sequence.clone(), next: end - step, left };
+            if let Some((next, left)) = taken {
+                let reserved = Reserved { sequence: sequence.clone(), next, left, is_confirmed: true };
                 return self.sequences.begin(reserved).ok_or_else(|| exhausted(&sequence));
             }
         }
@@ -189,21 +209,15 @@ impl Session {
     /// The last value that any session has taken, or NULL.
     pub(super) async fn last_value_given(&mut self, name: &str) -> Result<Value> {
         let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?;
-        let row = self.read_counter(&sequence).await?;
-        let next = row.unwrap_or(sequence.first);
-        let last = next.saturating_sub(sequence.increment).clamp(sequence.min, sequence.max);
-        Ok(if next == sequence.start && (row.is_none() || last == next) {
-            Value::Null
-        } else {
-            Value::Int(last)
-        })
+        let Position { value, is_given } = self.read_position(&sequence).await?;
+        Ok(is_given.then_some(value).into())
     }
 
     /// What it would give next, or NULL if it has run out. After a restart, the last value does not tell.
     pub(super) async fn value_to_come(&mut self, name: &str) -> Result<Value> {
         let sequence = self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?;
-        let next = self.read_counter(&sequence).await?.unwrap_or(sequence.first);
-        Ok(Some(next).filter(|next| (sequence.min..=sequence.max).contains(next)).into())
+        let next = self.read_position(&sequence).await?.next(&sequence);
+        Ok(next.filter(|next| (sequence.min..=sequence.max).contains(next)).into())
     }
 
     pub(super) async fn set_value(&mut self, name: &str, value: i64, called: bool) -> Result<()> {
@@ -211,18 +225,15 @@ impl Session {
         loop {
             let sequence = self.sequence(name, &[Privilege::Update]).await?;
             let (min, max) = (sequence.min, sequence.max);
-            let next = value
-                .checked_add(if called { sequence.increment } else { 0 })
-                .filter(|_| (min..=max).contains(&value));
-            let next = next.ok_or_else(|| {
-                error!(
+            if !(min..=max).contains(&value) {
+                return Err(error!(
                     NUMERIC_OUT_OF_RANGE,
                     "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
-                )
-            })?;
+                ));
+            }
             // A second try would take back values that others have been given since the first.
             self.progress.acted = true;
-            if self.set_counter(&sequence, next).await?.is_some() {
+            if self.set_counter(&sequence, Position { value, is_given: called }).await?.is_some() {
                 self.sequences.forget(&sequence);
                 self.sequences.spare.clear();
                 if called {

@@ -2,6 +2,7 @@
 
 mod copy;
 mod pipeline;
+mod portal;
 mod results;
 mod script;
 mod untold;
@@ -42,6 +43,8 @@ pub struct Connection {
     skipping: bool,
     /// How many Executes are left of those that failed to run together.
     one_by_one: usize,
+    /// A portal that has been bound, and has yet to fix what it sees.
+    unstarted: Option<String>,
     /// The statement that was parsed last, until it is bound.
     parsed: Option<Untold>,
 }
@@ -84,7 +87,7 @@ impl Drop for Connection {
 impl Connection {
     pub fn new(socket: Socket, writer: Writer, session: Session) -> Connection {
         let (activity, idle) = (session.activity.clone(), Box::pin(tokio::time::sleep(Duration::ZERO)));
-        let (deadline, reported, skipping, one_by_one, parsed) = Default::default();
+        let (deadline, reported, skipping, one_by_one, parsed, unstarted) = Default::default();
         Connection {
             socket,
             writer,
@@ -96,6 +99,7 @@ impl Connection {
             skipping,
             one_by_one,
             parsed,
+            unstarted,
         }
     }
 
@@ -136,7 +140,10 @@ impl Connection {
             // A long pipeline of statements that never wait must not keep the thread.
             crowd::take_step().await;
             self.start_message();
-            let (result, ends_request) = match self.take_execution() {
+            let left_open = self.portal_left_open();
+            let execution = if left_open.is_none() { self.take_execution() } else { None };
+            let (result, ends_request) = match execution {
+                None if let Some(name) = left_open => (Box::pin(self.start_portal(&name)).await, false),
                 Some((mut bound, formats)) => (self.execute_unnamed(&mut bound, formats).await, true),
                 None if !self.skipping
                     && self.one_by_one == 0
@@ -154,6 +161,8 @@ impl Connection {
                         ));
                     }
                     frame if self.skipping && frame.tag != b'S' => continue,
+                    // What is left of a COPY that has failed, perhaps for want of room for these very pieces.
+                    Frame { tag: b'd' | b'c' | b'f', .. } => continue,
                     frame => {
                         self.session.venue.heavy_if(frame.body.len() > LIGHT_BYTES).await;
                         (self.handle(&frame).await, matches!(frame.tag, b'Q' | b'S' | b'F'))
@@ -177,9 +186,11 @@ impl Connection {
         }
     }
 
-    /// Waits for as long as the session may be idle. A `running` statement can be cancelled meanwhile.
+    /// Waits until the client has moved no byte for as long as it may be idle. A `running` statement can be
+    /// cancelled meanwhile.
     fn wait_until(&mut self, client: Client, running: bool) -> impl Future<Output = Result<()>> {
-        let mut limited = None;
+        // How much was pending each way when the timer was last set, and whether there is a limit.
+        let mut limited: Option<([usize; 2], bool)> = None;
         poll_fn(move |context| {
             let cancelled = if running { watch!(self).poll_cancelled(context) } else { Poll::Pending };
             let done = match (cancelled, client) {
@@ -197,11 +208,16 @@ impl Connection {
                 return done;
             }
             crowd::resume_by_reading();
-            let limited = *limited.get_or_insert_with(|| {
-                self.session
-                    .idle_limit()
-                    .map(|limit| self.idle.as_mut().reset(Instant::now() + limit))
-                    .is_some()
+            let pending = [self.socket.reader.unread_bytes(), self.writer.unsent().len()];
+            limited.take_if(|(before, _)| *before != pending);
+            let (_, limited) = *limited.get_or_insert_with(|| {
+                // A statement is not idle, but a client that stops reading must not keep its transaction.
+                let may_idle = match client {
+                    Client::Sends => !running,
+                    Client::Reads => !self.session.transaction.is_idle(),
+                };
+                let limit = self.session.idle_limit().filter(|_| may_idle);
+                (pending, limit.map(|limit| self.idle.as_mut().reset(Instant::now() + limit)).is_some())
             });
             match self.activity.poll_interrupted(context, false) {
                 Poll::Pending if limited => {
@@ -293,7 +309,8 @@ impl Connection {
     }
 
     fn start_statement(&mut self, text: Arc<str>) {
-        self.session.venue.work().restart(self.session.settings.statement_timeout);
+        self.session.venue.work().proceed(self.session.settings.statement_timeout);
+        self.session.progress.ended_in = None;
         self.activity.start(text);
         self.session.venue.starts_statement();
         if self.one_by_one == 0 {
@@ -305,7 +322,10 @@ impl Connection {
     /// Ends a transaction that no `BEGIN` started.
     async fn end_implicit(&mut self) -> Result<()> {
         match self.session.transaction.started && self.session.transaction.block == Block::None {
-            true => Box::pin(self.session.commit()).await,
+            true => {
+                self.read_held_cursors().await?;
+                Box::pin(self.session.commit()).await
+            }
             false => Ok(()),
         }
     }
@@ -328,7 +348,6 @@ impl Connection {
             }
             Message::Flush => self.flush().await?,
             Message::Sync => self.end_implicit().await?,
-            // What is left of a COPY that has failed.
             Message::CopyData | Message::CopyDone | Message::CopyFail(_) | Message::Terminate => {}
         }
         Ok(())
@@ -363,6 +382,7 @@ impl Connection {
         columns.iter().try_for_each(|columns| bind.result_formats.check_count(columns.len()))?;
         self.session.portals.open(bind.portal, State::Bound(bound), columns, bind.result_formats, false)?;
         self.writer.bind_complete();
+        self.unstarted = Some(bind.portal.into());
         if let State::Bound(bound) = &mut self.session.portals.get_mut(bind.portal)?.state {
             bound.untold = untold.map(|untold| untold.bound(&self.writer));
         }

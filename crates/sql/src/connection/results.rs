@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lg_syntax::ast::TransactionControl;
 use lg_types::{Result, error};
 use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
@@ -96,7 +97,10 @@ impl Connection {
             Kind::Planned(planning) if let Purpose::Copy(options) = &planning.purpose => {
                 Box::pin(self.copy_out(bound, options, last)).await?
             }
-            _ => {
+            kind => {
+                if let Kind::Utility(Command::Transaction(TransactionControl::Commit { .. })) = kind {
+                    self.read_held_cursors().await?;
+                }
                 bound.arguments.wanted = limit.map(|rows| rows as usize);
                 bound.untold.take_if(|untold| !untold.holds(&self.writer));
                 let output = self.session.execute(bound, last, &mut watch!(self)).await?;

@@ -62,6 +62,8 @@ impl Connection {
             *repeatable &= !self.session.progress.acted && !self.session.progress.alone;
             result?;
             if !last {
+                // A short statement may end without having looked.
+                self.activity.interruption(true).map_or(Ok(()), Err)?;
                 self.session.venue.pause().await;
                 if self.writer.is_full() {
                     self.flush().await?;

@@ -190,7 +190,7 @@ impl Editor<'_> {
         self.check_unused_by_views(table, position)?;
         if let Some(sequence) = table.columns[position].identity_sequence() {
             let sequence = sequence.name_in(&self.catalog).to_owned();
-            self.alter_sequence(&sequence, &[ast::SequenceOption::Type(written.clone())])?;
+            self.alter_sequence(&sequence, &[ast::SequenceOption::Type(written.clone())]).await?;
         }
         let mut keyed = table.indexes.iter().flat_map(|index| &index.columns).chain(&table.key);
         refuse([(!ty.is_ordered() && keyed.any(|&keyed| keyed == position), "a key or index on this type")])?;

@@ -289,7 +289,7 @@ impl Editor<'_> {
             }
             Define::AlterSequence { name, if_exists, options } => {
                 if let Some(name) = self.existing(name, *if_exists, no_such_relation)? {
-                    self.alter_sequence(&name, options)?;
+                    self.alter_sequence(&name, options).await?;
                 }
                 "ALTER SEQUENCE"
             }

@@ -62,15 +62,33 @@ impl Editor<'_> {
         self.put_sequence(sequence, options, true)
     }
 
-    pub(super) fn alter_sequence(&mut self, name: &str, options: &[SequenceOption]) -> Result<()> {
+    pub(super) async fn alter_sequence(&mut self, name: &str, options: &[SequenceOption]) -> Result<()> {
         self.check_owner(name)?;
-        let sequence =
-            Sequence::clone(self.catalog.sequences.get(name).ok_or_else(|| no_such_relation(name))?);
-        self.put_sequence(sequence, options, false)
+        let old = self.catalog.sequences.get(name).ok_or_else(|| no_such_relation(name))?.clone();
+        self.put_sequence(Sequence::clone(&old), options, false)?;
+        let mut new = Sequence::clone(&self.catalog.sequences[name]);
+        if new.counter != old.counter
+            || (new.increment, new.min, new.max) == (old.increment, old.min, old.max)
+        {
+            return Ok(());
+        }
+        // The old counter is one old step ahead, or any way past an old limit.
+        let position = self.session.freeze_counter(&old).await?;
+        if !(new.min..=new.max).contains(&position.value) {
+            let (value, min, max) = (position.value, new.min, new.max);
+            return Err(error!(
+                INVALID_PARAMETER_VALUE,
+                "the sequence stands at {value}, which is not between {min} and {max}"
+            ));
+        }
+        (new.counter, new.first) = (self.session.node.host.random(), position.value);
+        self.session.start_counter(&new, position).await?;
+        self.catalog.sequences.insert(new.name.clone(), Arc::new(new));
+        Ok(())
     }
 
     fn put_sequence(&mut self, mut sequence: Sequence, options: &[SequenceOption], new: bool) -> Result<()> {
-        let (was_ascending, (old_least, old_most)) = (sequence.increment > 0, range_of(&sequence.ty)?);
+        let (old_least, old_most) = range_of(&sequence.ty)?;
         let (mut min, mut max) = ((!new).then_some(sequence.min), (!new).then_some(sequence.max));
         let is_identity = |table: &Arc<Table>| {
             table.columns.iter().filter_map(Column::identity_sequence).any(|own| own.oid == sequence.oid)
@@ -104,7 +122,6 @@ impl Editor<'_> {
             }
         }
         let (ascending, (least, most)) = (sequence.increment > 0, range_of(&sequence.ty)?);
-        refuse([(ascending != was_ascending && restart.is_none(), "reversing a sequence without RESTART")])?;
         // A limit that was the old type's follows the type, unless it is given.
         if !options.iter().any(|option| matches!(option, SequenceOption::Min(_))) && min == Some(old_least) {
             min = Some(least);

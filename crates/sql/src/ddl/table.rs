@@ -124,7 +124,7 @@ impl Editor<'_> {
             self.put_table(&table);
             if restart_identity {
                 for sequence in self.sequences_of(&table, None) {
-                    self.alter_sequence(&sequence, &[ast::SequenceOption::Restart(None)])?;
+                    self.alter_sequence(&sequence, &[ast::SequenceOption::Restart(None)]).await?;
                 }
             }
         }

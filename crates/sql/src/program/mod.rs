@@ -214,6 +214,18 @@ impl Program {
         Ok(Program::of(self.stages, Body::Insert(Box::new(Insert { source, ..insert })), self.added_params))
     }
 
+    /// Whether it reads tables, and writes and acquires nothing until its rows are asked for.
+    pub fn can_open_unread(&self) -> bool {
+        let acts = |body: &Body, most| body.exprs().into_iter().any(|expr| call::effect(expr) > most);
+        let is_plain = |body: &Body| {
+            body.writing().is_none() && body.source().lock().is_none() && !acts(body, Effect::None)
+        };
+        matches!(self.body, Body::Select(_))
+            && !acts(&self.body, Effect::Acts)
+            && self.stages.iter().all(|stage| is_plain(&stage.body))
+            && self.bodies().any(|body| !matches!(body.source().source, Source::Values(_)))
+    }
+
     pub fn bodies(&self) -> impl Iterator<Item = &Body> {
         self.stages.iter().map(|stage| &stage.body).chain([&self.body])
     }

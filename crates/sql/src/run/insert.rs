@@ -8,6 +8,7 @@ use lg_value::{Env, Expr, Inputs, Kind, Row, Value};
 use super::eval::is_whole_row;
 use super::modify::Written;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Output, Values, index};
+use crate::call;
 use crate::program::{Insert, Source, Stored, Writing};
 use crate::session::{Later, Session};
 
@@ -51,24 +52,17 @@ impl Session {
                     None => source.more = None,
                 }
             }
-            let rows = self.proposed_rows(insert, &std::mem::take(&mut pending), arguments).await?;
-            match &insert.on_conflict {
-                Some(on_conflict) => {
-                    Box::pin(self.upsert(
-                        &insert.writing,
-                        on_conflict,
-                        rows,
-                        arguments,
-                        &mut written,
-                        &mut touched,
-                    ))
-                    .await?
-                }
-                None => {
-                    for row in &rows {
-                        self.returning(&insert.writing, row, arguments, &mut written).await?;
-                    }
-                    self.insert_rows(&insert.writing, rows, arguments).await?;
+            let given = std::mem::take(&mut pending);
+            // `currval` in `RETURNING` must see its own row's value, and so no later row may have drawn one.
+            let (given_at_once, templates_at_once) =
+                match insert.writing.returning.iter().flatten().any(call::reads_sequence) {
+                    true => (1, 1),
+                    false => (usize::MAX, usize::MAX),
+                };
+            for given in given.chunks(given_at_once) {
+                for templates in insert.rows.chunks(templates_at_once) {
+                    let rows = self.proposed_rows(templates, given, arguments).await?;
+                    self.insert_proposed(insert, rows, arguments, &mut written, &mut touched).await?;
                 }
             }
             if source.more.is_none() {
@@ -77,22 +71,39 @@ impl Session {
         }
     }
 
+    async fn insert_proposed(
+        &mut self,
+        Insert { writing, on_conflict, .. }: &Insert,
+        rows: Vec<Values>,
+        arguments: &Arguments,
+        written: &mut Written,
+        touched: &mut HashSet<Key>,
+    ) -> Result<()> {
+        if let Some(on_conflict) = on_conflict {
+            return Box::pin(self.upsert(writing, on_conflict, rows, arguments, written, touched)).await;
+        }
+        for row in &rows {
+            self.returning(writing, row, arguments, written).await?;
+        }
+        self.insert_rows(writing, rows, arguments).await
+    }
+
     /// Whole rows, with their defaults and casts, from those of the insert's source.
     async fn proposed_rows(
         &mut self,
-        insert: &Insert,
+        templates: &[Vec<Expr>],
         given: &[Values],
         arguments: &Arguments,
     ) -> Result<Vec<Values>> {
-        let count = given.len() * insert.rows.len();
+        let count = given.len() * templates.len();
         self.venue.heavy_if_rows(count).await;
         let mut rows = Vec::with_capacity(count);
         for given in given {
             let first = rows.len();
-            for template in &insert.rows {
+            for template in templates {
                 rows.push(stable_values(template, arguments)?);
             }
-            for (number, template) in (first..).zip(&insert.rows) {
+            for (number, template) in (first..).zip(templates) {
                 self.complete(
                     &mut rows[number],
                     template,
@@ -133,7 +144,8 @@ impl Session {
         let mut given = given.into_iter();
         while given.len() > 0 {
             let batch: Vec<_> = given.by_ref().take(8 * BATCH_ROWS).collect();
-            let rows = if whole { batch } else { self.proposed_rows(insert, &batch, arguments).await? };
+            let rows =
+                if whole { batch } else { self.proposed_rows(&insert.rows, &batch, arguments).await? };
             let count = rows.len() as u64;
             self.insert_rows(&insert.writing, rows, arguments).await?;
             self.progress.rows_before += count;

@@ -75,6 +75,8 @@ pub struct Progress {
     pub later: Later,
     /// How many more runs of it follow in a pipeline, for which it takes values from sequences too.
     pub repeats: usize,
+    /// How values were printed when it committed, which may have undone a `SET LOCAL`. Its rows may still be unsent.
+    pub ended_in: Option<Context>,
 }
 
 /// Which leases a write may put off, for [`lg_txn::Session::take_owed`] or the commit to take.
@@ -132,11 +134,15 @@ impl Session {
 
     pub fn context(&mut self) -> Context {
         self.start_transaction();
-        self.output_context()
+        self.present_context()
     }
 
     /// Enough to print values with, also once their transaction has ended.
     pub fn output_context(&self) -> Context {
+        self.progress.ended_in.unwrap_or_else(|| self.present_context())
+    }
+
+    fn present_context(&self) -> Context {
         Context { now: self.transaction.now, zone: self.settings.zone, order: self.settings.date_order }
     }
 
@@ -415,6 +421,7 @@ impl Session {
             _ => watch.over(std::pin::pin!(self.run(program, arguments))).await?,
         };
         if self.progress.alone && output.more.is_none() {
+            self.progress.ended_in = Some(self.present_context());
             self.commit().await?;
             if writes.is_some() || self.progress.acted {
                 watch.deadline.commit();

@@ -101,12 +101,18 @@ impl Portals {
         self.close_unnamed();
     }
 
-    pub(super) fn any_to_hold(&self) -> bool {
+    fn take_unsettled(&mut self, committing: bool) -> Option<(String, Portal)> {
+        let unnamed = self.unnamed.take_if(|portal| portal.must_settle(committing));
+        (unnamed.map(|portal| (String::new(), portal)))
+            .or_else(|| self.named.extract_if(.., |_, portal| portal.must_settle(committing)).next())
+    }
+
+    pub fn any_to_hold(&self) -> bool {
         self.named.values().any(|portal| portal.must_settle(true))
     }
 
     pub(super) fn would_see_writes(&self) -> bool {
-        self.named.values().any(|portal| portal.must_settle(false))
+        self.named.values().chain(&self.unnamed).any(|portal| portal.must_settle(false))
     }
 }
 
@@ -123,10 +129,8 @@ impl Portal {
 
 impl Session {
     /// Reads ahead to the end of the cursors that a commit, or else a write, would disturb.
-    pub(super) async fn settle_portals(&mut self, committing: bool) -> Result<()> {
-        while let Some((name, mut portal)) =
-            { self.portals.named.extract_if(.., |_, portal| portal.must_settle(committing)).next() }
-        {
+    pub async fn settle_portals(&mut self, committing: bool) -> Result<()> {
+        while let Some((name, mut portal)) = self.portals.take_unsettled(committing) {
             match &mut portal.state {
                 State::Running(output) if committing => self.drain(output).await?,
                 State::Running(Output { more: Some(stream), .. }) => self.hide_later_writes(stream).await?,

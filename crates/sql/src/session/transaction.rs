@@ -328,6 +328,9 @@ impl Session {
         }
         self.portals.close_since(savepoint.portals);
         (transaction.block, transaction.read_only) = (Block::Open, savepoint.read_only);
+        if let Some(draft) = &transaction.draft {
+            self.sequences.forget_missing(&draft.current);
+        }
         Ok(())
     }
 
@@ -387,6 +390,7 @@ impl Session {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
         self.txn.rollback().await;
         if let Some(draft) = self.transaction.draft.take() {
+            self.sequences.forget_missing(&draft.base);
             draft.abandon(&self.node);
         }
     }

@@ -1,0 +1,83 @@
+# A new increment counts from the last value, wherever that came from.
+a> CREATE SEQUENCE s; SELECT max(nextval('s')) FROM generate_series(1, 100)
+100
+a> ALTER SEQUENCE s INCREMENT 50
+b> SELECT nextval('s')
+150
+a> ALTER SEQUENCE s INCREMENT 7; ALTER SEQUENCE s INCREMENT 1
+b> SELECT nextval('s'), setval('s', 200)
+151|200
+a> ALTER SEQUENCE s INCREMENT 50
+b> SELECT nextval('s'), setval('s', 300, false)
+250|300
+a> ALTER SEQUENCE s INCREMENT 1
+b> SELECT nextval('s')
+300
+a> ALTER SEQUENCE s INCREMENT -1; SELECT nextval('s')
+299
+
+# Callers wait for such a change, and one that is undone leaves no trace.
+a> BEGIN; ALTER SEQUENCE s INCREMENT 10
+b> SELECT nextval('s')
+WAITS
+a> ROLLBACK
+b resumes
+298
+
+# Limits must hold the present value, and a wider one goes on from the last value that was given.
+a> ALTER SEQUENCE s MINVALUE 1000 START 1000
+ERROR 22023
+a> CREATE SEQUENCE short MAXVALUE 2; SELECT nextval('short'), nextval('short')
+1|2
+a> SELECT nextval('short')
+ERROR 2200H
+a> SELECT nextval('short')
+ERROR 2200H
+a> ALTER SEQUENCE short MAXVALUE 9; SELECT nextval('short')
+3
+
+# The largest bigint is given out, once.
+a> CREATE SEQUENCE edge START 9223372036854775806; SELECT nextval('edge') FROM generate_series(1, 2)
+9223372036854775806
+9223372036854775807
+b> SELECT nextval('edge')
+ERROR 2200H
+b> SELECT setval('edge', 9223372036854775807, false), nextval('edge'), setval('edge', 9223372036854775807)
+9223372036854775807|9223372036854775807|9223372036854775807
+a> SELECT nextval('edge')
+ERROR 2200H
+
+# A session with cached values waits for a restart too, and keeps them if that is undone.
+a> CREATE SEQUENCE cached CACHE 10
+b> SELECT nextval('cached')
+1
+a> BEGIN; ALTER SEQUENCE cached RESTART
+b> SELECT nextval('cached')
+WAITS
+a> ROLLBACK
+b resumes
+2
+a> BEGIN; ALTER SEQUENCE cached RESTART WITH 3
+b> SELECT nextval('cached')
+WAITS
+a> COMMIT
+b resumes
+3
+a> SELECT nextval('cached')
+13
+
+# Each row returns its own current value.
+a> CREATE TABLE seats (id serial PRIMARY KEY, row int)
+a> INSERT INTO seats (row) VALUES (1), (2) RETURNING id, currval('seats_id_seq'), lastval()
+1|1|1
+2|2|2
+a> INSERT INTO seats (row) SELECT generate_series(1, 2) ON CONFLICT DO NOTHING RETURNING id, lastval()
+3|3
+4|4
+
+# One sequence is not taken for another.
+a> CREATE SEQUENCE "N"; CREATE SEQUENCE n START 100; SELECT nextval('"N"'), nextval('N') FROM generate_series(1, 2)
+1|100
+2|101
+a> BEGIN; CREATE SEQUENCE undone; SELECT nextval('undone'); ROLLBACK; CREATE SEQUENCE fresh; SELECT currval('fresh')
+ERROR 55000

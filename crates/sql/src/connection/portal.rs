@@ -1,0 +1,54 @@
+//! When a portal fixes what it sees, and when a held one reads the rest.
+
+use lg_types::Result;
+use lg_wire::{Message, Target};
+
+use super::{Connection, watch};
+use crate::session::{Block, State};
+use crate::statement::{Kind, Planning, Purpose};
+use crate::watch::Watch;
+
+impl Connection {
+    /// The portal that was bound last, if the client now goes on to something else and may read it later.
+    pub(super) fn portal_left_open(&mut self) -> Option<String> {
+        let name = self.unstarted.as_ref()?;
+        let outlives_sync = self.session.transaction.block == Block::Open;
+        let is_left = match self.socket.reader.peek() {
+            Some(Message::Describe(_) | Message::Parse { .. }) => return None,
+            Some(Message::Flush) if !outlives_sync => return None,
+            Some(Message::Sync) => outlives_sync,
+            Some(Message::Execute { portal, .. } | Message::Close(Target::Portal(portal))) => portal != name,
+            Some(Message::Bind(bind)) => bind.portal != name,
+            Some(Message::Terminate) | None => false,
+            Some(_) => true,
+        };
+        self.unstarted.take().filter(|_| is_left && !self.skipping)
+    }
+
+    /// Opens a query as a cursor, so that it has its snapshot from its Bind, as in PostgreSQL.
+    pub(super) async fn start_portal(&mut self, name: &str) -> Result<()> {
+        let Ok(mut portal) = self.session.portals.take(name) else { return Ok(()) };
+        if let State::Bound(bound) = &mut portal.state
+            && let Kind::Planned(Planning { program, purpose: Purpose::Send, .. }) = &bound.statement.kind
+            && program.can_open_unread()
+        {
+            self.start_statement(bound.statement.shown.clone());
+            (bound.arguments.wanted, bound.untold) = (Some(0), None);
+            portal.state = State::Running(self.execute_apart(bound, false).await?);
+        }
+        self.session.portals.put_back(name, portal);
+        Ok(())
+    }
+
+    /// Call before a commit, which cannot be interrupted. A failure ends the transaction, as the commit's would.
+    pub(super) async fn read_held_cursors(&mut self) -> Result<()> {
+        if self.session.portals.any_to_hold()
+            && self.session.transaction.block != Block::Failed
+            && let Err(error) = watch!(self).over(Box::pin(self.session.settle_portals(true))).await
+        {
+            Box::pin(self.session.rollback()).await;
+            return Err(error);
+        }
+        Ok(())
+    }
+}
