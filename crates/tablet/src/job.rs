@@ -130,7 +130,7 @@ pub trait Serve: Send + 'static {
     }
 }
 
-/// A request and the way back to its sender. Dropping it answers [`Refusal::Moved`].
+/// A request and the way back to its sender. Dropping it answers [`Refusal::Moved`] or [`Refusal::Unserved`].
 pub trait Job: Send {
     fn step(&mut self, tablet: &mut Tablet) -> Result<After, Need>;
     fn progress(&mut self) -> &mut Progress;
@@ -242,7 +242,9 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
 impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>)> Drop for Call<O, R> {
     fn drop(&mut self) {
         if let Some(reply) = self.reply.take() {
-            reply(Err(Refusal::Moved));
+            // Only a step that succeeds logs what was asked for.
+            let has_run = matches!(self.result, Some(Ok(_)));
+            reply(Err(if has_run { Refusal::Moved } else { Refusal::Unserved }));
         }
     }
 }

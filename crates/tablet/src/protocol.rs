@@ -1,7 +1,7 @@
 //! What gateways ask of tablet owners.
 //!
-//! Every answer but [`Refusal::Moved`] and [`Refusal::Unable`] has authority: after the request arrived, the owner either saved
-//! an append or had its epoch confirmed. A gateway may send any request again.
+//! Every answer but [`Refusal::Moved`], [`Refusal::Unserved`] and [`Refusal::Unable`] has authority: after the request
+//! arrived, the owner either saved an append or had its epoch confirmed. A gateway may send any request again.
 
 use std::time::Duration;
 
@@ -75,6 +75,8 @@ pub struct Response<T> {
 pub enum Refusal {
     /// Not served here, or no longer. This says nothing of the request's fate: send it to the successor.
     Moved,
+    /// The same, but this copy did nothing.
+    Unserved,
     /// Final. Unless the state is `OUTCOME_UNKNOWN`, no copy of this request was or will be saved.
     Failed(Error),
     /// This copy did nothing, but the owner cannot save that refusal, so another copy still could.

@@ -98,7 +98,7 @@ impl Committing<'_> {
     async fn save(self) -> Result<()> {
         let mut retry = Retry::new(route(self.tables[0].0, self.tables[0].1));
         match self.save_at_one(&mut retry).await {
-            Ok(Some(tablets)) => Box::pin(self.save_at_several(&tablets)).await,
+            Ok(Some(tablets)) => Box::pin(self.save_at_several(&tablets, retry.may_have_run())).await,
             saved => {
                 self.holder.end().await;
                 saved.map(drop)
@@ -165,7 +165,7 @@ impl Committing<'_> {
         Ok(tablets)
     }
 
-    async fn save_at_several(self, tablets: &[Arc<TabletInfo>]) -> Result<()> {
+    async fn save_at_several(self, tablets: &[Arc<TabletInfo>], may_have_run: bool) -> Result<()> {
         let participants: Vec<_> =
             tablets.iter().map(|tablet| (tablet.table, self.keys_in(tablet))).collect();
         let prepares = participants.iter().map(|(table, range)| async {
@@ -176,7 +176,8 @@ impl Committing<'_> {
                 Prepare { once, txn, writes, participants: participants.clone() }
             };
             let spans = [Span::Range(range.clone())];
-            let votes = self.gateway.each(route(*table, footprint), &spans, prepare).await?;
+            let route = Route { may_have_run, ..route(*table, footprint) };
+            let votes = self.gateway.each(route, &spans, prepare).await?;
             let times = votes.into_iter().map(|(_, Vote::Prepared(at) | Vote::Committed(at))| at);
             Ok(times.max().unwrap_or_default())
         });

@@ -3,6 +3,7 @@
 //! A request is built afresh for each attempt, from the tablet that the map names at that moment, so a
 //! split needs no special case: the remaining keys simply take more steps.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
 use lg_tablet::protocol::{Op, Refusal, Request, Response};
 use lg_types::cluster::TabletInfo;
 use lg_types::{Epoch, Error, Key, KeyRange, Result, Span, SqlState, TableId, TabletId, Token, error};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Gateway;
 
@@ -19,6 +20,8 @@ use crate::Gateway;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 /// A request that an owner kept for this long was waiting there, and the trouble before it is forgotten.
 const SETTLED_IN: Duration = Duration::from_secs(3);
+/// How long the owner of a table that was dropped has to say what became of a write.
+const LAST_WORD: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
 
 /// A table's storage, as one plan saw it.
@@ -74,12 +77,21 @@ pub(crate) struct Route {
     pub max_items: usize,
     /// An unanswered copy may have been saved.
     pub saves: bool,
+    /// A copy may have run already, as one that was made for a tablet that has since split.
+    pub may_have_run: bool,
 }
 
 impl Route {
     /// In small steps, so that no one request keeps an owner from its renewals.
     pub fn reading(table: Table) -> Route {
-        Route { table, lane: Lane::Commit, reverse: false, max_items: 1024, saves: false }
+        Route {
+            table,
+            lane: Lane::Commit,
+            reverse: false,
+            max_items: 1024,
+            saves: false,
+            may_have_run: false,
+        }
     }
 
     /// Whole, since an owner applies each identity once.
@@ -168,7 +180,7 @@ impl Gateway {
     /// Sends the items inside `within` to one tablet after another.
     pub(crate) async fn in_order<'a, T: Spanned, O: Op>(
         &self,
-        route: Route,
+        mut route: Route,
         items: &'a [T],
         within: KeyRange,
         make: &impl Fn(&Leg<T>) -> O,
@@ -179,6 +191,8 @@ impl Gateway {
         {
             rest = leg.rest(&within, false);
             answers.push((leg, answer));
+            // The first copy for that leg may have covered the next one too.
+            route.may_have_run = true;
         }
         Ok(answers)
     }
@@ -276,17 +290,23 @@ impl Gateway {
         retry: &mut Retry,
     ) -> Result<Option<T>> {
         let earlier = retry.sent_to.replace((tablet.id, tablet.epoch));
-        let is_only_copy = earlier.is_none();
+        let is_only_copy = !std::mem::replace(&mut retry.route.may_have_run, true);
         if earlier != retry.sent_to {
             retry.progress();
         }
+        let mut reply = pin!(reply);
         let response = tokio::select! {
             biased;
-            response = reply => response,
+            response = &mut reply => response,
             // A paused owner never answers, and its connection stays up.
             () = self.atlas.superseded(tablet) => {
                 retry.progress();
-                return Ok(None);
+                if !retry.route.saves || self.atlas.has_table(tablet.table) {
+                    return Ok(None);
+                }
+                // There is no successor to ask.
+                let Ok(response) = Box::pin(timeout(LAST_WORD, reply)).await else { return Ok(None) };
+                response
             }
         };
         if !matches!(response, Err(NetError::Unreachable))
@@ -309,6 +329,11 @@ impl Gateway {
         match response.result {
             Ok(answer) => Ok(Some(answer)),
             Err(Refusal::Moved) => Ok(None),
+            Err(Refusal::Unserved) => {
+                // On the lease lane a request is hedged, and so has other copies.
+                retry.route.may_have_run = !is_only_copy || retry.route.lane == Lane::Lease;
+                Ok(None)
+            }
             // Only a write outwaits its own cancellation. This one was for an earlier wait, and came a slower way.
             Err(Refusal::Failed(error)) if error.state == SqlState::QUERY_CANCELED && !retry.route.saves => {
                 Ok(None)
@@ -372,8 +397,12 @@ impl Retry {
         (self.since, self.backoff) = (None, Duration::ZERO);
     }
 
+    pub fn may_have_run(&self) -> bool {
+        self.route.may_have_run
+    }
+
     pub fn unless_saved(&self, cause: Error) -> Error {
-        if self.route.saves && self.sent_to.is_some() { unknown(&cause.message) } else { cause }
+        if self.route.saves && self.may_have_run() { unknown(&cause.message) } else { cause }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Once a transaction has ended, in whatever way, nobody finds its rows held.
+//! Once a transaction has ended, in whatever way, nobody finds its rows held, and its client knows its fate.
 
 use std::time::Duration;
 
@@ -124,4 +124,30 @@ async fn a_worker_does_not_skip_a_row_that_a_committed_transaction_shared() {
     };
     let tablet = c.tablet(TABLE, 1);
     assert_eq!(tokio::join!(c.send(&tablet, first), decide).0.unwrap().unwrap().0, [true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_never_ran_is_not_in_doubt_when_its_table_goes() {
+    let c = Cluster::start().await;
+    let _ahead = holding(&c, TABLE, 1).await;
+    let (mut session, add) = (c.gateway.session("test"), lg_value::Change::add(1, 1));
+    let write = session.apply(Table::system(TABLE), key(1), &add, Wait::Forever, std::future::pending());
+    let drop_table = async {
+        sleep(SECOND).await;
+        c.gateway.drop_table(TABLE).await.unwrap();
+    };
+    assert_eq!(state(tokio::join!(write, drop_table).0), SqlState::STALE_PLAN);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_was_being_saved_is_in_doubt_when_its_table_goes() {
+    let c = Cluster::start().await;
+    let mut session = holding(&c, TABLE, 1).await;
+    session.write(TABLE, key(1), Some(row(1, 1))).unwrap();
+    c.stall_disks(true);
+    let drop_table = async {
+        sleep(SECOND / 10).await;
+        c.control.command(lg_types::cluster::Command::DropTable { table: TABLE });
+    };
+    assert_eq!(state(tokio::join!(session.commit(), drop_table).0), SqlState::OUTCOME_UNKNOWN);
 }
