@@ -203,7 +203,7 @@ impl Cluster {
         match response.result {
             Ok(answer) => Some(Ok(answer)),
             Err(Refusal::Failed(error) | Refusal::Unable(error)) => Some(Err(error)),
-            Err(Refusal::Moved) => None,
+            Err(Refusal::Moved | Refusal::Unserved) => None,
         }
     }
 
