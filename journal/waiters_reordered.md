@@ -10,4 +10,4 @@
 
 **Cost.** One more field in each request between nodes.
 
-**Test.** `waiters_keep_their_order_through_a_failover`.
+**Test.** `tests/faults/long/waiters_reordered.py`. `waiters_keep_their_order_through_a_failover` runs the same path, but passes without the fix too.

@@ -22,7 +22,7 @@ def scripts(folder, *marks):
     return [pytest.param(path, id=f"{folder}/{path.stem}", marks=marks) for path in sorted(HERE.glob(f"{folder}/*.py"))]
 
 
-@pytest.mark.parametrize("script", scripts("fixed") + scripts("open", OPEN))
+@pytest.mark.parametrize("script", scripts("fixed") + scripts("long") + scripts("open", OPEN))
 def test_fault(script):
     with tempfile.TemporaryDirectory() as work:
         env = dict(os.environ, LEASEGRID=PROGRAM, TMPDIR=work, PYTHONPATH=HERE / "lib", PYTHONDONTWRITEBYTECODE="1")
