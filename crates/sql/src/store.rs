@@ -178,7 +178,11 @@ impl Store {
     /// While the catalog cannot be read, the copy stays as it was last known. Fails if there is none yet.
     pub async fn try_refresh(&self) -> Result<()> {
         let is_fresh = matches!(tokio::time::timeout(2 * RECHECK, self.refresh()).await, Ok(Ok(_)));
-        if is_fresh || self.known().catalog.version > 0 {
+        if is_fresh { Ok(()) } else { self.check_ever_read() }
+    }
+
+    pub fn check_ever_read(&self) -> Result<()> {
+        if self.known().catalog.version > 0 {
             return Ok(());
         }
         Err(error!(CANNOT_CONNECT_NOW, "this node has not been able to read the catalog since it started"))

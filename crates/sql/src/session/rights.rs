@@ -111,10 +111,10 @@ impl Node {
     async fn check_catalog(&self) -> Result<()> {
         match timeout(CHECK_TIMEOUT, self.store.refresh()).await {
             Ok(Ok(_)) => Ok(()),
-            _ => Err(error!(
+            _ => self.store.check_ever_read().and(Err(error!(
                 SYSTEM_ERROR,
                 "this node cannot read the catalog, so it cannot tell what names mean or what a role may do"
-            )),
+            ))),
         }
     }
 }
