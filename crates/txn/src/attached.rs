@@ -5,6 +5,7 @@ use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, 
 
 use crate::few::FewMap;
 use crate::lost::{Heir, Lost};
+use crate::missed::Missed;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lease {
@@ -38,6 +39,7 @@ pub(crate) struct Attached {
     pub unsettled: FewMap<Token, bool>,
     /// What remains of those that have been displaced. A lease above takes precedence.
     pub lost: Lost,
+    pub missed: Missed,
 }
 
 impl Attached {

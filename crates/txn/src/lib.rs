@@ -27,6 +27,7 @@ mod holder;
 mod local;
 mod lock;
 mod lost;
+mod missed;
 mod named;
 mod once;
 mod one_key;

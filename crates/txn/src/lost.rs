@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use lg_types::{Error, KeyRange, Result, Span, TableId, Token, error};
 
+use crate::missed::sent_behind;
 use crate::route::reaching;
 
 /// Nearly always empty, so it has no index.
@@ -112,7 +113,7 @@ fn without(range: KeyRange, holes: &[Span]) -> Vec<Span> {
 pub(crate) fn lost(tokens: &[Token]) -> Error {
     let names: Vec<_> = tokens.iter().map(Token::to_string).collect();
     match &names[..] {
-        [] => error!(LEASE_LOST, "this statement was sent behind an acquire of its keys, which failed"),
+        [] => sent_behind(),
         [token] => error!(LEASE_LOST, "the lease with token {token} has ended"),
         _ => error!(LEASE_LOST, "{} leases have ended", names.len())
             .with_detail(format!("Tokens: {}.", names.join(", "))),

@@ -54,6 +54,8 @@ impl Session {
         // A write makes this call for each of its rows.
         if std::mem::replace(&mut self.statement.has_released_all, self.statement.writes) {
             return Ok(0);
+        } else if self.statement.writes {
+            self.check_has_any_to_release()?;
         }
         for (table, leases) in self.all_attached() {
             let (later, now): (Vec<_>, Vec<_>) =
@@ -72,7 +74,7 @@ impl Session {
         if self.statement.writes {
             self.attached.lost.tokens().into_iter().for_each(|token| _ = self.defer(token, None));
         } else {
-            self.attached.lost = Default::default();
+            (self.attached.lost, self.attached.missed) = Default::default();
         }
         Ok(released)
     }

@@ -20,6 +20,10 @@ pub(crate) struct Statement {
     /// See [`Session::rely_since`].
     pub relies_since: Option<Timestamp>,
     asked: SmallVec<[Asked; 1]>,
+    /// It may have more to acquire than it has asked for so far.
+    acquires_by_row: bool,
+    /// How many acquires are written in it, and in what was sent to run after it. Known only once it has failed.
+    unfinished: usize,
 }
 
 struct Asked {
@@ -29,6 +33,17 @@ struct Asked {
     token: Option<Token>,
     /// The connection had a lease on some of these keys before, which a grant makes it forget.
     was_fenced: bool,
+    /// It was a try, and gave NULL.
+    declined: bool,
+}
+
+/// Sorted, for each run of one table.
+fn keys_of<'a>(asked: impl Iterator<Item = &'a Asked>) -> Vec<(TableId, Vec<Span>)> {
+    let spans = |same: &[&Asked]| normalize(same.iter().map(|asked| asked.span.clone()).collect());
+    Vec::from_iter(asked)
+        .chunk_by(|a, b| a.table == b.table)
+        .map(|same| (same[0].table, spans(same)))
+        .collect()
 }
 
 impl Session {
@@ -44,8 +59,13 @@ impl Session {
             attached.overlapping(table, span).next().is_some()
                 || attached.lost.check(table, std::slice::from_ref(span)).is_err()
         };
-        let asked =
-            |span: &Span| Asked { table, span: span.clone(), token: None, was_fenced: was_fenced(span) };
+        let asked = |span: &Span| Asked {
+            table,
+            span: span.clone(),
+            token: None,
+            was_fenced: was_fenced(span),
+            declined: false,
+        };
         self.statement.asked.extend(spans.iter().map(asked));
         self.statement.has_released_all = false;
     }
@@ -57,6 +77,21 @@ impl Session {
         }
     }
 
+    /// The span of the last [`Session::note_acquire`] was to be attached, but is taken. The statement goes on.
+    pub fn note_declined(&mut self) {
+        self.statement.asked.last_mut().into_iter().for_each(|asked| asked.declined = true);
+    }
+
+    /// The running statement acquires for one row at a time.
+    pub fn note_acquires_by_row(&mut self) {
+        self.statement.acquires_by_row = true;
+    }
+
+    /// So many acquires are written in a statement that has failed, or will not run. [`Session::statement_failed`] must follow.
+    pub fn note_unfinished_acquires(&mut self, count: usize) {
+        self.statement.unfinished += count;
+    }
+
     /// The transaction may read after a request that relied on a lease, so that request cannot stand for its last check.
     pub fn note_further_reads(&mut self) {
         self.txn.leased_requests += 1;
@@ -64,7 +99,14 @@ impl Session {
 
     /// The client has its answer.
     pub fn statement_succeeded(&mut self) {
-        self.statement = Statement::default();
+        let (Statement { asked, .. }, missed) =
+            (std::mem::take(&mut self.statement), &mut self.attached.missed);
+        if !asked.is_empty() {
+            missed.was_last = asked.iter().all(|asked| asked.declined);
+            for (table, spans) in keys_of(asked.iter().filter(|asked| asked.declined)) {
+                missed.declined.add_missed(table, spans);
+            }
+        }
         if self.txn.leased_requests > 0 {
             self.note_further_reads();
         }
@@ -73,12 +115,14 @@ impl Session {
     /// The client takes itself to have acquired nothing, so what it was granted is given back. But it may have sent
     /// more statements that count on those leases. So their keys are refused until [`Session::client_has_heard`].
     pub async fn statement_failed(&mut self) {
-        let (asked, mut granted) = (std::mem::take(&mut self.statement).asked, Vec::new());
-        for same in asked.chunk_by(|a, b| a.table == b.table) {
-            let spans = same.iter().map(|asked| asked.span.clone()).collect();
-            self.attached.lost.add_missed(same[0].table, normalize(spans));
+        let Statement { asked, acquires_by_row, unfinished, .. } = std::mem::take(&mut self.statement);
+        let (missed, mut granted) = (&mut self.attached.missed, Vec::new());
+        missed.any_key |= acquires_by_row || unfinished > usize::from(!asked.is_empty());
+        missed.was_last |= unfinished > 0 || !asked.is_empty();
+        for (table, spans) in keys_of(asked.iter()) {
+            self.attached.lost.add_missed(table, spans);
         }
-        for Asked { table, span, token, was_fenced } in asked {
+        for Asked { table, span, token, was_fenced, .. } in asked {
             let Some(token) = token else { continue };
             self.attached.forget(token);
             if was_fenced {
@@ -95,15 +139,5 @@ impl Session {
             let releases = self.gateway.runtime.spawn(async move { apart.release_each(granted).await });
             let _ = timeout(GIVING_BACK, releases).await;
         }
-    }
-
-    /// Whether keys are refused because their acquire failed.
-    pub fn has_missed_leases(&self) -> bool {
-        self.attached.lost.has_missed()
-    }
-
-    /// Whatever the client sends from now on, it can have seen the errors so far.
-    pub fn client_has_heard(&mut self) {
-        self.attached.lost.forget_missed();
     }
 }

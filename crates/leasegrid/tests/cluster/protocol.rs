@@ -428,3 +428,65 @@ fn a_write_that_was_sent_behind_a_failed_acquire_is_refused() {
     other.ask(&[query("SELECT lease_release()")]);
     assert_eq!(client.ask(&[write("1"), sync()]), "1 [UPDATE 1] ZI");
 }
+
+#[test]
+fn so_is_a_write_behind_an_acquire_that_never_got_to_its_key() {
+    let cluster = Cluster::start();
+    let (mut client, mut other) = (Raw::log_in(&cluster, 1), Raw::log_in(&cluster, 2));
+    client.ask(&[query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)")]);
+    client.ask(&[query("PREPARE take (int) AS SELECT lease_acquire('t', $1)")]);
+    other.ask(&[query("SELECT lease_acquire('t', 3, ttl => '1 hour')")]);
+    let synced = |sql: &str, params: &[&str]| [step(sql, params), sync()].concat();
+    let writes = [
+        synced("UPDATE t SET n = n + 1 WHERE id = 1", &[]),
+        query("DELETE FROM t WHERE n = 0"),
+        query("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1"),
+        query("ROLLBACK; INSERT INTO t VALUES (4, 0)"),
+        query("SELECT count(*) FROM t WHERE id = 2"),
+        query("SELECT lease_acquire('t', 2) > 0; UPDATE t SET n = 0 WHERE id = 2 RETURNING lease_release()"),
+    ];
+    let answers = [
+        "55L01 ZI",
+        "55L01 ZI",
+        "[BEGIN] 55L01 ZE",
+        "[ROLLBACK] 55L01 ZI",
+        "1 [SELECT 1] ZI",
+        "t [SELECT 1] 1 [UPDATE 1] ZI",
+    ];
+    for (acquire, failure) in [
+        (synced("SELECT lease_acquire('t', 1, wait => 'soon')", &[]), "22007"),
+        (synced("SELECT lease_acquire('t', 1, wait => $1)", &["soon"]), "22007"),
+        (synced("SELECT lease_acquire('t', 1 / $1)", &["0"]), "22012"),
+        (synced("SELECT LEASE_ACQUIRE('tt', 1)", &[]), "42P01"),
+        ([step("SELECT 1 / 0", &[]), synced("SELECT lease_acquire('t', 1)", &[])].concat(), "22012"),
+        (query("SELECT 1 / 0; SELECT lease_acquire_range('t', 1, 2)"), "22012"),
+        (query("SELEC lease_acquire('t', 1)"), "42601"),
+        (query("EXECUTE take (1 / 0)"), "22012"),
+        (query("SELECT lease_acquire('t', 3, wait => '0s'), lease_acquire('t', 1)"), "55P03"),
+        (
+            query("SELECT lease_acquire('t', id, wait => '0s'), pg_sleep(0) FROM (VALUES (3), (1)) v (id)"),
+            "55P03",
+        ),
+    ] {
+        assert_eq!(client.ask(&[acquire, writes.concat()]), format!("{failure} ZI"));
+        assert_eq!(answers.map(|_| client.until_ready()), answers, "after {failure}");
+    }
+
+    // A try that gives NULL keeps out only writes of its key.
+    let insert = |id| synced("INSERT INTO t VALUES ($1, 0)", &[id]);
+    let attempt = query("SELECT lease_try_acquire('t', 3) IS NULL; SELECT count(*) FROM t WHERE id = 3");
+    assert_eq!(client.ask(&[attempt, insert("3"), insert("5")]), "t [SELECT 1] 0 [SELECT 1] ZI");
+    assert_eq!([client.until_ready(), client.until_ready()], ["55L01 ZI", "[INSERT 0 1] ZI"]);
+
+    // A write that releases counts on the lease, however late it arrives.
+    let releasing = [query("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING lease_release()")];
+    assert_eq!(client.ask(&[query("SELECT lease_acquire('t', 1, ttl => '-1s')")]), "22023 ZI");
+    assert_eq!(client.ask(&releasing), "55L01 ZI");
+    client.ask(&[query("SELECT lease_release()")]);
+    assert_eq!(client.ask(&releasing), "0 [UPDATE 1] ZI");
+
+    // Other errors keep out nothing, even after an acquire.
+    let script = query("SELECT lease_acquire('t', 2) > 0; SELECT 1 / 0");
+    assert_eq!(client.ask(&[script, insert("6")]), "t [SELECT 1] 22012 ZI");
+    assert_eq!(client.until_ready(), "[INSERT 0 1] ZI");
+}

@@ -190,11 +190,19 @@ impl Session {
     }
 
     pub(super) async fn acquire_one(&mut self, request: &Request) -> Result<Value> {
+        if !self.progress.has_one_row {
+            self.txn.note_acquires_by_row();
+        }
         match self.acquire_all(std::slice::from_ref(request)).await {
             Err(silence) if lg_txn::went_unanswered(&silence) && request.is_try() => {
                 Err(error!(SYSTEM_ERROR, "{}", silence.message))
             }
-            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && request.is_try() => Ok(Value::Null),
+            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && request.is_try() => {
+                if request.terms()?.attach {
+                    self.txn.note_declined();
+                }
+                Ok(Value::Null)
+            }
             tokens => Ok(tokens?.pop().unwrap_or(Value::Null)),
         }
     }

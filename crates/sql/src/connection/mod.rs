@@ -1,5 +1,6 @@
 //! One client's conversation: the simple protocol, and Parse, Bind, Describe, Execute and Sync.
 
+mod acquires;
 mod copy;
 mod pipeline;
 mod portal;
@@ -47,6 +48,8 @@ pub struct Connection {
     unstarted: Option<String>,
     /// The statement that was parsed last, until it is bound.
     parsed: Option<Untold>,
+    /// The statement that this request has bound last, until it has run.
+    unfinished: Option<Arc<Statement>>,
 }
 
 /// What a connection may have to wait for.
@@ -87,7 +90,7 @@ impl Drop for Connection {
 impl Connection {
     pub fn new(socket: Socket, writer: Writer, session: Session) -> Connection {
         let (activity, idle) = (session.activity.clone(), Box::pin(tokio::time::sleep(Duration::ZERO)));
-        let (deadline, reported, skipping, one_by_one, parsed, unstarted) = Default::default();
+        let (deadline, reported, skipping, one_by_one, parsed, unstarted, unfinished) = Default::default();
         Connection {
             socket,
             writer,
@@ -100,6 +103,7 @@ impl Connection {
             one_by_one,
             parsed,
             unstarted,
+            unfinished,
         }
     }
 
@@ -144,7 +148,10 @@ impl Connection {
             let execution = if left_open.is_none() { self.take_execution() } else { None };
             let (result, ends_request) = match execution {
                 None if let Some(name) = left_open => (Box::pin(self.start_portal(&name)).await, false),
-                Some((mut bound, formats)) => (self.execute_unnamed(&mut bound, formats).await, true),
+                Some((mut bound, formats)) => {
+                    let result = self.execute_unnamed(&mut bound, formats).await;
+                    (result.inspect_err(|_| self.note_unfinished(&bound.statement.text)), true)
+                }
                 None if !self.skipping
                     && self.one_by_one == 0
                     && self.socket.reader.steps().nth(1).is_some()
@@ -160,12 +167,20 @@ impl Connection {
                             "invalid frontend message type {}", frame.tag
                         ));
                     }
-                    frame if self.skipping && frame.tag != b'S' => continue,
+                    frame if self.skipping && frame.tag != b'S' => {
+                        self.note_unfinished_frame(&frame);
+                        Box::pin(self.session.txn.statement_failed()).await;
+                        continue;
+                    }
                     // What is left of a COPY that has failed, perhaps for want of room for these very pieces.
                     Frame { tag: b'd' | b'c' | b'f', .. } => continue,
                     frame => {
                         self.session.venue.heavy_if(frame.body.len() > LIGHT_BYTES).await;
-                        (self.handle(&frame).await, matches!(frame.tag, b'Q' | b'S' | b'F'))
+                        let result = self.handle(&frame).await;
+                        (
+                            result.inspect_err(|_| self.note_unfinished_frame(&frame)),
+                            matches!(frame.tag, b'Q' | b'S' | b'F'),
+                        )
                     }
                 },
             };
@@ -178,7 +193,7 @@ impl Connection {
                 Ok(()) => {}
             }
             if ends_request {
-                (self.skipping, self.one_by_one) = (false, 0);
+                (self.skipping, self.one_by_one, self.unfinished) = (false, 0, None);
                 self.ready().await?;
             } else if self.writer.is_full() {
                 self.flush().await?;
@@ -251,6 +266,9 @@ impl Connection {
             tracing::error!(error = ?error.message, "a statement met an internal error");
         }
         self.session.granted = Default::default();
+        if let Some(statement) = self.unfinished.take() {
+            self.note_unfinished(&statement.text);
+        }
         self.session.txn.statement_failed().await;
         self.session.fail().await;
         self.send_notices();
@@ -382,7 +400,7 @@ impl Connection {
         columns.iter().try_for_each(|columns| bind.result_formats.check_count(columns.len()))?;
         self.session.portals.open(bind.portal, State::Bound(bound), columns, bind.result_formats, false)?;
         self.writer.bind_complete();
-        self.unstarted = Some(bind.portal.into());
+        (self.unstarted, self.unfinished) = (Some(bind.portal.into()), Some(statement));
         if let State::Bound(bound) = &mut self.session.portals.get_mut(bind.portal)?.state {
             bound.untold = untold.map(|untold| untold.bound(&self.writer));
         }
@@ -458,6 +476,7 @@ impl Connection {
         match &mut portal.state {
             State::Bound(bound) => {
                 self.start_statement(bound.statement.shown.clone());
+                self.unfinished = Some(bound.statement.clone());
                 // The statement or cursor that it names may have been replaced since.
                 if let Kind::Utility(_) = bound.statement.kind
                     && let Some(columns) = self.columns_of(&bound.statement)
@@ -481,7 +500,7 @@ impl Connection {
             }
         }
         self.session.portals.put_back(name, portal);
-        self.one_by_one = self.one_by_one.saturating_sub(1);
+        (self.one_by_one, self.unfinished) = (self.one_by_one.saturating_sub(1), None);
         Ok(())
     }
 }

@@ -11,9 +11,17 @@ use crate::syntax;
 use crate::watch::Watch;
 
 impl Connection {
-    /// A script that is a transaction by itself runs again if it loses a lease, as a lone statement does,
-    /// unless the client has had some of its answers.
     pub(super) async fn simple_query(&mut self, script: &str) -> Result<()> {
+        let mut done = 0;
+        let result = self.run_until_it_stands(script, &mut done).await;
+        result.inspect_err(|_| {
+            syntax::statements(script).skip(done).for_each(|text| self.note_unfinished(text))
+        })
+    }
+
+    /// A script that is a transaction by itself runs again if it loses a lease, as a lone statement does,
+    /// unless the client has had some of its answers. `done` counts the statements that have succeeded.
+    async fn run_until_it_stands(&mut self, script: &str, done: &mut usize) -> Result<()> {
         self.forget_unnamed().await;
         match syntax::statements(script).take(2).count() {
             0 => {
@@ -34,7 +42,7 @@ impl Connection {
         loop {
             let (mut repeatable, level) =
                 (self.session.transaction.is_idle(), self.session.transaction.level);
-            let Err(error) = self.run_script(script, &mut repeatable).await else { return Ok(()) };
+            let Err(error) = self.run_script(script, &mut repeatable, done).await else { return Ok(()) };
             if !(repeatable
                 && lost_a_lease(&error, level)
                 && tries.next().is_some()
@@ -48,7 +56,8 @@ impl Connection {
     }
 
     /// Clears `repeatable` at a statement that a rollback might not undo.
-    async fn run_script(&mut self, script: &str, repeatable: &mut bool) -> Result<()> {
+    async fn run_script(&mut self, script: &str, repeatable: &mut bool, done: &mut usize) -> Result<()> {
+        *done = 0;
         let mut statements = syntax::statements(script).peekable();
         while let Some(text) = statements.next() {
             let last = statements.peek().is_none();
@@ -61,6 +70,7 @@ impl Connection {
             // A lone statement has had its tries.
             *repeatable &= !self.session.progress.acted && !self.session.progress.alone;
             result?;
+            *done += 1;
             if !last {
                 // A short statement may end without having looked.
                 self.activity.interruption(true).map_or(Ok(()), Err)?;

@@ -94,7 +94,7 @@ impl Session {
             Write::Delete => None,
         };
         // The layout is at hand, and the table's definition is not.
-        if stored.layout.require_lease {
+        if stored.layout.require_lease || self.txn.has_missed_leases() {
             self.check_write(&stored.table, &key)?;
         }
         self.buffer(stored.storage(), key, row)?;

@@ -68,6 +68,7 @@ impl Session {
 
     /// Owners enforce `require_lease` as well, but not for a commit that also changes the table's definition.
     pub fn check_write(&self, table: &Table, key: &Key) -> Result<()> {
+        self.txn.check_not_missed(table.id, key)?;
         match table.require_lease && !self.txn.acts_under_lease(table.id, key) {
             true => Err(needs_lease(table)),
             false => Ok(()),

@@ -24,6 +24,7 @@ pub use transaction::{Block, Transaction, micros_since_1970};
 use crate::activity::Activity;
 use crate::call::{Facts, Sequences};
 use crate::heavy::Venue;
+use crate::program::Point;
 use crate::run::Output;
 use crate::server::Node;
 use crate::settings::{Isolation, Settings};
@@ -66,6 +67,8 @@ pub struct Progress {
     /// It is a transaction by itself.
     pub alone: bool,
     pub wrote: bool,
+    /// It only computes a select list, once.
+    pub has_one_row: bool,
     /// It made a call that a rollback does not undo.
     pub acted: bool,
     /// The rows of a `COPY` that came before the batch that is being written.
@@ -406,6 +409,7 @@ impl Session {
         if program.writes_rows() {
             self.txn.note_write();
         }
+        self.progress.has_one_row = matches!(program.point, Some(Point::Compute(_)));
         self.venue.heavy_if(program.may_be_slow || arguments.are_heavy()).await;
         let output = match *purpose {
             Purpose::Explain { analyze } => {
@@ -414,6 +418,7 @@ impl Session {
             Purpose::Send
                 if self.progress.alone
                     && !self.txn.has_ranges()
+                    && !self.txn.has_missed_leases()
                     && (program.runs_at_owner() || self.releases_at_owner(program, arguments)?) =>
             {
                 self.apply(program, arguments, watch.tripped()).await?

@@ -1,0 +1,44 @@
+//! Finds the acquires that a client has sent in vain, so that the writes behind them are refused.
+//!
+//! It goes by their text, since they may never have been parsed. A name inside a literal counts too, to be safe.
+
+use lg_wire::{Frame, Message};
+
+use super::Connection;
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|letter: char| !letter.is_alphanumeric() && letter != '_').filter(|word| !word.is_empty())
+}
+
+fn count_acquires(text: &str) -> usize {
+    let names = ["lease_acquire", "lease_acquire_range", "lease_try_acquire", "lease_try_acquire_range"];
+    words(text).filter(|word| names.iter().any(|name| word.eq_ignore_ascii_case(name))).count()
+}
+
+impl Connection {
+    /// The statements of `text` have failed, or will not run.
+    pub(super) fn note_unfinished(&mut self, text: &str) {
+        let mut count = count_acquires(text);
+        for (_, name) in
+            words(text).zip(words(text).skip(1)).filter(|(word, _)| word.eq_ignore_ascii_case("execute"))
+        {
+            let statements = &self.session.statements;
+            let named = statements.get(name).or_else(|| statements.get(&name.to_ascii_lowercase()));
+            count += named.map_or(0, |statement| count_acquires(&statement.text));
+        }
+        self.session.txn.note_unfinished_acquires(count);
+    }
+
+    /// `frame` has failed, or is dropped after an error.
+    pub(super) fn note_unfinished_frame(&mut self, frame: &Frame) {
+        match frame.parse() {
+            // A script that ran knows how far it got.
+            Ok(Message::Query(text)) if self.skipping => self.note_unfinished(text),
+            Ok(Message::Parse { text, .. }) => self.note_unfinished(text),
+            Ok(Message::Bind(bind)) if let Some(named) = self.session.statements.get(bind.statement) => {
+                self.note_unfinished(&named.text.clone())
+            }
+            _ => {}
+        }
+    }
+}
