@@ -11,7 +11,7 @@ use crate::missed::sent_behind;
 use crate::route::reaching;
 
 /// Nearly always empty, so it has no index.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Lost(Vec<Loss>);
 
 /// It lasts until all its tokens are released, or all its keys are acquired again.
@@ -76,6 +76,14 @@ impl Lost {
 
     pub fn release(&mut self, token: Token) {
         self.0.retain_mut(|loss| !loss.tokens.remove(&token) || !loss.tokens.is_empty());
+    }
+
+    /// Adds the losses of `earlier` that have been released since.
+    pub fn restore(&mut self, earlier: Lost) {
+        let kept = self.tokens();
+        self.0.extend(
+            earlier.0.into_iter().filter(|loss| loss.tokens.is_empty() || !loss.tokens.is_subset(&kept)),
+        );
     }
 
     /// The connection has acquired `spans`, which are sorted.

@@ -2,11 +2,14 @@
 //!
 //! A release also lifts the connection's fence from the keys. So one that is part of a write waits until that write is
 //! saved, and is undone with it. Otherwise a stale holder's write, or its second try, would pass as an ordinary one.
+//! Any other statement releases where it says so, and puts the fence back if it then fails.
 
 use futures::future::join_all;
 use lg_types::{Result, Span, TableId, Token};
 
+use crate::attached::Lease;
 use crate::explicit::{Errand, SIDE_BY_SIDE};
+use crate::lost::Lost;
 use crate::once::Identity;
 use crate::session::Transaction;
 use crate::{LeaseName, Session};
@@ -18,9 +21,39 @@ pub(crate) struct Deferred {
     pub only_if_saved: bool,
 }
 
+/// What the running statement's releases may have changed.
+#[derive(Default)]
+pub(crate) struct Released {
+    leases: Vec<Lease>,
+    deferred: Vec<Token>,
+    /// As it was before the first.
+    lost: Option<Lost>,
+}
+
+impl Released {
+    fn note<'a>(&mut self, lost: &Lost, leases: impl IntoIterator<Item = &'a Lease>) {
+        self.lost.get_or_insert_with(|| lost.clone());
+        self.leases.extend(leases.into_iter().filter(|lease| !lease.borrowed).cloned());
+    }
+}
+
 impl Session {
+    /// Their statement has failed, so the client may go on as the holder. Owners refuse the leases that did end.
+    pub(crate) fn take_back(&mut self, Released { leases, deferred, lost }: Released) {
+        deferred.iter().for_each(|token| _ = self.txn.releases.remove(token));
+        self.attached.lost.restore(lost.unwrap_or_default());
+        for lease in leases {
+            if self.attached.overlapping(lease.table, &lease.span).next().is_none() {
+                self.attached.insert(lease);
+            } else if self.attached.get(lease.token).is_none() {
+                self.attached.lost.add(lease.table, lease.span, lease.token);
+            }
+        }
+    }
+
     /// Whether the lease was live.
     pub async fn release(&mut self, name: LeaseName) -> Result<bool> {
+        self.statement.released.note(&self.attached.lost, self.attached.get(name.token()));
         if self.attached.lost.has(name.token()) {
             if self.statement.writes {
                 self.defer(name.token(), None);
@@ -57,6 +90,7 @@ impl Session {
         } else if self.statement.writes {
             self.check_has_any_to_release()?;
         }
+        self.statement.released.note(&self.attached.lost, self.attached.iter());
         for (table, leases) in self.all_attached() {
             let (later, now): (Vec<_>, Vec<_>) =
                 leases.into_iter().partition(|&(_, token)| self.must_defer(table, token));
@@ -90,6 +124,7 @@ impl Session {
             earlier.only_if_saved &= only_if_saved;
             return false;
         }
+        self.statement.released.deferred.push(token);
         self.txn.add_release(token, Deferred { lease, only_if_saved });
         true
     }

@@ -8,6 +8,7 @@ use tokio::time::timeout;
 
 use crate::Session;
 use crate::footprint::normalize;
+use crate::release::Released;
 
 /// A failed statement waits this long for its leases to be free. After that they are released behind its back.
 const GIVING_BACK: Duration = Duration::from_secs(1);
@@ -19,6 +20,7 @@ pub(crate) struct Statement {
     pub has_released_all: bool,
     /// See [`Session::rely_since`].
     pub relies_since: Option<Timestamp>,
+    pub released: Released,
     asked: SmallVec<[Asked; 1]>,
     /// It may have more to acquire than it has asked for so far.
     acquires_by_row: bool,
@@ -115,7 +117,8 @@ impl Session {
     /// The client takes itself to have acquired nothing, so what it was granted is given back. But it may have sent
     /// more statements that count on those leases. So their keys are refused until [`Session::client_has_heard`].
     pub async fn statement_failed(&mut self) {
-        let Statement { asked, acquires_by_row, unfinished, .. } = std::mem::take(&mut self.statement);
+        let Statement { asked, acquires_by_row, unfinished, released, .. } =
+            std::mem::take(&mut self.statement);
         let (missed, mut granted) = (&mut self.attached.missed, Vec::new());
         missed.any_key |= acquires_by_row || unfinished > usize::from(!asked.is_empty());
         missed.was_last |= unfinished > 0 || !asked.is_empty();
@@ -134,6 +137,7 @@ impl Session {
             }
             granted.push((table, span, token));
         }
+        self.take_back(released);
         if !granted.is_empty() {
             let apart = self.gateway.session(&self.role);
             let releases = self.gateway.runtime.spawn(async move { apart.release_each(granted).await });

@@ -114,3 +114,47 @@ b> SELECT boxes FROM t WHERE id = 30
 = id
 b> SELECT pg_xact_status({id})
 committed
+
+# A definition that fails releases nothing either.
+a> SELECT lease_acquire('t', 1, ttl => '1 min')
+= kept
+a> CREATE TABLE made AS SELECT lease_release(), 1 / 0
+ERROR 22012
+a> BEGIN; CREATE TABLE made AS SELECT lease_release(); ROLLBACK
+a> CREATE TABLE numbers (id int PRIMARY KEY, n int); INSERT INTO numbers VALUES (1, 1)
+a> ALTER TABLE numbers ALTER n TYPE bigint USING lease_release() / 0
+ERROR 22012
+a> BEGIN; SELECT id, lease_release(), 1 / (id - 1) FROM t WHERE id = 1
+ERROR 22012
+a> ROLLBACK; SELECT lease_renew({kept})
+t
+a> CREATE TABLE made AS SELECT lease_release()
+b> SELECT lease_try_acquire('t', 1) > 0; SELECT lease_release()
+t
+1
+
+# A query that fails after its release has ended the lease. The client does not know, so the keys are still refused.
+a> SELECT lease_acquire('t', 1, ttl => '1 min') > 0
+t
+a> SELECT 1 / (lease_release() * 0)
+ERROR 22012
+b> UPDATE t SET boxes = 12 WHERE id = 1
+a> UPDATE t SET boxes = 13 WHERE id = 1
+ERROR 55L01
+a> SELECT lease_release(), lease_acquire('t', 1) / 0
+ERROR 22012
+a> UPDATE t SET boxes = 13 WHERE id = 1
+ERROR 55L01
+
+# So are those of a lost range.
+a> SELECT lease_acquire_range('t', 1, 3, ttl => '1 min') > 0; SELECT lease_revoke('t', 1); SELECT lease_acquire('t', 2) > 0
+t
+t
+t
+a> SELECT 1 / (lease_release() * 0)
+ERROR 22012
+a> UPDATE t SET boxes = 13 WHERE id = 1
+ERROR 55L01
+a> SELECT lease_release(); UPDATE t SET boxes = boxes + 1 WHERE id = 1 RETURNING boxes
+0
+13
