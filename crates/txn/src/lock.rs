@@ -84,6 +84,9 @@ impl Session {
         self.check_fences(table.id, &spans).await?;
         if isolation == Isolation::RepeatableRead && locking.fetch {
             progress.snapshot = Some(self.transaction_snapshot().await?.at());
+            if !locking.to_fill {
+                self.check_not_newer_copy(table.id)?;
+            }
         }
         let table = self.as_saved(table)?;
         let wanted = self.not_yet_held(table, &spans, locking, &mut progress)?;

@@ -193,6 +193,7 @@ impl Session {
             Isolation::RepeatableRead => {
                 let snapshot = self.transaction_snapshot().await?;
                 snapshot.check_covers(table.id)?;
+                self.check_not_newer_copy(table.id)?;
                 Box::pin(self.check_leased_keys(table, spans, &snapshot)).await?;
                 Some(snapshot)
             }
@@ -225,6 +226,7 @@ impl Session {
         // The query's workers know nothing of explicit leases, so their keys are checked from here.
         for (table, range) in ranges {
             snapshot.check_covers(table.id)?;
+            self.check_not_newer_copy(table.id)?;
             self.check_leased_keys(*table, &[Span::Range(range.clone())], &snapshot).await?;
         }
         if ranges.iter().any(|(table, _)| self.isolation_for(*table) == Isolation::Serializable) {

@@ -12,6 +12,7 @@ use crate::attached::{Attached, Lease};
 use crate::few::FewMap;
 use crate::footprint::Footprint;
 use crate::holder::Holder;
+use crate::read::concurrent_update;
 use crate::release::Deferred;
 use crate::route::Route;
 use crate::statement::Statement;
@@ -50,6 +51,8 @@ pub(crate) struct Transaction {
     pub isolation: Isolation,
     pub holder: Option<Holder>,
     pub snapshot: Option<Snapshot>,
+    /// Storage that it has filled from rows that are newer than that snapshot.
+    pub newer_copies: Vec<TableId>,
     pub tables: FewMap<TableId, Footprint>,
     /// Requests that relied on a lease. A lone one vouches for itself; several need a last check.
     pub leased_requests: usize,
@@ -147,6 +150,19 @@ impl Session {
         let at = self.txn.snapshot.as_ref().map(Snapshot::at);
         let tables = self.txn.tables.iter().map(|(&table, _)| table);
         tables.filter(move |&table| at.is_some_and(|at| self.has_leased_newer(table, at)))
+    }
+
+    /// It has filled `copies` with the latest rows of `source`, which were last written at or before `newest`.
+    pub fn note_copy(&mut self, source: TableId, newest: Timestamp, copies: impl Iterator<Item = TableId>) {
+        let txn = &mut self.txn;
+        if txn.snapshot.as_ref().is_some_and(|own| newest > own.at()) || txn.newer_copies.contains(&source) {
+            txn.newer_copies.extend(copies);
+        }
+    }
+
+    /// A copy's rows are the transaction's own writes, so no owner can tell that its snapshot does not have them.
+    pub(crate) fn check_not_newer_copy(&self, table: TableId) -> Result<()> {
+        if self.txn.newer_copies.contains(&table) { Err(concurrent_update()) } else { Ok(()) }
     }
 
     /// Buffers a new layout. The whole table must have been locked exclusively.

@@ -42,3 +42,34 @@ a> ROLLBACK TO before; SELECT id FROM crates WHERE dock = 5 ORDER BY dock LIMIT 
 ERROR 40001
 a> ROLLBACK; SELECT id FROM crates WHERE dock = 5
 3
+
+# A table's copy has the latest rows. If its snapshot does not, the transaction can neither see nor overwrite them.
+a> CREATE TABLE copied (id int PRIMARY KEY, code int UNIQUE, n int); INSERT INTO copied VALUES (1, 1, 0), (2, 2, 0)
+a> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM copied WHERE id = 1
+0
+b> UPDATE copied SET n = 10 WHERE id = 1
+a> ALTER TABLE copied ALTER n TYPE bigint; ALTER TABLE copied ALTER code TYPE bigint; SAVEPOINT s
+a> UPDATE copied SET n = 1 WHERE id = 1
+ERROR 40001
+a> ROLLBACK TO s; DELETE FROM copied WHERE code = 1
+ERROR 40001
+a> ROLLBACK TO s; INSERT INTO copied VALUES (9, 1, 1) ON CONFLICT (code) DO UPDATE SET n = 1
+ERROR 40001
+a> ROLLBACK TO s; SELECT n FROM copied WHERE id = 1
+ERROR 40001
+a> ROLLBACK TO s; SELECT sum(n) FROM copied
+ERROR 40001
+a> ROLLBACK TO s; INSERT INTO copied VALUES (3, 3, 0); COMMIT; SELECT sum(n), count(*) FROM copied
+10|3
+
+# A deleted row counts too.
+a> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM copied
+3
+b> DELETE FROM copied WHERE id = 3
+a> ALTER TABLE copied ALTER n TYPE numeric; SELECT count(*) FROM copied
+ERROR 40001
+
+# With no such change, it goes on.
+a> ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE copied SET n = 1 WHERE id = 2
+a> ALTER TABLE copied ALTER n TYPE numeric; UPDATE copied SET n = n + 1; COMMIT; SELECT sum(n) FROM copied
+13

@@ -273,6 +273,8 @@ impl Editor<'_> {
             }
             self.session.write(&writing, &edits, &arguments).await?;
         }
+        let copies = table.indexes.iter().map(|index| index.id).chain([table.id]);
+        self.session.txn.note_copy(old.id, rows.scan.newest, copies);
         self.finish_fills().await
     }
 
