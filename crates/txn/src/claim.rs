@@ -56,6 +56,7 @@ impl Session {
         owe: impl Fn(&Claims) -> bool,
     ) -> Result<Occupied> {
         let (mut now, mut later, mut occupied) = (Vec::new(), Vec::new(), Vec::new());
+        let first_table = all.first().map(|claims| claims.table.id);
         for mut claims in all {
             claims.keys.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
             claims.keys.dedup_by(|next, kept| next.0 == kept.0);
@@ -76,8 +77,10 @@ impl Session {
         } else if self.txn.isolation == Isolation::Serializable {
             Box::pin(self.vouch_for(Timestamp::MIN)).await?;
         }
+        // With a lease in the table it has met any `LOCK TABLE`, whatever the owners of its indexes assume.
+        let relies_since =
+            self.statement.relies_since.filter(|_| !first_table.is_some_and(|id| self.holds_any_in(id)));
         for Claims { table, rivals, keys } in later {
-            let relies_since = self.statement.relies_since;
             let new = || Box::new(Owed { table, rivals, keys: FewMap::default(), relies_since });
             let owed = self.txn.footprint(table.id).owed.get_or_insert_with(new);
             owed.rivals = owed.rivals.max(rivals);

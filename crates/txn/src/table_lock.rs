@@ -3,11 +3,14 @@
 //! A write reads and draws from sequences before it asks for its leases. Whoever locks a table counts on its writers
 //! doing both either before the lock or after it. So owners say when such a lock last ended, and the statement's first
 //! grant in the table tells whether that was after it began. From then on its own lease keeps the lock out.
+//!
+//! A write that finds no row leases the empty key, which no row has, so that it has a grant too.
 
 use lg_tablet::protocol::{Locked as Grant, table_was_locked};
-use lg_types::{Result, TableId, Timestamp};
+use lg_types::{Key, Mode, Result, Span, TableId, Timestamp};
 
-use crate::Session;
+use crate::footprint::Footprint;
+use crate::{Locking, Session, Table};
 
 impl Session {
     /// The transaction has leased all of `table` for `LOCK TABLE`.
@@ -21,11 +24,38 @@ impl Session {
         self.statement.relies_since = time;
     }
 
+    /// Whether the transaction has a lease in `table`, which keeps out whoever wants all of it.
+    pub fn holds_any_in(&self, table: TableId) -> bool {
+        self.txn.tables.get(&table).is_some_and(|own| !own.keys.is_empty() || !own.ranges.is_empty())
+    }
+
+    /// Call after a statement that would have leased any rows that it found in `table`.
+    pub async fn meet_table_lock(&mut self, table: Table) -> Result<()> {
+        let owes = self.txn.tables.get(&table.id).is_some_and(|own| own.owed.is_some());
+        // A lock that waits for this connection's explicit lease must not be waited for.
+        if !owes && !self.holds_any_in(table.id) && !self.is_attached_to(table.id) {
+            Box::pin(self.lease_empty_key(table, Mode::Shared)).await?;
+        }
+        Ok(())
+    }
+
+    /// Call before a write of `table`. A shared lock lets writes of no rows pass, but not once its holder may add some.
+    pub async fn tighten_table_lock(&mut self, table: Table) -> Result<()> {
+        let is_open =
+            |own: &Footprint| own.locks_table && !own.holds(&Span::Key(Key::default()), Mode::Exclusive);
+        if self.txn.tables.get(&table.id).is_some_and(is_open) {
+            Box::pin(self.lease_empty_key(table, Mode::Exclusive)).await?;
+        }
+        Ok(())
+    }
+
+    async fn lease_empty_key(&mut self, table: Table, mode: Mode) -> Result<()> {
+        self.lock(table, vec![Span::Key(Key::default())], Locking::without_rows(mode)).await.map(drop)
+    }
+
     /// Ask before `grant` is recorded, and fail only afterwards.
     pub(crate) fn check_not_overtaken(&self, table: TableId, grant: &Grant) -> Result<()> {
-        let is_first =
-            || self.txn.tables.get(&table).is_none_or(|own| own.keys.is_empty() && own.ranges.is_empty());
         let is_late = self.statement.relies_since.is_some_and(|since| grant.table_unlocked > since);
-        if is_late && is_first() { Err(table_was_locked()) } else { Ok(()) }
+        if is_late && !self.holds_any_in(table) { Err(table_was_locked()) } else { Ok(()) }
     }
 }

@@ -50,3 +50,49 @@ a> SELECT setval('k_id_seq', 50); COMMIT
 50
 b resumes
 51
+
+# A statement that finds no row waits too, and then finds the holder's.
+a> CREATE TABLE e (id int PRIMARY KEY, code int UNIQUE, n int); INSERT INTO e VALUES (1, 1, 0)
+a> BEGIN; LOCK TABLE e; DELETE FROM e; INSERT INTO e VALUES (2, 2, 0), (3, 3, 0), (4, 4, 0); INSERT INTO other VALUES (7)
+b> UPDATE e SET n = 1 WHERE id >= 2 AND id % 2 = 0
+WAITS
+c> DELETE FROM e WHERE code = 3
+WAITS
+d> BEGIN; SELECT id FROM e WHERE code = 4 FOR UPDATE; COMMIT
+WAITS
+e> INSERT INTO e SELECT id, id, 0 FROM other WHERE id = 7
+WAITS
+a> COMMIT
+b resumes
+AFFECTS 2
+c resumes
+AFFECTS 1
+d resumes
+4
+e resumes
+AFFECTS 1
+
+# Also behind a shared lock whose holder has written.
+a> BEGIN; LOCK TABLE e IN SHARE MODE; INSERT INTO e VALUES (8, 8, 0)
+b> UPDATE e SET n = 1 WHERE id > 7
+WAITS
+a> COMMIT
+b resumes
+AFFECTS 1
+
+# Such statements do not wait for each other, but a lock waits for them.
+a> BEGIN; DELETE FROM e WHERE id > 100
+b> DELETE FROM e WHERE id > 100; UPDATE e SET n = 2
+b> BEGIN; LOCK TABLE e
+WAITS
+a> COMMIT
+b resumes
+
+# A write that has taken its transaction's id starts again too.
+a> INSERT INTO e SELECT 9, 9, 0 FROM other WHERE id = 7 RETURNING pg_current_xact_id()
+WAITS
+b> COMMIT
+a resumes
+= id
+b> SELECT pg_xact_status({id})
+committed

@@ -39,7 +39,6 @@ impl Session {
             let node = self.node.clone();
             tokio::spawn(async move { sweep(&node).await });
         }
-        self.progress.acted = true;
         Ok(*self.transaction.id.insert(id as i64))
     }
 

@@ -83,7 +83,10 @@ impl Session {
     pub(super) fn has_written_since(&self, target: &Target, row: &[Value], earlier: &Writes) -> bool {
         let key = target.stored.layout.key_of(&row[target.start..]);
         let before = earlier.binary_search_by(|(own, _)| own.cmp(&key)).ok().map(|at| &earlier[at]);
-        self.txn.unsaved_writes(target.stored.table.id, &Span::Key(key).to_range()).first() != before
+        // A write may leave the same values. `earlier` keeps its rows alive, so no later one has their address.
+        let address = |(_, row): &(Key, Option<Row>)| row.as_ref().map(|row| row.0.as_ptr());
+        self.txn.unsaved_writes(target.stored.table.id, &Span::Key(key).to_range()).first().map(address)
+            != before.map(address)
     }
 
     /// A volatile condition may now fail whatever has changed in a row, but a row that nobody wrote has had its one draw.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use lg_query::{Effect, Results, Yields};
+use lg_syntax::ast::IfTaken;
 use lg_txn::table_was_locked;
 use lg_types::{Result, Timestamp};
 use lg_value::Value;
@@ -53,11 +54,14 @@ impl Session {
         loop {
             let mut execution = self.execution(arguments);
             self.rely_from(execution.began);
-            let result = if program.stages.is_empty() {
+            let mut result = if program.stages.is_empty() {
                 self.run_body(&program.body, &execution).await
             } else {
                 Box::pin(self.run_stages(program, &mut execution)).await
             };
+            if result.as_ref().is_ok_and(|output| output.more.is_none()) && !self.progress.wrote {
+                result = self.meet_table_locks(program).await.and(result);
+            }
             self.txn.rely_since(None);
             match result {
                 Err(error) if self.progress.acted || self.progress.wrote => return Err(error),
@@ -69,6 +73,21 @@ impl Session {
                 result => return result,
             }
         }
+    }
+
+    /// It may have found no row to lease only because the holder of a `LOCK TABLE` has yet to commit.
+    async fn meet_table_locks(&mut self, program: &Program) -> Result<()> {
+        for body in program.bodies() {
+            let targets = body.source().lock().into_iter().flat_map(|lock| &lock.targets);
+            let locked =
+                targets.filter(|target| target.lock.if_taken == IfTaken::Wait).map(|target| &target.stored);
+            for stored in Vec::from_iter(locked.chain(body.writing().map(|writing| &writing.stored))) {
+                if self.transaction.fills.iter().all(|fill| fill.id != stored.table.id) {
+                    self.txn.meet_table_lock(stored.storage()).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn run_body(&mut self, body: &Body, execution: &Execution) -> Result<Output> {

@@ -287,6 +287,8 @@ impl Session {
 
     pub(super) fn buffer(&mut self, storage: lg_txn::Table, key: Key, row: Option<Row>) -> Result<()> {
         self.progress.wrote = true;
+        // It has met any `LOCK TABLE` by now, and a new owner of an index must not make it fail.
+        self.txn.rely_since(None);
         self.transaction.rows_written += 1 + row.as_ref().map_or(0, |row| row.0.len() >> 10);
         self.txn.write(storage.id, key, row)
     }

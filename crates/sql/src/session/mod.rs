@@ -24,7 +24,7 @@ pub use transaction::{Block, Transaction, micros_since_1970};
 use crate::activity::Activity;
 use crate::call::{Facts, Sequences};
 use crate::heavy::Venue;
-use crate::program::Point;
+use crate::program::{Body, Point};
 use crate::run::Output;
 use crate::server::Node;
 use crate::settings::{Isolation, Settings};
@@ -251,7 +251,7 @@ impl Session {
         self.progress = Progress::default();
         let bound = self.bind_named(name, given).await?;
         // The statement is then no transaction by itself, to be saved or started again without them.
-        if self.progress.acted {
+        if self.progress.acted || self.transaction.id.is_some() {
             self.begin_work();
         }
         Ok(bound)
@@ -408,6 +408,11 @@ impl Session {
         }
         if program.writes_rows() {
             self.txn.note_write();
+            if self.transaction.holds_tables {
+                for writing in Vec::from_iter(program.bodies().filter_map(Body::writing)) {
+                    watch.over(Box::pin(self.txn.tighten_table_lock(writing.stored.storage()))).await?;
+                }
+            }
         }
         self.progress.has_one_row = matches!(program.point, Some(Point::Compute(_)));
         self.venue.heavy_if(program.may_be_slow || arguments.are_heavy()).await;

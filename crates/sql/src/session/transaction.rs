@@ -161,10 +161,10 @@ impl Session {
         self.settle_portals(false).await
     }
 
-    /// Undoes all that the transaction has read and written, snapshot and all.
+    /// Undoes all that the transaction has read and written, snapshot and all. The client must not have seen its id.
     pub async fn restart_transaction(&mut self) {
         self.txn.rollback().await;
-        (self.transaction.has_run, self.transaction.pinned) = (false, None);
+        (self.transaction.has_run, self.transaction.pinned, self.transaction.id) = (false, None, None);
     }
 
     pub fn check_not_failed(&self, command: &Command) -> Result<()> {
