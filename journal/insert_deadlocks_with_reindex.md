@@ -6,6 +6,6 @@
 
 **Cause.** A drawn key is taken to have no rivals, so the row and its index entries are asked for at once. A change of definition goes from the table to its indexes.
 
-**Fix.** A lone statement that is a deadlock's victim runs again. The order itself is unchanged, so such an insert inside a block can still be a victim.
+**Fix.** A lone statement that is a deadlock's victim runs again. Any other insert leases its row first, unless its transaction has a lease in the table already. That costs its first insert a lease round.
 
-**Test.** The last part of `lock_order.story`.
+**Test.** The parts on a lone statement and on a drawn key in `lock_order.story`.

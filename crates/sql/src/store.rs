@@ -61,7 +61,7 @@ fn layout() -> Layout {
     Layout { version: 1, columns: columns.into(), key: vec![0, 1], require_lease: false }
 }
 
-pub fn row(section: Section, name: &str, definition: Value, number: Value) -> (Key, Row) {
+fn row(section: Section, name: &str, definition: Value, number: Value) -> (Key, Row) {
     let values = [Value::Int(section as i64), Value::Text(name.into()), definition, number];
     (key::encode(&values[..DEFINITION]), Row::encode(&values))
 }

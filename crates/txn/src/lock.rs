@@ -24,11 +24,21 @@ pub struct Locking {
     pub to_fill: bool,
     /// Ask all tablets at once instead of in key order: faster, but it can deadlock. For inserts.
     pub any_order: bool,
+    /// Take one span at a time, from the highest key down.
+    pub descending: bool,
 }
 
 impl Locking {
     pub fn new(mode: Mode, wait: Wait) -> Locking {
-        Locking { mode, wait, max_spans: usize::MAX, fetch: true, to_fill: false, any_order: false }
+        Locking {
+            mode,
+            wait,
+            max_spans: usize::MAX,
+            fetch: true,
+            to_fill: false,
+            any_order: false,
+            descending: false,
+        }
     }
 
     pub fn without_rows(mode: Mode) -> Locking {
@@ -155,12 +165,21 @@ impl Session {
             self.txn.grow(span.start().len())?;
         }
         let wait = if locking.wait == Wait::Forever { self.patience } else { locking.wait };
-        let (gateway, route) = (&self.gateway, Route::reading(table));
+        let (gateway, mut route) = (&self.gateway, Route::reading(table));
+        if locking.descending {
+            (route.reverse, route.max_items) = (true, 1);
+        }
         let holder = self.txn.holder(gateway);
         let window = Window { max_rows: if locking.fetch { u32::MAX } else { 0 }, reverse: false };
         let began = gateway.host.clock.now();
         let request = |leg: &Leg<Span>, max_spans: usize, deadline: Deadline| {
             let max_spans = max_spans.min(u32::MAX as usize) as u32;
+            let began = if locking.descending {
+                holder.visit(&leg.tablet);
+                None
+            } else {
+                holder.line_up(leg, spans, locking.mode, wait, began)
+            };
             Lock {
                 txn: holder.id,
                 spans: leg.spans(),
@@ -168,7 +187,7 @@ impl Session {
                 wait: deadline.left(),
                 max_spans,
                 window,
-                began: holder.line_up(leg, spans, locking.mode, wait, began),
+                began,
             }
         };
         let mut grants = Vec::new();
@@ -183,7 +202,7 @@ impl Session {
                 let step = pin!(gateway.step(route, spans, &within, move |leg| request(leg, left, deadline)));
                 let Some((leg, grant)) = holder.wait(self.number, deadline, step).await?? else { break };
                 left = left.saturating_sub(leg.items.len() - grant.skipped.len());
-                rest = leg.rest(&within, false).filter(|rest| !reaching(spans, rest).is_empty());
+                rest = leg.rest(&within, route.reverse).filter(|rest| !reaching(spans, rest).is_empty());
                 grants.push((leg, grant));
             }
             if let Some(rest) = rest {

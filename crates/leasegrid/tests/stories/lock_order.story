@@ -31,3 +31,59 @@ b resumes
 b> SELECT n FROM parts
 1
 1
+
+# An insert with a drawn key asks for its index entries only once it is in the table.
+a> CREATE TABLE notes (id serial PRIMARY KEY, code int UNIQUE, n int); CREATE INDEX ON notes (n)
+a> BEGIN; LOCK TABLE notes
+b> BEGIN; INSERT INTO notes (code, n) VALUES (1, 1)
+WAITS
+a> REINDEX TABLE notes; COMMIT
+b resumes
+AFFECTS 1
+b> COMMIT
+
+# ORDER BY says in which order rows are leased: by key, by range, by another column, and over a join.
+a> CREATE TABLE seats (id int PRIMARY KEY, rank int); INSERT INTO seats VALUES (1, 3), (2, 2), (3, 1)
+a> BEGIN; SELECT id FROM seats WHERE id = 2 FOR UPDATE
+2
+b> BEGIN; SELECT id FROM seats WHERE id IN (1, 2, 3) ORDER BY id DESC FOR UPDATE
+WAITS
+a> SELECT id FROM seats WHERE id = 1 FOR UPDATE; COMMIT
+1
+b resumes
+3
+2
+1
+b> COMMIT
+a> BEGIN; SELECT id FROM seats WHERE id = 2 FOR UPDATE
+2
+b> BEGIN; SELECT id FROM seats WHERE id BETWEEN 1 AND 3 ORDER BY id DESC FOR UPDATE
+WAITS
+a> SELECT id FROM seats WHERE id = 1 FOR UPDATE; COMMIT
+1
+b resumes
+3
+2
+1
+b> COMMIT
+a> BEGIN; SELECT id FROM seats WHERE id = 2 FOR UPDATE
+2
+b> BEGIN; SELECT id FROM seats ORDER BY rank FOR UPDATE
+WAITS
+a> SELECT id FROM seats WHERE id = 1 FOR UPDATE; COMMIT
+1
+b resumes
+3
+2
+1
+b> COMMIT
+a> BEGIN; SELECT id FROM parts WHERE id = 2 FOR UPDATE
+2
+b> BEGIN; SELECT id FROM seats JOIN parts USING (id) ORDER BY id FOR UPDATE
+WAITS
+a> SELECT id FROM seats WHERE id = 3 FOR UPDATE; COMMIT
+3
+b resumes
+2
+3
+b> COMMIT

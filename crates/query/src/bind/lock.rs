@@ -37,7 +37,7 @@ impl Binder<'_> {
         late: &mut Late,
     ) -> Result<Relation> {
         let Relation { mut plan, outputs } = self.select(select, &query.order)?;
-        let locked = self.locked(&plan, select, &query.locks)?;
+        let locked = self.locked(&plan, select, query)?;
         *late =
             self.postpone(&mut plan, !query.order.is_empty(), select.distinct.is_some(), !locked.is_empty())?;
         let plan = if locked.is_empty() { plan } else { plan.then(Op::Lock(locked)) };
@@ -84,7 +84,8 @@ impl Binder<'_> {
         Ok(late)
     }
 
-    fn locked(&mut self, plan: &Plan, select: &ast::Select, locks: &[ast::Lock]) -> Result<Vec<Locked>> {
+    fn locked(&mut self, plan: &Plan, select: &ast::Select, query: &ast::Query) -> Result<Vec<Locked>> {
+        let (locks, is_ordered) = (&query.locks, !query.order.is_empty());
         if locks.is_empty() {
             return Ok(Vec::new());
         }
@@ -117,8 +118,10 @@ impl Binder<'_> {
                     "FOR UPDATE or FOR SHARE of a WITH query or a function",
                 )])?;
             } else {
-                locked
-                    .push(Locked { scan: self.scan_to_lock(plan, item)?, lock: RowLock { mode, if_taken } });
+                locked.push(Locked {
+                    scan: self.scan_to_lock(plan, item)?,
+                    lock: RowLock { mode, if_taken, is_ordered },
+                });
             }
         }
         Ok(locked)

@@ -13,10 +13,18 @@ use super::Column;
 pub struct RowLock {
     pub mode: Mode,
     pub if_taken: IfTaken,
+    /// The query has `ORDER BY`, which clients rely on to keep clear of deadlocks.
+    pub is_ordered: bool,
 }
 
 impl RowLock {
-    pub const TO_WRITE: RowLock = RowLock { mode: Mode::Exclusive, if_taken: IfTaken::Wait };
+    pub const TO_WRITE: RowLock =
+        RowLock { mode: Mode::Exclusive, if_taken: IfTaken::Wait, is_ordered: false };
+
+    /// Whether its rows must be leased in the order that they come in.
+    pub fn keeps_order(self) -> bool {
+        self.is_ordered && self.if_taken == IfTaken::Wait
+    }
 }
 
 /// A scan whose rows are leased. Above the lock, its columns hold each row's latest values.

@@ -15,7 +15,7 @@ use lg_wire::{Formats, Step};
 
 use super::{Connection, results, watch};
 use crate::activity::is_fatal;
-use crate::run::{MAX_OWED, Output};
+use crate::run::{Arguments, MAX_OWED, Output};
 use crate::session::{Later, Progress, State};
 use crate::statement::{Bound, Kind, Purpose, Statement};
 use crate::watch::{Deadline, Watch};
@@ -29,6 +29,10 @@ struct Ahead {
     length: usize,
     /// How many more runs of its statement follow.
     repeats: usize,
+}
+
+fn arguments_of(write: &Ahead) -> &Arguments {
+    &write.bound.arguments
 }
 
 impl Connection {
@@ -48,7 +52,7 @@ impl Connection {
         let (savepoint, rows_written) = (self.session.txn.savepoint(), self.session.transaction.rows_written);
         let length = writes.iter().map(|write| write.length).sum();
         let is_whole = self.session.transaction.is_idle() && self.socket.reader.sync_is_after(length);
-        let error = match self.run_together(&mut writes, is_whole).await {
+        let error = match self.run_together(&mut writes, is_whole, was_blank).await {
             Ok(outputs) => return Some(self.answer_each(writes, outputs).await),
             Err(error) => error,
         };
@@ -108,7 +112,13 @@ impl Connection {
     }
 
     /// If they are a whole transaction, this may commit it.
-    async fn run_together(&mut self, writes: &mut [Ahead], is_whole: bool) -> Result<Vec<Output>> {
+    async fn run_together(
+        &mut self,
+        writes: &mut [Ahead],
+        is_whole: bool,
+        was_blank: bool,
+    ) -> Result<Vec<Output>> {
+        let mut leased = 1;
         let (mut outputs, limit) =
             (Vec::with_capacity(writes.len()), self.session.settings.statement_timeout);
         for next in 1..=writes.len() {
@@ -116,9 +126,12 @@ impl Connection {
             self.session.progress =
                 Progress { later: Later::All, repeats: write.repeats, ..Progress::default() };
             outputs.push(self.session.try_plan(&mut write.bound, &mut watch!(self)).await?);
-            if let (1, Kind::Planned(planning)) = (next, &write.bound.statement.kind) {
-                let runs: Vec<_> = rest.iter().map(|later| &later.bound.arguments).collect();
-                watch!(self).over(self.session.lease_ahead(&planning.program, &runs)).await?;
+            if next == leased
+                && let Kind::Planned(planning) = &write.bound.statement.kind
+            {
+                let runs = rest.iter().map(arguments_of);
+                leased +=
+                    watch!(self).over(self.session.lease_ahead(&planning.program, runs, was_blank)).await?;
             }
             self.deadline = Deadline::after(limit);
             self.session.venue.work().set_timeout(limit);

@@ -1,8 +1,10 @@
 //! Leases the rows of many runs of a one-row write at once, so that those runs need no round of their own.
 
+use std::time::Duration;
+
 use lg_query::plan::RowLock;
-use lg_txn::Isolation;
-use lg_types::{Key, Result};
+use lg_txn::{Isolation, Locking, Wait};
+use lg_types::{Key, Result, SqlState, error};
 
 use super::Arguments;
 use super::insert::stable_values;
@@ -42,14 +44,38 @@ impl Program {
 }
 
 impl Session {
-    /// In key order. Call only after one run, which has checked the session's rights and the plan.
-    pub async fn lease_ahead(&mut self, program: &Program, runs: &[&Arguments]) -> Result<()> {
-        let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
-        let Some(stored) = program.writes_one_key().filter(|_| is_read_committed) else { return Ok(()) };
-        let keys =
-            runs.iter().map(|arguments| program.key_to_write(arguments)).collect::<Result<Vec<_>>>()?;
-        self.lease_keys(stored.storage(), keys.iter().flatten(), self.locking(RowLock::TO_WRITE))
-            .await
-            .map(drop)
+    /// Leases the rows of the first few `runs`, and says of how many. Call only after one run, which has checked the
+    /// session's rights and the plan.
+    ///
+    /// Owners grant in key order, and a wait in any other order than the client's could deadlock. So it takes only
+    /// keys that rise. If its transaction `may_restart`, it takes all instead, and fails with `CONTENDED` unless they are free.
+    pub async fn lease_ahead<'a>(
+        &mut self,
+        program: &Program,
+        runs: impl ExactSizeIterator<Item = &'a Arguments>,
+        may_restart: bool,
+    ) -> Result<usize> {
+        let (is_read_committed, count) =
+            (self.transaction.isolation() == Isolation::ReadCommitted, runs.len());
+        let Some(stored) = program.writes_one_key().filter(|_| is_read_committed) else { return Ok(count) };
+        let (mut keys, mut rises) = (Vec::new(), true);
+        for arguments in runs {
+            let key = program.key_to_write(arguments)?;
+            if keys.last().is_some_and(|last| *last > key) {
+                if !may_restart {
+                    break;
+                }
+                rises = false;
+            }
+            keys.push(key);
+        }
+        let patient = self.locking(RowLock::TO_WRITE);
+        let locking = if rises { patient } else { Locking { wait: Wait::For(Duration::ZERO), ..patient } };
+        match self.lease_keys(stored.storage(), keys.iter().flatten(), locking).await {
+            Err(taken) if !rises && taken.state == SqlState::LOCK_NOT_AVAILABLE => {
+                Err(error!(CONTENDED, "a row of the batch is taken"))
+            }
+            leased => leased.map(|_| keys.len()),
+        }
     }
 }

@@ -29,7 +29,7 @@ impl Session {
         self.settings.lock_timeout.map_or(Wait::Forever, Wait::For)
     }
 
-    pub(super) fn locking(&self, RowLock { mode, if_taken }: RowLock) -> Locking {
+    pub(super) fn locking(&self, RowLock { mode, if_taken, .. }: RowLock) -> Locking {
         let wait = match if_taken {
             IfTaken::Wait => self.patience(),
             IfTaken::Fail => Wait::For(Duration::ZERO),
@@ -62,6 +62,9 @@ impl Session {
         seen: Option<&Arc<Seen>>,
         read_by: Timestamp,
     ) -> Result<Vec<Values>> {
+        if lock.targets.iter().all(|target| target.lock.keeps_order()) {
+            Box::pin(self.lease_in_order(&lock.targets, &rows)).await?;
+        }
         let mut rows: Vec<_> = rows.into_iter().map(|row| (row, false)).collect();
         for target in &lock.targets {
             rows = self.lock_target(target, rows, execution).await?;
@@ -76,6 +79,22 @@ impl Session {
             }
         }
         Ok(kept)
+    }
+
+    /// Owners grant in key order, so only keys that rise can share a request. The last such run is left to the caller.
+    async fn lease_in_order(&mut self, targets: &[Target], rows: &[Values]) -> Result<()> {
+        let mut wanted = Vec::new();
+        for row in rows {
+            let key = |target: &Target| target.stored.layout.key_of(&row[target.start..]);
+            wanted.extend(targets.iter().map(key).enumerate());
+        }
+        let mut runs = Vec::from_iter(wanted.chunk_by(|a, b| a.0 == b.0 && a.1 <= b.1));
+        runs.pop();
+        for run in runs {
+            let Target { stored, lock, .. } = &targets[run[0].0];
+            self.lease_keys(stored.storage(), run.iter().map(|(_, key)| key), self.locking(*lock)).await?;
+        }
+        Ok(())
     }
 
     /// Whether this transaction has changed the target's part of `row` since its writes were `earlier`. A cursor

@@ -3,7 +3,7 @@
 use std::vec;
 
 use lg_query::plan::RowLock;
-use lg_txn::{Reading, Scan};
+use lg_txn::{Locking, Reading, Scan};
 use lg_types::{Key, Result};
 use lg_value::{Kind, Row, Value};
 
@@ -73,7 +73,9 @@ impl Session {
     ) -> Result<Cursor> {
         let spans = lookup.access.spans(&arguments.over(&[]))?;
         self.venue.heavy_if_rows(spans.len()).await;
-        let mut rows = self.lease(lookup.stored.storage(), spans, self.locking(lock)).await?;
+        let locking =
+            Locking { descending: lookup.access.reverse && lock.keeps_order(), ..self.locking(lock) };
+        let mut rows = self.lease(lookup.stored.storage(), spans, locking).await?;
         if lookup.access.reverse {
             rows.reverse();
         }

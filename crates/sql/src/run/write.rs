@@ -223,7 +223,10 @@ impl Session {
     }
 
     async fn make_moves(&mut self, writing: &Writing, all: Vec<Moves>, arguments: &Arguments) -> Result<()> {
-        let has_rivals = all[0].index.is_none() && !writing.makes_keys;
+        // A change of definition wants even a key that was made for its row, and goes from the table to its indexes.
+        // Only a lone statement can run again if that deadlocks.
+        let is_safe = self.progress.alone || self.txn.holds_any_in(writing.stored.table.id);
+        let has_rivals = all[0].index.is_none() && !(writing.makes_keys && is_safe);
         let (mut to_buffer, mut claims, mut clashes) = (Vec::new(), Vec::new(), Vec::new());
         for moves in all {
             let table = writing.storage(moves.index);
