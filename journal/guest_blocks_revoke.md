@@ -6,6 +6,6 @@
 
 **Cause.** DDL took the lease before any privilege was checked.
 
-**Fix.** A role that can define nothing never takes it, and its own new password is saved at the commit. A role that may create or owns something can still hold it.
+**Fix.** A role that can define nothing never takes it, and its own new password is saved at the commit. For other roles see [owner_role_blocks_revoke.md](owner_role_blocks_revoke.md).
 
 **Test.** `tests/faults/fixed/guest_blocks_revoke.py`.

@@ -216,8 +216,15 @@ impl Store {
         Box::pin(self.initialize()).await
     }
 
-    /// Takes the lease that every change to the catalog needs, and returns the catalog as it then is.
-    pub async fn lock(&self, txn: &mut lg_txn::Session, wait: lg_txn::Wait) -> Result<Arc<Catalog>> {
+    /// Takes the lease under which definitions change, one transaction at a time. Its key has no row.
+    pub async fn lock_definitions(&self, txn: &mut lg_txn::Session, wait: lg_txn::Wait) -> Result<()> {
+        self.initialize().await?;
+        let locking = Locking { wait, ..Locking::without_rows(Mode::Exclusive) };
+        txn.lock(TABLE, vec![Span::Key(header("definitions", 0).0)], locking).await.map(drop)
+    }
+
+    /// Takes the lease that every commit of the catalog needs, and returns the catalog as it then is.
+    pub async fn lock_version(&self, txn: &mut lg_txn::Session, wait: lg_txn::Wait) -> Result<Arc<Catalog>> {
         self.initialize().await?;
         let locked = txn
             .lock(TABLE, vec![Span::Key(header("version", 0).0)], Locking::new(Mode::Exclusive, wait))

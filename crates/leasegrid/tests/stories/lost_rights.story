@@ -48,3 +48,57 @@ c> SELECT usename, query FROM pg_stat_activity WHERE pid = {pid}
 kim|NULL
 c> SELECT pg_terminate_backend({pid})
 ERROR 42501
+
+# A superuser takes rights away while another role is changing definitions. Both changes are kept.
+a> CREATE USER maker PASSWORD 'maker'; CREATE USER temp; GRANT CREATE ON SCHEMA public TO maker; GRANT SELECT ON wages TO maker
+d is maker
+d> CREATE TABLE own (id int PRIMARY KEY); INSERT INTO own VALUES (1); GRANT SELECT ON own TO kim
+d> BEGIN; ALTER TABLE own RENAME TO renamed; SAVEPOINT s; CREATE TABLE undone (id int)
+a> REVOKE SELECT ON wages FROM maker
+a> BEGIN; REVOKE SELECT ON own FROM kim; ALTER ROLE kim NOLOGIN; COMMIT
+d> SELECT amount FROM wages
+ERROR 42501
+d> ROLLBACK TO s; SELECT amount FROM wages
+ERROR 42501
+d> ROLLBACK TO s; CREATE TABLE made (id serial PRIMARY KEY); INSERT INTO made DEFAULT VALUES
+a> ALTER ROLE maker NOLOGIN
+d> COMMIT; SELECT * FROM renamed, made
+1|1
+c> SELECT * FROM renamed
+ERROR 42501
+d> SELECT amount FROM wages
+ERROR 42501
+a> SELECT rolname FROM pg_roles WHERE rolcanlogin AND rolname IN ('kim', 'maker')
+
+# Also while a statement runs. It does not bring back the rights that it began with.
+a> GRANT SELECT ON wages TO maker
+e> BEGIN; SELECT id FROM made FOR UPDATE
+1
+d> ALTER TABLE made ADD n serial
+WAITS
+a> REVOKE SELECT ON wages FROM maker
+e> COMMIT
+d resumes
+d> SELECT amount FROM wages
+ERROR 42501
+
+# Where they clash, the revocation stands.
+a> GRANT SELECT ON made TO kim
+d> BEGIN; GRANT UPDATE ON made TO kim
+a> REVOKE ALL ON made FROM kim
+d> COMMIT
+ERROR 40001
+d> BEGIN; GRANT SELECT ON made TO temp
+a> DROP ROLE temp
+d> COMMIT
+ERROR 40001
+
+# To define something, the superuser waits its turn.
+d> BEGIN; CREATE TABLE first (id int)
+a> BEGIN; REVOKE ALL ON wages FROM kim
+a> CREATE TABLE second (id int)
+WAITS
+d> ROLLBACK
+a resumes
+a> COMMIT; SELECT count(*) FROM second
+0

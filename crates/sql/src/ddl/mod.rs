@@ -1,10 +1,11 @@
 //! Changes to the catalog, as part of the session's transaction.
 //!
-//! The first such statement leases the catalog's version row, so these transactions run one at a time. Each
+//! The first such statement leases the catalog's definitions, so these transactions run one at a time. Each
 //! statement edits a private [`Draft`], and the commit saves what differs. A change to a table also leases
 //! the whole table and raises its layout version, so that its tablets refuse older plans.
 //!
 //! A load, `CREATE TABLE AS` and an index's build do their long work first, and take that lease only at the end.
+//! A superuser who takes rights away can do without it: see `rebase`.
 
 mod ahead;
 mod alter;
@@ -15,6 +16,7 @@ mod courtesy;
 mod dependents;
 mod drop;
 mod fill;
+mod rebase;
 mod role;
 mod sequence;
 mod storage;
@@ -22,9 +24,11 @@ mod table;
 mod view;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lg_catalog::{Access, Catalog, FIRST_OID, Oid, Role, no_such_relation};
 use lg_syntax::ast::{self, Define, RelationKind};
+use lg_txn::Wait;
 use lg_types::{Error, HashSet, Result, SqlState, TableId, error};
 
 use self::build::Build;
@@ -35,15 +39,21 @@ use crate::server::Node;
 use crate::session::Session;
 use crate::settings::Isolation;
 use crate::store;
-use crate::syntax::{Admin, refuse};
+use crate::syntax::{Admin, Grant, refuse};
 
 const MAX_NAME_BYTES: usize = 63;
+
+/// How long a change that takes rights away waits for the lease on definitions. With that lease, its transaction
+/// cannot deadlock with another if it goes on to define something.
+const REVOKING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Draft {
     pub base: Arc<Catalog>,
     pub current: Arc<Catalog>,
     /// Storage that this transaction has made.
     created: Vec<TableId>,
+    /// Otherwise it has only taken rights away, and holds the catalog's version instead.
+    holds_definitions: bool,
 }
 
 impl Draft {
@@ -69,6 +79,8 @@ fn destroy(node: &Arc<Node>, storage: Vec<TableId>) {
 struct Editor<'a> {
     session: &'a mut Session,
     catalog: Catalog,
+    /// The draft's base when that was copied. The draft itself may be rebased while the statement runs.
+    base: Option<Arc<Catalog>>,
     /// Its transaction had done nothing before.
     is_first: bool,
     /// Indexes that were built ahead.
@@ -110,9 +122,12 @@ impl Session {
     }
 
     pub async fn administer(&mut self, admin: &Admin) -> Result<&'static str> {
-        let mut editor = self.begin_edit().await?;
+        let revokes = !matches!(admin, Admin::CreateRole { .. } | Admin::Grant(Grant { revoke: false, .. }));
+        let mut editor = self.begin_edit_of(!revokes).await?;
         let is_powerless = editor.is_powerless().await?;
-        if !is_powerless {
+        if revokes && editor.catalog.is_superuser(&editor.session.role) {
+            editor.lease_to_revoke().await?;
+        } else if !is_powerless {
             editor.lease_catalog().await?;
         }
         let tag = match admin {
@@ -156,29 +171,43 @@ impl Session {
 
     /// Until [`Editor::lease_catalog`], its catalog is only a copy, and its edits are not kept.
     async fn begin_edit(&mut self) -> Result<Editor<'_>> {
+        self.begin_edit_of(true).await
+    }
+
+    async fn begin_edit_of(&mut self, definitions: bool) -> Result<Editor<'_>> {
         self.venue.heavy().await;
         let is_first = self.transaction.is_blank();
         // A failed statement may have left some.
         self.transaction.fills.clear();
         self.begin_write("a change to the catalog").await?;
+        let wait = self.patience();
+        if let Some(draft) =
+            self.transaction.draft.as_mut().filter(|draft| definitions && !draft.holds_definitions)
+        {
+            self.node.store.lock_definitions(&mut self.txn, wait).await?;
+            draft.holds_definitions = true;
+        }
         Ok(Editor { is_first, ..self.editor() })
     }
 
     fn editor(&mut self) -> Editor<'_> {
-        Editor { catalog: Catalog::clone(&self.catalog()), session: self, is_first: false, built: None }
+        let base = self.transaction.draft.as_ref().map(|draft| draft.base.clone());
+        Editor { catalog: Catalog::clone(&self.catalog()), base, session: self, is_first: false, built: None }
     }
 
-    pub async fn commit_draft(&mut self, draft: Draft) -> Result<()> {
+    pub async fn commit_draft(&mut self, mut draft: Draft) -> Result<()> {
         // Storage is made only under a guard, or under the lease that this commit confirms. So without guards,
         // whatever exists by now and is not in the new catalog was dropped here or left by a node that died.
         let named = storage_of(&draft.current);
-        let sweeps = draft.current.version != draft.base.version && self.nothing_is_guarded().await;
+        let sweeps = draft.holds_definitions
+            && draft.current.version != draft.base.version
+            && self.nothing_is_guarded().await;
         let mut unused = match sweeps {
             true => Vec::from_iter(self.node.control.map().tables.keys().copied()),
             false => storage_of(&draft.base).into_iter().chain(draft.created.iter().copied()).collect(),
         };
         unused.retain(|id| *id != TableId::CATALOG && !named.contains(id));
-        let result = match self.save_draft(&draft).await {
+        let result = match self.save_draft(&mut draft).await {
             Ok(()) => self.txn.commit().await,
             Err(error) => {
                 self.txn.rollback().await;
@@ -198,7 +227,9 @@ impl Session {
         result
     }
 
-    async fn save_draft(&mut self, draft: &Draft) -> Result<()> {
+    async fn save_draft(&mut self, draft: &mut Draft) -> Result<()> {
+        let wait = self.patience();
+        draft.rebase(&self.node.store.lock_version(&mut self.txn, wait).await?)?;
         if !matches!(self.is_restoring(), Ok(true)) {
             store::check_size(&draft.base, &draft.current)?;
         }
@@ -252,19 +283,37 @@ impl Editor<'_> {
     /// Starts its edits afresh from the catalog as it is now, unless the transaction has leased that already.
     async fn lease_catalog(&mut self) -> Result<()> {
         let (wait, session) = (self.session.patience(), &mut *self.session);
-        if session.transaction.draft.is_none() {
-            let base = session.node.store.lock(&mut session.txn, wait).await?;
-            if !self.is_first
-                && session.transaction.catalog().is_some_and(|pinned| pinned.version != base.version)
-            {
-                return Err(error!(
-                    SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent change to the catalog"
-                ));
-            }
-            self.catalog = Catalog::clone(&base);
-            session.transaction.draft = Some(Draft { current: base.clone(), base, created: Vec::new() });
+        if session.transaction.draft.is_some() {
+            return Ok(());
         }
+        session.node.store.lock_definitions(&mut session.txn, wait).await?;
+        let base = session.node.store.refresh().await?;
+        self.start_draft(base, true)
+    }
+
+    /// The same, but it passes a transaction that holds the definitions. That one then commits after it.
+    async fn lease_to_revoke(&mut self) -> Result<()> {
+        let (wait, session) = (self.session.patience(), &mut *self.session);
+        if session.transaction.draft.is_some() {
+            return Ok(());
+        }
+        let (store, txn) = (&session.node.store, &mut session.txn);
+        let holds_definitions = match store.lock_definitions(txn, Wait::For(REVOKING_PATIENCE)).await {
+            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => false,
+            locked => locked.map(|()| true)?,
+        };
+        let base = store.lock_version(txn, wait).await?;
+        self.start_draft(base, holds_definitions)
+    }
+
+    fn start_draft(&mut self, base: Arc<Catalog>, holds_definitions: bool) -> Result<()> {
+        let transaction = &mut self.session.transaction;
+        if !self.is_first && transaction.catalog().is_some_and(|pinned| pinned.version != base.version) {
+            return Err(rebase::concurrent_change());
+        }
+        (self.catalog, self.base) = (Catalog::clone(&base), Some(base.clone()));
+        transaction.draft =
+            Some(Draft { current: base.clone(), base, created: Vec::new(), holds_definitions });
         Ok(())
     }
 
@@ -352,8 +401,8 @@ impl Editor<'_> {
     /// Makes the edits so far visible to the transaction's statements.
     fn publish(&mut self) {
         self.catalog.version += 1;
-        if let Some(draft) = &mut self.session.transaction.draft {
-            draft.current = Arc::new(self.catalog.clone());
+        if let Some((draft, base)) = self.session.transaction.draft.as_mut().zip(self.base.clone()) {
+            (draft.base, draft.current) = (base, Arc::new(self.catalog.clone()));
         }
     }
 

@@ -154,10 +154,8 @@ impl Session {
     /// A transaction that has a catalog of its own still gets the latest rights.
     pub fn follow_rights(&mut self) -> Result<()> {
         let transaction = &mut self.transaction;
-        if let Some(draft) = &transaction.draft {
-            if self.node.store.known().catalog.version > draft.base.version {
-                return Err(error!(SERIALIZATION_FAILURE, "the transaction lost its lease on the catalog"));
-            }
+        if let Some(draft) = &mut transaction.draft {
+            draft.rebase(&self.node.store.known().catalog)?;
         } else if let Some((pinned, rights_version)) = &mut transaction.pinned
             && let latest = &self.node.store.known().catalog
             && latest.version > *rights_version

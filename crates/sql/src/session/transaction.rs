@@ -61,7 +61,8 @@ pub struct Transaction {
 struct Savepoint {
     name: String,
     writes: lg_txn::Savepoint,
-    draft: Option<Arc<Catalog>>,
+    /// Its base, and what it was then.
+    draft: Option<(Arc<Catalog>, Arc<Catalog>)>,
     new_password: Option<Arc<Role>>,
     settings: Arc<Settings>,
     lasting_settings: Arc<Settings>,
@@ -294,7 +295,7 @@ impl Session {
         transaction.savepoints.push(Savepoint {
             name: name.into(),
             writes: self.txn.savepoint(),
-            draft: transaction.draft.as_ref().map(|draft| draft.current.clone()),
+            draft: transaction.draft.as_ref().map(|draft| (draft.base.clone(), draft.current.clone())),
             new_password: transaction.new_password.clone(),
             settings: self.settings.clone(),
             lasting_settings: transaction
@@ -322,7 +323,8 @@ impl Session {
         self.txn.rollback_to(savepoint.writes);
         transaction.new_password.clone_from(&savepoint.new_password);
         if let Some(draft) = &mut transaction.draft {
-            draft.current = savepoint.draft.as_ref().unwrap_or(&draft.base).clone();
+            (draft.base, draft.current) =
+                savepoint.draft.clone().unwrap_or_else(|| (draft.base.clone(), draft.base.clone()));
         }
         if let Some((_, lasting)) = &mut transaction.settings {
             (self.settings, *lasting) = (savepoint.settings.clone(), savepoint.lasting_settings.clone());
