@@ -37,6 +37,7 @@ impl Connection {
         self.session.begin_write("COPY FROM").await?;
         watch!(self).over(self.session.fix_snapshot()).await?;
         let (insert, columns) = self.plan_copy(table, columns)?;
+        watch!(self).over(self.session.txn.tighten_table_lock(insert.writing.stored.storage())).await?;
         let (options, context) = (Options::new(options, &columns, Direction::From)?, self.session.context());
         self.writer.copy_in(options.format == Format::Binary, columns.len());
         self.flush().await?;
