@@ -2,7 +2,8 @@
 //!
 //! Each epoch of each tablet has one log, on a group of six to eight stores. A record is coded 4+2,
 //! and is saved once its six shards are durable on six stores and every earlier record is saved. The
-//! other stores are spares, which take over the position of one that is late.
+//! other stores are spares, which take over the position of one that is late. The owner hears that a record
+//! is saved only once six stores durably know so, which lets a recovery tell a lost record from an unfinished one.
 //!
 //! Two quorums overlap. An owner has authority when three stores say that its log is unsealed, or six
 //! take an append; a successor seals all but two. So once a successor has read the log, its
@@ -38,7 +39,7 @@ pub struct Ticket(pub u64);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Progress {
-    /// Every payload up to here is durable in six shards on six stores.
+    /// Every payload up to here is durable in six shards on six stores, and six stores know that.
     pub saved: Lsn,
     /// For every ticket up to here, the log was found unsealed after the ticket was taken.
     pub confirmed: Ticket,

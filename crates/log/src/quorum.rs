@@ -1,8 +1,8 @@
 //! Where a sealed log ends.
 //!
-//! A record with four distinct shards is kept. One with fewer ends the log only if it cannot have been
-//! saved, which takes six: so we add every store whose lack of a shard proves nothing, and if that
-//! still makes fewer than six, nobody was ever told that the record was saved.
+//! A record with four distinct shards is kept. One with fewer ends the log only if its owner cannot have acted
+//! on it, which takes six stores that know it to be saved. So none may know that, and fewer than six may be
+//! stores whose ignorance proves nothing. An owner of format 1 needed only the six shards, so its shards count too.
 
 use bytes::Bytes;
 use lg_shard::coding::{self, SHARDS};
@@ -69,12 +69,13 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
         found.iter().for_each(|shard| distinct[usize::from(shard.position)] = Some(shard.bytes));
         let count = distinct.iter().flatten().count();
         if count < coding::DATA || coding::decode(distinct, found[0].len as usize, &mut payload).is_err() {
-            if record <= saved || count + unsure >= SHARDS {
+            let was_to_be_announced = found.iter().any(|shard| shard.flags & Shard::ANNOUNCED != 0);
+            if record <= saved || unsure + if was_to_be_announced { 0 } else { count } >= SHARDS {
                 return Err(delay);
             }
             break;
         }
-        if !found[0].continues {
+        if found[0].flags & Shard::CONTINUES == 0 {
             recovered.payloads.push((Lsn(record), std::mem::take(&mut payload).into()));
         }
     }
@@ -90,6 +91,10 @@ mod tests {
     /// Eight stores, of which the first six hold record 1. Each word is one store: `?` silent, `x` removed,
     /// or its standing (`i`, `r`, `l`), followed by the position of record 2 that it holds, if any.
     fn recover(stores: &str) -> Result<usize, Delay> {
+        recover_with(0, stores)
+    }
+
+    fn recover_with(flags: u8, stores: &str) -> Result<usize, Delay> {
         let coded = coding::Coded::new(b"12345678");
         let witness = |(index, word): (usize, &str)| {
             let mut page = Vec::new();
@@ -98,7 +103,7 @@ mod tests {
                 held.into_iter().filter_map(|(record, position)| Some((record, position?)))
             {
                 let bytes = coded.shard(position);
-                pack(&Shard { record, position: position as u8, continues: false, len: 8, bytes }, &mut page);
+                pack(&Shard { record, position: position as u8, flags, len: 8, bytes }, &mut page);
             }
             let sealed = |standing| {
                 Witness::Sealed(Holding { standing, saved: 0, trimmed: 0, pages: vec![page.into()] })
@@ -138,6 +143,12 @@ mod tests {
         assert_eq!(recover("r0 r1 r2 r r r r r"), Ok(1));
         assert_eq!(recover("r0 r1 r2 r r ? r r"), Err(Delay::Awaiting(nodes([5]))));
         assert_eq!(recover("r0 r1 r2 r r x r r"), Ok(1));
+    }
+
+    #[test]
+    fn only_a_record_of_format_1_waits_for_stores_that_may_have_its_other_shards() {
+        assert_eq!(recover("r0 r1 r2 r ? ? r r"), Err(Delay::Awaiting(nodes([4, 5]))));
+        assert_eq!(recover_with(Shard::ANNOUNCED, "r0 r1 r2 r ? ? r r"), Ok(1));
     }
 
     #[test]

@@ -74,6 +74,7 @@ impl Record {
         }
         let Body::Coded(shards) = &self.body else { unreachable!("it was just coded") };
         let bytes = shards.shard(position.into());
-        Shard { record, position, continues: self.continues, len: self.len as u32, bytes }
+        let flags = Shard::ANNOUNCED | if self.continues { Shard::CONTINUES } else { 0 };
+        Shard { record, position, flags, len: self.len as u32, bytes }
     }
 }

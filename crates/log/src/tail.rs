@@ -2,6 +2,9 @@
 //!
 //! A store has one position at a time, and counts only for that one. So when all six positions are
 //! acknowledged, six distinct stores hold six distinct shards.
+//!
+//! That alone leaves no trace: with three of those shards gone, the record looks like one that a power cut
+//! caught halfway. So it is reported only once six stores have been told, by the next append or by an empty one.
 
 use std::collections::VecDeque;
 
@@ -27,8 +30,7 @@ pub(crate) struct Tail {
     /// The seat that each position is being sent to.
     senders: [usize; SHARDS],
     saved: u64,
-    /// What was saved at the last scan, and when every member was last told.
-    scanned: u64,
+    /// Six stores durably know that the records up to here are saved.
     announced: u64,
     unsaved: VecDeque<Record>,
     unsaved_bytes: usize,
@@ -63,6 +65,9 @@ pub(crate) struct Seat {
     sent: u64,
     /// It holds its position of every unsaved record up to here.
     durable: u64,
+    /// How far it was told that the log is saved, and has made that durable.
+    saved_sent: u64,
+    saved_heard: u64,
     notice_sent: u64,
     notice_heard: u64,
     asked: Ticket,
@@ -71,7 +76,7 @@ pub(crate) struct Seat {
 
 /// What one request carried for one seat.
 pub(crate) enum Sent {
-    Append { term: u32, through: u64, notice: u64 },
+    Append { term: u32, through: u64, saved: u64, notice: u64 },
     Confirm(Ticket),
 }
 
@@ -95,7 +100,6 @@ impl Tail {
             seats: links.enumerate().map(seat).collect(),
             senders: std::array::from_fn(|position| position),
             saved: 0,
-            scanned: 0,
             announced: 0,
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
@@ -112,7 +116,7 @@ impl Tail {
     }
 
     pub fn reached(&self) -> (Lsn, Ticket) {
-        (Lsn(self.saved), self.confirmed)
+        (Lsn(self.announced), self.confirmed)
     }
 
     pub fn unsaved_bytes(&self) -> usize {
@@ -121,7 +125,7 @@ impl Tail {
 
     pub fn awaits(&self, kind: Kind) -> bool {
         match kind {
-            Kind::Append => !self.unsaved.is_empty(),
+            Kind::Append => self.announced < self.last(),
             Kind::Confirm => self.confirmed < self.wanted,
         }
     }
@@ -163,14 +167,14 @@ impl Tail {
     }
 
     pub fn publish_floor(&mut self) {
-        if let Some((_, floor)) = self.next_floor.take_if(|(after, _)| *after <= self.saved) {
+        if let Some((_, floor)) = self.next_floor.take_if(|(after, _)| *after <= self.announced) {
             let version = self.notice.version + 1;
             self.notice = Notice { version, floor, floor_version: version, ..self.notice };
         }
     }
 
     pub fn trim(&mut self, through: Lsn) {
-        invariant!(through.0 <= self.saved, "only saved records can be trimmed");
+        invariant!(through.0 <= self.announced, "only saved records can be trimmed");
         if through.0 > self.notice.trimmed {
             self.notice.trimmed = through.0;
             self.notice.version += 1;
@@ -181,27 +185,21 @@ impl Tail {
         self.pressed = self.last();
     }
 
-    /// Whether `seat` has yet to be sent a record that was pressed.
     pub fn presses(&self, seat: usize) -> bool {
-        self.seats[seat].sent.max(self.saved) < self.pressed && self.senders.contains(&seat)
+        self.owes(seat, self.pressed)
     }
 
-    pub fn has_unannounced(&self) -> bool {
-        self.announced < self.saved
-    }
-
-    /// Each append tells the stores what is saved, so only a log that has fallen quiet must say so apart.
-    /// Otherwise three old disks would make its last record look as if it had never been saved.
-    pub fn announce_if_quiet(&mut self) {
-        if std::mem::replace(&mut self.scanned, self.saved) == self.saved && self.has_unannounced() {
-            self.announced = self.saved;
-            self.notice.version += 1;
-        }
+    /// Whether `seat` has yet to be sent one of the records up to `through`, or word that it is saved.
+    fn owes(&self, seat: usize, through: u64) -> bool {
+        let Seat { sent, saved_sent, .. } = self.seats[seat];
+        (sent.max(self.saved) < through || saved_sent.max(self.announced) < through.min(self.saved))
+            && self.senders.contains(&seat)
     }
 
     /// Trims everything, saved or not.
     pub fn discard(&mut self) {
         (self.saved, self.unsaved, self.next_floor) = (self.last(), VecDeque::new(), None);
+        self.announced = self.saved;
         self.trim(Lsn(self.saved));
     }
 
@@ -243,10 +241,9 @@ impl Tail {
     }
 
     pub fn has_more_for(&self, seat: usize, kind: Kind) -> bool {
-        let Seat { sent, notice_sent, asked, .. } = self.seats[seat];
-        let has_records = || sent.max(self.saved) < self.last() && self.senders.contains(&seat);
+        let Seat { notice_sent, asked, .. } = self.seats[seat];
         match kind {
-            Kind::Append => notice_sent < self.notice.version || has_records(),
+            Kind::Append => notice_sent < self.notice.version || self.owes(seat, self.last()),
             Kind::Confirm => asked.max(self.confirmed) < self.wanted,
         }
     }
@@ -279,20 +276,21 @@ impl Tail {
             &Append { log: self.id, origin: &self.origin, saved: self.saved, trimmed, floor, fences, shards },
             request,
         );
-        seat.notice_sent = version;
-        Sent::Append { term: seat.term, through: seat.sent, notice: version }
+        (seat.saved_sent, seat.notice_sent) = (self.saved, version);
+        Sent::Append { term: seat.term, through: seat.sent, saved: self.saved, notice: version }
     }
 
     pub fn succeeded(&mut self, seat: usize, sent: Sent) {
         let (last, seat) = (self.last(), &mut self.seats[seat]);
         match sent {
-            Sent::Append { term, through, notice } => {
+            Sent::Append { term, through, saved, notice } => {
                 invariant!(through <= last, "record {through} was acknowledged, in a log of {last}");
-                seat.notice_heard = notice;
+                (seat.saved_heard, seat.notice_heard) = (saved, notice);
                 if seat.term == term {
                     seat.durable = through;
                 }
                 self.advance_saved();
+                self.advance_announced();
             }
             Sent::Confirm(ticket) => {
                 invariant!(ticket <= self.wanted, "a confirmation came before it was wanted");
@@ -305,7 +303,10 @@ impl Tail {
     pub fn failed(&mut self, seat: usize, kind: Kind) {
         let seat = &mut self.seats[seat];
         match kind {
-            Kind::Append => (seat.sent, seat.notice_sent) = (seat.durable, seat.notice_heard),
+            Kind::Append => {
+                (seat.sent, seat.saved_sent, seat.notice_sent) =
+                    (seat.durable, seat.saved_heard, seat.notice_heard)
+            }
             Kind::Confirm => seat.asked = seat.confirmed,
         }
     }
@@ -325,6 +326,12 @@ impl Tail {
             "record {saved} counts as saved on {stores} stores"
         );
         self.saved = saved;
+    }
+
+    fn advance_announced(&mut self) {
+        let mut heard: SmallVec<[u64; 8]> = self.seats.iter().map(|seat| seat.saved_heard).collect();
+        heard.sort_unstable();
+        self.announced = self.announced.max(heard.into_iter().nth_back(SHARDS - 1).unwrap_or(0));
     }
 
     /// Whether every ticket will be confirmed if those who were asked answer.

@@ -20,7 +20,7 @@ use crate::{Health, Progress};
 
 /// With three in flight to each of five stores, a large payload queues for 8 ms on a 1 Gbit/s link.
 const REQUEST_BYTES: usize = 64 << 10;
-/// How often logs are checked for being stuck or quiet, while any has work waiting.
+/// How often logs are checked for being stuck, while any has work waiting.
 const SCAN_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) type Observer = Arc<dyn Fn(&Progress) + Send + Sync>;
@@ -229,7 +229,7 @@ impl Writer {
             log.touched = false;
             log.plan(key, &mut self.links, any_late);
             actions.reports.extend(log.report());
-            if log.is_waiting() || log.owes_news() {
+            if log.is_waiting() {
                 self.next_scan.get_or_insert(now + SCAN_EVERY);
             }
         }
@@ -334,10 +334,6 @@ impl OwnedLog {
         !self.monitor.has_ended() && Kind::ALL.iter().any(|&kind| self.tail.awaits(kind))
     }
 
-    fn owes_news(&self) -> bool {
-        !self.monitor.has_ended() && self.tail.has_unannounced()
-    }
-
     fn consult(&mut self, map: &ClusterMap) {
         self.monitor.consult(map);
         let LogId { tablet, epoch } = self.tail.id();
@@ -376,8 +372,7 @@ impl OwnedLog {
     /// Returns whether it needs a poll.
     fn scan(&mut self, links: &Slab<Link>) -> bool {
         let (saved, confirmed) = self.tail.reached();
-        let (mut stuck, owed_news) = (None, self.owes_news());
-        self.tail.announce_if_quiet();
+        let mut stuck = None;
         for (kind, reached) in [(Kind::Confirm, confirmed.0), (Kind::Append, saved.0)] {
             if self.monitor.scan(kind as usize, self.tail.awaits(kind).then_some(reached)) {
                 let troubles = self.tail.seats.iter().map(|seat| &links[seat.link]).filter_map(|link| {
@@ -392,7 +387,7 @@ impl OwnedLog {
         let is_full = || self.tail.seats.iter().filter(has_room).count() < SHARDS;
         self.monitor
             .set_stuck(stuck.map(|why| if is_full() { Health::Full(why) } else { Health::Stuck(why) }));
-        self.is_waiting() || owed_news
+        self.is_waiting()
     }
 
     fn report(&mut self) -> Option<(Observer, Progress)> {

@@ -259,11 +259,25 @@ async fn three_old_disks_are_noticed_after_a_single_write() {
     sleep(SECOND).await;
     let images = [1, 2, 3].map(|id| cluster.disk(id).image());
     owned.save("second".into(), &[]).await.unwrap();
-    sleep(SECOND / 4).await;
+    (1..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+    (1..=8).for_each(|id| cluster.disk(id).crash());
     for id in 1..=8 {
         cluster.restart(id, images.get(usize::from(id) - 1).cloned()).await;
     }
     assert!(matches!(cluster.delay(8).await, Delay::Lost(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_a_power_cut_caught_halfway_waits_for_no_node_that_is_away() {
+    let mut cluster = Cluster::start(15, 8).await;
+    let owned = cluster.open(1).await;
+    (4..=8).for_each(|id| cluster.network.crash(NodeId(id)));
+    owned.log.append("unsaved".into(), &[]);
+    sleep(SECOND).await;
+    for id in [1, 2, 3, 4, 7, 8] {
+        cluster.restart(id, None).await;
+    }
+    assert_eq!(timeout(SECOND, cluster.recover(8)).await.unwrap(), ["first"]);
 }
 
 /// The six that answer hold three shards, as they would if the record had never been saved.
@@ -433,7 +447,8 @@ async fn no_request_waits_a_round_trip_for_the_one_before() {
     owned.until(|progress| progress.confirmed >= ticket).await.unwrap();
     assert!(start.elapsed() < ONE_ROUND, "confirmed after {:?}", start.elapsed());
     owned.until(|progress| progress.saved >= lsn).await.unwrap();
-    assert!(start.elapsed() < ONE_ROUND, "saved after {:?}", start.elapsed());
+    // One round for the shards, and one to say that they are all there.
+    assert!(start.elapsed() < 2 * ONE_ROUND, "saved after {:?}", start.elapsed());
 }
 
 /// Stores stall and connections break at random, so positions change hands again and again. Then the

@@ -37,7 +37,7 @@ async fn write(from: &Node, info: &TabletInfo, boot: BootId, fence: Fence, floor
         trimmed: 0,
         floor: &floor.as_ref().map(packed).unwrap_or_default(),
         fences: &packed(&fence),
-        shards: &packed(&Shard { record: 1, position: 0, continues: false, len: 4, bytes: b"x" }),
+        shards: &packed(&Shard { record: 1, position: 0, flags: 0, len: 4, bytes: b"x" }),
     };
     from.net
         .call(STORE, Lane::Commit, &Appends { boot, presses: false, appends: packed(&append).into() })

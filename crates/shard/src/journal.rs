@@ -12,7 +12,7 @@ use crate::disk::BLOCK;
 use crate::protocol::pack;
 
 const MAGIC: [u8; 4] = *b"LGJF";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const HEADER_BYTES: usize = 40;
 
 #[derive(Clone, Debug)]
@@ -57,8 +57,8 @@ impl Frame {
         if size > data.len() || crc32fast::hash(&data[8..HEADER_BYTES + len]) != checksum {
             return Ok(None);
         }
-        if version != VERSION {
-            let message = format!("the journal has format {version}, and this program reads {VERSION}");
+        if !(1..=VERSION).contains(&version) {
+            let message = format!("the journal has format {version}, and this program reads 1 to {VERSION}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(Some(Frame { salt, number, oldest, blocks: data.slice(..size), len }))
@@ -195,9 +195,9 @@ mod tests {
     fn a_later_format_is_refused_by_name() {
         let frame = frame();
         let mut blocks = frame.blocks.to_vec();
-        blocks[12] = 2;
+        blocks[12] = 3;
         let checksum = crc32fast::hash(&blocks[8..HEADER_BYTES + frame.len]);
         blocks[4..8].copy_from_slice(&checksum.to_le_bytes());
-        assert!(Frame::parse(&blocks.into()).unwrap_err().to_string().contains("format 2"));
+        assert!(Frame::parse(&blocks.into()).unwrap_err().to_string().contains("format 3"));
     }
 }

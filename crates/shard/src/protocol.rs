@@ -62,12 +62,19 @@ pub struct Shard<'a> {
     /// Records count from 1 in each log.
     pub record: u64,
     pub position: u8,
-    /// The payload goes on in the next record.
-    pub continues: bool,
+    /// [`Shard::CONTINUES`] and [`Shard::ANNOUNCED`].
+    pub flags: u8,
     /// The record's length before coding.
     pub len: u32,
     #[serde(serialize_with = "as_bytes")]
     pub bytes: &'a [u8],
+}
+
+impl Shard<'_> {
+    /// The payload goes on in the next record.
+    pub const CONTINUES: u8 = 1;
+    /// Its owner acts on the record only once six stores know it to be saved. Shards from format 1 lack this.
+    pub const ANNOUNCED: u8 = 2;
 }
 
 /// News of one log.

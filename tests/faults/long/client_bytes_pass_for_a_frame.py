@@ -19,7 +19,7 @@ CONTROL = bool(os.environ.get("CONTROL"))
 
 def value():
     """An empty frame, as docs/formats/journal.md lays it out, over and over. The odd length tries every alignment."""
-    rest = struct.pack("<IIQQQ", 0, 1 if CONTROL else 2, 0, 0, 0)
+    rest = struct.pack("<IIQQQ", 0, 1 if CONTROL else 99, 0, 0, 0)
     return b"LGJF" + struct.pack("<I", zlib.crc32(rest)) + rest + b"."
 
 

@@ -72,7 +72,7 @@ fn scrubber(disk: &Arc<MemoryDisk>, spares: watch::Sender<crate::ring::Spares>) 
 
 #[tokio::test(start_paused = true)]
 async fn a_clients_bytes_pass_for_no_frame_of_any_version() {
-    for version in [1, 2] {
+    for version in [1, 2, 3] {
         let disk = journal().await;
         put(&disk, USED, 8, of_version(version, frame(0, 9))).await;
         put(&disk, SPARE, 1, of_version(version, frame(0, 9))).await;
@@ -89,8 +89,8 @@ async fn a_clients_bytes_pass_for_no_frame_of_any_version() {
 async fn a_true_frame_of_a_later_version_stops_the_start() {
     for (name, block, salt) in [(USED, 6, SALT), (SPARE, 0, SALT + 1)] {
         let disk = journal().await;
-        put(&disk, name, block, of_version(2, frame(salt, 4))).await;
-        assert!(open(&disk).await.err().unwrap().to_string().contains("format 2"));
+        put(&disk, name, block, of_version(3, frame(salt, 4))).await;
+        assert!(open(&disk).await.err().unwrap().to_string().contains("format 3"));
     }
 }
 

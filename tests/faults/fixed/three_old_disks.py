@@ -1,6 +1,6 @@
 """Three nodes come back on older copies of their disks. The last acknowledged write vanishes with no error, and
 `status` is healthy. Three are past the promise, so the rows may be unreadable, but the loss may not be silent.
-(It is noticed unless the nodes die within 200 ms of the write, as they do here.)"""
+The nodes die the moment that the write returns."""
 
 import asyncio
 import os
