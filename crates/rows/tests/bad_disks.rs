@@ -101,3 +101,41 @@ async fn a_scrub_finds_rot_under_the_cache() {
     cluster.settle(5).await;
     assert_eq!((cluster.nodes[&holders[0]].0.meters.shards_damaged.get(), cluster.trouble()), (1, None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_does_not_forget_damage() {
+    let (mut cluster, _, holders) = loaded().await;
+    holders.iter().for_each(|node| _ = cluster.disks[node].corrupt("segments/").unwrap());
+    cluster.settle(8).await;
+    assert!(cluster.trouble().unwrap().contains("cannot be read"));
+    for &node in &holders {
+        cluster.kill(node);
+        cluster.boot(node).await;
+    }
+    for _ in 0..5 {
+        assert!(cluster.trouble().is_some());
+        cluster.settle(1).await;
+    }
+    // A store that had forgotten would have found it anew.
+    assert!(holders.iter().all(|node| cluster.nodes[node].0.meters.shards_damaged.get() == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_gets_round_in_spite_of_restarts() {
+    let (mut cluster, mut table) = (Cluster::start(9, Config::tiny()).await, Table::new());
+    cluster.load(0..8000, &mut table).await;
+    cluster.settle(20).await;
+    let disk = cluster.disks[&STORE].clone();
+    let names = files(&disk).await;
+    cluster.kill(STORE);
+    names.iter().for_each(|name| _ = disk.corrupt(name).unwrap());
+    // Each run has time for about eight files, once it has begun.
+    let mut found = 0;
+    for run in 0..names.len() / 3 {
+        cluster.boot(STORE).await;
+        tokio::time::sleep(if run == 0 { SECOND * 7 / 10 } else { SECOND / 5 }).await;
+        found += cluster.nodes[&STORE].0.meters.shards_damaged.get();
+        cluster.kill(STORE);
+    }
+    assert!(found as usize >= names.len() - 8, "{found} of {}", names.len());
+}

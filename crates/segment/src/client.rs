@@ -60,13 +60,17 @@ impl Segments {
         let (store, notices) = Store::start(host.clone(), &net, disk, control.clone(), &config).await?;
         let damage_reports = Arc::new(AtomicU64::new(0));
         let reports = damage_reports.clone();
-        net.serve(move |_, Damaged, _| _ = reports.fetch_add(1, Relaxed));
+        net.serve(move |_, Damaged, responder| {
+            reports.fetch_add(1, Relaxed);
+            responder.reply(&());
+        });
 
         let upkeep = Upkeep {
             store: store.clone(),
             net: net.clone(),
             control: control.clone(),
             config: config.clone(),
+            untold: Default::default(),
         };
         let mut tasks = JoinSet::new();
         tasks.spawn(async move {

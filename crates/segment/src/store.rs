@@ -3,6 +3,7 @@
 //! Every copy that is ever written gets a file name of its own. So deleting a copy that nobody wanted
 //! a moment ago cannot remove one that a repair has written since.
 
+mod notes;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -84,15 +85,19 @@ impl Store {
         let (reads, writes) = (Arc::new(Semaphore::new(MAX_READS)), Semaphore::new(MAX_WRITES));
         let files = ArcSwap::default();
         let store = Arc::new(Store { host, disk, control, files, indexes, suspects, reads, writes });
-        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        let (mut copies, mut damaged) = (BTreeMap::<_, Vec<_>>::new(), store.noted_damage().await);
         for file in store.disk.list(DIR).await.map_err(disk_error)? {
             let name = format!("{DIR}/{}", file.name);
             if name.ends_with(".new") {
                 store.delete(&name).await;
             } else if let Some((table, shard)) = parse_name(&file.name) {
-                let file = Stored { name, table, shard, damaged: false.into(), range: OnceLock::new() };
+                let damaged = damaged.remove(&name).into();
+                let file = Stored { name, table, shard, damaged, range: OnceLock::new() };
                 copies.entry(shard).or_default().push(file);
             }
+        }
+        for gone in damaged {
+            store.note_damage(&gone, false).await;
         }
         for copies in copies.into_values() {
             store.add(store.choose(copies).await?).await;
@@ -106,7 +111,7 @@ impl Store {
     async fn choose(&self, mut copies: Vec<Stored>) -> Result<Stored> {
         if copies.len() > 1 {
             for copy in &copies {
-                copy.damaged.store(copy.verify(&*self.disk, Duration::ZERO).await.is_err(), Relaxed);
+                self.set_damaged(copy, copy.verify(&*self.disk, Duration::ZERO).await.is_err()).await;
             }
             copies.sort_by_key(|copy| copy.damaged.load(Relaxed));
         }
@@ -224,6 +229,9 @@ impl Store {
         });
         self.indexes.remove(&file.shard);
         self.delete(&file.name).await;
+        if file.damaged.load(Relaxed) {
+            self.note_damage(&file.name, false).await;
+        }
     }
 
     async fn delete(&self, name: &str) {

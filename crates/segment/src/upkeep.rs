@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lg_mux::{Lane, Net};
-use lg_types::KeyRange;
 use lg_types::cluster::Control;
-use tokio::sync::mpsc;
+use lg_types::{KeyRange, NodeId};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::protocol::{Damaged, InUse};
@@ -37,23 +37,36 @@ pub(crate) struct Upkeep {
     pub net: Net,
     pub control: Arc<dyn Control>,
     pub config: Config,
+    /// The owners that have yet to hear of a change in what is damaged.
+    pub untold: watch::Sender<BTreeSet<NodeId>>,
 }
 
 impl Upkeep {
     pub async fn scrub_forever(&self) {
         let passes = async {
-            sleep(self.config.scrub_rest / 6).await;
-            // Or a node that restarts more often than a pass takes would never reach its last files.
-            let start = ShardRef { segment: SegmentId(self.store.host.random()), position: 0 };
+            let mut unfinished = self.store.scrub_position().await;
+            if unfinished.is_none() {
+                sleep(self.config.scrub_rest / 6).await;
+            }
             loop {
-                let files = self.store.files.load_full();
-                for (&shard, _) in files.range(start..).chain(files.range(..start)) {
-                    self.scrub(shard, SCRUB_PAUSE).await;
-                }
+                self.scrub_from(unfinished.take().unwrap_or(SegmentId(0))).await;
                 sleep(self.config.scrub_rest).await;
             }
         };
-        futures::future::join(passes, self.check_damaged_forever()).await;
+        futures::future::join3(passes, self.check_damaged_forever(), self.tell_owners_forever()).await;
+    }
+
+    /// Notes how far it has come, or a node that restarts more often than a pass takes would never finish one.
+    async fn scrub_from(&self, segment: SegmentId) {
+        let (files, mut noted) = (self.store.files.load_full(), Instant::now());
+        for (&shard, _) in files.range(ShardRef { segment, position: 0 }..) {
+            if noted.elapsed() >= self.config.scrub_rest / 30 {
+                self.store.set_scrub_position(Some(shard.segment)).await;
+                noted = Instant::now();
+            }
+            self.scrub(shard, SCRUB_PAUSE).await;
+        }
+        self.store.set_scrub_position(None).await;
     }
 
     /// What made a file unreadable may have passed, and a segment that lacks three shards gets no repair.
@@ -84,7 +97,7 @@ impl Upkeep {
         let Some(file) = current() else { return };
         let verdict = file.verify(&*self.store.disk, pause).await;
         let is_current = current().is_some_and(|current| Arc::ptr_eq(&current, &file));
-        if !is_current || file.damaged.swap(verdict.is_err(), Relaxed) == verdict.is_err() {
+        if !is_current || !self.store.set_damaged(&file, verdict.is_err()).await {
             return;
         }
         match verdict {
@@ -95,9 +108,24 @@ impl Upkeep {
             }
         }
         let (map, range) = (self.control.map(), self.range(&file).await);
-        let owners: BTreeSet<_> =
-            map.tablets_in(file.table, &range).map(|tablet| tablet.owner.node).collect();
-        owners.into_iter().for_each(|owner| self.net.notify(owner, Lane::Commit, &Damaged));
+        let owners = map.tablets_in(file.table, &range).map(|tablet| tablet.owner.node);
+        self.untold.send_modify(|untold| untold.extend(owners));
+    }
+
+    /// An owner that missed the news would call its tablets healthy until its next audit.
+    async fn tell_owners_forever(&self) {
+        let mut news = self.untold.subscribe();
+        while news.wait_for(|untold| !untold.is_empty()).await.is_ok() {
+            let tell = |owner| async move {
+                let answer = timeout(OWNER_PATIENCE, self.net.call(owner, Lane::Commit, &Damaged)).await;
+                // A dead owner's successor asks for itself.
+                if !matches!(answer, Ok(Ok(()))) && self.control.map().state(owner).is_live() {
+                    sleep(SWEEP_PAUSE).await;
+                    self.untold.send_modify(|untold| _ = untold.insert(owner));
+                }
+            };
+            futures::future::join_all(self.untold.send_replace(BTreeSet::new()).into_iter().map(tell)).await;
+        }
     }
 
     /// A file whose label is damaged could belong anywhere in its table.
