@@ -64,14 +64,27 @@ impl Delta {
 impl Edit {
     pub fn apply(&self, map: &mut ClusterMap) {
         match self {
-            Edit::Node(node) => drop(map.nodes.insert(node.id, node.clone())),
+            Edit::Node(node) => {
+                if map.nodes.insert(node.id, node.clone()).is_none() {
+                    map.joined.insert(node.id, map.version);
+                }
+            }
             Edit::Tablet(tablet) => {
                 let tablets = map.tables.entry(tablet.table).or_default();
                 let covered = tablets.range::<_, Key>(&tablet.range).skip(1).map(|(start, _)| start.clone());
                 covered.collect::<Vec<_>>().iter().for_each(|start| drop(tablets.remove(start)));
-                tablets.insert(tablet.range.start.clone(), tablet.clone());
+                let before = tablets.insert(tablet.range.start.clone(), tablet.clone());
+                if tablet.is_open() {
+                    map.closed.remove(&tablet.id);
+                } else if before.is_none_or(|before| before.is_open()) {
+                    map.closed.insert(tablet.id, map.version);
+                }
             }
-            Edit::DropTable(table) => drop(map.tables.remove(table)),
+            Edit::DropTable(table) => {
+                for tablet in map.tables.remove(table).unwrap_or_default().values() {
+                    map.closed.remove(&tablet.id);
+                }
+            }
             Edit::Voters(voters) => map.voters.clone_from(voters),
             Edit::Cluster(cluster) => map.cluster = Some(*cluster),
         }

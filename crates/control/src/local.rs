@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use lg_types::cluster::{
-    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodePlan, NodeState, TabletReport,
-    Wish,
+    ClusterMap, Command, Control, ControlUnavailable, Health, NodeInfo, NodePlan, NodeState, TabletInfo,
+    TabletReport, Wish,
 };
 use lg_types::{Host, NodeId, TabletId, Timestamp, YEAR};
 use parking_lot::Mutex;
@@ -115,7 +115,7 @@ impl LocalCluster {
     /// What the owners last reported of their tablets.
     pub fn reports(&self) -> BTreeMap<TabletId, TabletReport> {
         let (map, nodes) = (self.map(), self.0.nodes.lock());
-        let report = |tablet: &Arc<lg_types::cluster::TabletInfo>| {
+        let report = |tablet: &Arc<TabletInfo>| {
             Some((tablet.id, nodes[&tablet.owner.node].report.lock().get(&tablet.id)?.clone()))
         };
         map.tablets().filter_map(report).collect()
@@ -171,6 +171,10 @@ impl Control for LocalControl {
 
     async fn reports(&self) -> Result<BTreeMap<TabletId, TabletReport>, ControlUnavailable> {
         Ok(self.reach().await?.reports())
+    }
+
+    async fn report_of(&self, tablet: &TabletInfo) -> Option<TabletReport> {
+        LocalCluster(self.cluster.upgrade()?).reports().remove(&tablet.id)
     }
 
     async fn health(&self) -> Result<Health, ControlUnavailable> {

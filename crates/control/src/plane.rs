@@ -9,7 +9,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lg_mux::{Lane, Net, NetError};
 use lg_shard::Disk;
-use lg_types::cluster::{ClusterMap, Command, Control, ControlUnavailable, Health, NodeState, Wish};
+use lg_types::cluster::{
+    ClusterMap, Command, Control, ControlUnavailable, Health, NodeState, TabletInfo, TabletReport, Wish,
+};
 use lg_types::{BootId, Host, NodeId, TableId, TabletId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -19,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::feed::Feed;
 use crate::identity::Identity;
 use crate::protocol::{
-    Answer, Ask, Condition, Recency, Reign, Reports, Request, Survey, WhichCluster, Wished,
+    Answer, Ask, Condition, Recency, Reign, ReportOf, Reports, Request, Survey, WhichCluster, Wished,
 };
 use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::Reporter;
@@ -86,7 +88,7 @@ impl Plane {
         net.serve(move |_, WhichCluster, responder| responder.reply(&identity.get()));
         let fatal = watch::Sender::default();
         let voter =
-            Voter::open(host.clone(), net.clone(), disk, feed.clone(), &config.seeds, fatal.clone()).await?;
+            Voter::open(host.clone(), net.clone(), disk, feed.clone(), &config, fatal.clone()).await?;
         let reporter = Reporter::new(feed.clone());
         reporter.serve(host.clone(), &net, &voter, Condition::default);
         let (route, tasks) = Default::default();
@@ -324,6 +326,11 @@ impl Control for Plane {
 
     async fn reports(&self) -> Result<Reports, ControlUnavailable> {
         Ok(self.survey(Recency::SinceVersion).await?.reports)
+    }
+
+    async fn report_of(&self, tablet: &TabletInfo) -> Option<TabletReport> {
+        let report = self.net.call(tablet.owner.node, Lane::Lease, &ReportOf(tablet.id));
+        timeout(ASK_TIMEOUT, report).await.ok()?.ok()?
     }
 
     async fn health(&self) -> Result<Health, ControlUnavailable> {

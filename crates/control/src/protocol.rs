@@ -36,9 +36,14 @@ calls! {
     0x205 Inspect => Inspected,
     0x206 Alarm => (),
     0x207 WhichCluster => Option<ClusterId>,
+    0x20d ReportOf => Option<TabletReport>,
     0x20e PingFor => Pong,
     0x20f Wished => (),
 }
+
+/// Asks an owner about one of its tablets.
+#[derive(Serialize, Deserialize)]
+pub struct ReportOf(pub TabletId);
 
 /// Who leads. A later leader compares higher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::feed::Feed;
-use crate::protocol::{Condition, Inspect, Inspected, Recency, Reports};
+use crate::protocol::{Condition, Inspect, Inspected, Recency, ReportOf, Reports};
 use crate::raft::Voter;
 use crate::vitals::Vitals;
 
@@ -39,7 +39,11 @@ impl Reporter {
         condition: impl Fn() -> Condition + Send + Sync + 'static,
     ) {
         let (maps, latest, condition) = (self.feed.watch(), self.latest.subscribe(), Arc::new(condition));
-        let voter = voter.clone();
+        let (voter, reports) = (voter.clone(), latest.clone());
+        net.serve(move |_, ReportOf(tablet), responder| {
+            let report = reports.borrow().1.get(&tablet).cloned();
+            responder.reply(&report);
+        });
         net.serve::<Inspect>(move |_, Inspect { version, tablets }, responder| {
             let (mut maps, mut latest) = (maps.clone(), latest.clone());
             let (host, voter, condition) = (host.clone(), voter.clone(), condition.clone());

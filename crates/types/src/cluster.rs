@@ -26,6 +26,10 @@ pub struct ClusterMap {
     pub cluster: Option<ClusterId>,
     /// The latest, oldest first.
     pub eras: Vec<Era>,
+    /// The version that each node first joined. Nodes from before journal format 3 may be missing.
+    pub joined: OrdMap<NodeId, u64>,
+    /// For each tablet that is not open, the version since which it has not been. Older ones may be missing too.
+    pub closed: OrdMap<TabletId, u64>,
 }
 
 /// The versions of the map from one cold start to the next.
@@ -193,11 +197,25 @@ pub struct TabletReport {
     /// A save or a takeover has been waiting on stores for over a second. If control believes that
     /// enough of them are up, it blames the owner's links and gives the tablet to another node.
     pub stalled: bool,
+    pub service: Service,
     /// Stores that hold shards of its segments. `None` until it has opened, and has checked on them.
     pub stores: Option<Vec<NodeId>>,
     /// The most shards of one of its segments that one machine holds.
     pub crowding: usize,
     pub loss: Option<Loss>,
+}
+
+/// What a request that waits at a tablet's owner can expect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    #[default]
+    Running,
+    /// It is being taken over, with no obstacle so far.
+    Opening,
+    /// It cannot open, save, or finish a move or a split.
+    Stopped,
+    /// The same, for want of room on its stores' disks.
+    Full,
 }
 
 /// The state of the whole cluster, gathered from every owner.
@@ -238,6 +256,9 @@ pub trait Control: Send + Sync + 'static {
 
     /// Every owner's latest account of its tablets.
     async fn reports(&self) -> Result<BTreeMap<TabletId, TabletReport>, ControlUnavailable>;
+
+    /// One owner's latest account of one tablet, if it answers soon and has one. This needs no leader.
+    async fn report_of(&self, tablet: &TabletInfo) -> Option<TabletReport>;
 
     async fn health(&self) -> Result<Health, ControlUnavailable>;
 }
@@ -304,6 +325,11 @@ impl ClusterMap {
     /// Whether the node may be given a new shard.
     pub fn takes_shards(&self, node: &NodeInfo) -> bool {
         node.state.is_live() && (node.plan != NodePlan::Leave || self.is_short_handed())
+    }
+
+    /// Whether the tablet has not been open since before the node joined, and so can have put nothing on it.
+    pub fn was_closed_before(&self, tablet: &TabletInfo, node: NodeId) -> bool {
+        !tablet.is_open() && self.closed.get(&tablet.id) < self.joined.get(&node)
     }
 
     /// The tablet that holds `key`.

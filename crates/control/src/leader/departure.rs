@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_types::cluster::{ClusterMap, NodeInfo, NodePlan, NodeState, TabletInfo};
-use lg_types::{Epoch, NodeId, TabletId};
+use lg_types::NodeId;
+use lg_types::cluster::{ClusterMap, NodeInfo, NodePlan, NodeState};
 use tokio::time::{Instant, sleep};
 
 use super::census::Census;
@@ -29,17 +29,6 @@ pub struct Departures {
     down_since: BTreeMap<NodeId, Instant>,
     /// Removed nodes that have started again, and wait to hear whether their shards are wanted.
     returned: BTreeSet<NodeId>,
-    /// For each node that has joined under this leader.
-    closed_before: BTreeMap<NodeId, Arc<Closed>>,
-    last_map: Option<ClusterMap>,
-}
-
-/// The tablets that were not open, each with the epoch of its log. While that is still its log, it cannot
-/// name a node that joined later.
-type Closed = BTreeMap<TabletId, Option<Epoch>>;
-
-fn log_epoch(tablet: &TabletInfo) -> Option<Epoch> {
-    tablet.log.as_ref().map(|log| log.epoch)
 }
 
 #[derive(Clone)]
@@ -52,7 +41,6 @@ struct Proof {
     tablets: Option<Unsettled>,
     /// Some tablet is known to have a use for it.
     is_wanted: bool,
-    closed_before: Arc<Closed>,
 }
 
 /// How far it is proved that nothing depends on a node.
@@ -89,8 +77,7 @@ impl Proof {
         }
         self.is_wanted = false;
         self.tablets.get_or_insert_with(|| Unsettled::everything(map)).narrow(map, |tablet| {
-            let is_older = self.closed_before.get(&tablet.id) == Some(&log_epoch(tablet));
-            let depends = census.depends(tablet, id).or(is_older.then_some(false));
+            let depends = census.depends(tablet, id).or(map.was_closed_before(tablet, id).then_some(false));
             self.is_wanted |= depends == Some(true);
             depends == Some(false)
         });
@@ -107,18 +94,8 @@ impl Departures {
         self.returned.insert(node);
     }
 
-    fn note_newcomers(&mut self, map: &ClusterMap) {
-        let before = self.last_map.replace(map.clone());
-        let Some(before) = before.filter(|before| before.nodes.len() < map.nodes.len()) else { return };
-        let closed = before.tablets().filter(|tablet| !tablet.is_open());
-        let closed: Arc<Closed> = Arc::new(closed.map(|tablet| (tablet.id, log_epoch(tablet))).collect());
-        let newcomers = map.nodes.keys().filter(|node| !before.nodes.contains_key(*node));
-        self.closed_before.extend(newcomers.map(|node| (*node, closed.clone())));
-    }
-
     /// Keeps a proof for each node that should have one, and returns those that are to go once it is done.
     fn review(&mut self, map: &ClusterMap, remove_after: Duration, now: Instant) -> Vec<Arc<NodeInfo>> {
-        self.note_newcomers(map);
         let in_state = |state| map.nodes.values().filter(move |node| node.state == state);
         let (up, down) = (in_state(NodeState::Up).count(), in_state(NodeState::Down).count());
         // Many away at once looks like an outage that will end, and a small cluster has nowhere to rebuild.
@@ -138,14 +115,7 @@ impl Departures {
         let mut earlier = std::mem::take(&mut self.proofs);
         for node in map.nodes.values().filter(needs_proof) {
             let begun = earlier.remove(&node.id).filter(|proof| Arc::ptr_eq(&proof.node, node));
-            let closed_before = self.closed_before.get(&node.id).cloned().unwrap_or_default();
-            let new = || Proof {
-                node: node.clone(),
-                writers: None,
-                tablets: None,
-                is_wanted: false,
-                closed_before,
-            };
+            let new = || Proof { node: node.clone(), writers: None, tablets: None, is_wanted: false };
             self.proofs.insert(node.id, begun.unwrap_or_else(new));
         }
         map.nodes.values().filter(|node| is_due(node)).cloned().collect()

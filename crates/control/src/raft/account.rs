@@ -32,6 +32,8 @@ pub struct Account {
     /// As of the end of its log. A voter may have been declared lost, and not yet replaced.
     pub written_off: BTreeSet<NodeId>,
     pub verdicts: Verdicts,
+    /// Where the nodes that have just polled it say that they listen. A log has only their addresses of old.
+    pub pollers: Addresses,
 }
 
 /// What the node's stores found on its disk.
@@ -59,7 +61,7 @@ impl Voter {
         (cluster.is_some() || has_joined || has_shards || !applied.nodes.is_empty()).then_some(marks)
     }
 
-    pub(super) fn account(&self, verdicts: Verdicts) -> Account {
+    pub(super) fn account(&self, verdicts: Verdicts, pollers: Addresses) -> Account {
         let (leading, applied, marks) = (self.is_followed(), self.machine.map(), self.marks());
         let seen = self.feed.seen();
         self.journal.read(|saved| {
@@ -95,6 +97,7 @@ impl Voter {
                     .map(|(id, _)| id)
                     .collect(),
                 verdicts,
+                pollers,
             }
         })
     }

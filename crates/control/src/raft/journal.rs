@@ -269,8 +269,8 @@ impl Saved {
             saved.apply(postcard::from_bytes(&record).map_err(io::Error::other)?);
         }
         if let Some((_, map)) = saved.snapshot.as_mut().filter(|_| version < VERSION) {
-            // Each version has given the map a last field: its cluster, and its eras. A zero is none.
-            *map = [map, &[0, 0][version as usize - 1..]].concat().into();
+            // Each version has added to the map's end: its cluster, and then three collections. A zero is none.
+            *map = [map, &[0, 0, 0, 0][version as usize - 1..]].concat().into();
         }
         Ok((saved, bytes.is_empty() && version == VERSION))
     }

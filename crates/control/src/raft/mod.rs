@@ -33,10 +33,10 @@ pub use self::cold_start::lost_voters_obstacle;
 pub use self::journal::replays;
 use self::journal::{Journal, Record};
 pub use self::storage::Machine;
-use crate::Exit;
 use crate::delta::Delta;
 use crate::feed::Feed;
 use crate::history::Mark;
+use crate::{Config, Exit};
 
 pub const VOTERS: usize = 5;
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -71,6 +71,7 @@ pub struct Voter {
     pub machine: Machine,
     pub shards: OnceLock<Shards>,
     seeds: Addresses,
+    address: String,
     floor: Mutex<Option<Floor>>,
     starting: OnceCell<Raft>,
     started: watch::Sender<Option<Raft>>,
@@ -84,7 +85,7 @@ impl Voter {
         net: Net,
         disk: Arc<dyn Disk>,
         feed: Arc<Feed>,
-        seeds: &Addresses,
+        config: &Config,
         fatal: watch::Sender<Option<Exit>>,
     ) -> io::Result<Arc<Voter>> {
         let journal = Journal::open(disk, fatal).await?;
@@ -97,7 +98,8 @@ impl Voter {
             journal,
             machine,
             shards: OnceLock::new(),
-            seeds: seeds.clone(),
+            seeds: config.seeds.clone(),
+            address: config.peer_addr.clone(),
             floor: Mutex::default(),
             starting: OnceCell::new(),
             started: watch::Sender::default(),
@@ -105,7 +107,7 @@ impl Voter {
             recovery: Mutex::default(),
         });
         let remembered = voter.journal.read(|saved| saved.contacts.clone());
-        for (node, address) in remembered.iter().chain(seeds) {
+        for (node, address) in remembered.iter().chain(&config.seeds) {
             voter.net.set_address(*node, address);
         }
         network::serve(&voter);

@@ -100,7 +100,7 @@ pub fn serve(voter: &Arc<Voter>) {
     let this = voter.clone();
     voter.net.serve::<PreVote>(move |_, request, responder| responder.reply(&this.would_vote(request)));
     let this = voter.clone();
-    voter.net.serve::<Poll>(move |_, poll, responder| responder.reply(&this.answer_poll(poll)));
+    voter.net.serve::<Poll>(move |from, poll, responder| responder.reply(&this.answer_poll(from, poll)));
     let this = voter.clone();
     voter.net.serve::<LostVoters>(move |_, request, responder| responder.reply(&this.lost_voters(request)));
 }

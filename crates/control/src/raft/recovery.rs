@@ -5,7 +5,7 @@
 //!
 //! When too few voters are left for that, the node polls the others, and `cold_start` decides.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use futures::future::join_all;
 use lg_mux::Lane;
 use lg_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::account::Account;
 use super::cold_start::{self, Accounts, Decision, lost_voters_obstacle};
@@ -24,9 +24,12 @@ use crate::identity::Marks;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that has not polled for this long may have moved again.
+const ADDRESS_TERM: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 pub struct Poll {
+    address: String,
     cluster: Option<ClusterId>,
     given_up: BTreeSet<NodeId>,
 }
@@ -52,6 +55,7 @@ pub struct Verdicts {
 pub struct Progress {
     /// Another node thinks that this one is a voter, whatever its own disk says.
     polled: bool,
+    pollers: BTreeMap<NodeId, (String, Instant)>,
     verdicts: Verdicts,
     obstacle: Option<String>,
     refusal: Option<String>,
@@ -103,15 +107,18 @@ impl Voter {
         progress.lost_voters.clone()
     }
 
-    pub(super) fn answer_poll(&self, Poll { cluster, given_up }: Poll) -> Account {
+    pub(super) fn answer_poll(&self, from: NodeId, Poll { address, cluster, given_up }: Poll) -> Account {
         let mut progress = self.recovery.lock();
         progress.polled = true;
         // An empty disk is polled by any cluster that has its address.
         if self.feed.version() == 0 && cluster.is_none_or(|cluster| Some(cluster) == self.feed.identity.get())
         {
             progress.verdicts.given_up.extend(given_up);
+            progress.pollers.insert(from, (address, Instant::now()));
         }
-        self.account(progress.verdicts.clone())
+        progress.pollers.retain(|_, (_, heard)| heard.elapsed() < ADDRESS_TERM);
+        let pollers = progress.pollers.iter().map(|(node, (address, _))| (*node, address.clone()));
+        self.account(progress.verdicts.clone(), pollers.collect())
     }
 
     /// Runs while the node is trying to join, in case there is no leader to join.
@@ -126,7 +133,11 @@ impl Voter {
                 continue;
             }
             known.extend(self.contacts().into_iter().chain([me]));
-            let request = Poll { cluster: self.feed.identity.get(), given_up: verdicts.given_up };
+            let request = Poll {
+                address: self.address.clone(),
+                cluster: self.feed.identity.get(),
+                given_up: verdicts.given_up,
+            };
             let poll = |node: NodeId| {
                 let reply = timeout(POLL_TIMEOUT, self.net.call(node, Lane::Lease, &request));
                 reply.map(move |account| Some((node, account.ok()?.ok()?)))
@@ -148,6 +159,11 @@ impl Voter {
                 if known.insert(*node) {
                     self.net.set_address(*node, address);
                 }
+            }
+            // Voters that have all moved find each other through the seeds, which each of them can still reach.
+            let pollers = accounts.values().flat_map(|account| &account.pollers);
+            for (node, address) in pollers.filter(|_| self.feed.version() == 0) {
+                self.net.set_address(*node, address);
             }
             match self.conclude(&accounts, strangers) {
                 Decision::Found if self.seeds.keys().next() == Some(&me) => {

@@ -152,6 +152,11 @@ async fn a_tablet_that_cannot_open_does_not_keep_a_node_that_joined_later() {
     sleep(ms(1000)).await;
     cluster.boot(13).await;
     sleep(ms(5000)).await;
+    let leader = plane.leader().unwrap().0;
+    cluster.kill(leader);
+    cluster.boot(leader).await;
+    sleep(ms(5000)).await;
+    let (tablet, plane) = (cluster.map().tablets().next().unwrap().clone(), cluster.plane(1));
     let older = (6..=12).find(|node| !tablet.names(NodeId(*node))).unwrap();
     for node in [older, 13] {
         plane.remove(NodeId(node)).await.unwrap();

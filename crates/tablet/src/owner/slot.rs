@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lg_log::{Health, Progress};
 use lg_rows::Fetch;
-use lg_types::cluster::{ClusterMap, Loss, TabletInfo, TabletReport, Wish};
+use lg_types::cluster::{ClusterMap, Loss, Service, TabletInfo, TabletReport, Wish};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -22,6 +22,9 @@ const MAX_HELD: usize = 65_536;
 const STALL: Duration = Duration::from_millis(500);
 /// A long link starts with a small window, so the first bulk on it takes up to this many round trips more.
 const STALL_ROUND_TRIPS: u32 = 20;
+
+/// A log that is stuck for less may only be slow.
+const STOPPED: Duration = Duration::from_secs(5);
 
 /// Control repeats a wish for as long as it means it.
 const WISH_TERM: Duration = Duration::from_secs(2);
@@ -43,6 +46,7 @@ struct State {
     tablet: Option<Tablet>,
     /// `None` while serving, and after closing.
     held: Option<Vec<Box<dyn Job>>>,
+    has_served: bool,
     /// `None` while the timer is awake.
     timer: Option<Instant>,
     /// Why it cannot open or save, and since when.
@@ -138,6 +142,7 @@ impl Slot {
     pub fn open(self: &Arc<Self>) {
         let mut state = self.state.lock();
         let held = state.held.take().unwrap_or_default();
+        state.has_served = true;
         self.run(&mut state, |tablet| {
             tablet.open();
             held.into_iter().for_each(|job| tablet.submit(job));
@@ -179,6 +184,7 @@ impl Slot {
             return TabletReport {
                 trouble,
                 stalled,
+                service: state.service(stalled),
                 loss: current.map(|(loss, _)| loss.clone()),
                 ..TabletReport::default()
             };
@@ -197,6 +203,7 @@ impl Slot {
             last_key: tablet.rows.last_key(),
             trouble: trouble.or_else(worn).or_else(|| tablet.rows.trouble(map)),
             stalled,
+            service: state.service(stalled),
             stores: tablet.rows.is_audited(map).then(|| tablet.rows.stores()),
             crowding: tablet.rows.crowding(map),
             loss: tablet.loss(self, map),
@@ -263,6 +270,16 @@ impl Slot {
 }
 
 impl State {
+    fn service(&self, is_stalled: bool) -> Service {
+        let is_stuck = self.trouble.as_ref().is_some_and(|(_, since)| since.elapsed() >= STOPPED);
+        match self.tablet.as_ref().map(|tablet| tablet.saving.health()) {
+            Some(Health::Full(_)) => Service::Full,
+            Some(_) if self.held.is_none() && !is_stuck => Service::Running,
+            _ if self.has_served || is_stalled => Service::Stopped,
+            _ => Service::Opening,
+        }
+    }
+
     fn set_trouble(&mut self, why: Option<&String>) {
         let since = self.trouble.take().map(|(_, since)| since);
         self.trouble = why.map(|why| (why.clone(), since.unwrap_or_else(Instant::now)));
