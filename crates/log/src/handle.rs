@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::channel::Trouble;
+use crate::remains::Recall;
 use crate::tail::Tail;
 use crate::writer::{Actions, RequestId, Writer};
 use crate::{Delay, Lsn, Progress, Recovered, Superseded, Ticket};
@@ -39,6 +40,11 @@ impl Logs {
         let writer = Mutex::new(Writer::new(host.node));
         let (is_due, actions, alarm) = Default::default();
         let shared = Arc::new(Shared { host, net, map, writer, is_due, actions, alarm });
+        let owner = Arc::downgrade(&shared);
+        shared.net.serve::<Recall>(move |_, recall, responder| {
+            let recalled = owner.upgrade().and_then(|owner| owner.writer.lock().recall(recall));
+            responder.reply(&recalled);
+        });
         tokio::spawn(shared.clone().keep_time());
         tokio::spawn(shared.clone().follow_map());
         Logs(shared)
@@ -218,7 +224,10 @@ impl Log {
 
 impl Drop for Log {
     fn drop(&mut self) {
-        let observer = self.shared.writer.lock().remove(self.key);
+        let mut writer = self.shared.writer.lock();
+        let map = self.shared.map.borrow().clone();
+        let observer = writer.remove(self.key, &map);
+        drop(writer);
         drop(observer);
     }
 }

@@ -13,6 +13,7 @@
 //! - `channel` judges one store, and `writer` batches all of a node's logs per store. None does I/O.
 //! - `handle` is the interface, and drives the writer.
 //! - `quorum` decides where a sealed log ends, from what `recover` has gathered.
+//! - `remains` is the owner's own copy, for when that cannot be decided.
 
 mod channel;
 mod handle;
@@ -20,6 +21,7 @@ mod health;
 mod quorum;
 mod record;
 mod recover;
+mod remains;
 mod tail;
 mod writer;
 

@@ -53,6 +53,11 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
     if holdings.len() + TOLERATED < witnesses.len() {
         return Err(delay);
     }
+    assemble(&holdings, unsure).ok_or(delay)
+}
+
+/// `None` if a record that may have been acted on is missing. `unsure` stores may know more than `holdings` say.
+pub(crate) fn assemble(holdings: &[&Holding], unsure: usize) -> Option<Recovered> {
     let trimmed = holdings.iter().map(|holding| holding.trimmed).max().unwrap_or(0);
     // A log enters the map only after its first record is saved.
     let saved = holdings.iter().map(|holding| holding.saved).fold(1, u64::max);
@@ -71,7 +76,7 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
         if count < coding::DATA || coding::decode(distinct, found[0].len as usize, &mut payload).is_err() {
             let was_to_be_announced = found.iter().any(|shard| shard.flags & Shard::ANNOUNCED != 0);
             if record <= saved || unsure + if was_to_be_announced { 0 } else { count } >= SHARDS {
-                return Err(delay);
+                return None;
             }
             break;
         }
@@ -79,7 +84,7 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
             recovered.payloads.push((Lsn(record), std::mem::take(&mut payload).into()));
         }
     }
-    Ok(recovered)
+    Some(recovered)
 }
 
 #[cfg(test)]

@@ -7,12 +7,13 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use lg_mux::{Lane, Net};
 use lg_shard::protocol::{LogId, Origin, Page, Seal, Standing};
 use lg_types::Host;
-use lg_types::cluster::{ClusterMap, Member, NodeState};
+use lg_types::cluster::{ClusterMap, MIN_NODES, Member, NodeState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::quorum::{self, Holding, Witness};
+use crate::remains::{Recall, Recalled};
 use crate::{Delay, Recovered, Superseded};
 
 const FIRST_RETRY: Duration = Duration::from_millis(10);
@@ -59,13 +60,22 @@ impl Recovery<'_> {
             match self.host.blocking(move || quorum::decide(&witnesses)).await {
                 Ok(recovered) => return Ok(recovered),
                 Err(delay) if is_report_due => {
+                    let flowing = FLOWING + FLOWING_ROUND_TRIPS * self.net.round_trip();
+                    if is_beyond_its_stores(&delay, &map)
+                        && let Some(recovered) = self.recall(&map, flowing).await
+                    {
+                        tracing::warn!(
+                            "tablet {} goes on from its last owner's memory: {delay}",
+                            self.id.tablet
+                        );
+                        return Ok(recovered);
+                    }
                     // An operator may yet bring back the right disk.
                     if fetches.is_empty() {
                         fetches.extend(self.members.iter().enumerate().map(fetch));
                     }
                     report_at = Instant::now() + REPORT_EVERY;
                     tracing::debug!(tablet = %self.id.tablet, epoch = %self.id.epoch, "{delay}");
-                    let flowing = FLOWING + FLOWING_ROUND_TRIPS * self.net.round_trip();
                     let is_flowing = last_page.lock().is_some_and(|at| at.elapsed() < flowing);
                     delayed(if is_flowing && matches!(delay, Delay::Awaiting(_)) {
                         Delay::Reading
@@ -74,6 +84,22 @@ impl Recovery<'_> {
                     });
                 }
                 Err(_) => {}
+            }
+        }
+    }
+
+    /// The log as its owner remembers it, if that still runs.
+    async fn recall(&self, map: &ClusterMap, patience: Duration) -> Option<Recovered> {
+        let owner = self.members.first().filter(|owner| map.is_live(**owner))?.node;
+        let (mut pages, mut after) = (Vec::new(), 0);
+        loop {
+            let page = timeout(patience, self.net.call(owner, Lane::Commit, &Recall(self.id, after)));
+            let Recalled { trimmed, saved, shards, through } = page.await.ok()?.ok()??;
+            pages.push(shards);
+            after = through;
+            if through == saved {
+                let whole = Holding { standing: Standing::Intact, saved, trimmed, pages };
+                return self.host.blocking(move || quorum::assemble(&[&whole], 0)).await;
             }
         }
     }
@@ -116,4 +142,11 @@ impl Recovery<'_> {
             (seal.page, *last_page.lock()) = (next, Some(Instant::now()));
         }
     }
+}
+
+/// Whether waiting is unlikely to help, and enough nodes are left for a new log.
+fn is_beyond_its_stores(delay: &Delay, map: &ClusterMap) -> bool {
+    let is_awaiting =
+        matches!(delay, Delay::Awaiting(nodes) if nodes.iter().any(|node| map.state(*node).is_live()));
+    !is_awaiting && map.nodes.values().filter(|node| node.state.is_live()).count() >= MIN_NODES
 }

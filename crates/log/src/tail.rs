@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use crate::channel::{Kind, Rank};
 use crate::record::Record;
+use crate::remains::Remains;
 use crate::{Lsn, Ticket};
 
 /// A successor seals all but two stores, so any three include a sealed one.
@@ -34,6 +35,7 @@ pub(crate) struct Tail {
     announced: u64,
     unsaved: VecDeque<Record>,
     unsaved_bytes: usize,
+    pub remains: Remains,
     /// See [`crate::Log::press`].
     pressed: u64,
     wanted: Ticket,
@@ -88,7 +90,7 @@ pub(crate) struct Scratch {
 }
 
 impl Tail {
-    pub fn new(id: LogId, origin: Vec<u8>, links: impl Iterator<Item = usize>) -> Tail {
+    pub fn new(id: LogId, origin: Vec<u8>, remains: Remains, links: impl Iterator<Item = usize>) -> Tail {
         let seat = |(index, link)| Seat {
             link,
             position: (index < SHARDS).then_some(index as u8),
@@ -103,6 +105,7 @@ impl Tail {
             announced: 0,
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
+            remains,
             pressed: 0,
             wanted: Ticket::default(),
             confirmed: Ticket::default(),
@@ -177,6 +180,7 @@ impl Tail {
         invariant!(through.0 <= self.announced, "only saved records can be trimmed");
         if through.0 > self.notice.trimmed {
             self.notice.trimmed = through.0;
+            self.remains.trim(through.0);
             self.notice.version += 1;
         }
     }
@@ -317,8 +321,10 @@ impl Tail {
             durable[usize::from(position)] = through.max(durable[usize::from(position)]);
         }
         let saved = durable.into_iter().fold(u64::MAX, u64::min);
-        let newly_saved = self.unsaved.drain(..(saved - self.saved) as usize);
-        self.unsaved_bytes -= newly_saved.map(|record| record.bytes()).sum::<usize>();
+        for record in self.unsaved.drain(..(saved - self.saved) as usize) {
+            self.unsaved_bytes -= record.bytes();
+            self.remains.add(record);
+        }
         let has_it = |seat: &&Seat| seat.position.is_some() && seat.durable >= saved;
         let stores = self.seats.iter().filter(has_it).count();
         invariant!(

@@ -4,6 +4,7 @@
 //! that happened in a turn of the event loop, what to send and whom to tell.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use lg_shard::coding::SHARDS;
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::channel::{Channel, Kind, Part, Patience, Rank, Trouble};
 use crate::health::Monitor;
+use crate::remains::{Recall, Recalled, Remains};
 use crate::tail::{Scratch, Seat, Tail};
 use crate::{Health, Progress};
 
@@ -46,6 +48,9 @@ pub(crate) struct Actions {
 pub(crate) struct Writer {
     node: NodeId,
     logs: HashMap<u64, OwnedLog>,
+    /// Of the logs that were dropped, until the map has superseded them.
+    remains: Vec<(LogId, Origin, Remains)>,
+    remains_bytes: Arc<AtomicUsize>,
     links: Slab<Link>,
     /// Numbers logs and requests, so that a reply is never taken for a later one's.
     serial: u64,
@@ -94,7 +99,8 @@ impl Writer {
     ) -> u64 {
         let mut packed = Vec::new();
         pack(&origin, &mut packed);
-        let tail = Tail::new(id, packed, members.iter().map(|&member| self.join(member)));
+        let remains = Remains::new(self.remains_bytes.clone());
+        let tail = Tail::new(id, packed, remains, members.iter().map(|&member| self.join(member)));
         let (monitor, reported) = (Monitor::new(members, map), Progress::default());
         let mut log = OwnedLog {
             tail,
@@ -123,7 +129,7 @@ impl Writer {
     }
 
     /// Returns the observer, which may own anything, so that the caller drops it outside its lock.
-    pub fn remove(&mut self, key: u64) -> Option<Observer> {
+    pub fn remove(&mut self, key: u64, map: &ClusterMap) -> Option<Observer> {
         let log = self.logs.remove(&key)?;
         for seat in &log.tail.seats {
             self.links[seat.link].logs -= 1;
@@ -131,7 +137,14 @@ impl Writer {
                 self.links.remove(seat.link);
             }
         }
+        if !log.origin.is_superseded(log.tail.id(), map) {
+            self.remains.push((log.tail.id(), log.origin, log.tail.remains));
+        }
         Some(log.observer)
+    }
+
+    pub fn recall(&self, Recall(log, after): Recall) -> Option<Recalled> {
+        self.remains.iter().find(|(id, ..)| *id == log)?.2.page(after)
     }
 
     pub fn tail(&self, key: u64) -> &Tail {
@@ -165,6 +178,7 @@ impl Writer {
 
     /// Once a log is open, only changes to the nodes concern it.
     pub fn on_map(&mut self, map: &ClusterMap, nodes_changed: bool) {
+        self.remains.retain(|(id, origin, _)| !origin.is_superseded(*id, map));
         for (&key, log) in self.logs.iter_mut().filter(|(_, log)| nodes_changed || !log.is_open) {
             log.consult(map);
             log.touch(key, &mut self.touched);

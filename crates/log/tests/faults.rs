@@ -175,6 +175,41 @@ async fn recovery_names_whom_it_awaits_and_never_guesses_past_two_losses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_survives_three_lost_stores_in_its_owner_unless_it_was_too_long_to_keep() {
+    for (length, is_trimmed) in [(600_000, false), (34 << 20, true), (34 << 20, false)] {
+        let mut cluster = Cluster::start(16, 6).await;
+        let mut owned = cluster.open(1).await;
+        let long = owned.log.append(noise(1, length), &[]);
+        owned.log.press();
+        owned.until(|progress| progress.saved >= long).await.unwrap();
+        let mut expected = vec!["first".into(), noise(1, length)];
+        if is_trimmed {
+            owned.log.trim(long);
+            expected.clear();
+        }
+        expected.push("last".into());
+        let last = owned.log.append("last".into(), &[]);
+        owned.log.press();
+        owned.until(|progress| progress.saved >= last).await.unwrap();
+        for id in 2..=4 {
+            cluster.restart(id, Some(Image::default())).await;
+        }
+        let lost = Delay::Lost([2, 3, 4].map(NodeId).into());
+        assert_eq!(
+            cluster.delay(5).await,
+            lost,
+            "an owner that may still write cannot say where its log ends"
+        );
+        drop(owned);
+        if length < 1 << 20 || is_trimmed {
+            assert_eq!(timeout(5 * SECOND, cluster.recover(5)).await.unwrap(), expected);
+        } else {
+            assert_eq!(cluster.delay(5).await, lost);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_journal_counts_as_a_loss_but_a_torn_one_does_not() {
     let mut cluster = Cluster::start(4, 6).await;
     let mut owned = cluster.open(1).await;
