@@ -51,7 +51,8 @@ impl Logs {
     }
 
     /// Starts the log of `info.epoch` on `info.group`, for `info.id` or for a new half of that tablet.
-    /// Call it at most once for each id and epoch. Save a payload before putting the log in the map.
+    /// Call it at most once for each id and epoch. Before putting the log in the map, save a payload, and all
+    /// that were appended before that one was sent.
     ///
     /// `observer` is told of each change, in order, from the transport's task, which holds no lock of the log's. It is
     /// never called from inside a method of [`Log`], and may call them all.

@@ -60,7 +60,7 @@ pub(crate) fn decide(witnesses: &[(NodeId, Witness)]) -> Result<Recovered, Delay
 pub(crate) fn assemble(holdings: &[&Holding], unsure: usize) -> Option<Recovered> {
     let trimmed = holdings.iter().map(|holding| holding.trimmed).max().unwrap_or(0);
     // A log enters the map only after its first record is saved.
-    let saved = holdings.iter().map(|holding| holding.saved).fold(1, u64::max);
+    let mut saved = holdings.iter().map(|holding| holding.saved).fold(1, u64::max);
     let pages = holdings.iter().flat_map(|holding| &holding.pages);
     let mut shards: Vec<Shard> = pages.flat_map(|page| unpack(page).flatten()).collect();
     shards.retain(|shard| shard.record > trimmed && usize::from(shard.position) < SHARDS);
@@ -79,6 +79,9 @@ pub(crate) fn assemble(holdings: &[&Holding], unsure: usize) -> Option<Recovered
                 return None;
             }
             break;
+        }
+        if found.iter().any(|shard| shard.flags & Shard::NEXT_IS_SAVED != 0) {
+            saved = saved.max(record + 1);
         }
         if found[0].flags & Shard::CONTINUES == 0 {
             recovered.payloads.push((Lsn(record), std::mem::take(&mut payload).into()));
@@ -154,6 +157,12 @@ mod tests {
     fn only_a_record_of_format_1_waits_for_stores_that_may_have_its_other_shards() {
         assert_eq!(recover("r0 r1 r2 r ? ? r r"), Err(Delay::Awaiting(nodes([4, 5]))));
         assert_eq!(recover_with(Shard::ANNOUNCED, "r0 r1 r2 r ? ? r r"), Ok(1));
+    }
+
+    #[test]
+    fn a_log_does_not_end_inside_the_records_that_opened_it() {
+        let flags = Shard::ANNOUNCED | Shard::NEXT_IS_SAVED;
+        assert_eq!(recover_with(flags, "r0 r1 r2 r r r r r"), Err(Delay::Lost(Vec::new())));
     }
 
     #[test]

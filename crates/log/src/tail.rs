@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use lg_shard::coding::SHARDS;
-use lg_shard::protocol::{Append, LogId, pack};
+use lg_shard::protocol::{Append, LogId, Shard, pack};
 use lg_shard::{Fence, Floor};
 use lg_types::invariant;
 use smallvec::SmallVec;
@@ -33,6 +33,8 @@ pub(crate) struct Tail {
     saved: u64,
     /// Six stores durably know that the records up to here are saved.
     announced: u64,
+    /// The records that were there when the first one left. A log in the map has them, so no store need be told.
+    opening: Option<u64>,
     unsaved: VecDeque<Record>,
     unsaved_bytes: usize,
     pub remains: Remains,
@@ -103,6 +105,7 @@ impl Tail {
             senders: std::array::from_fn(|position| position),
             saved: 0,
             announced: 0,
+            opening: None,
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
             remains,
@@ -120,6 +123,11 @@ impl Tail {
 
     pub fn reached(&self) -> (Lsn, Ticket) {
         (Lsn(self.announced), self.confirmed)
+    }
+
+    /// Rises with either round of a save.
+    pub fn steps(&self) -> u64 {
+        self.saved + self.announced
     }
 
     pub fn unsaved_bytes(&self) -> usize {
@@ -272,7 +280,11 @@ impl Tail {
             let record = &mut self.unsaved[(seat.sent - self.saved) as usize];
             seat.sent += 1;
             fences.extend_from_slice(&record.fences);
-            pack(&record.shard(seat.sent, position as u8), shards);
+            let mut shard = record.shard(seat.sent, position as u8);
+            if seat.sent < *self.opening.get_or_insert(last) {
+                shard.flags |= Shard::NEXT_IS_SAVED;
+            }
+            pack(&shard, shards);
         }
         let Notice { version, trimmed, ref floor, floor_version } = self.notice;
         let floor = if seat.notice_sent < floor_version { &floor[..] } else { &[] };
@@ -337,7 +349,8 @@ impl Tail {
     fn advance_announced(&mut self) {
         let mut heard: SmallVec<[u64; 8]> = self.seats.iter().map(|seat| seat.saved_heard).collect();
         heard.sort_unstable();
-        self.announced = self.announced.max(heard.into_iter().nth_back(SHARDS - 1).unwrap_or(0));
+        let by_six = heard.into_iter().nth_back(SHARDS - 1).unwrap_or(0);
+        self.announced = self.announced.max(by_six).max(self.saved.min(self.opening.unwrap_or(0)));
     }
 
     /// Whether every ticket will be confirmed if those who were asked answer.

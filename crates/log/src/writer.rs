@@ -79,6 +79,8 @@ struct OwnedLog {
     is_open: bool,
     observer: Observer,
     reported: Progress,
+    /// The tail's, at the last report.
+    steps: u64,
     touched: bool,
     /// The ranking that it last chose its stores by.
     ranking: u64,
@@ -109,6 +111,7 @@ impl Writer {
             is_open: false,
             observer,
             reported,
+            steps: 0,
             touched: false,
             ranking: 0,
         };
@@ -385,9 +388,9 @@ impl OwnedLog {
 
     /// Returns whether it needs a poll.
     fn scan(&mut self, links: &Slab<Link>) -> bool {
-        let (saved, confirmed) = self.tail.reached();
+        let (_, confirmed) = self.tail.reached();
         let mut stuck = None;
-        for (kind, reached) in [(Kind::Confirm, confirmed.0), (Kind::Append, saved.0)] {
+        for (kind, reached) in [(Kind::Confirm, confirmed.0), (Kind::Append, self.tail.steps())] {
             if self.monitor.scan(kind as usize, self.tail.awaits(kind).then_some(reached)) {
                 let troubles = self.tail.seats.iter().map(|seat| &links[seat.link]).filter_map(|link| {
                     Some(format!("; node {}: {}", link.member.node, link.channels[kind as usize].trouble()?))
@@ -406,7 +409,7 @@ impl OwnedLog {
 
     fn report(&mut self) -> Option<(Observer, Progress)> {
         let (saved, confirmed) = self.tail.reached();
-        if !self.is_waiting() || saved > self.reported.saved {
+        if std::mem::replace(&mut self.steps, self.tail.steps()) < self.steps || !self.is_waiting() {
             self.monitor.set_stuck(None);
         }
         let progress = Progress { saved, confirmed, health: self.monitor.health() };

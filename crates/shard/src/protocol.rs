@@ -62,7 +62,7 @@ pub struct Shard<'a> {
     /// Records count from 1 in each log.
     pub record: u64,
     pub position: u8,
-    /// [`Shard::CONTINUES`] and [`Shard::ANNOUNCED`].
+    /// [`Shard::CONTINUES`] and the others below.
     pub flags: u8,
     /// The record's length before coding.
     pub len: u32,
@@ -75,6 +75,8 @@ impl Shard<'_> {
     pub const CONTINUES: u8 = 1;
     /// Its owner acts on the record only once six stores know it to be saved. Shards from format 1 lack this.
     pub const ANNOUNCED: u8 = 2;
+    /// The log enters the map only after the next record is saved too.
+    pub const NEXT_IS_SAVED: u8 = 4;
 }
 
 /// News of one log.
