@@ -59,5 +59,5 @@ empty, and so switched `require_lease` off. It listed too little while wiped nod
 vouched for them. And a one-second sleep had hidden reports that were older than the map. A test that deleted a small segment's first three shards
 then lost no row: its other data shards are empty, and count as known. Repair now uses that too. The catalog was lost in two of five trials.
 
-An owner that outlives three of its stores has the whole tablet in memory, and still gives up its epoch and reads the log. Reopening from
-memory would save those tablets. We have not built it.
+An owner that outlives three of its stores has the whole tablet in memory, and at first gave that up to read the log. See
+[survivor_throws_its_tablet_away](survivor_throws_its_tablet_away.md).

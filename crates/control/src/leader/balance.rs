@@ -21,7 +21,7 @@ use crate::{GROUP_SIZE, MIN_NODES};
 /// A node sheds tablets only while it has this much more than the average, in percent.
 const TOLERANCE: u64 = 15;
 /// Below this many requests a second, a node is not worth relieving, and a tablet counts as quiet.
-const BUSY_NODE: u64 = 500;
+const BUSY_NODE: u64 = 350;
 const QUIET_TABLET: u64 = 20;
 /// What an empty tablet weighs, so that counts even out too.
 const EMPTY_BYTES: u64 = 4 << 20;
