@@ -192,6 +192,12 @@ impl Trial {
         }
     }
 
+    /// By all holders, for a trial without faults: those that renew, and the updates that lost a lease of either kind.
+    pub fn leases_lost(&self) -> u64 {
+        let by_updates = ["55L01", "40001"].iter().filter_map(|state| self.errors.get(*state));
+        self.healthy_leases_lost + self.leases_lost_with_their_node + by_updates.sum::<u64>()
+    }
+
     /// A closed loop hides queueing, so it never counts.
     pub fn meets_limit(&self) -> bool {
         // The other traffic is not timed against the limit, but shedding it must earn nothing.

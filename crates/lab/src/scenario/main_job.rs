@@ -23,10 +23,7 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
         report.figure("join_speed_percent_of_alone", 100.0 * alone.seconds / loaded);
     }
     report.promise("renewal p99 is under 200 ms", trial.renewals.p99_ms < RENEWAL_LIMIT_MS);
-    report.promise(
-        "no healthy lease is lost",
-        trial.healthy_leases_lost + trial.leases_lost_with_their_node == 0,
-    );
+    report.promise("no healthy lease is lost", trial.leases_lost() == 0);
     report.promise("no update or join fails", trial.updates.failed == 0 && trial.joins_failed == 0);
     check(&job, trial, report).await
 }

@@ -27,9 +27,13 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     report.figure("peak_updates_a_second", peak.updates_per_second);
     report.figure("peak_update_p99_ms", peak.updates.p99_ms);
     report.figure("peak_renewal_p99_ms", peak.renewals.p99_ms);
+    report.figure("peak_errors", &peak.errors);
     report.promise("a small pool is never refused", !peak.errors.contains_key("53000"));
     let checked = job.finish(None, vec![peak.clone()]).await?;
-    report.promise("at the peak, every answer is right and no lease is lost", checked.verdict().is_ok());
+    report.promise(
+        "at the peak, every answer is right and no lease is lost",
+        checked.verdict().is_ok() && peak.leases_lost() == 0,
+    );
 
     let connections = options.connections.unwrap_or(LARGE_POOL * nodes);
     let (job, mut last) =
@@ -54,7 +58,7 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
             ("admitted updates take under 200 ms at p99", trial.admitted.p99_ms < 200.0),
             ("refusals take under a second at p99", trial.refused.p99_ms < 1000.0),
             ("renewal p99 is under 200 ms", trial.renewals.p99_ms < RENEWAL_LIMIT_MS),
-            ("no lease is lost", trial.healthy_leases_lost + trial.leases_lost_with_their_node == 0),
+            ("no lease is lost", trial.leases_lost() == 0),
         ] {
             report.promise(format!("at {times} times the peak, {promise}"), held);
         }
