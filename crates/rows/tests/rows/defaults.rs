@@ -1,5 +1,7 @@
 //! Rows that lack a column with a long default.
 
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -8,6 +10,35 @@ use lg_types::{KeyRange, NodeId};
 use lg_value::{Column, Type, Value};
 
 use crate::cluster::*;
+
+thread_local!(static LARGEST_BLOCK: Cell<usize> = const { Cell::new(0) });
+
+/// A simulated cluster does all its work on its test's thread.
+struct Measuring;
+
+#[global_allocator]
+static ALLOCATOR: Measuring = Measuring;
+
+// SAFETY: every call is passed on unchanged.
+unsafe impl GlobalAlloc for Measuring {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        LARGEST_BLOCK.set(LARGEST_BLOCK.get().max(layout.size()));
+        // SAFETY: the caller's promises are the same.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { System.dealloc(block, layout) }
+    }
+}
+
+/// Spelled out at once, the defaults of either the files or the recent rows would take 12 MB or more.
+async fn check_blocks(what: &str, work: impl Future<Output = ()>) {
+    LARGEST_BLOCK.set(0);
+    work.await;
+    assert!((1 << 20..10 << 20).contains(&LARGEST_BLOCK.get()), "{what} took {} bytes", LARGEST_BLOCK.get());
+}
 
 async fn check_scans(cluster: &Cluster, table: &Table, most_rows: usize) {
     for ordered in [true, false] {
@@ -51,8 +82,8 @@ async fn a_long_default_is_spelled_out_for_few_rows_at_a_time() {
     cluster.with(&key(0), |rows| rows.set_layout(cluster.layout.clone()));
     check_scans(&cluster, &table, 1100).await;
 
-    cluster.load(0..0, &mut table).await;
-    cluster.settle(15).await;
+    check_blocks("a flush", cluster.load(0..0, &mut table)).await;
+    check_blocks("a compaction", cluster.settle(15)).await;
     // The column is now stored, and a file bounds it.
     check_scans(&cluster, &table, table.len()).await;
 }
