@@ -20,7 +20,16 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     const IS_INDEPENDENT: bool = false;
     /// `()` for a request that is only ever sent with [`crate::Net::notify`].
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Asked at the receiver, as a call of this size begins to arrive, unless it is all in one frame. With `None` it
+    /// is passed over, and fails with [`NetError::NoRoom`].
+    fn make_room(_bytes: usize) -> Option<Room> {
+        Some(Box::new(()))
+    }
 }
+
+/// Kept until its call is answered.
+pub type Room = Box<dyn Send + Sync>;
 
 /// The answer to a call that is already on its way. Dropping this does not recall it.
 #[must_use = "use `notify` when the reply does not matter"]
@@ -73,7 +82,7 @@ impl<R> Responder<R> {
     }
 
     pub(crate) fn answer(&mut self, body: Result<Encoded, NetError>) {
-        if let Some(Caller { session, lane, id }) = self.caller.take() {
+        if let Some(Caller { session, lane, id, .. }) = self.caller.take() {
             let _ = session.commands.send(Command::Reply {
                 to: session.peer,
                 session: session.id,

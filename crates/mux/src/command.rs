@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::stream::Ends;
-use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Sender};
+use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Receiver, Room, Sender};
 
 /// Most messages are short, and so need no allocation that one thread makes and another frees.
 pub(crate) type Encoded = SmallVec<[u8; 96]>;
@@ -57,6 +57,7 @@ pub(crate) struct Caller {
     pub session: Arc<Session>,
     pub lane: Lane,
     pub id: u64,
+    pub _room: Option<Room>,
 }
 
 /// See [`crate::Net::before_write`].
@@ -66,7 +67,8 @@ type StreamHandler = dyn FnMut(NodeId, &[u8], Sender, Receiver) + Send;
 type Callback = dyn FnOnce(Result<&[u8], NetError>) + Send;
 
 pub(crate) enum Handler {
-    Call(Box<CallHandler>),
+    /// With its [`crate::Call::make_room`].
+    Call(Box<CallHandler>, fn(usize) -> Option<Room>),
     Stream(Box<StreamHandler>),
 }
 

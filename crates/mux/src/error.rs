@@ -28,6 +28,9 @@ pub enum NetError {
     /// The peer ended the stream with [`crate::Sender::abort`].
     #[error("{0}")]
     Aborted(Box<Error>),
+    /// Not delivered. See [`crate::Call::make_room`].
+    #[error("the node has no memory for the request")]
+    NoRoom,
 }
 
 impl From<NetError> for Error {

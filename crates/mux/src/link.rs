@@ -19,7 +19,7 @@ use crate::frame::{self, Header, Kind, Violation};
 use crate::outbox::{LINES, Outbox};
 use crate::pacing::{Budgets, Pacing};
 use crate::stream::{Delivery, Ends, cost};
-use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError};
+use crate::{Lane, LaneStats, LinkStats, MAX_MESSAGE_BYTES, NetError, Room};
 
 /// How much one turn writes to one peer before the others, and new messages, get theirs.
 pub(crate) const TURN_BYTES: usize = 128 << 10;
@@ -72,7 +72,7 @@ pub(crate) struct ConnectionState {
     pub pacing: Pacing,
     nearby: bool,
     /// The unfinished message of each lane's lines.
-    partial: [[Vec<u8>; LINES]; 4],
+    partial: [[Partial; LINES]; 4],
     frames_sent: u64,
     frames_received: u64,
     silent_seconds: u32,
@@ -91,10 +91,18 @@ pub(crate) enum Closing {
     Agreed,
 }
 
+#[derive(Default)]
+struct Partial {
+    bytes: Vec<u8>,
+    room: Option<Room>,
+    /// There was no room, so its pieces are passed over.
+    is_refused: bool,
+}
+
 struct Incoming {
     lane: Lane,
     deliveries: mpsc::UnboundedSender<Delivery>,
-    partial: Vec<u8>,
+    partial: Partial,
     window: Window,
     ended: bool,
 }
@@ -173,8 +181,13 @@ impl Link {
 
     fn add_stream(&mut self, lane: Lane, Ends { key, gate, deliveries }: Ends) {
         self.outbox.add_stream(key, lane, gate);
-        let stream =
-            Incoming { lane, deliveries, partial: Vec::new(), window: Window::default(), ended: false };
+        let stream = Incoming {
+            lane,
+            deliveries,
+            partial: Partial::default(),
+            window: Window::default(),
+            ended: false,
+        };
         self.incoming.insert(key, stream);
     }
 
@@ -306,19 +319,33 @@ impl Link {
                 .get_mut(usize::from(line))
                 .ok_or(Violation::Frame("a piece of an unknown line"))?,
         };
-        if partial.len() + payload.len() + rest > MAX_MESSAGE_BYTES {
+        if partial.bytes.len() + payload.len() + rest > MAX_MESSAGE_BYTES {
             return Err(Violation::Frame("a message over the size limit"));
         }
-        if partial.is_empty() && rest == 0 {
-            return self.dispatch(lane, kind, Cow::Borrowed(payload), shared);
+        if partial.bytes.is_empty() && !partial.is_refused {
+            if rest == 0 {
+                return self.dispatch(lane, kind, Cow::Borrowed(payload), None, shared);
+            } else if let Kind::Call { method, .. } = kind
+                && let Some(Handler::Call(_, make_room)) = shared.handlers.get(&method)
+            {
+                partial.room = make_room(payload.len() + rest);
+                partial.is_refused = partial.room.is_none();
+            }
         }
-        partial.reserve_exact(payload.len() + rest);
-        partial.extend_from_slice(payload);
+        if !partial.is_refused {
+            partial.bytes.reserve_exact(payload.len() + rest);
+            partial.bytes.extend_from_slice(payload);
+        }
         if rest > 0 {
             return Ok(());
         }
-        let body = std::mem::take(partial);
-        self.dispatch(lane, kind, Cow::Owned(body), shared)
+        let Partial { bytes, room, is_refused } = std::mem::take(partial);
+        match kind {
+            _ if !is_refused => return self.dispatch(lane, kind, Cow::Owned(bytes), room, shared),
+            Kind::Call { id, .. } => self.reply(lane, id, Err(NetError::NoRoom), shared.now),
+            _ => return Err(Violation::Frame("a call that ends as another kind of message")),
+        }
+        Ok(())
     }
 
     fn dispatch(
@@ -326,18 +353,21 @@ impl Link {
         lane: Lane,
         kind: Kind,
         body: Cow<[u8]>,
+        room: Option<Room>,
         shared: &mut Shared,
     ) -> Result<(), Violation> {
         let peer = self.session.peer;
         match kind {
             Kind::Call { method, id } => match shared.handlers.get_mut(&method) {
-                Some(Handler::Call(handler)) => {
-                    handler(peer, &body, Some(Caller { session: self.session.clone(), lane, id }))
-                }
+                Some(Handler::Call(handler, _)) => handler(
+                    peer,
+                    &body,
+                    Some(Caller { session: self.session.clone(), lane, id, _room: room }),
+                ),
                 _ => self.reply(lane, id, Err(NetError::NotServed), shared.now),
             },
             Kind::Notify { method } => {
-                if let Some(Handler::Call(handler)) = shared.handlers.get_mut(&method) {
+                if let Some(Handler::Call(handler, _)) = shared.handlers.get_mut(&method) {
                     handler(peer, &body, None);
                 }
             }

@@ -129,13 +129,16 @@ impl Net {
     /// Handles calls and notifications of type `C`, in place of any earlier handler. It runs on the
     /// transport's task, and must not block.
     pub fn serve<C: Call>(&self, mut handler: impl FnMut(NodeId, C, Responder<C::Reply>) + Send + 'static) {
-        let handler = Handler::Call(Box::new(move |from, body, caller| {
-            let mut responder = Responder::new(caller);
-            match decode(body) {
-                Ok(request) => handler(from, request, responder),
-                Err(error) => responder.answer(Err(error)),
-            }
-        }));
+        let handler = Handler::Call(
+            Box::new(move |from, body, caller| {
+                let mut responder = Responder::new(caller);
+                match decode(body) {
+                    Ok(request) => handler(from, request, responder),
+                    Err(error) => responder.answer(Err(error)),
+                }
+            }),
+            C::make_room,
+        );
         self.send(Command::Serve { method: C::METHOD, handler });
     }
 

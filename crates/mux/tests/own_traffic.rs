@@ -103,6 +103,35 @@ async fn a_notification_follows_independent_calls_of_every_size() {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Upload(Bytes);
+
+static ROOM: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(3 << 20);
+
+impl Call for Upload {
+    const METHOD: u16 = 2;
+    const IS_INDEPENDENT: bool = true;
+    type Reply = ();
+
+    fn make_room(bytes: usize) -> Option<lg_mux::Room> {
+        Some(Box::new(ROOM.try_acquire_many(bytes as u32).ok()?))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_has_its_room_until_it_is_answered_and_one_without_is_passed_over() {
+    let (_network, one, two) = distant_pair();
+    let (arrived, mut responders) = mpsc::unbounded_channel();
+    two.serve(move |_, Upload(_), responder| arrived.send(responder).unwrap());
+    for _ in 0..2 {
+        let [first, second] = [(); 2].map(|()| one.call(TWO, Lane::Commit, &Upload(zeros(2 << 20))));
+        assert_eq!(second.await, Err(NetError::NoRoom));
+        responders.recv().await.unwrap().reply(&());
+        assert_eq!(first.await, Ok(()));
+    }
+    assert!(responders.is_empty());
+}
+
 /// Makes each of the node's turns long, until `stop` is dropped.
 fn slow_down(net: Net, stop: mpsc::Sender<()>) {
     net.clone().before_write(move || {

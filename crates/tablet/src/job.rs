@@ -86,8 +86,6 @@ pub struct Progress {
     pub skipped: Vec<u32>,
     pub fences: Vec<Fence>,
     pub fetched: Option<Fetched>,
-    /// For a large request's own memory.
-    pub charge: Option<lg_memory::Charge>,
     /// Set from outside: the next step fails with this.
     pub failure: Option<Error>,
 }

@@ -14,6 +14,7 @@ use lg_types::{
 use lg_value::{Layout, Row};
 use serde::{Deserialize, Serialize};
 
+use crate::participants::{self, Participants};
 use crate::protocol::{Applied, Once, Settled};
 use crate::record::Entry;
 
@@ -29,7 +30,9 @@ pub const MANY_COMMITTED: usize = 512;
 /// Longer than any message of this release's owners, which may name a key or two.
 const MAX_OLD_MESSAGE_BYTES: usize = 64 << 10;
 
-pub type Participants = Vec<(TableId, KeyRange)>;
+/// An entry of [`Ledger::leases`], and the fence and shards that each of eight stores keeps of it. Every node is a store
+/// for as many tablets as it has stores, so its owner's budget can stand for theirs.
+pub const LEASE_BYTES: usize = 256 + 8 * 128;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -227,11 +230,17 @@ impl Ledger {
 
     /// The ledger of one part of a split. All parts remember every outcome, but for transactions that left them out.
     pub fn part(&self, table: TableId, range: &KeyRange) -> Ledger {
-        let mut part = self.clone();
+        let leases = self.leases.iter().filter(|(_, lease)| lease.span.clip(range).is_some());
+        let mut part = Ledger {
+            leases: leases.map(|(token, lease)| (*token, lease.clone())).collect(),
+            layout: self.layout.clone(),
+            prepared: self.prepared.clone(),
+            committed: self.committed.clone(),
+            gateways: self.gateways.clone(),
+            ..*self
+        };
         part.gateways.values_mut().for_each(|gateway| gateway.heard = Duration::ZERO);
-        part.leases.retain(|_, lease| lease.span.clip(range).is_some());
-        let takes_part =
-            |all: &Participants| all.iter().any(|(other, keys)| *other == table && keys.overlaps(range));
+        let takes_part = |all: &Participants| all.iter().any(|one| participants::lies_in(one, table, range));
         part.committed.retain(|_, (_, participants)| takes_part(participants));
         part.prepared.retain(|_, prepared| {
             prepared.batch.rows.retain(|(key, _)| range.contains(key));
@@ -239,6 +248,11 @@ impl Ledger {
             takes_part(&prepared.participants)
         });
         part
+    }
+
+    /// The memory that its leases take, roughly. Their keys are the lock table's too, and counted there.
+    pub fn lease_bytes(&self) -> usize {
+        self.leases.len() * LEASE_BYTES
     }
 
     /// Whether an explicit lease covers keys outside `range`.
@@ -250,7 +264,11 @@ impl Ledger {
     pub fn absorb(&mut self, other: Ledger) {
         self.ceiling = self.ceiling.max(other.ceiling);
         self.leases.extend(other.leases);
-        self.committed.extend(other.committed);
+        for (id, (at, mut listed)) in other.committed {
+            // Where there is a hub, their lists differ.
+            listed.extend(self.committed.remove(&id).into_iter().flat_map(|(_, own)| own));
+            self.committed.insert(id, (at, participants::union(listed)));
+        }
         for (node, mut theirs) in other.gateways {
             let gateway = self.gateways.entry(node).or_default();
             gateway.outcomes.retain(|id, _| !theirs.has_settled(*id));
@@ -297,6 +315,20 @@ mod tests {
     use lg_types::SqlState;
 
     use super::*;
+
+    #[test]
+    fn a_hub_that_merges_still_knows_whom_to_wait_for() {
+        let (table, id) = (TableId(1), RequestId(Timestamp(1)));
+        let keys = |start: u8, end: u8| {
+            (table, KeyRange { start: Key::from(&[start][..]), end: Some(Key::from(&[end][..])) })
+        };
+        let [mut hub, neighbour] = [keys(0, 9), keys(1, 2)].map(|listed| Ledger {
+            committed: [(id, (Timestamp(2), vec![listed, keys(0, 0)]))].into(),
+            ..Ledger::default()
+        });
+        hub.absorb(neighbour);
+        assert_eq!(hub.committed[&id].1, [keys(0, 9), keys(0, 0)]);
+    }
 
     #[test]
     fn a_large_answer_from_an_old_log_becomes_an_unknown_outcome() {

@@ -14,11 +14,13 @@
 //! `owner` is the shell around them: it follows the map, and opens, flushes, moves and splits tablets.
 
 mod guests;
+mod inheritance;
 mod job;
 mod ledger;
 mod load;
 mod ops;
 mod owner;
+mod participants;
 pub mod protocol;
 mod record;
 mod saving;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 pub use lg_lease::WaitsFor;
-use lg_mux::Lane;
+use lg_mux::{Lane, Room};
 use lg_rows::ScanPart;
 use lg_types::cluster::TabletInfo;
 use lg_types::{
@@ -16,6 +16,9 @@ use lg_types::{
 use lg_value::{Change, Layout, Row, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+pub use crate::guests::full as owner_is_full;
+pub use crate::participants::{Participants, Roster};
 
 /// How long a transaction's leases and queued requests outlive the last word from its gateway.
 pub const TRANSACTION_TERM: Duration = Duration::from_secs(3);
@@ -32,6 +35,8 @@ pub const MAX_ACQUIRE: usize = 100_000;
 /// Something that one tablet can be asked. Its keys and spans are sorted and lie inside that tablet.
 pub trait Op: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
+    /// It saves what a client brings, which may be of any size.
+    const IS_WRITE: bool;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -62,7 +67,13 @@ impl<O> Request<O> {
 
 impl<O: Op> lg_mux::Call for Request<O> {
     const METHOD: u16 = O::METHOD;
+    /// Leases order writes, and a session sends none until its last is answered or [fenced](Use).
+    const IS_INDEPENDENT: bool = O::IS_WRITE;
     type Reply = Response<O::Output>;
+
+    fn make_room(bytes: usize) -> Option<Room> {
+        crate::guests::make_room(if O::IS_WRITE { bytes } else { 0 })
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -87,6 +98,7 @@ macro_rules! ops {
     ($($method:literal $op:ty => $output:ty,)*) => {
         $(impl Op for $op {
             const METHOD: u16 = $method;
+            const IS_WRITE: bool = matches!($method, Commit::METHOD | Prepare::METHOD | Apply::METHOD | Acquire::METHOD);
             type Output = $output;
         })*
     };
@@ -373,7 +385,7 @@ pub struct Commit {
 }
 
 /// Logs this tablet's share. The transaction is committed exactly when every tablet that overlaps
-/// `participants` has saved one, and its timestamp is their highest.
+/// its [`Roster`] has saved one, and its timestamp is their highest.
 ///
 /// A refusal is saved before it is answered as [`Refusal::Failed`]. If no [`Decide`] follows soon,
 /// the participants ask each other. A tablet may get a `Prepare` for an id that it already committed
@@ -383,7 +395,7 @@ pub struct Prepare {
     pub once: Once,
     pub txn: TxnId,
     pub writes: Writes,
-    pub participants: Vec<(TableId, KeyRange)>,
+    pub participants: Participants,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

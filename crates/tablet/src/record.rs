@@ -15,7 +15,7 @@ use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
 use crate::snapshots::Carried;
 
 /// Each version has only added to the one before.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 pub type Version = (Key, Timestamp, Option<Row>);
 

@@ -45,11 +45,11 @@ pub struct Saving {
 }
 
 impl Saving {
-    pub fn new(log: Log) -> Saving {
+    pub fn new(log: Log, first: Record) -> Saving {
         Saving {
             log,
             progress: Progress::default(),
-            record: Record::default(),
+            record: first,
             fences: Vec::new(),
             last: Lsn::default(),
             appended: 0,

@@ -5,18 +5,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_lease::{Grant, Holder, LockTable, Term};
+use lg_lease::{Holder, LockTable, Term};
 use lg_log::{Fence, Floor, Health, Log, Lsn, Progress};
 use lg_rows::Rows;
-use lg_types::{Host, Key, KeyRange, Mode, NodeId, Span, Timestamp, Token, TxnId, error, invariant};
+use lg_types::{Host, Key, KeyRange, Mode, NodeId, Timestamp, Token, TxnId, error, invariant};
 use lg_value::Row;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::guests::LeaseRoom;
+use crate::inheritance::Unpacked;
 use crate::job::{Need, Parked, Step};
 use crate::ledger::{Batch, Ledger, Prepared};
 use crate::load::Load;
-use crate::ops::{Counter, GATEWAY_PATIENCE, Ride};
+use crate::ops::{Counter, Ride};
 use crate::protocol::TRANSACTION_TERM;
 use crate::record::{Entry, Terms, TxnLeases};
 use crate::saving::{Effect, Saving};
@@ -46,14 +48,15 @@ const FLOOR_LAG: Duration = Duration::from_secs(1);
 /// With more transaction leases than this, a checkpoint leaves the floor where it is.
 const MAX_FLOOR_EXCEPTIONS: usize = 20_000;
 
-/// Added to a term that is passed on, for a renewal that was sent away to find the new owner.
-const REROUTE: Duration = Duration::from_millis(100);
+/// A move, a split and each checkpoint copy a tablet's explicit leases in one step, so with more it splits.
+pub const SPLIT_LEASES: usize = 50_000;
 
 pub struct Tablet {
     pub host: Arc<Host>,
     pub range: KeyRange,
     pub ledger: Ledger,
     pub locks: LockTable,
+    lease_room: LeaseRoom,
     pub rows: Rows,
     pub saving: Saving,
     pub parked: Parked,
@@ -78,6 +81,7 @@ pub struct Tablet {
     pub urgent: bool,
     /// Stores may refuse a new lease with a token below this.
     pub floor: Token,
+    first_floor: Option<Token>,
     /// See [`Locked::rekeyed`](crate::protocol::Locked::rekeyed). It is not logged, so a new owner assumes the worst.
     pub rekeyed: Timestamp,
     /// The undecided or unsaved writers that may change a row's key.
@@ -104,20 +108,10 @@ pub struct Tablet {
     last_written: Instant,
 }
 
-/// What a new log starts from.
-pub struct Inheritance {
-    pub range: KeyRange,
-    pub ledger: Ledger,
-    pub rows: Rows,
-    pub txns: Vec<TxnLeases>,
-    pub terms: Terms,
-    pub snapshots: Snapshots,
-    pub requests_per_second: f32,
-}
-
 impl Tablet {
     /// Appends the first checkpoint. The tablet serves nothing until [`Tablet::open`].
-    pub fn new(host: Arc<Host>, log: Log, from: Inheritance, flush_after: u64) -> Tablet {
+    pub fn new(host: Arc<Host>, log: Log, unpacked: Unpacked, flush_after: u64) -> Tablet {
+        let Unpacked { from, locks, checkpoint, ledger_bytes } = unpacked;
         host.clock.observe(from.ledger.ceiling);
         let mut tablet = Tablet {
             rekeyed: host.clock.now(),
@@ -131,9 +125,10 @@ impl Tablet {
             timed_ceiling: None,
             last_issued: from.ledger.ceiling,
             ledger: from.ledger,
-            locks: LockTable::default(),
+            locks,
+            lease_room: LeaseRoom::default(),
             rows: from.rows,
-            saving: Saving::new(log),
+            saving: Saving::new(log, checkpoint),
             parked: Parked::default(),
             uptime: Uptime::start(),
             snapshots: from.snapshots,
@@ -141,7 +136,7 @@ impl Tablet {
             ride: None,
             counters: BTreeMap::new(),
             applying: None,
-            flushed_bytes: 0,
+            flushed_bytes: ledger_bytes,
             flush_after,
             cannot_flush: false,
             write_limit: None,
@@ -150,16 +145,12 @@ impl Tablet {
             budget: SLICE,
             expired: BTreeMap::new(),
             floor: Token::default(),
+            first_floor: from.first_floor,
             issued_at: None,
             serving: false,
             last_tick: Instant::now(),
             last_written: Instant::now(),
         };
-        tablet.ledger.forget_large_outcomes();
-        tablet.restore_leases(from.txns, &from.terms);
-        let (manifest, rows) = (tablet.rows.manifest(), tablet.rows.unflushed());
-        tablet.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
-        tablet.saving.push(&Entry::Checkpoint { ledger: Cow::Borrowed(&tablet.ledger), manifest, rows });
         tablet.saving.append(None);
         // Set after the leap above, so that the clock is under it.
         tablet.raise_ceiling(tablet.host.clock.now());
@@ -172,7 +163,7 @@ impl Tablet {
         self.serving = true;
         self.rows.manifest_saved(self.rows.manifest().revision);
         self.saving.push(&Entry::Ceiling(self.ledger.ceiling));
-        self.append_with_floor();
+        self.append_with_floor(self.first_floor);
     }
 
     /// Runs `event`, then all that follows from it, and appends what they logged, all to one record.
@@ -194,6 +185,7 @@ impl Tablet {
         }
         let was_short = self.log_growth() < self.flush_after;
         self.saving.join();
+        self.lease_room.fit(self.locks.bytes() + self.ledger.lease_bytes());
         self.urgent |= was_short && self.log_growth() >= self.flush_after;
         result
     }
@@ -234,6 +226,10 @@ impl Tablet {
         (self.last_tick, self.urgent) = (now, false);
         self.parked.wake_on_change();
         self.load.tick(now);
+        if self.locks.is_empty() {
+            self.locks.shrink();
+            self.ledger.leases.shrink_to(SLICE);
+        }
         if self.keeps_ceiling_ahead() {
             self.lead_ceiling(self.host.clock.now());
         }
@@ -317,7 +313,7 @@ impl Tablet {
         let before = self.saving.append(None);
         let (ledger, manifest) = (Cow::Borrowed(&self.ledger), self.rows.manifest());
         self.saving.push(&Entry::Checkpoint { ledger, manifest, rows: Vec::new() });
-        self.append_with_floor();
+        self.append_with_floor(None);
         before
     }
 
@@ -332,16 +328,21 @@ impl Tablet {
         let ceiling = self.host.clock.now();
         let undecided = self.ledger.prepared.values().map(|prepared| prepared.batch.at);
         let snapshots = self.snapshots.carry(&self.rows, undecided.fold(ceiling, Timestamp::min));
-        self.log(Entry::Handover { ceiling, txns: self.txn_leases(), terms: self.terms(), snapshots });
+        self.log(Entry::Handover {
+            ceiling,
+            txns: self.txn_leases(),
+            terms: self.terms(&self.ledger),
+            snapshots,
+        });
     }
 
     /// A rush of waiters is just what makes a tablet split and move, so that must not renew what they wait for.
-    pub fn terms(&self) -> Terms {
-        let left = |(holder, _, term)| match (holder, term) {
-            (Holder::Lease(token), Term::Until(end)) => Some((token, end.saturating_sub(self.uptime.now()))),
+    pub fn terms(&self, ledger: &Ledger) -> Terms {
+        let left = |&token| match self.locks.status(Holder::Lease(token))? {
+            (_, Term::Until(end)) => Some((token, end.saturating_sub(self.uptime.now()))),
             _ => None,
         };
-        self.locks.holders().filter_map(left).collect()
+        ledger.leases.keys().filter_map(left).collect()
     }
 
     /// The leases of transactions that are neither saving nor prepared.
@@ -511,42 +512,17 @@ impl Tablet {
     }
 
     /// Lets stores forget all fences but those of young and live leases.
-    fn append_with_floor(&mut self) {
+    fn append_with_floor(&mut self, at_most: Option<Token>) {
         let below = Token(self.host.clock.now().minus(FLOOR_LAG).min(self.saved_ceiling).0);
+        let below = below.min(at_most.unwrap_or(below));
         let exclusive = self.locks.claims().filter(|claim| claim.mode == Mode::Exclusive);
         let fences =
             exclusive.filter_map(|claim| Some(Fence { span: claim.span.clone(), token: claim.token? }));
-        let few = self.locks.claim_count() <= self.ledger.leases.len() + MAX_FLOOR_EXCEPTIONS;
+        let few =
+            self.locks.claim_count() <= self.ledger.leases.len().min(2 * SPLIT_LEASES) + MAX_FLOOR_EXCEPTIONS;
         let floor =
             few.then(|| Floor { below, except: fences.filter(|fence| fence.token < below).collect() });
         self.floor = below;
         self.saving.append(floor);
-    }
-
-    /// Everyone gets a full term, unless the last owner said how much was left.
-    fn restore_leases(&mut self, txns: Vec<TxnLeases>, terms: &Terms) {
-        let term = self.txn_term();
-        let mut restore = |holder, since, term, grants: &mut dyn Iterator<Item = Grant>| {
-            self.locks.begin(holder, since, term);
-            grants.for_each(|grant| self.locks.restore(holder, grant));
-        };
-        for TxnLeases { txn, since, grants } in txns {
-            restore(Holder::Txn(txn), since, term, &mut grants.into_iter());
-        }
-        for (&token, lease) in &self.ledger.leases {
-            let grant = lease.span.clip(&self.range).map(|span| Grant { span, mode: lease.mode, token });
-            let left = terms.get(&token).map_or(lease.ttl, |&left| left.saturating_add(REROUTE));
-            restore(Holder::Lease(token), token, Term::Until(left), &mut grant.into_iter());
-        }
-        for prepared in self.ledger.prepared.values_mut() {
-            prepared.resolve_at = GATEWAY_PATIENCE;
-            // Its fences are on the stores already, so any token will do.
-            let (at, token) = (prepared.batch.at, Token(prepared.batch.at.0));
-            let row =
-                |(key, _): &(Key, _)| Grant { span: Span::Key(key.clone()), mode: Mode::Exclusive, token };
-            let mut grants = prepared.batch.rows.iter().map(row).chain(prepared.grants.iter().cloned());
-            restore(Holder::Txn(prepared.txn), token, Term::Pinned { at, prepared: true }, &mut grants);
-        }
-        self.ledger.leases.iter().for_each(|(&token, lease)| lease.label(token, &mut self.locks));
     }
 }

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use lg_tablet::protocol::{Commit, Decide, Prepare, Vote};
+use lg_tablet::protocol::{Commit, Decide, Prepare, Roster, Vote};
 use lg_types::cluster::TabletInfo;
 use lg_types::{Error, Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, error};
 use smallvec::SmallVec;
@@ -166,14 +166,13 @@ impl Committing<'_> {
     }
 
     async fn save_at_several(self, tablets: &[Arc<TabletInfo>], may_have_run: bool) -> Result<()> {
-        let participants: Vec<_> =
-            tablets.iter().map(|tablet| (tablet.table, self.keys_in(tablet))).collect();
-        let prepares = participants.iter().map(|(table, range)| async {
+        let roster = Roster::new(tablets.iter().map(|tablet| (tablet.table, self.keys_in(tablet))).collect());
+        let prepares = roster.all().iter().map(|(table, range)| async {
             let footprint = self.footprint(*table);
             let prepare = |leg: &Leg<Span>| {
                 self.holder.visit(&leg.tablet);
                 let Commit { once, txn, writes } = self.commit_at(footprint, &leg.tablet);
-                Prepare { once, txn, writes, participants: participants.clone() }
+                Prepare { once, txn, writes, participants: roster.for_tablet(&leg.tablet) }
             };
             let spans = [Span::Range(range.clone())];
             let route = Route { may_have_run, ..route(*table, footprint) };
@@ -192,7 +191,7 @@ impl Committing<'_> {
                 self.gateway.clone(),
                 self.identity,
                 self.holder,
-                participants,
+                roster,
                 commit,
             ));
             // Whoever meets a prepare waits for its decision. But after an abort, some tablets have none.
@@ -215,7 +214,7 @@ async fn decide(
     gateway: Arc<Gateway>,
     identity: Identity,
     holder: Holder,
-    participants: Vec<(TableId, KeyRange)>,
+    roster: Roster,
     commit: Option<Timestamp>,
 ) {
     let decision = Decide { id: identity.once.id, txn: holder.id, commit };
@@ -228,5 +227,5 @@ async fn decide(
             }
         }
     };
-    let _ = timeout(PATIENCE, join_all(participants.iter().map(tell))).await;
+    let _ = timeout(PATIENCE, join_all(roster.all().iter().map(tell))).await;
 }

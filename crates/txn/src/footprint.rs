@@ -39,12 +39,28 @@ pub(crate) struct HeldKey {
 
 impl Footprint {
     pub fn holds(&self, span: &Span, mode: Mode) -> bool {
-        let in_range = |held: Mode| {
-            let last = self.ranges.range(..=(held, span.start().clone())).next_back();
-            last.is_some_and(|((own, _), (range, _))| *own >= mode && Span::Range(range.clone()).covers(span))
-        };
+        let in_range = |held: Mode| held >= mode && self.has_range_over(span, held);
         matches!(span, Span::Key(key) if self.keys.get(key).is_some_and(|held| held.mode >= mode))
             || !self.ranges.is_empty() && (in_range(Mode::Exclusive) || in_range(Mode::Shared))
+    }
+
+    fn has_range_over(&self, span: &Span, mode: Mode) -> bool {
+        let last = self.ranges.range(..=(mode, span.start().clone())).next_back();
+        last.is_some_and(|((own, _), (range, _))| *own == mode && Span::Range(range.clone()).covers(span))
+    }
+
+    /// Its ranges of one mode that reach among these keys. As none covers another, they end in the order they start.
+    fn ranges_in(&self, keys: &KeyRange, mode: Mode) -> impl Iterator<Item = &(KeyRange, Token)> {
+        let first = (mode, keys.start.clone());
+        let before = self.ranges.range(..&first).rev().map_while(move |((own, _), held)| {
+            (*own == mode && held.0.ends_after(&keys.start)).then_some(held)
+        });
+        let inside = self.ranges.range(first..);
+        before.chain(
+            inside.map_while(move |((own, start), held)| {
+                (*own == mode && keys.ends_after(start)).then_some(held)
+            }),
+        )
     }
 
     pub fn granted(&mut self, table: Table, span: Span, mode: Mode, token: Token) {
@@ -54,6 +70,8 @@ impl Footprint {
                 let held = self.keys.or_insert_with(key, || HeldKey { mode, since: token, saved: None });
                 held.mode = held.mode.max(mode);
             }
+            // The older token stands for both.
+            Span::Range(_) if self.has_range_over(&span, mode) => {}
             Span::Range(range) => {
                 // It stands for those inside it, so a commit must find out if any of them was lost.
                 let (place, mut since) = ((mode, range.start.clone()), token);
@@ -96,8 +114,9 @@ impl Footprint {
     pub fn holds_in(&self, tablet: &KeyRange) -> Vec<Hold> {
         let own = |span, token| Hold { span, token, user: None };
         let keys = self.keys.range(tablet).map(|(key, held)| own(Span::Key(key.clone()), held.since));
-        let ranges = (self.ranges.values())
-            .filter_map(|(range, token)| Some(own(Span::Range(range.intersect(tablet)?), *token)));
+        let ranges =
+            ([Mode::Shared, Mode::Exclusive].into_iter().flat_map(|mode| self.ranges_in(tablet, mode)))
+                .filter_map(|(range, token)| Some(own(Span::Range(range.intersect(tablet)?), *token)));
         let explicit = self.explicit.values().filter_map(|hold| clip(hold, tablet));
         keys.chain(ranges).chain(explicit).collect()
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{Either, try_join_all};
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
-use lg_tablet::protocol::{Op, Refusal, Request, Response};
+use lg_tablet::protocol::{Op, Refusal, Request, Response, owner_is_full};
 use lg_types::cluster::TabletInfo;
 use lg_types::{Epoch, Error, Key, KeyRange, Result, Span, SqlState, TableId, TabletId, Token, error};
 use tokio::time::{Instant, sleep, timeout};
@@ -323,6 +323,8 @@ impl Gateway {
                 return Err(if is_only_copy { error } else { retry.unless_saved(error) });
             }
             Err(error @ NetError::ReplyTooLarge) => return Err(retry.unless_saved(error.into())),
+            Err(NetError::NoRoom) if is_only_copy => return Err(owner_is_full()),
+            Err(NetError::NoRoom) => return Err(retry.unless_saved(owner_is_full())),
             Err(_) => return Ok(None),
         };
         self.host.clock.observe(response.clock);

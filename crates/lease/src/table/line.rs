@@ -171,7 +171,7 @@ impl LockTable {
             &Claim { waiting: Some(waiting), .. } => self.leave_line(id, waiting),
             Claim { span, mode, place, .. } => self.held.remove(span, *mode, (*place, id)),
         }
-        self.claims.remove(id);
+        self.claim_bytes -= Self::claim_bytes(&self.claims.remove(id).span);
         if !self.line.followers.is_empty() {
             loose.extend(self.line.following(id));
         }

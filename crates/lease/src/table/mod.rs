@@ -22,11 +22,18 @@ const SWEEP_GAP: Duration = Duration::from_millis(20);
 /// Claims freed by one call, about a millisecond's work. A larger holder's go in [`LockTable::drain`].
 const DRAIN_SLICE: usize = 2048;
 
+/// The most holders that one pass expires.
+const SWEEP_SLICE: usize = 16_384;
+
+/// Room for this many claims and holders is kept when there are none.
+const SPARE_ROOM: usize = 1024;
+
 #[derive(Default)]
 pub struct LockTable {
     held: Held,
     line: Line,
     claims: Slab<Claim>,
+    claim_bytes: usize,
     /// An ended holder keeps its slot until its claims are freed, so its name can be used again at once.
     holdings: Slab<Holding>,
     live: HashMap<Holder, usize>,
@@ -72,6 +79,28 @@ struct Holding {
 }
 
 impl LockTable {
+    /// The memory that a holder takes, with its place in the index.
+    pub const HOLDER_BYTES: usize = size_of::<Holding>() + 48;
+
+    /// The same for a claim on `span`.
+    pub fn claim_bytes(span: &Span) -> usize {
+        let end = if let Span::Range(range) = span { range.end.as_ref() } else { None };
+        size_of::<Claim>() + 96 + span.start().len() + end.map_or(0, |end| end.len())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.claim_bytes + self.holdings.len() * Self::HOLDER_BYTES
+    }
+
+    /// Returns the memory of a past crowd. It is quick if the table is empty.
+    pub fn shrink(&mut self) {
+        if self.claims.capacity() > SPARE_ROOM {
+            self.claims.shrink_to_fit();
+            self.holdings.shrink_to_fit();
+            self.live.shrink_to_fit();
+        }
+    }
+
     /// Adds a holder that has no claims. `since` tells it from an earlier one of the same name.
     pub fn begin(&mut self, holder: Holder, since: Token, term: Term) {
         let holding = Holding {
@@ -139,7 +168,7 @@ impl LockTable {
             waiting: blocker.map(|follows| Waiting { follows, name: token }),
             is_reserved: turn.reserves,
         };
-        let id = self.claims.insert(claim);
+        let id = self.add(claim);
         if turn.reserves {
             (self.holdings[holding].has_reserved, self.line.has_reserved) = (true, true);
         }
@@ -165,15 +194,7 @@ impl LockTable {
         }
         self.highest = self.highest.max(token);
         let (holding, place, token) = (self.live[&holder], Place(token.0.into()), Some(token));
-        let id = self.claims.insert(Claim {
-            holding,
-            span,
-            mode,
-            place,
-            token,
-            waiting: None,
-            is_reserved: false,
-        });
+        let id = self.add(Claim { holding, span, mode, place, token, waiting: None, is_reserved: false });
         self.hold(id);
     }
 
@@ -221,7 +242,7 @@ impl LockTable {
         self.next_sweep.map(|due| due.max(self.last_sweep + SWEEP_GAP))
     }
 
-    /// The holders whose term is over. The caller ends each, or gives it another term.
+    /// Holders whose term is over. The caller ends each, or gives it another term.
     pub fn expired(&mut self, now: Duration) -> Vec<Holder> {
         if self.next_sweep().is_none_or(|due| now < due) {
             return Vec::new();
@@ -230,9 +251,14 @@ impl LockTable {
             Term::Until(deadline) => Some((holding.holder, deadline)),
             _ => None,
         });
-        self.next_sweep = deadlines.clone().map(|(_, deadline)| deadline).filter(|&at| at > now).min();
+        let over = deadlines.clone().filter(|&(_, deadline)| deadline <= now);
+        let over: Vec<_> = over.map(|(holder, _)| holder).take(SWEEP_SLICE).collect();
+        self.next_sweep = match over.len() {
+            SWEEP_SLICE => Some(now),
+            _ => deadlines.map(|(_, deadline)| deadline).filter(|&at| at > now).min(),
+        };
         self.last_sweep = now;
-        deadlines.filter(|&(_, deadline)| deadline <= now).map(|(holder, _)| holder).collect()
+        over
     }
 
     /// The span and token of the claim by which `holder` holds all of `span`, in at least this mode.
@@ -293,6 +319,10 @@ impl LockTable {
         })
     }
 
+    pub fn held_by(&self, holder: Holder) -> usize {
+        self.holding(holder).map_or(0, |holding| holding.held.len())
+    }
+
     pub fn claim_count(&self) -> usize {
         self.claims.len()
     }
@@ -345,6 +375,11 @@ impl LockTable {
 
     fn covering(&self, holding: usize, span: &Span, mode: Mode) -> Option<usize> {
         self.find_held(holding, span, |claim| claim.mode >= mode && claim.span.covers(span))
+    }
+
+    fn add(&mut self, claim: Claim) -> usize {
+        self.claim_bytes += Self::claim_bytes(&claim.span);
+        self.claims.insert(claim)
     }
 
     fn hold(&mut self, id: usize) {

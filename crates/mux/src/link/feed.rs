@@ -8,9 +8,10 @@ pub fn feed(input: &[u8], step: usize) -> Result<Vec<Vec<u8>>, String> {
     let (commands, _queue) = mpsc::unbounded_channel();
     let mut shared = Shared::new(commands.clone());
     let (delivered, bodies) = std::sync::mpsc::channel();
-    shared
-        .handlers
-        .insert(0, Handler::Call(Box::new(move |_, body, _| delivered.send(body.to_vec()).unwrap())));
+    shared.handlers.insert(
+        0,
+        Handler::Call(Box::new(move |_, body, _| delivered.send(body.to_vec()).unwrap()), |_| None),
+    );
     shared.handlers.insert(1, Handler::Stream(Box::new(|_, _, _, _| {})));
     let mut link = Link::new(NodeId(2), 1, commands.clone());
     link.connected(false);

@@ -8,7 +8,6 @@ use lg_log::Fence;
 use lg_types::{Error, Key, KeyRange, Mode, RequestId, Span, SqlState, Timestamp, Token, TxnId, error};
 
 use super::{Want, check_count, lost_txn_lease, not_exclusive};
-use crate::guests;
 use crate::job::{After, Need, Progress, Serve, Step, Stop};
 use crate::ledger::{Batch, MANY_COMMITTED, Outcome, Prepared};
 use crate::protocol::{
@@ -59,12 +58,6 @@ impl Tablet {
         let holder = Holder::Txn(txn);
         let at = self.issue()?;
         let since = self.enter(txn, progress, at)?;
-        if progress.cursor == 0 && progress.charge.is_none() {
-            let bytes = |(key, row): &(Key, Option<lg_value::Row>)| {
-                key.len() + row.as_ref().map_or(0, |row| row.0.len())
-            };
-            progress.charge = guests::make_room(writes.rows.iter().map(bytes).sum())?;
-        }
         let last_slice = writes.rows.len() - progress.cursor <= SLICE;
         if last_slice && !writes.is_empty() {
             self.await_room(progress)?;

@@ -9,9 +9,10 @@ use lg_types::{Error, HashMap, Key, Mode, RequestId, Span, Timestamp, Token, Txn
 use lg_value::Row;
 
 use super::read::ready;
-use super::{Want, check_count, lost_lease, lost_txn_lease};
+use super::{FEW_SPANS, Want, check_count, lost_lease, lost_txn_lease};
+use crate::guests;
 use crate::job::{After, Progress, Serve, Step};
-use crate::ledger::{Lease, Outcome};
+use crate::ledger::{LEASE_BYTES, Lease, Outcome};
 use crate::protocol::{
     Acquire, AcquireRow, AreLive, FindLeases, FindNamed, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke,
     Use, Used, Wait, role_name,
@@ -54,6 +55,18 @@ impl Tablet {
             }
         }
         Ok(live)
+    }
+
+    fn check_room_for(&self, leases: &[(Token, Span)]) -> Step<()> {
+        let new = leases.iter().filter(|(token, _)| !self.ledger.leases.contains_key(token));
+        let bytes =
+            |(_, span): &(_, Span)| LEASE_BYTES + LockTable::HOLDER_BYTES + LockTable::claim_bytes(span);
+        let has_room = match new.clone().count() {
+            0 => true,
+            1..=FEW_SPANS => guests::has_room_for_few_leases(),
+            _ => guests::has_room_for_many_leases(new.map(bytes).sum()),
+        };
+        if has_room { Ok(()) } else { Err(guests::too_many_leases().into()) }
     }
 
     /// Adds to the request's outcome, since the part of it that was made for a merged neighbour has one too.
@@ -195,6 +208,7 @@ impl Serve for Acquire {
             };
             leases.push((token, span.clone()));
         }
+        tablet.check_room_for(&leases)?;
         let (role, name) = (Arc::from(self.role.as_str()), self.name.as_deref().map(Arc::from));
         for (token, span) in &leases {
             let (role, name, user) = (Arc::clone(&role), name.clone(), self.once.id);

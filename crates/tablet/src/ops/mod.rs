@@ -14,6 +14,7 @@ use std::time::Duration;
 use lg_lease::{Holder, Term, Turn};
 use lg_types::{Error, Mode, Span, Timestamp, Token, TxnId, error};
 
+use crate::guests;
 use crate::job::{Need, Progress, Step};
 use crate::ledger::Lease;
 use crate::protocol::{Hold, Wait};
@@ -29,6 +30,8 @@ const MAX_THROTTLE: Duration = Duration::from_secs(10);
 const DECISION_PATIENCE: Duration = Duration::from_millis(500);
 /// A request for this many is served however short of memory the node is.
 const FEW_SPANS: usize = 16;
+/// A transaction may hold this many leases of a tablet however many others there are. They soon end.
+const FEW_HELD: usize = 256;
 
 impl Tablet {
     pub fn check_layout(&self, version: Option<u32>) -> Step<()> {
@@ -96,6 +99,9 @@ impl Tablet {
 
     /// Takes a transaction lease. `false` means that it is taken, and `wait` says to skip it.
     fn take(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<bool> {
+        if self.locks.held_by(Holder::Txn(want.txn)) > FEW_HELD && !guests::has_room_for_many_leases(0) {
+            return Err(guests::too_many_leases().into());
+        }
         let now = self.uptime.instant();
         let queue = match want.wait {
             Wait::Forever => true,

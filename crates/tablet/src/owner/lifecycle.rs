@@ -17,9 +17,10 @@ use super::recut::recut;
 use super::slot::Slot;
 use super::upkeep::{self, Change};
 use super::{Node, forfeit, gateways, resolve};
+use crate::inheritance::Inheritance;
 use crate::record::{Replayed, replay};
 use crate::snapshots::Snapshots;
-use crate::tablet::{Inheritance, SLICE, Tablet};
+use crate::tablet::{SLICE, Tablet};
 
 /// A log that ends at once, for want of stores, must not make epochs as fast as control can count them.
 const REOPEN_DELAY: Duration = Duration::from_millis(50);
@@ -183,6 +184,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         terms: replayed.terms,
         snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.snapshots, open_rows),
         requests_per_second: 0.0,
+        first_floor: None,
     };
     let Heir { id, log } = start_log(node, slot, info, inheritance).await;
     slot.settled().await;
@@ -197,10 +199,11 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
 
 /// `origin` is what the map says of the tablet, or of the one that it comes from.
 pub async fn start_log(node: &Node, slot: &Arc<Slot>, origin: &TabletInfo, from: Inheritance) -> Heir {
+    let unpacked = if from.is_large() { node.host.blocking(|| from.unpack()).await } else { from.unpack() };
     let flush_after = node.flush_after();
     slot.install(|observer| {
         let log = node.logs.create(origin, slot.info.id, observer);
-        Tablet::new(node.host.clone(), log, from, flush_after)
+        Tablet::new(node.host.clone(), log, unpacked, flush_after)
     });
     Heir { id: slot.info.id, log: slot.on(|tablet| tablet.saving.log().reference().clone()).await }
 }

@@ -14,11 +14,12 @@ use tokio::time::Instant;
 use super::Node;
 use super::lifecycle::{hand_over, log_ended, propose, reassign, start_log, unless_over};
 use super::slot::Slot;
+use crate::inheritance::Inheritance;
 use crate::ledger::clip;
 use crate::record::TxnLeases;
-use crate::tablet::{Inheritance, Tablet};
+use crate::tablet::Tablet;
 
-/// Leases are copied in one step, so a tablet that has more waits.
+/// Leases are copied in one step, so a tablet whose transactions hold more waits.
 pub const MAX_LEASES: usize = 200_000;
 
 /// `old` have stopped, and this is the first one's task. Returns the new tablets.
@@ -127,11 +128,13 @@ impl Tablet {
         ledger.ceiling = self.host.clock.now();
         let part = |txn: TxnLeases| TxnLeases { grants: clip(&txn.grants, &range), ..txn };
         Some(Inheritance {
+            terms: self.terms(&ledger),
             ledger,
             rows: self.rows.part(range.clone()),
             txns: self.txn_leases().into_iter().map(part).filter(|txn| !txn.grants.is_empty()).collect(),
-            terms: self.terms(),
             snapshots: self.snapshots.part(&range),
+            // A batch's tokens may be on their way for as long as the split takes.
+            first_floor: Some(self.floor),
             requests_per_second: self.load.per_second_in(&range),
             range,
         })

@@ -11,17 +11,20 @@ use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, HashSet, KeyRange, RequestId, Timestamp};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Node;
 use super::slot::Slot;
-use crate::ledger::{MANY_COMMITTED, Participants};
+use crate::ledger::MANY_COMMITTED;
+use crate::participants::{Participants, Peers, lies_in};
 use crate::protocol::{Inquire, Op, OpenPrepares, Request, Vote};
 use crate::tablet::Tablet;
 
 /// A question that goes unanswered is asked again, of whoever owns those keys by then.
 type Patience = lg_types::Patience<1000>;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// Thousands may be asking one hub.
+const ASK_HUB_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// Each round costs one message to every tablet that shared a transaction with this one since the last.
 const FORGET_EVERY: Duration = Duration::from_secs(2);
@@ -40,20 +43,21 @@ pub async fn resolve_prepares(node: &Node, slot: &Arc<Slot>) -> Infallible {
                     (prepared.resolve_at <= now || down(id)) && !asking.contains(*id)
                 });
             let overdue: Vec<_> =
-                overdue.map(|(id, prepared)| (*id, prepared.participants.clone())).collect();
+                overdue.map(|(id, prepared)| (*id, Peers::of(&slot.info, &prepared.participants))).collect();
             (!overdue.is_empty()).then_some(overdue)
         };
         tokio::select! {
             biased;
             Some(id) = inquiries.next() => drop(asking.remove(&id)),
             overdue = slot.until(|| slot.with(overdue).flatten()) => {
-                for (id, participants) in overdue {
+                for (id, peers) in overdue {
                     asking.insert(id);
                     inquiries.push(async move {
-                        match verdict(node, id, &participants, patience).await {
+                        match verdict(node, id, &peers, patience).await {
                             // Not at once: a deposed owner may hear "refused" from those who have forgotten.
                             Some(commit) => drop(slot.with(|tablet| tablet.decide(id, commit, false))),
-                            None => tokio::time::sleep(ASK_AGAIN_AFTER).await,
+                            None if peers.are_all => sleep(ASK_AGAIN_AFTER).await,
+                            None => sleep(ASK_HUB_AGAIN_AFTER).await,
                         }
                         id
                     });
@@ -67,25 +71,27 @@ pub async fn resolve_prepares(node: &Node, slot: &Arc<Slot>) -> Infallible {
 async fn verdict(
     node: &Node,
     id: RequestId,
-    participants: &Participants,
+    peers: &Peers,
     patience: &Patience,
 ) -> Option<Option<Timestamp>> {
-    let tablets = node.tablets_of(&[participants]).await?;
+    let tablets = node.tablets_of(&[&peers.keys]).await?;
     let votes = node.ask_all(&tablets, Inquire { id }, patience).await;
     let committed = |vote: &_| if let Some(Some(Vote::Committed(at))) = vote { Some(*at) } else { None };
     if let Some(at) = votes.iter().find_map(committed) {
         return Some(Some(at));
     }
     // A table is dropped only once every participant has heard of each transaction that it committed.
-    let dropped = |(table, _): &(_, _)| tablets.iter().all(|tablet| tablet.table != *table);
-    if votes.contains(&Some(None)) || participants.iter().any(dropped) {
+    let tables: HashSet<_> = tablets.iter().map(|tablet| tablet.table).collect();
+    if votes.contains(&Some(None)) || peers.keys.iter().any(|(table, _)| !tables.contains(table)) {
         return Some(None);
+    } else if !peers.are_all {
+        return None;
     }
     let prepared = |vote| if let Some(Some(Vote::Prepared(at))) = vote { Some(at) } else { None };
     votes.into_iter().try_fold(Timestamp::MIN, |highest, vote| Some(highest.max(prepared(vote)?))).map(Some)
 }
 
-/// Lets go of committed prepares that no other participant still has open.
+/// Lets go of committed prepares that none of their [`Peers`] still has open.
 pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
     let (mut last_round, patience) = (Instant::now(), Patience::default());
     loop {
@@ -95,13 +101,14 @@ pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
                 MANY_COMMITTED.. => FORGET_EVERY / 100,
                 _ => FORGET_EVERY,
             };
-            (last_round.elapsed() >= gap && !tablet.ledger.committed.is_empty())
-                .then(|| tablet.ledger.committed.clone())
+            let committed = tablet.ledger.committed.iter();
+            let peers = committed.map(|(id, (_, listed))| (*id, Peers::of(&slot.info, listed).keys));
+            (last_round.elapsed() >= gap && peers.len() > 0).then(|| Vec::from_iter(peers))
         };
         // Chosen before asking: these were prepared everywhere by then, so not open means decided.
         let committed = slot.until(|| slot.with(due).flatten()).await;
         last_round = Instant::now();
-        let all: Vec<_> = committed.values().map(|(_, participants)| participants).collect();
+        let all: Vec<_> = committed.iter().map(|(_, peers)| peers).collect();
         let Some(tablets) = node.tablets_of(&all).await else { continue };
         let answers = node.ask_all(&tablets, OpenPrepares, &patience).await;
         let (mut open, mut silent) = (HashSet::default(), Vec::new());
@@ -111,17 +118,12 @@ pub async fn forget_outcomes(node: &Node, slot: &Arc<Slot>) -> Infallible {
                 None => silent.push(tablet),
             }
         }
-        let unheard = |participants: &Participants| {
-            let is = |tablet: &&Arc<TabletInfo>| {
-                participants
-                    .iter()
-                    .any(|(table, range)| *table == tablet.table && range.overlaps(&tablet.range))
-            };
-            silent.iter().any(is)
+        let unheard = |peers: &Participants| {
+            silent.iter().any(|tablet| peers.iter().any(|peer| lies_in(peer, tablet.table, &tablet.range)))
         };
         slot.with(|tablet| {
-            for (id, (_, participants)) in &committed {
-                if !open.contains(id) && !unheard(participants) {
+            for (id, peers) in &committed {
+                if !open.contains(id) && !unheard(peers) {
                     tablet.ledger.all_decided(*id);
                 }
             }

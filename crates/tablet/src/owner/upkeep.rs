@@ -8,13 +8,13 @@ use std::time::Duration;
 use lg_log::{Health, Lsn};
 use lg_rows::Job;
 use lg_types::cluster::{ClusterMap, Loss, NodeState, TabletInfo, Wish};
-use lg_types::{Key, NodeId, Result, SqlState, TableId};
+use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId};
 use tokio::time::sleep;
 
 use super::slot::Slot;
 use super::{Node, forfeit, recut};
 use crate::record::Entry;
-use crate::tablet::{SLICE, Tablet};
+use crate::tablet::{SLICE, SPLIT_LEASES, Tablet};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -202,7 +202,7 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
         Health::Worn(_) if tablet.uptime.now() > WORN_GRACE => return Some(Change::Move(node.host.node)),
         _ => return None,
     }
-    if tablet.locks.claim_count() > recut::MAX_LEASES || tablet.ledger.retired {
+    if tablet.locks.claim_count() > tablet.ledger.leases.len() + recut::MAX_LEASES || tablet.ledger.retired {
         return None;
     }
     let (rate, node_rate) = (tablet.load.sustained(), node.requests_per_second.load(Relaxed) as f32);
@@ -220,12 +220,26 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
     let mut cuts = match wish {
         Some(Wish::Cut(_, cuts)) => cuts.clone(),
         _ if busy && let Some(cuts) = tablet.load.cuts(pieces) => cuts,
+        _ if let Some(cuts) = cuts_between_leases(tablet) => cuts,
         _ if large => vec![tablet.rows.split_key()?],
         _ => return None,
     };
     cuts.retain(|at| *at != info.range.start && info.range.contains(at));
     cuts.dedup();
     (!cuts.is_empty()).then_some(Change::Split(cuts))
+}
+
+/// For a tablet with too many. Shared ranges do not count, since each part might keep them all.
+fn cuts_between_leases(tablet: &Tablet) -> Option<Vec<Key>> {
+    let leases = Some(&tablet.ledger.leases).filter(|leases| leases.len() > SPLIT_LEASES)?;
+    let sample = leases.values().take(SLICE);
+    let apart = sample.filter(|lease| lease.mode == Mode::Exclusive || matches!(lease.span, Span::Key(_)));
+    let mut starts: Vec<_> = apart.map(|lease| lease.span.start()).collect();
+    starts.sort_unstable();
+    let pieces = (starts.len() * leases.len() / SLICE / (SPLIT_LEASES / 2)).min(MAX_PIECES);
+    let cuts = (1..pieces).map(|piece| starts[piece * starts.len() / pieces]);
+    let cuts: Vec<_> = cuts.filter(|at| **at > tablet.range.start).cloned().collect();
+    (!cuts.is_empty()).then_some(cuts)
 }
 
 fn nodes_up(map: &ClusterMap) -> usize {
@@ -242,6 +256,7 @@ impl Node {
     /// See [`lg_types::cluster::TabletReport::fullness`].
     pub(super) fn fullness(&self, map: &ClusterMap, info: &TabletInfo, tablet: &Tablet) -> Option<f32> {
         let size = tablet.rows.bytes() as f32 / self.split_bytes(map, info) as f32;
+        let size = size.max(tablet.ledger.leases.len() as f32 / SPLIT_LEASES as f32);
         tablet.may_merge().then(|| size.max(tablet.load.per_second / (2.0 * self.config.split_rate)))
     }
 }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod counters;
+mod crowds;
 mod detours;
 mod full_disks;
 mod leases;

@@ -1,0 +1,146 @@
+//! Transactions over many tablets, tablets with many leases, and small writes beside large ones.
+
+use futures::future::join_all;
+use lg_tablet::protocol::*;
+use lg_types::cluster::Wish;
+use lg_types::{KeyRange, Mode, Span, SqlState, Timestamp};
+use lg_value::{Row, Value};
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+/// Rows 0 to `count` - 1 each get a tablet.
+async fn spread(count: i64) -> Cluster {
+    let c = Cluster::start().await;
+    c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, (1..count).map(key).collect()));
+    sleep(SECOND).await;
+    assert_eq!(c.tablets().len(), count as usize);
+    c
+}
+
+/// Locks those rows, and returns the prepares that would set them to 5. The first is the hub's.
+async fn begin(c: &Cluster, count: i64) -> Vec<Prepare> {
+    let (txn, once) = (c.txn(), c.once());
+    let roster = Roster::new((0..count).map(|id| (TABLE, at(id).to_range())).collect());
+    let prepare = async |id| {
+        let writes = c.commit(txn, &c.lock(TABLE, txn, id).await.unwrap().0, id, 5).writes;
+        Prepare { once, txn, writes, participants: roster.for_tablet(&c.tablet(TABLE, id)) }
+    };
+    join_all((0..count).map(prepare)).await
+}
+
+async fn vote(c: &Cluster, prepares: &[Prepare], ids: impl Iterator<Item = i64>) -> Timestamp {
+    let votes = join_all(ids.map(|id| c.ask(TABLE, id, prepares[id as usize].clone()))).await;
+    votes.into_iter().map(Result::unwrap).map(|(Vote::Prepared(at) | Vote::Committed(at))| at).max().unwrap()
+}
+
+async fn values(c: &Cluster, count: i64) -> Vec<Option<i64>> {
+    join_all((0..count).map(|id| c.get(TABLE, id))).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_commit_logs_grows_only_as_its_tablets_do() {
+    let mut each = Vec::new();
+    for count in [25, 200] {
+        let c = spread(count).await;
+        let before = c.held_log_bytes();
+        c.load(0..count, 1).await;
+        each.push((c.held_log_bytes() - before) / count as usize);
+    }
+    assert!(each[1] < 2 * each[0], "bytes for each tablet: {each:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_all_votes_saved_the_hub_commits_at_the_highest_even_if_its_owner_dies() {
+    let c = spread(20).await;
+    let prepares = begin(&c, 20).await;
+    vote(&c, &prepares, 0..19).await;
+    let at = vote(&c, &prepares, 19..20).await;
+    c.kill(c.owner());
+    assert_eq!(values(&c, 20).await, [Some(5); 20]);
+    for id in 0..20 {
+        assert!(c.ask(TABLE, id, read(id, Some(Timestamp(at.0 - 1)))).await.unwrap().rows.is_empty());
+        assert_eq!(c.ask(TABLE, id, read(id, Some(at))).await.unwrap().rows.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_any_vote_missing_all_abort_whatever_the_hub_voted() {
+    for missing in [0, 7] {
+        let c = spread(20).await;
+        let prepares = begin(&c, 20).await;
+        vote(&c, &prepares, (0..20).filter(|id| *id != missing)).await;
+        // The others ask while the hub still waits for its gateway.
+        for _ in 0..5 {
+            sleep(SECOND).await;
+            c.ask(TABLE, 0, KeepAlive { txns: vec![prepares[0].txn] }).await.unwrap();
+        }
+        assert_eq!(values(&c, 20).await, [None; 20]);
+        let late = c.ask(TABLE, missing, prepares[missing as usize].clone()).await;
+        assert_eq!(state(late), SqlState::SERIALIZATION_FAILURE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hub_remembers_its_commit_until_all_have_heard_and_they_until_it_has() {
+    for untold in [0, 7] {
+        let c = spread(20).await;
+        let prepares = begin(&c, 20).await;
+        let (txn, commit) = (prepares[0].txn, Some(vote(&c, &prepares, 0..20).await));
+        let decide = Decide { id: prepares[0].once.id, txn, commit };
+        for id in (0..20).filter(|id| *id != untold) {
+            c.ask(TABLE, id, decide.clone()).await.unwrap();
+            // The gateway moves on.
+            let once = Once { settled_below: c.once().id, ..c.once() };
+            c.ask(TABLE, id, Release { once, leases: Vec::new(), role: String::new() }).await.unwrap();
+        }
+        for _ in 0..10 {
+            c.ask(TABLE, untold, KeepAlive { txns: vec![txn] }).await.unwrap();
+            sleep(SECOND).await;
+        }
+        assert_eq!(values(&c, 20).await, [Some(5); 20]);
+        join_all((0..20).map(async |id| c.ask(TABLE, id, Retire).await.unwrap())).await;
+    }
+}
+
+async fn acquire_all(c: &Cluster, mode: Mode, spans: impl Iterator<Item = Span>) -> Vec<lg_types::Token> {
+    let spans = spans.map(|span| (span, None)).collect();
+    c.ask(TABLE, 0, Acquire { spans, mode, ttl: 60 * SECOND, ..c.acquiring(at(0)) }).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_with_many_leases_splits_and_they_all_keep_their_terms() {
+    let c = Cluster::start().await;
+    let tokens = acquire_all(&c, Mode::Exclusive, (0..100_000).map(at)).await;
+    sleep(2 * SECOND).await;
+    let leases = async |tablet| c.send(tablet, FindLeases { span: Span::Range(KeyRange::default()) }).await;
+    let tablets = c.tablets();
+    let counts =
+        join_all(tablets.iter().map(async |tablet| leases(tablet).await.unwrap().unwrap().len())).await;
+    assert!(counts.iter().all(|count| *count <= 50_000), "{counts:?}");
+    assert_eq!(counts.iter().sum::<usize>(), 100_000);
+    sleep(50 * SECOND).await;
+    assert!(c.renew(99_999, tokens[99_999]).await);
+    sleep(10 * SECOND).await;
+    assert!(!c.renew(0, tokens[0]).await && c.renew(99_999, tokens[99_999]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_ranges_that_each_part_would_keep_split_nothing_and_all_run_out() {
+    let c = Cluster::start().await;
+    acquire_all(&c, Mode::Shared, (0..60_000).map(|id| between(id, 100_000))).await;
+    sleep(59 * SECOND).await;
+    assert_eq!(c.tablets().len(), 1);
+    c.acquire(99_999).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_commit_overtakes_a_large_one_to_the_same_owner() {
+    let c = Cluster::start().await;
+    let [large, small] = [c.txn(), c.txn()];
+    let mut large = c.commit(large, &c.lock(TABLE, large, 1).await.unwrap().0, 1, 5);
+    large.writes.rows[0].1 = Some(Row::encode(&[Value::Int(1), Value::Text("x".repeat(15 << 20))]));
+    let small = c.commit(small, &c.lock(TABLE, small, 2).await.unwrap().0, 2, 5);
+    let (large, small) = tokio::join!(biased; c.ask(TABLE, 1, large), c.ask(TABLE, 2, small));
+    assert!(small.unwrap() < large.unwrap());
+}
