@@ -10,6 +10,9 @@ use crate::expr::Binder;
 const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
 
+/// Only the binder's own formulas call these.
+const INTERNAL: [&str; 5] = ["comparable", "mean", "null_fields", "spread", "subscript"];
+
 /// A function's name, with its schema unless that is `pg_catalog`.
 pub fn function_name(call: &ast::Call) -> String {
     call.name.builtin().map_or_else(|| call.name.to_string(), String::from)
@@ -71,6 +74,10 @@ impl Binder<'_> {
             }
             (_, 1) if let Some(ty) = Type::from_name(name) => {
                 typer.coerce(args.swap_remove(0), &ty, Coercion::Explicit)
+            }
+            // Nor is an operator in quotes a function.
+            _ if INTERNAL.contains(&name) || !name.starts_with(char::is_alphabetic) && !name.starts_with('_') => {
+                Err(missing::no_function(name, &Vec::from_iter(args.iter().map(|arg| &arg.ty))))
             }
             _ => typer.call(name, args),
         }

@@ -184,19 +184,20 @@ impl Binder<'_> {
             return Ok(Expr::constant(interval, Type::Interval));
         }
         let to = self.scope.data_type(to)?;
-        if let (ast::Expr::Array(items), Some(element)) = (operand, to.element()) {
+        let value = if let (ast::Expr::Array(items), Some(element)) = (operand, to.element()) {
             let items = self.all(items)?;
             if items.iter().any(|item| item.ty.element().is_some()) {
                 return Err(Error::unsupported("a multidimensional array"));
             }
             let items = items.into_iter().map(|item| self.typer().coerce(item, element, Coercion::Explicit));
-            return Ok(Expr::new(Kind::List, to.clone(), items.collect::<Result<_>>()?));
-        }
-        let value = self.bind(operand)?;
-        let value = self.typer().coerce(value, &to, Coercion::Explicit)?;
+            Expr::new(Kind::List, to.clone(), items.collect::<Result<_>>()?)
+        } else {
+            let value = self.bind(operand)?;
+            self.typer().coerce(value, &to, Coercion::Explicit)?
+        };
         // Even a cast that changes nothing stays, to show that this precision or length was declared.
-        Ok(match (&to, &value.kind) {
-            (_, Kind::Column(_)) => value,
+        Ok(match (to.element().unwrap_or(&to), &value.kind) {
+            (_, Kind::Column(column)) if self.scope.is_stored(*column) => value,
             (Type::Numeric(Some(_)) | Type::Varchar(Some(_)), kind)
                 if *kind != Kind::Cast(Coercion::Explicit) =>
             {

@@ -23,6 +23,11 @@ pub trait Scope {
     /// The qualifier is empty, a table, or a schema and a table.
     fn column(&mut self, name: &ast::Name) -> Result<Expr>;
 
+    /// Whether a table declares the type of this [`Kind::Column`](lg_value::Kind), which is otherwise worked out.
+    fn is_stored(&self, _column: usize) -> bool {
+        true
+    }
+
     /// The type that a cast names.
     fn data_type(&self, written: &ast::TypeName) -> Result<Type> {
         data_type(written)

@@ -4,11 +4,11 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use lg_catalog::{Catalog, Privilege};
-use lg_query::{Effort, Namespace};
+use lg_query::{Effort, Literals, Namespace};
 use lg_syntax::ast::{self, Data};
 use lg_types::{Result, SqlState, TableId, error};
 use lg_value::typing::Typer;
-use lg_value::{Type, Value};
+use lg_value::{Context, Type, Value};
 use lg_wire::Bind;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -47,6 +47,10 @@ impl Statement {
         count_calls(output) == 1
     }
 
+    fn literals(&self) -> Option<&Literals> {
+        if let Kind::Planned(planning) = &self.kind { planning.literals.as_ref() } else { None }
+    }
+
     fn new(text: &str, params: Vec<Type>, columns: Option<Arc<Columns>>, kind: Kind) -> Arc<Statement> {
         Arc::new(Statement { text: text.into(), shown: shown(text).into(), params, columns, kind })
     }
@@ -83,6 +87,7 @@ pub struct Planning {
     pub reliance: Reliance,
     /// It lists tables by name, so it should know the newest.
     pub names_tables: bool,
+    literals: Option<Literals>,
     /// About how much memory it took to bind. A short text may name a large view.
     bytes: usize,
 }
@@ -196,10 +201,15 @@ fn text_column(name: &str) -> (String, Type) {
 impl Session {
     /// `declared` has `Type::Unknown` for the parameters whose types are left to us.
     pub async fn prepare(&mut self, text: &str, declared: &[Type]) -> Result<Arc<Statement>> {
+        self.prepare_in(text, declared, None).await
+    }
+
+    /// Its dates and times are read in the `earlier` context, or else in the present one.
+    async fn prepare_in(&mut self, text: &str, declared: &[Type], earlier: Option<&Context>) -> Result<Arc<Statement>> {
         loop {
-            let statement = match self.cached(text, declared) {
+            let statement = match self.cached_in(text, declared, earlier) {
                 Some(statement) => statement,
-                None => Box::pin(self.prepare_anew(text, declared)).await?,
+                None => Box::pin(self.prepare_anew(text, declared, earlier)).await?,
             };
             if self.doubts(&statement) {
                 Box::pin(self.check_for(&statement)).await?;
@@ -245,7 +255,7 @@ impl Session {
 
     /// So that a script with a mistake in it runs none of its statements.
     pub async fn check_syntax(&self, text: &str) -> Result<()> {
-        if self.cached(text, &[]).is_none() {
+        if self.shared_plan(text, &[]).is_none() {
             self.parse(text).await?;
         }
         Ok(())
@@ -265,7 +275,7 @@ impl Session {
 
     /// For a client that was told the columns of `old`.
     pub async fn prepare_again(&mut self, old: &Statement) -> Result<Arc<Statement>> {
-        let new = self.prepare(&old.text, &old.params).await?;
+        let new = self.prepare_in(&old.text, &old.params, old.literals().map(|read| &read.context)).await?;
         if same_result(new.columns.as_deref(), old.columns.as_deref()) {
             Ok(new)
         } else {
@@ -282,7 +292,21 @@ impl Session {
         self.plans_from(&planning.catalog) && planning.unreadable == self.unreadable_indexes()
     }
 
-    pub fn cached(&self, text: &str, declared: &[Type]) -> Option<Arc<Statement>> {
+    pub fn cached(&mut self, text: &str, declared: &[Type]) -> Option<Arc<Statement>> {
+        self.cached_in(text, declared, None)
+    }
+
+    fn cached_in(&mut self, text: &str, declared: &[Type], earlier: Option<&Context>) -> Option<Arc<Statement>> {
+        self.shared_plan(text, declared).filter(|statement| {
+            statement.literals().is_none_or(|read| read.are_the_same_in(&self.context_or(earlier)))
+        })
+    }
+
+    fn context_or(&mut self, earlier: Option<&Context>) -> Context {
+        earlier.copied().unwrap_or_else(|| self.context())
+    }
+
+    fn shared_plan(&self, text: &str, declared: &[Type]) -> Option<Arc<Statement>> {
         let known = self.node.store.known();
         let usable = self.shares_plan_of(text) && self.plans_from(&known.catalog);
         usable.then(|| known.plans.get((text, declared, &self.role)))?
@@ -300,13 +324,13 @@ impl Session {
         syntax::parse(text)
     }
 
-    async fn prepare_anew(&mut self, text: &str, declared: &[Type]) -> Result<Arc<Statement>> {
+    async fn prepare_anew(&mut self, text: &str, declared: &[Type], earlier: Option<&Context>) -> Result<Arc<Statement>> {
         loop {
             let (command, catalog) = (self.parse(text).await?, self.catalog());
             // These may hold a password.
             let keep = !matches!(command, Command::Admin(_));
             self.check_not_failed(&command)?;
-            match self.statement(text, command, declared, &catalog).await {
+            match self.statement(text, command, declared, earlier, &catalog).await {
                 Ok(statement) if keep => {
                     self.cache(&catalog, text, declared, statement.clone());
                     return Ok(statement);
@@ -335,11 +359,12 @@ impl Session {
     }
 
     /// Binds the query of a definition, in the present catalog.
-    pub async fn bound_query(&self, query: &ast::Query) -> Result<lg_query::Bound> {
+    pub async fn bound_query(&mut self, query: &ast::Query) -> Result<lg_query::Bound> {
         self.venue.heavy().await;
         let system = self.system();
-        let bound = system.namespace().query(query)?;
-        self.check_privileges(&bound, system.namespace().catalog).map(|()| bound)
+        let mut bound = system.namespace().query(query)?;
+        self.check_privileges(&bound, system.namespace().catalog)?;
+        bound.read_literals(|| self.context()).map(|_| bound)
     }
 
     fn check_privileges(&self, bound: &lg_query::Bound, catalog: &Catalog) -> Result<()> {
@@ -360,10 +385,11 @@ impl Session {
     }
 
     async fn statement(
-        &self,
+        &mut self,
         text: &str,
         command: Command,
         declared: &[Type],
+        earlier: Option<&Context>,
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Statement>> {
         let (data, purpose): (Box<Data>, _) = match command {
@@ -383,7 +409,8 @@ impl Session {
             }
         };
         let (system, held_before) = (self.system(), lg_memory::held());
-        let bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
+        let mut bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
+        let literals = bound.read_literals(|| self.context_or(earlier))?;
         let (params, own) = (bound.params.clone(), bound.columns.clone().map(Arc::new));
         let reads_views = bound.relations.iter().any(|name| catalog.views.contains_key(name));
         let has_indexes = bound.tables.iter().any(|table| !table.indexes.is_empty());
@@ -415,6 +442,7 @@ impl Session {
             columns: own.unwrap_or_default(),
             reliance,
             names_tables: system.names_tables(),
+            literals,
             bytes: lg_memory::held().saturating_sub(held_before),
         };
         lg_memory::reserve(0)?;

@@ -20,6 +20,8 @@ pub enum Coercion {
     Assignment,
     /// `CAST`. A string that is too long is cut.
     Explicit,
+    /// For comparing with a timestamp. A time that the type cannot hold lies beyond all that it can.
+    Comparison,
 }
 
 impl Coercion {
@@ -85,7 +87,12 @@ pub(crate) fn needs_context(value: &Value, from: &Type, to: &Type) -> bool {
 
 impl Value {
     pub fn cast(self, from: &Type, to: &Type, how: Coercion, context: &Context) -> Result<Value> {
-        self.convert(from, to, context)?.fit(to, how)
+        let beyond = match (how, &self) {
+            (Coercion::Comparison, Value::Date(days)) => time::beyond_timestamps(*days < 0),
+            (Coercion::Comparison, Value::Timestamp(micros)) => time::beyond_timestamps(*micros < 0),
+            _ => return self.convert(from, to, context)?.fit(to, how),
+        };
+        Ok(self.convert(from, to, context).unwrap_or(Value::Timestamp(beyond)))
     }
 
     fn convert(self, from: &Type, to: &Type, context: &Context) -> Result<Value> {

@@ -37,9 +37,12 @@ impl From<String> for Name {
 
 impl Json {
     pub fn parse(text: &str) -> Result<Json> {
-        let mut parser = Parser::new(text);
-        let json = parser.value()?;
-        if parser.peek().is_none() { Ok(json) } else { Err(parser.unexpected()) }
+        Parser::new(text).document()
+    }
+
+    /// Only the shape of a `json`, which may hold escapes and numbers that no text or numeric can.
+    pub fn outline(text: &str) -> Result<Json> {
+        Parser { reads_strings: false, reads_numbers: false, ..Parser::new(text) }.document()
     }
 
     /// `@>`
@@ -188,7 +191,7 @@ pub fn from_value(value: &Value, ty: &Type, context: &Context) -> String {
 
 /// The text of each item of an array, or each member of an object with its name. A scalar has none.
 pub fn members(document: &str) -> Result<Vec<(Option<String>, &str)>> {
-    let mut parser = Parser::new(document);
+    let mut parser = Parser { reads_numbers: false, ..Parser::new(document) };
     let mut members = Vec::new();
     if matches!(parser.peek(), Some(b'[' | b'{')) {
         parser.each_member(|parser, name| {
@@ -198,6 +201,8 @@ pub fn members(document: &str) -> Result<Vec<(Option<String>, &str)>> {
             members.push((name, &document[start..parser.at]));
             Ok(())
         })?;
+    } else {
+        parser.value()?;
     }
     Ok(members)
 }
@@ -217,11 +222,19 @@ struct Parser<'a> {
     depth: u32,
     /// The digits that exponents have stood for, which the normal form spells out.
     implied_digits: usize,
+    /// Without these, only the spelling of escapes and of numbers is checked.
+    reads_strings: bool,
+    reads_numbers: bool,
 }
 
 impl Parser<'_> {
     fn new(text: &str) -> Parser<'_> {
-        Parser { text, at: 0, depth: 0, implied_digits: 0 }
+        Parser { text, at: 0, depth: 0, implied_digits: 0, reads_strings: true, reads_numbers: true }
+    }
+
+    fn document(mut self) -> Result<Json> {
+        let json = self.value()?;
+        if self.peek().is_none() { Ok(json) } else { Err(self.unexpected()) }
     }
 
     fn unexpected(&self) -> Error {
@@ -315,6 +328,9 @@ impl Parser<'_> {
             let _signed = self.eat("+") || self.eat("-");
             self.digits()?;
         }
+        if !self.reads_numbers {
+            return Ok(Json::Number(0.into()));
+        }
         let number = numeric::parse(&self.text[start..self.at])?;
         if has_exponent {
             let (digits, scale) = number.as_bigint_and_scale();
@@ -346,6 +362,7 @@ impl Parser<'_> {
     fn code_point(&mut self) -> Result<char> {
         let mut units = vec![self.code_unit()?];
         match units[0] {
+            _ if !self.reads_strings => return Ok(char::REPLACEMENT_CHARACTER),
             0 => return Err(Error::new(SqlState(*b"22P05"), "\\u0000 cannot be converted to text")),
             0xd800..0xdc00 => units.push(self.code_unit()?),
             _ => {}

@@ -104,7 +104,7 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
         }
         Type::Interval => Interval::qualified(text, "", None)?.into(),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid(ty, text))?),
-        Type::Json => Json::parse(text).map(|_| text.into())?,
+        Type::Json => Json::outline(text).map(|_| text.into())?,
         Type::Jsonb => Json::parse(text)?.into(),
         Type::Array(element) => parse_array(text, element, context)?,
         Type::Void => "".into(),

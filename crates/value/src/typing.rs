@@ -52,6 +52,11 @@ impl Expr {
         matches!((&self.kind, &self.ty), (Kind::List, Type::Record(_)))
     }
 
+    /// A quoted date or time that only a session's zone, order or clock can give a value.
+    pub fn is_unread_literal(&self) -> bool {
+        matches!((&self.kind, &self.args[..]), (Kind::Cast(_), [Expr { kind: Kind::Const(_), ty: Type::Unknown, .. }]))
+    }
+
     /// Gives a numeric constant its own precision and scale.
     fn tightened(mut self) -> Expr {
         if let Kind::Const(Value::Numeric(number)) = &self.kind {
@@ -146,8 +151,11 @@ impl Typer {
                     return Ok(Expr::constant(converted, to.clone()));
                 }
                 // A bad literal is an error even where it is never evaluated; a failing cast is not.
-                Err(error) if expr.ty == Type::Unknown => return Err(error),
+                Err(error) if expr.ty == Type::Unknown && !is_dated => return Err(error),
                 _ => {}
+            }
+            if expr.ty == Type::Unknown {
+                return Ok(Expr::new(Kind::Cast(how), to.clone(), vec![expr]));
             }
         }
         Ok(Expr::new(Kind::Cast(how), to.clone(), vec![self.settle(expr)?]))
@@ -277,7 +285,14 @@ impl Typer {
     }
 
     /// `jsonb` is held as text, which has not its order, and has its equality only in one spelling.
-    pub fn compared(&mut self, op: Comparison, operands: Vec<Expr>) -> Result<Vec<Expr>> {
+    pub fn compared(&mut self, op: Comparison, mut operands: Vec<Expr>) -> Result<Vec<Expr>> {
+        for operand in &mut operands {
+            if operand.kind == Kind::Cast(Coercion::Assignment)
+                && matches!(operand.args[0].ty, Type::Date | Type::Timestamp)
+            {
+                operand.kind = Kind::Cast(Coercion::Comparison);
+            }
+        }
         match op {
             _ if !operands[0].ty.holds(&Type::Jsonb) => Ok(operands),
             Comparison::Eq | Comparison::Ne => {

@@ -245,6 +245,7 @@ impl Binder<'_> {
             table.columns.iter().enumerate().filter(|(_, c)| !c.hidden || c.name == ROW_ID)
         {
             let column = self.names.column(&stored.name, stored.ty.clone());
+            self.stored.insert(column.id);
             let reach = if stored.hidden { Reach::Named } else { Reach::Plain };
             fields.push(Field {
                 table: Some(alias.into()),

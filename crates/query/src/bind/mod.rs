@@ -8,6 +8,7 @@ mod first;
 mod from;
 mod group;
 mod insert;
+mod literals;
 mod lock;
 mod modify;
 mod notes;
@@ -32,6 +33,7 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Kind, Type};
 
 pub use first::Yields;
+pub use literals::Literals;
 pub use statement::{Bound, Effort, Namespace};
 pub use types::data_type;
 
@@ -65,6 +67,8 @@ struct Binder<'a> {
     privileges: Vec<(String, Privilege)>,
     effort: Effort,
     relation_count: usize,
+    /// The columns of stored tables.
+    stored: Ids,
     in_view: bool,
     /// Names the clause, while it is one whose columns are positions in a row. It allows no subquery.
     over_one_row: Option<&'static str>,
@@ -169,6 +173,7 @@ impl<'a> Binder<'a> {
             privileges: Vec::new(),
             effort: Effort::Full,
             relation_count: 0,
+            stored: Ids::default(),
             in_view: false,
             over_one_row: None,
             levels: Vec::new(),
@@ -324,6 +329,10 @@ impl Scope for Binder<'_> {
         }
         refuse([(self.table_fields(name).is_ok(), "a reference to a whole row")])?;
         Err(missing())
+    }
+
+    fn is_stored(&self, column: usize) -> bool {
+        self.over_one_row.is_some() || self.stored.contains(&column)
     }
 
     fn data_type(&self, written: &ast::TypeName) -> Result<Type> {

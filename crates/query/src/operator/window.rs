@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use async_stream::try_stream;
-use datafusion_execution::memory_pool::MemoryReservation;
+use datafusion_execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::TryStreamExt;
 use lg_types::Result;
 use lg_value::{Type, Value};
@@ -14,6 +14,9 @@ use super::{Turn, Worker, at, flatten, sort};
 use crate::batch::{self, BATCH_BYTES, Batch, Batches};
 use crate::memory;
 use crate::plan::{Op, Plan, SortKey, Window, WindowCall, WindowFunction};
+
+/// Room for the batches that small partitions lie in, even if the sorts beneath have taken all that the query may have.
+const ASSURED_BYTES: usize = 8 << 20;
 
 pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
     if let Op::Window(window) = &plan.op {
@@ -39,11 +42,12 @@ pub fn window(worker: &Worker, plan: &Plan) -> Result<Batches> {
         }
         let (mut output, mut held) = (Output::new(&window), Vec::<Vec<Value>>::new());
         let (mut ended, mut turn) = (false, Turn::new());
+        let pool = site.budget.assuring(ASSURED_BYTES);
         while !ended {
             let mut rows = Vec::new();
             match sorted.try_next().await? {
                 Some(mut batch) => {
-                    let memory = site.budget.reservation();
+                    let memory = MemoryConsumer::new("window").register(&pool);
                     let bytes = 2 * batch.bytes() + batch.rows * (types.len() + 2) * size_of::<Value>();
                     memory.try_grow(bytes).map_err(|_| memory::exhausted("a window's partition"))?;
                     rows = batch.to_rows(&types)?;

@@ -50,8 +50,8 @@ pub const TABLE: Table = &[
         set(&mut json, c.array(1)?, parsed(c, 2)?, c.args.get(3) != Some(&Value::Bool(false)))?;
         Ok(json.into())
     }),
-    ("json_typeof(json) text; jsonb_typeof(jsonb) text", |c| Ok(parsed(c, 0)?.kind().into())),
-    ("json_array_length(json) int4; jsonb_array_length(jsonb) int4", |c| match parsed(c, 0)? {
+    ("json_typeof(json) text; jsonb_typeof(jsonb) text", |c| Ok(Json::outline(c.text(0)?)?.kind().into())),
+    ("json_array_length(json) int4; jsonb_array_length(jsonb) int4", |c| match Json::outline(c.text(0)?)? {
         Json::Array(items) => Ok((items.len() as i64).into()),
         _ => failure(b"22023", "cannot get array length of a non-array"),
     }),
@@ -123,27 +123,28 @@ fn position(index: i64, length: usize) -> Option<usize> {
     usize::try_from(if index < 0 { index + length as i64 } else { index }).ok().filter(|&at| at < length)
 }
 
-/// In a path, text may also be an array's index.
+/// In a path, text may also be an array's index. Where a `json` repeats a key, the last that has the whole path counts.
 fn follow(call: &Call, steps: &[Value], is_path: bool) -> Result<Value> {
-    let mut document = call.text(0)?;
+    let mut reached = vec![call.text(0)?];
     for step in steps {
-        let (members, scalar) = (members(document)?, (None, document));
-        let found = match members.first() {
-            Some((Some(_), _)) => members.iter().rfind(|(name, _)| name.as_deref() == step.as_str()),
-            // PostgreSQL holds a jsonb scalar as an array of one.
-            None if !is_path && *call.ty(0) == Type::Jsonb && !document.starts_with(['[', '{']) => {
-                step.as_int().and_then(|index| position(index, 1)).map(|_| &scalar)
+        let index = step.as_int().or_else(|| step.as_str().filter(|_| is_path)?.trim_ascii_start().parse().ok());
+        for document in std::mem::take(&mut reached) {
+            let members = members(document)?;
+            let at = |length| index.and_then(|index| position(index, length));
+            match members.first() {
+                Some((Some(_), _)) => {
+                    let named = members.iter().filter(|(name, _)| name.as_deref() == step.as_str());
+                    reached.extend(named.map(|(_, member)| *member));
+                }
+                // PostgreSQL holds a jsonb scalar as an array of one.
+                None if !is_path && *call.ty(0) == Type::Jsonb && !document.starts_with(['[', '{']) => {
+                    reached.extend(at(1).map(|_| document))
+                }
+                _ => reached.extend(at(members.len()).map(|at| members[at].1)),
             }
-            _ => {
-                let index = step
-                    .as_int()
-                    .or_else(|| step.as_str().filter(|_| is_path)?.trim_ascii_start().parse().ok());
-                index.and_then(|index| position(index, members.len())).map(|at| &members[at])
-            }
-        };
-        let Some(&(_, member)) = found else { return Ok(Value::Null) };
-        document = member;
+        }
     }
+    let Some(document) = reached.pop() else { return Ok(Value::Null) };
     if call.expr.ty == Type::Text { as_text(document) } else { Ok(document.into()) }
 }
 

@@ -79,7 +79,7 @@ pub const TABLE: Table = &[
     ("date_trunc(text, timestamp) timestamp; date_trunc(text, timestamptz) timestamptz", |c| {
         truncate(c, zone(c, 1))
     }),
-    ("date_trunc(text, timestamptz, text) timestamptz", |c| truncate(c, Zone::find(c.text(2)?)?)),
+    ("date_trunc(text, timestamptz, text) timestamptz", |c| truncate(c, named_zone(c, 2)?.zone())),
     ("date_trunc(text, interval) interval", |c| Ok(c.interval(1)?.truncated(known_unit(c)?)?.into())),
     (
         "date_bin(interval, timestamp, timestamp) timestamp; date_bin(interval, timestamptz, timestamptz) timestamptz",
@@ -95,10 +95,10 @@ pub const TABLE: Table = &[
         },
     ),
     ("timezone(text, timestamptz) timestamp", |c| {
-        Ok(Value::Timestamp(Zone::find(c.text(0)?)?.to_local(c.micros(1)?)))
+        Ok(Value::Timestamp(named_zone(c, 0)?.at(c.micros(1)?).to_local(c.micros(1)?)))
     }),
     ("timezone(text, timestamp) timestamptz", |c| {
-        Zone::find(c.text(0)?)?.to_instant(c.micros(1)?).map(Value::Timestamp)
+        named_zone(c, 0)?.to_instant(c.micros(1)?).map(Value::Timestamp)
     }),
     ("isfinite(date) bool", |c| Ok(is_finite_date(c.date(0)?).into())),
     ("isfinite(timestamp) bool; isfinite(timestamptz) bool", |c| Ok(is_finite(c.micros(0)?).into())),
@@ -146,6 +146,10 @@ fn local_now(call: &Call) -> i64 {
 /// The zone whose wall clock an argument is read on.
 fn zone(call: &Call, index: usize) -> Zone {
     if *call.ty(index) == Type::TimestampTz { call.context.zone } else { Zone::default() }
+}
+
+fn named_zone(call: &Call, index: usize) -> Result<ZoneName> {
+    ZoneName::find(call.text(index)?, call.context.zone)
 }
 
 fn local(call: &Call, index: usize) -> Result<i64> {

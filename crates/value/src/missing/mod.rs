@@ -32,8 +32,13 @@ pub fn function(name: &str, args: &[&Type]) -> Error {
     // A type's name with one argument is a cast.
     match is_callable(name, args) || args.len() == 1 && has("type", name) && is_castable(args[0], name) {
         true => Error::unsupported(format_args!("the function {call}")),
-        false => error!(UNDEFINED_FUNCTION, "function {call} does not exist"),
+        false => no_function(name, args),
     }
+}
+
+/// For a call that is a mistake in PostgreSQL too.
+pub fn no_function(name: &str, args: &[&Type]) -> Error {
+    error!(UNDEFINED_FUNCTION, "function {} does not exist", spell_function(name, args))
 }
 
 pub fn argument(function: &str, name: &str) -> Error {

@@ -1,5 +1,6 @@
 //! Dates and times: the calendar here, and zones, intervals, reading and writing in submodules.
 
+mod abbreviation;
 mod flaw;
 pub mod format;
 pub mod interval;
@@ -14,6 +15,7 @@ use std::fmt;
 use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
+pub use abbreviation::ZoneName;
 pub use zone::Zone;
 
 pub const SECOND: i64 = 1_000_000;
@@ -103,6 +105,11 @@ pub fn checked_timestamp(micros: i128) -> Result<i64> {
         }
         _ => Err(out_of_range("timestamp")),
     }
+}
+
+/// Below or above every timestamp, but short of the infinities.
+pub fn beyond_timestamps(below: bool) -> i64 {
+    if below { (FIRST_DAY - 2) * DAY } else { LAST_TIMESTAMP + 2 * DAY }
 }
 
 pub fn timestamp_at(days: i64, time: i64) -> Result<i64> {

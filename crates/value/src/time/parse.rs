@@ -6,7 +6,7 @@ use super::flaw::Flaw;
 use super::token::{Token, clock, share, split_fraction, tokens, whole};
 use super::zone::parse_offset;
 use super::{
-    Civil, Context, DAY, DateOrder, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, checked_date, timestamp_at,
+    Civil, Context, DAY, DateOrder, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, ZoneName, checked_date, timestamp_at,
 };
 use crate::{Type, Value};
 
@@ -68,16 +68,19 @@ fn convert(text: &str, ty: &Type, context: &Context) -> Result<Value, Flaw> {
     tokens.iter().try_for_each(|&token| parts.read(token))?;
     let time = parts.time_of_day()?;
     if *ty == Type::Time {
+        if parts.carries && time != Some(DAY) {
+            return Err(Flaw::Range);
+        }
         // Without a date, a zone that has summer time names no offset.
         let is_placed =
-            if dated { parts.days().map(|_| true)? } else { parts.zone.is_none_or(Zone::is_fixed) };
+            if dated { parts.days().map(|_| true)? } else { !matches!(parts.zone, Some(ZoneName::Zone(zone)) if !zone.is_fixed()) };
         return time.filter(|_| is_placed).map(Value::Time).ok_or(Flaw::Syntax);
     }
     let (days, time) = (parts.days()?, time.unwrap_or(0));
-    Ok(match (ty, parts.zone.unwrap_or(context.zone)) {
+    Ok(match (ty, parts.zone.unwrap_or(ZoneName::Zone(context.zone))) {
         (Type::Date, _) => Value::Date(checked_date(days)?),
         (Type::Timestamp, _) => Value::Timestamp(timestamp_at(days, time)?),
-        (_, zone @ Zone::Fixed(_)) => Value::Timestamp(timestamp_at(days, time - zone.offset(0))?),
+        (_, ZoneName::Zone(zone @ Zone::Fixed(_))) => Value::Timestamp(timestamp_at(days, time - zone.offset(0))?),
         (_, zone) => Value::Timestamp(zone.to_instant(timestamp_at(days, time)?)?),
     })
 }
@@ -93,12 +96,14 @@ struct Parts {
     /// The year has at most two digits.
     short_year: bool,
     named_month: bool,
-    /// `day` counts from the start of the year.
+    /// `day` counts from the start of the year, and may pass its end.
     ordinal: bool,
     before_christ: Option<bool>,
     time: Option<i64>,
+    /// A packed time has a field that is too large. Beside a date, PostgreSQL carries that over.
+    carries: bool,
     afternoon: Option<bool>,
-    zone: Option<Zone>,
+    zone: Option<ZoneName>,
     /// A `T` was read, so a time must follow.
     awaits_time: bool,
 }
@@ -135,7 +140,7 @@ impl Parts {
             Token::Number(text) if must_be_time => self.read_packed_time(text),
             Token::Joined(text) if self.only_time || self.month.and(self.day).is_some() => {
                 if text.starts_with(|c: char| c.is_ascii_alphabetic()) && !must_be_time {
-                    return set(&mut self.zone, Zone::find(text)?);
+                    return set(&mut self.zone, ZoneName::find(text, self.context.zone)?);
                 }
                 let (time, offset) = text.split_once('-').ok_or(Flaw::Syntax)?;
                 self.read_packed_time(time)
@@ -156,10 +161,14 @@ impl Parts {
             }
             Token::Number(text) => self.read_number(text),
             Token::Signed { negative, text } => {
-                set(&mut self.zone, Zone::Fixed(parse_offset(text)? * if negative { -1 } else { 1 }))
+                self.set_zone(Zone::Fixed(parse_offset(text)? * if negative { -1 } else { 1 }))
             }
             Token::Word(word) => self.read_word(word),
         }
+    }
+
+    fn set_zone(&mut self, zone: Zone) -> Result<(), Flaw> {
+        set(&mut self.zone, ZoneName::Zone(zone))
     }
 
     fn set_date(&mut self, date: Civil) -> Result<(), Flaw> {
@@ -221,9 +230,7 @@ impl Parts {
             _ => return Err(Flaw::Syntax),
         };
         let (hours, minutes, seconds) = (packed / 10_000, packed / 100 % 100, packed % 100);
-        if minutes > 59 || seconds > 60 {
-            return Err(Flaw::Range);
-        }
+        self.carries = hours > 23 || minutes > 59 || seconds > 60;
         set(&mut self.time, hours * HOUR + minutes * MINUTE + seconds * SECOND + share(fraction, SECOND))
     }
 
@@ -239,7 +246,7 @@ impl Parts {
             era @ ("ad" | "bc") => set(&mut self.before_christ, era == "bc"),
             half @ ("am" | "pm") => set(&mut self.afternoon, half == "pm"),
             "now" => self.set_instant(now, Zone::Fixed((zone.offset(now) / SECOND) as i32)),
-            "allballs" => set(&mut self.time, 0).and(set(&mut self.zone, Zone::Fixed(0))),
+            "allballs" => set(&mut self.time, 0).and(self.set_zone(Zone::Fixed(0))),
             "j" | "jd" | "julian" => Err(Error::unsupported("a Julian day as input").into()),
             "dst" => Err(Error::unsupported("DST after a time zone").into()),
             "epoch" if !self.only_time => self.set_instant(0, Zone::Fixed(0)),
@@ -254,7 +261,7 @@ impl Parts {
                 }
                 set(&mut self.month, index + 1)
             }
-            _ => match Zone::find(word) {
+            _ => match ZoneName::find(word, zone) {
                 Ok(zone) => set(&mut self.zone, zone),
                 Err(error) if error.state == lg_types::SqlState::FEATURE_NOT_SUPPORTED => Err(error.into()),
                 Err(_) => Err(Flaw::Syntax),
@@ -265,7 +272,7 @@ impl Parts {
     fn set_instant(&mut self, instant: i64, zone: Zone) -> Result<(), Flaw> {
         let local = zone.to_local(instant);
         self.set_date(Civil::from_days(local.div_euclid(DAY)))?;
-        set(&mut self.time, local.rem_euclid(DAY)).and(set(&mut self.zone, zone))
+        set(&mut self.time, local.rem_euclid(DAY)).and(self.set_zone(zone))
     }
 
     fn time_of_day(&self) -> Result<Option<i64>, Flaw> {
@@ -276,6 +283,7 @@ impl Parts {
                 Ok(Some(time % (12 * HOUR) + i64::from(pm) * 12 * HOUR))
             }
             (None | Some(..=DAY), None) => Ok(self.time),
+            (_, None) if self.carries => Ok(self.time),
             _ => Err(Flaw::Range),
         }
     }
@@ -291,8 +299,6 @@ impl Parts {
             (_, false) => year,
         };
         let date = Civil { year, month, day };
-        let is_valid =
-            if self.ordinal { Civil::from_days(date.days()).year == year } else { date.is_valid() };
-        if is_valid { Ok(date.days()) } else { Err(Flaw::Range) }
+        if self.ordinal || date.is_valid() { Ok(date.days()) } else { Err(Flaw::Range) }
     }
 }

@@ -113,7 +113,8 @@ impl Sum {
                 next_unit = Some(unit.ok_or(Flaw::Syntax)?);
             } else if text.contains(':') {
                 self.claim(&["hour", "minute", "second", "millisecond", "microsecond"])?;
-                self.micros += sign * clock(text, short_is_seconds)?;
+                // As in PostgreSQL, this replaces what a later fraction of a day has added.
+                self.micros = sign * clock(text, short_is_seconds)?;
                 next_unit = Some("day");
             } else if let Some((years, months)) = text.split_once('-') {
                 let months = Some(whole::<u32>(months)?).filter(|&months| months < 12).ok_or(Flaw::Range)?;

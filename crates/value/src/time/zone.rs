@@ -63,8 +63,8 @@ impl Zone {
         }
     }
 
-    /// Reads a zone as a timestamp or `AT TIME ZONE` names it.
-    pub(crate) fn find(name: &str) -> Result<Zone> {
+    /// Reads a name that the session's own zone has no use for.
+    pub(super) fn find(name: &str) -> Result<Zone> {
         if let Some((_, hours)) = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)) {
             return Ok(Zone::Fixed(hours * 3600));
         }
@@ -135,7 +135,7 @@ impl Zone {
 }
 
 /// The zone tables end with 2099. A later instant is read in the last year that has the same calendar.
-fn within_rules(instant: i64) -> i64 {
+pub(super) fn within_rules(instant: i64) -> i64 {
     let new_year = |year| Civil { year, month: 1, day: 1 }.days();
     let calendar = |year| (weekday(new_year(year)), weekday(new_year(year + 1)));
     let year = Civil::from_days(instant.div_euclid(DAY)).year;
