@@ -6,6 +6,6 @@
 
 **Cause.** Each had its own.
 
-**Fix.** Eight are fixed: `to_timestamp`'s last digit, the overflow of `degrees`, the underflow of `avg`, `ORDER BY - -1`, the first value of a numeric series, nested rows, spaces before a JSON index, and an escaped space in an array. Four are open: the last digit of `cbrt`, the scale of a tiny inexact power, `\u0000` in `json`, and trailing spaces in a `bpchar` of no length.
+**Fix.** First came `to_timestamp`'s last digit, the overflow of `degrees`, the underflow of `avg`, `ORDER BY - -1`, the first value of a numeric series, nested rows, spaces before a JSON index, and an escaped space in an array. Then `cbrt`, which now is the C library's; the scale of an inexact power, which comes from a logarithm as rough as PostgreSQL's; `json`, whose escapes and numbers are only checked for their spelling; and a cast to `bpchar`, which keeps its spaces.
 
-**Test.** The last part of `tests/sql/arithmetic.slt`, and `tests/faults/open/small_value_differences.py` for the rest.
+**Test.** The last part of `tests/sql/arithmetic.slt`, and `tests/faults/fixed/small_value_differences.py`.

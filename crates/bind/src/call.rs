@@ -5,7 +5,7 @@ use lg_types::{HashSet, Result, error};
 use lg_value::{Coercion, Expr, Kind, Type, missing};
 
 use crate::Argument;
-use crate::expr::Binder;
+use crate::expr::{Binder, cast_target};
 
 const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
@@ -69,14 +69,22 @@ impl Binder<'_> {
         let mut args: Vec<_> = args.into_iter().map(|arg| arg.value).collect();
         match (name, args.len()) {
             ("row", _) => Ok(Expr::row(args)),
+            ("pg_typeof", 1) if args[0].ty == Type::Unknown && matches!(args[0].kind, Kind::Const(_)) => {
+                typer.coerce(Expr::constant("unknown", Type::Unknown), &Type::Regtype, Coercion::Explicit)
+            }
             ("coalesce", 1..) => {
                 typer.unify(args, "COALESCE").map(|(args, ty)| Expr::new(Kind::Coalesce, ty, args))
             }
-            (_, 1) if let Some(ty) = Type::from_name(name) => {
-                typer.coerce(args.swap_remove(0), &ty, Coercion::Explicit)
+            (_, 1)
+                if let Some(ty) = Type::from_name(name)
+                    && !matches!(args[0].ty, Type::Record(_)) =>
+            {
+                typer.coerce(args.swap_remove(0), &cast_target(ty), Coercion::Explicit)
             }
             // Nor is an operator in quotes a function.
-            _ if INTERNAL.contains(&name) || !name.starts_with(char::is_alphabetic) && !name.starts_with('_') => {
+            _ if INTERNAL.contains(&name)
+                || !name.starts_with(char::is_alphabetic) && !name.starts_with('_') =>
+            {
                 Err(missing::no_function(name, &Vec::from_iter(args.iter().map(|arg| &arg.ty))))
             }
             _ => typer.call(name, args),

@@ -46,6 +46,11 @@ fn qualified_interval(text: &str, to: &ast::TypeName) -> Result<Option<Interval>
     Interval::qualified(text, &fields.to_lowercase(), precision).map(Some)
 }
 
+/// A cast to `bpchar` keeps the spaces that a column of that type drops.
+pub(crate) fn cast_target(ty: Type) -> Type {
+    if ty.holds(&Type::Char(None)) { ty.unlimited() } else { ty }
+}
+
 fn test(kind: Kind, args: Vec<Expr>) -> Expr {
     Expr::new(kind, Type::Bool, args)
 }
@@ -183,10 +188,12 @@ impl Binder<'_> {
         {
             return Ok(Expr::constant(interval, Type::Interval));
         }
-        let to = self.scope.data_type(to)?;
+        let to = cast_target(self.scope.data_type(to)?);
         let value = if let (ast::Expr::Array(items), Some(element)) = (operand, to.element()) {
             let items = self.all(items)?;
-            if items.iter().any(|item| item.ty.element().is_some()) {
+            if to == Type::Vector && items.is_empty() {
+                return Err(error!(DATATYPE_MISMATCH, "array is not a valid int2vector"));
+            } else if items.iter().any(|item| item.ty.element().is_some()) {
                 return Err(Error::unsupported("a multidimensional array"));
             }
             let items = items.into_iter().map(|item| self.typer().coerce(item, element, Coercion::Explicit));
@@ -254,7 +261,7 @@ impl Binder<'_> {
         let is_switch = operand.as_ref().is_some_and(|operand| {
             may_vary(operand)
                 && (operand.ty.is_ordered() || operand.ty.holds(&Type::Jsonb))
-                && operand.ty != Type::Reference
+                && !operand.ty.is_reference()
         });
         let (mut tests, mut results, mut ends) = (Vec::new(), Vec::new(), Vec::new());
         for (when, then) in branches {

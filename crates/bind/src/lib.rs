@@ -39,6 +39,11 @@ pub trait Scope {
         Ok(None)
     }
 
+    /// Is shown each result of [`bind`].
+    fn check(&mut self, _whole: &Expr) -> Result<()> {
+        Ok(())
+    }
+
     /// How much work it has put before the expression so far, for subqueries.
     fn prelude_length(&mut self) -> usize {
         0
@@ -63,5 +68,6 @@ pub struct Argument {
 
 /// The result may be untyped yet: pass it to the [`Typer`]'s `assign`, `condition`, `coerce` or `settle`.
 pub fn bind(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Expr> {
-    expr::Binder { scope, depth: 0 }.bind(expr)
+    let bound = expr::Binder { scope, depth: 0 }.bind(expr)?;
+    scope.check(&bound).map(|()| bound)
 }

@@ -87,7 +87,7 @@ fn named_type(name: &ast::Name) -> Result<Type> {
     match name.builtin() {
         Some("xid" | "xid8") => Ok(Type::Int8),
         // Values have these types, but no cast or column can ask for them.
-        Some(name @ ("unknown" | "void" | "regclass")) => {
+        Some(name @ ("unknown" | "void" | "regclass" | "regtype" | "_regtype")) => {
             Err(Error::unsupported(format_args!("the type {name}")))
         }
         Some(name) => Type::from_name(name).ok_or_else(|| missing::data_type(name)),

@@ -7,7 +7,7 @@
 //! | strings, json, jsonb | Utf8; char(n) without its padding |
 //! | bytea, uuid | Binary, FixedSizeBinary(16) |
 //! | date, time, timestamp | Date32, Time64 and Timestamp in microseconds; `+00:00` marks timestamptz |
-//! | other numerics, interval, array, record | Binary: a stored row of that one value |
+//! | other numerics, interval, array, record, char that keeps its spaces | Binary: a stored row of that one value |
 //!
 //! Where Arrow's order or equality is not SQL's, [`comparable`] gives a column whose are.
 
@@ -37,7 +37,9 @@ pub fn data_type(ty: &Type) -> DataType {
             DataType::Decimal128(precision as u8, scale as i8)
         }
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::Byte => DataType::Utf8,
-        Type::Json | Type::Jsonb | Type::Void | Type::Unknown | Type::Reference => DataType::Utf8,
+        Type::Json | Type::Jsonb | Type::Void | Type::Unknown => DataType::Utf8,
+        Type::Reference | Type::Regtype => DataType::Utf8,
+        Type::Padded => DataType::Binary,
         Type::Uuid => DataType::FixedSizeBinary(16),
         Type::Date => DataType::Date32,
         Type::Time => DataType::Time64(TimeUnit::Microsecond),

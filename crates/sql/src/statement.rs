@@ -205,7 +205,12 @@ impl Session {
     }
 
     /// Its dates and times are read in the `earlier` context, or else in the present one.
-    async fn prepare_in(&mut self, text: &str, declared: &[Type], earlier: Option<&Context>) -> Result<Arc<Statement>> {
+    async fn prepare_in(
+        &mut self,
+        text: &str,
+        declared: &[Type],
+        earlier: Option<&Context>,
+    ) -> Result<Arc<Statement>> {
         loop {
             let statement = match self.cached_in(text, declared, earlier) {
                 Some(statement) => statement,
@@ -296,7 +301,12 @@ impl Session {
         self.cached_in(text, declared, None)
     }
 
-    fn cached_in(&mut self, text: &str, declared: &[Type], earlier: Option<&Context>) -> Option<Arc<Statement>> {
+    fn cached_in(
+        &mut self,
+        text: &str,
+        declared: &[Type],
+        earlier: Option<&Context>,
+    ) -> Option<Arc<Statement>> {
         self.shared_plan(text, declared).filter(|statement| {
             statement.literals().is_none_or(|read| read.are_the_same_in(&self.context_or(earlier)))
         })
@@ -324,7 +334,12 @@ impl Session {
         syntax::parse(text)
     }
 
-    async fn prepare_anew(&mut self, text: &str, declared: &[Type], earlier: Option<&Context>) -> Result<Arc<Statement>> {
+    async fn prepare_anew(
+        &mut self,
+        text: &str,
+        declared: &[Type],
+        earlier: Option<&Context>,
+    ) -> Result<Arc<Statement>> {
         loop {
             let (command, catalog) = (self.parse(text).await?, self.catalog());
             // These may hold a password.
@@ -364,6 +379,7 @@ impl Session {
         let system = self.system();
         let mut bound = system.namespace().query(query)?;
         self.check_privileges(&bound, system.namespace().catalog)?;
+        bound.make_storable();
         bound.read_literals(|| self.context()).map(|_| bound)
     }
 
@@ -408,7 +424,7 @@ impl Session {
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };
-        let (system, held_before) = (self.system(), lg_memory::held());
+        let (system, held_before) = (self.system().for_running(), lg_memory::held());
         let mut bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
         let literals = bound.read_literals(|| self.context_or(earlier))?;
         let (params, own) = (bound.params.clone(), bound.columns.clone().map(Arc::new));

@@ -39,10 +39,10 @@ impl Value {
                 out.extend(header.into_iter().chain(groups).flat_map(u16::to_be_bytes));
             }
             Value::Text(text) if *ty == Type::Byte => out.push(text.bytes().next().unwrap_or(0)),
-            Value::Text(text) if *ty == Type::Reference => {
+            Value::Text(text) if ty.is_reference() => {
                 out.extend(Value::split_reference(text).0.to_be_bytes())
             }
-            Value::Text(text) => {
+            Value::Text(text) | Value::Padded(text) => {
                 out.extend((*ty == Type::Jsonb).then_some(JSONB_VERSION));
                 text::write_padded(text, ty, out);
             }
@@ -164,6 +164,9 @@ fn read(bytes: &[u8], ty: &Type, context: &Context) -> Result<Value> {
         Type::Int2 => (input.u16()? as i16).into(),
         Type::Int4 => input.i32()?.into(),
         Type::Oid => (input.i32()? as u32).into(),
+        Type::Regtype => {
+            Value::regtype(&Type::from_oid(input.i32()? as u32).ok_or_else(|| input.malformed())?)
+        }
         Type::Int8 => input.i64()?.into(),
         Type::Float4 => f64::from(f32::from_be_bytes(input.chunk()?)).into(),
         Type::Float8 => f64::from_be_bytes(input.chunk()?).into(),

@@ -62,13 +62,15 @@ fn needed(from: &Type, to: &Type) -> Option<Coercion> {
                 Assignment
             }
         }
-        (Name, Varchar(_) | Char(_)) => Assignment,
+        (Name, Varchar(_) | Char(_) | Padded) => Assignment,
         _ if from.is_string() && to.is_string() => Implicit,
-        (Int2 | Int4 | Int8 | Reference, Oid) | (Byte, Text) | (Time, Interval) => Implicit,
+        (Int2 | Int4 | Int8 | Reference | Regtype, Oid) | (Byte | Regtype, Text) | (Time, Interval) => {
+            Implicit
+        }
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) => Implicit,
         (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
-        (Oid | Reference, Int4 | Int8) | (Json, Jsonb) | (Jsonb, Json) => Assignment,
-        (Text | Varchar(_) | Char(_), Byte) => Assignment,
+        (Oid | Reference | Regtype, Int4 | Int8) | (Json, Jsonb) | (Jsonb, Json) => Assignment,
+        (Text | Varchar(_) | Char(_) | Padded, Byte) => Assignment,
         _ if to.is_string() => Assignment,
         (Int4, Bool) | (Bool, Int4) | (Jsonb, Bool) => Explicit,
         (Jsonb, _) if to.is_number() => Explicit,
@@ -90,6 +92,12 @@ impl Value {
         let beyond = match (how, &self) {
             (Coercion::Comparison, Value::Date(days)) => time::beyond_timestamps(*days < 0),
             (Coercion::Comparison, Value::Timestamp(micros)) => time::beyond_timestamps(*micros < 0),
+            (Coercion::Comparison, Value::Array(items))
+                if let (Some(from), Some(to)) = (from.element(), to.element()) =>
+            {
+                let items = items.iter().map(|item| item.clone().cast(from, to, how, context));
+                return items.collect::<Result<_>>().map(Value::Array);
+            }
             _ => return self.convert(from, to, context)?.fit(to, how),
         };
         Ok(self.convert(from, to, context).unwrap_or(Value::Timestamp(beyond)))
@@ -113,7 +121,14 @@ impl Value {
                 )
             }
             (value, _) if std::mem::discriminant(from) == std::mem::discriminant(to) => value,
-            (Value::Text(text), _) if *from == Type::Reference => match Value::split_reference(&text) {
+            (Value::Padded(text), _) if to.is_string() => text.trim_end_matches(' ').into(),
+            (Value::Padded(text), _) => text::parse(&text, to, context)?,
+            (value, Type::Padded) if matches!(from, Type::Char(_)) => {
+                reserve_text([(&value, from)])?;
+                Value::Padded(value.to_text(from, context))
+            }
+            (value, Type::Padded) => Value::Padded(value.convert(from, &Type::Text, context)?.to_string()),
+            (Value::Text(text), _) if from.is_reference() => match Value::split_reference(&text) {
                 (_, name) if to.is_string() => name.into(),
                 (oid, _) => integer(Some(oid.into()), to)?,
             },
@@ -164,6 +179,9 @@ impl Value {
                 Value::Timestamp(context.zone.to_instant(time::midnight(days)?)?)
             }
             (Value::Timestamp(local), Type::TimestampTz) => Value::Timestamp(context.zone.to_instant(local)?),
+            (Value::Timestamp(instant), Type::Timestamp) => {
+                Value::Timestamp(context.zone.to_timestamp(instant)?)
+            }
             (Value::Timestamp(instant), _) if *from == Type::TimestampTz => {
                 Value::Timestamp(context.zone.to_local(instant)).convert(&Type::Timestamp, to, context)?
             }

@@ -62,6 +62,8 @@ impl Expr {
     fn step_is_proportional(&self) -> bool {
         let mut types = self.args.iter().map(|arg| &arg.ty).chain([&self.ty]);
         match &self.kind {
+            // Padding can be far longer than its text. Nor may an owner log such a value.
+            _ if self.ty.holds(&Type::Padded) => false,
             Kind::Call(_) if self.longest_text().is_some_and(|length| length <= SHORT_TEXT) => true,
             Kind::Call(_) if types.clone().all(Type::is_fixed) => true,
             Kind::Call(function) => {

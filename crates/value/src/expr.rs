@@ -253,7 +253,7 @@ impl Expr {
             }
             (Kind::NullIf, [left, right]) => {
                 let value = left.eval(env)?;
-                let widened = value.clone().cast(&left.ty, &right.ty, Coercion::Implicit, env.context())?;
+                let widened = value.clone().cast(&left.ty, &right.ty, Coercion::Comparison, env.context())?;
                 if Comparison::Eq.test(&widened, &right.eval(env)?) == Some(true) {
                     Value::Null
                 } else {
@@ -276,7 +276,10 @@ impl Expr {
             }
             (kind, args) => return Err(Error::internal(format!("{kind:?} has {} arguments", args.len()))),
         };
-        if matches!(value, Value::Text(_) | Value::Bytes(_) | Value::Numeric(_) | Value::Array(_)) {
+        if matches!(
+            value,
+            Value::Text(_) | Value::Padded(_) | Value::Bytes(_) | Value::Numeric(_) | Value::Array(_)
+        ) {
             env.spend(&value, &self.ty)?;
         }
         value.checked()

@@ -156,7 +156,7 @@ pub fn quote(text: &str) -> String {
 /// At most how many bytes the escapes of control characters add to `to_json` of this value.
 pub(crate) fn escape_bytes(value: &Value) -> usize {
     match value {
-        Value::Text(text) => {
+        Value::Text(text) | Value::Padded(text) => {
             5 * text.bytes().filter(|byte| *byte < b' ' && !b"\n\r\t".contains(byte)).count()
         }
         Value::Array(items) => items.iter().map(escape_bytes).sum(),

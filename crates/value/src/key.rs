@@ -56,6 +56,7 @@ fn write(value: &Value, out: &mut Buffer) {
         }
         Value::Numeric(number) => write_numeric(number, out),
         Value::Text(text) => write_bytes(TEXT, text.as_bytes(), out),
+        Value::Padded(text) => write_bytes(TEXT, text.trim_end_matches(' ').as_bytes(), out),
         Value::Bytes(bytes) => write_bytes(BYTES, bytes, out),
         Value::Date(days) => tagged(DATE, &(days ^ i32::MIN).to_be_bytes()),
         Value::Time(micros) => tagged(TIME, &(micros ^ i64::MIN).to_be_bytes()),

@@ -260,9 +260,9 @@ fn logarithm(number: &BigDecimal, places: i64) -> BigDecimal {
 }
 
 /// Sums the series for a small fraction of the exponent, then squares the result back up.
-fn exponential(exponent: &BigDecimal, least_scale: i64) -> Result<BigDecimal> {
+/// `magnitude` is about the result's decimal logarithm, and chooses its scale.
+fn exponential(exponent: &BigDecimal, magnitude: f64, least_scale: i64) -> Result<BigDecimal> {
     const HALVINGS: u32 = 20;
-    let magnitude = exponent.to_f64().unwrap_or(f64::MAX) * std::f64::consts::LOG10_E;
     if magnitude > 2600.0 {
         let too_slow = || Error::unsupported("an inexact power of more than 2,600 digits");
         return Err(if magnitude < MAX_WHOLE_DIGITS as f64 { too_slow() } else { overflow() });
@@ -284,7 +284,13 @@ fn exponential(exponent: &BigDecimal, least_scale: i64) -> Result<BigDecimal> {
 }
 
 pub fn exp(number: &BigDecimal) -> Result<BigDecimal> {
-    exponential(number, scale(number))
+    exponential(number, decimal_magnitude(number), scale(number))
+}
+
+/// From a natural logarithm to a decimal one. Near a power of ten, a result's scale hangs on how the factor is rounded.
+#[expect(clippy::approx_constant, reason = "PostgreSQL takes 15 digits of it")]
+fn decimal_magnitude(natural: &BigDecimal) -> f64 {
+    natural.to_f64().unwrap_or(f64::MAX) * 0.434_294_481_903_252
 }
 
 /// How many places before the point a logarithm's first digit is, as PostgreSQL estimates it.
@@ -342,6 +348,15 @@ pub fn power(base: &BigDecimal, exponent: &BigDecimal) -> Result<BigDecimal> {
         + magnitude.abs() as i64
         + whole_digits(exponent).clamp(0, MAX_CHOSEN_SCALE)
         + SIGNIFICANT;
-    let result = exponential(&multiply(&logarithm(&base.abs(), places), exponent), least_scale)?;
+    let log = logarithm(&base.abs(), places);
+    // Unless the exponent is an `integer`, PostgreSQL chooses the scale from a logarithm of eight digits.
+    let rough = |number: &BigDecimal| {
+        round(number, (8 - log_magnitude(&log, &base.abs())).max(0), RoundingMode::HalfUp)
+    };
+    let magnitude = match whole.map(i32::try_from) {
+        Some(Ok(_)) => decimal_magnitude(&multiply(&log, exponent)),
+        _ => decimal_magnitude(&rough(&multiply(&rough(&log), exponent))),
+    };
+    let result = exponential(&multiply(&log, exponent), magnitude, least_scale)?;
     Ok(if base.is_negative() && !exponent.half().is_integer() { -result } else { result })
 }

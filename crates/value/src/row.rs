@@ -23,6 +23,8 @@ const LONG_TEXT: u8 = 6;
 const BYTES: u8 = 7;
 const NUMERIC: u8 = 8;
 const ARRAY: u8 = 9;
+/// Only in a running query's columns, so no part of the stored format.
+const PADDED: u8 = 10;
 // The low four bits of these count the bytes that follow.
 const INT: u8 = 0x10;
 const DATE: u8 = 0x20;
@@ -199,6 +201,7 @@ impl<'a> Field<'a> {
                 BigDecimal::new(BigInt::from_signed_bytes_le(digits), u16::from_le_bytes(*scale).into())
                     .into()
             }
+            (PADDED, _) => Value::Padded(str::from_utf8(&payload[4..]).ok()?.into()),
             (ARRAY, _) if depth < MAX_NESTING => read_array(&payload[4..], depth + 1)?,
             _ => return None,
         };
@@ -294,6 +297,7 @@ impl RowWriter {
             Value::Float(x) => self.tagged(FLOAT, &x.to_le_bytes()),
             Value::Uuid(bytes) => self.tagged(UUID, bytes),
             Value::Text(text) => self.text(text),
+            Value::Padded(text) => self.sized(PADDED, |writer| writer.0.extend_from_slice(text.as_bytes())),
             Value::Bytes(bytes) => self.push_ref(&ValueRef::Bytes(bytes)),
             Value::Interval(Interval { months, days, micros }) => {
                 self.tagged(INTERVAL, &months.to_le_bytes());

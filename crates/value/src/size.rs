@@ -13,7 +13,7 @@ impl Value {
     pub fn bytes(&self) -> usize {
         size_of::<Value>()
             + match self {
-                Value::Text(text) => text.len(),
+                Value::Text(text) | Value::Padded(text) => text.len(),
                 Value::Bytes(bytes) => bytes.len(),
                 Value::Numeric(number) => number.as_bigint_and_scale().0.bits() as usize / 8,
                 Value::Array(items) => items.iter().map(Value::bytes).sum(),
@@ -30,7 +30,7 @@ impl Value {
     #[inline]
     pub fn check(&self) -> Result<()> {
         let is_large = match self {
-            Value::Text(text) => text.len() > LARGE_BYTES,
+            Value::Text(text) | Value::Padded(text) => text.len() > LARGE_BYTES,
             Value::Bytes(bytes) => bytes.len() > LARGE_BYTES,
             Value::Numeric(_) | Value::Array(_) => true,
             _ => false,
@@ -54,7 +54,7 @@ impl Value {
         let sum = |sum: usize, (item, ty): (&Value, &Type)| sum.saturating_add(item.text_bytes(ty));
         match (self, ty) {
             (Value::Text(text), Type::Char(Some(length))) => text.len() + *length as usize,
-            (Value::Text(text), _) => text.len(),
+            (Value::Text(text) | Value::Padded(text), _) => text.len(),
             (Value::Bytes(bytes), _) => 2 * bytes.len(),
             (Value::Numeric(number), _) => 3 * self.bytes() + number.fractional_digit_count() as usize,
             (Value::Array(fields), Type::Record(types)) => {

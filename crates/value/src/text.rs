@@ -7,7 +7,7 @@ use lg_types::{Error, Result, error};
 
 use crate::json::Json;
 use crate::time::{self, format};
-use crate::{Coercion, Context, Interval, Type, Value, numeric};
+use crate::{Coercion, Context, Interval, Type, Value, missing, numeric};
 
 pub(crate) fn invalid(ty: &Type, text: &str) -> Error {
     error!(INVALID_TEXT, "invalid input syntax for type {}: \"{text}\"", ty.base())
@@ -41,8 +41,8 @@ impl Value {
             Value::Int(n) => out.extend_from_slice(itoa::Buffer::new().format(*n).as_bytes()),
             Value::Float(x) => write_float(*x, *ty == Type::Float4, out),
             Value::Numeric(number) => numeric::write(number, out),
-            Value::Text(text) if *ty == Type::Reference => out.extend(Value::split_reference(text).1.bytes()),
-            Value::Text(text) => write_padded(text, ty, out),
+            Value::Text(text) if ty.is_reference() => out.extend(Value::split_reference(text).1.bytes()),
+            Value::Text(text) | Value::Padded(text) => write_padded(text, ty, out),
             Value::Bytes(bytes) => out.extend(b"\\x".iter().chain(hex::encode(bytes).as_bytes())),
             Value::Date(days) => format::date(*days, out),
             Value::Time(micros) => format::time(micros.unsigned_abs(), out),
@@ -84,6 +84,8 @@ impl fmt::Display for Value {
 pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
     Ok(match ty {
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::Unknown => text.into(),
+        Type::Padded => Value::Padded(text.into()),
+        Type::Regtype => Value::regtype(&Type::from_name(text).ok_or_else(|| missing::data_type(text))?),
         Type::Byte => match text.as_bytes() {
             [b'\\', b'0'..=b'7', b'0'..=b'7', b'0'..=b'7'] | [0x80..=0xff, ..] => {
                 return Err(Error::unsupported("a \"char\" in octal or beyond ASCII"));

@@ -43,10 +43,14 @@ pub enum Type {
     Reference,
     /// The catalog's `int2vector`, held as an array. It counts from 0, and shows with spaces between.
     Vector,
+    /// A `char` of no length, as merging several lengths gives. Each value keeps its own spaces. No table has it.
+    Padded,
+    /// `regtype`, held as a `Reference` is. No table has it.
+    Regtype,
 }
 
 /// Every scalar type: its OID, its array's OID, its name in the catalog and its name in SQL.
-static SCALARS: [(Type, u32, u32, &str, &str); 26] = [
+static SCALARS: [(Type, u32, u32, &str, &str); 27] = [
     (Type::Int8, 20, 1016, "int8", "bigint"),
     (Type::Int4, 23, 1007, "int4", "integer"),
     (Type::Text, 25, 1009, "text", "text"),
@@ -72,7 +76,8 @@ static SCALARS: [(Type, u32, u32, &str, &str); 26] = [
     (Type::Void, 2278, 0, "void", "void"),
     (Type::Unknown, 705, 0, "unknown", "unknown"),
     (Type::Reference, 2205, 2210, "regclass", "regclass"),
-    (Type::Vector, 22, 0, "int2vector", "int2vector"),
+    (Type::Regtype, 2206, 2211, "regtype", "regtype"),
+    (Type::Vector, 22, 1006, "int2vector", "int2vector"),
 ];
 
 const RECORD: (Type, u32, u32, &str, &str) = (Type::Unknown, 2249, 2287, "record", "record");
@@ -101,7 +106,7 @@ impl Type {
     }
 
     fn entry(&self) -> &'static (Type, u32, u32, &'static str, &'static str) {
-        let own = std::mem::discriminant(self);
+        let own = std::mem::discriminant(if *self == Type::Padded { &Type::Char(None) } else { self });
         SCALARS.iter().find(|entry| std::mem::discriminant(&entry.0) == own).unwrap_or(&RECORD)
     }
 
@@ -119,7 +124,8 @@ impl Type {
         match self {
             Type::Bool | Type::Byte => 1,
             Type::Int2 => 2,
-            Type::Int4 | Type::Float4 | Type::Date | Type::Oid | Type::Reference | Type::Void => 4,
+            Type::Int4 | Type::Float4 | Type::Date | Type::Oid | Type::Void => 4,
+            Type::Reference | Type::Regtype => 4,
             Type::Int8 | Type::Float8 | Type::Time | Type::Timestamp | Type::TimestampTz => 8,
             Type::Interval | Type::Uuid => 16,
             Type::Name => 64,
@@ -147,7 +153,7 @@ impl Type {
                 Type::Numeric(packed.map(|p| ((p >> 16) as u16, ((p & 0x7ff) ^ 0x400) as i16 - 0x400)))
             }
             Type::Varchar(_) => Type::Varchar(packed),
-            Type::Char(_) => Type::Char(packed),
+            Type::Char(_) | Type::Padded => Type::Char(packed),
             Type::Array(element) => element.with_modifier(modifier).array(),
             other => other.clone(),
         }
@@ -156,6 +162,25 @@ impl Type {
     /// This type without its length, precision or scale.
     pub fn base(&self) -> Type {
         self.with_modifier(-1)
+    }
+
+    /// The type that holds this one's values, of any length or scale, without changing how they show.
+    pub fn unlimited(&self) -> Type {
+        match self {
+            Type::Char(_) | Type::Padded => Type::Padded,
+            Type::Array(element) => element.unlimited().array(),
+            other => other.base(),
+        }
+    }
+
+    /// What a table's or a view's column of this type is recorded as.
+    pub fn storable(&self) -> Type {
+        match self {
+            Type::Padded => Type::Char(None),
+            Type::Regtype => Type::Text,
+            Type::Array(element) => element.storable().array(),
+            other => other.clone(),
+        }
     }
 
     pub fn array(self) -> Type {
@@ -179,7 +204,11 @@ impl Type {
     }
 
     pub fn is_string(&self) -> bool {
-        matches!(self, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name)
+        matches!(self, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Padded | Type::Name)
+    }
+
+    pub fn is_reference(&self) -> bool {
+        matches!(self, Type::Reference | Type::Regtype)
     }
 
     /// Overloads that take these types win ties.

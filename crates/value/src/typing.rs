@@ -54,7 +54,10 @@ impl Expr {
 
     /// A quoted date or time that only a session's zone, order or clock can give a value.
     pub fn is_unread_literal(&self) -> bool {
-        matches!((&self.kind, &self.args[..]), (Kind::Cast(_), [Expr { kind: Kind::Const(_), ty: Type::Unknown, .. }]))
+        matches!(
+            (&self.kind, &self.args[..]),
+            (Kind::Cast(_), [Expr { kind: Kind::Const(_), ty: Type::Unknown, .. }])
+        )
     }
 
     /// Gives a numeric constant its own precision and scale.
@@ -112,7 +115,7 @@ impl Typer {
                 .get_mut(*index)
                 .ok_or_else(|| Error::internal("a parameter was never declared"))?;
             if *known == Type::Unknown {
-                *known = to.base();
+                *known = if to.holds(&Type::Padded) { to.clone() } else { to.base() };
             } else if !are_read_alike(known, to) {
                 let detail = format!("{known} versus {}", to.base());
                 let message = format!("inconsistent types deduced for parameter ${}", index + 1);
@@ -235,7 +238,11 @@ impl Typer {
 
     fn resolved(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
         let found = function::resolve(name, &args.iter().map(|arg| &arg.ty).collect::<Vec<_>>())?;
-        let args = args.into_iter().zip(&found.params).map(|(arg, ty)| self.operand(arg, ty));
+        let sees_padding = matches!(name, "~~" | "~~*" | "~" | "~*" | "octet_length");
+        let args = args.into_iter().zip(&found.params).enumerate().map(|(at, (arg, ty))| match arg.ty {
+            Type::Padded if sees_padding && at == 0 => Ok(arg),
+            _ => self.operand(arg, ty),
+        });
         let args: Vec<Expr> = args.collect::<Result<_>>()?;
         let ty = if found.result == Type::Numeric(None) { numeric_result(name, &args) } else { found.result };
         Ok(Expr::new(Kind::Call(found.function), ty, args))
@@ -246,7 +253,14 @@ impl Typer {
         match (&expr.ty, to) {
             (Type::Numeric(_), Type::Numeric(None)) => Ok(expr.tightened()),
             (Type::Char(_), Type::Char(None)) => Ok(expr),
-            (from, Type::Text) if from.is_string() => Ok(expr),
+            // So that a key is still found under `::bpchar`.
+            (Type::Padded, Type::Char(None))
+                if let (Kind::Cast(_), [inner @ Expr { ty: Type::Char(_), .. }]) =
+                    (&expr.kind, &expr.args[..]) =>
+            {
+                Ok(inner.clone())
+            }
+            (from, Type::Text) if from.is_string() && *from != Type::Padded => Ok(expr),
             (from, Type::Numeric(None)) => {
                 let exact = numeric::shape(from)
                     .map_or(Type::Numeric(None), |(whole, _)| numeric::exact_type(whole, 0));
@@ -286,13 +300,7 @@ impl Typer {
 
     /// `jsonb` is held as text, which has not its order, and has its equality only in one spelling.
     pub fn compared(&mut self, op: Comparison, mut operands: Vec<Expr>) -> Result<Vec<Expr>> {
-        for operand in &mut operands {
-            if operand.kind == Kind::Cast(Coercion::Assignment)
-                && matches!(operand.args[0].ty, Type::Date | Type::Timestamp)
-            {
-                operand.kind = Kind::Cast(Coercion::Comparison);
-            }
-        }
+        operands.iter_mut().for_each(widen_without_overflow);
         match op {
             _ if !operands[0].ty.holds(&Type::Jsonb) => Ok(operands),
             Comparison::Eq | Comparison::Ne => {
@@ -373,8 +381,11 @@ impl Typer {
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
         let (a, b) = operand_types("=", &left.ty, &right.ty)?;
         // PostgreSQL compares these with wider types as they are, and a cast there and back could change them.
-        if matches!(left.ty, Type::Float4 | Type::Date | Type::Timestamp) && left.ty != a {
-            return Ok(Expr::new(Kind::NullIf, left.ty.clone(), vec![left, self.operand(right, &b)?]));
+        if matches!(left.ty, Type::Float4 | Type::Date | Type::Timestamp) && left.ty != a
+            || left.ty.holds(&Type::Padded) && a != Type::Text
+        {
+            let right = self.coerce(right, &b, Coercion::Assignment)?;
+            return Ok(Expr::new(Kind::NullIf, left.ty.clone(), vec![left, right]));
         }
         let shared = std::cmp::max_by_key(&a, &b, |ty| rank(ty));
         let left = self.operand(left, &a)?;
@@ -447,6 +458,19 @@ impl Typer {
     }
 }
 
+/// A date compares with a timestamp even if it cannot become one.
+fn widen_without_overflow(operand: &mut Expr) {
+    match (&operand.kind, &mut operand.args[..]) {
+        (Kind::List, items) => items.iter_mut().for_each(widen_without_overflow),
+        (Kind::Cast(Coercion::Assignment), [time])
+            if time.ty.holds(&Type::Date) || time.ty.holds(&Type::Timestamp) =>
+        {
+            operand.kind = Kind::Cast(Coercion::Comparison)
+        }
+        _ => {}
+    }
+}
+
 /// The error for sorting by a type that has no order here.
 fn unordered(ty: &Type) -> Error {
     match ty.holds(&Type::Jsonb) {
@@ -472,7 +496,8 @@ fn operand_types(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)
     let both = match (left.base(), right.base()) {
         (a, b) if a.is_integer() && b.is_integer() => return Ok((a, b)),
         (Json | Void, _) | (_, Json | Void) => return Err(missing()),
-        (Reference, other) | (other, Reference) if !other.is_string() => {
+        (Regtype, Unknown) | (Unknown, Regtype) => Text,
+        (Reference | Regtype, other) | (other, Reference | Regtype) if !other.is_string() => {
             return operand_types(symbol, &Oid, &other).map(|(ty, _)| (ty.clone(), ty));
         }
         (Unknown, Unknown | Varchar(_)) | (Varchar(_), Unknown) => Text,
@@ -546,6 +571,6 @@ pub fn common_type<'a>(types: impl IntoIterator<Item = &'a Type>, construct: &st
             });
             widest.map_or(Type::Numeric(None), |(whole, scale)| numeric::exact_type(whole, scale))
         }
-        _ => common.base(),
+        _ => common.unlimited(),
     })
 }

@@ -30,6 +30,8 @@ pub enum Value {
     Interval(Interval),
     Uuid([u8; 16]),
     Array(Vec<Value>),
+    /// A text whose trailing spaces show, but do not count in comparisons.
+    Padded(String),
 }
 
 /// Equal values can stand for each other: NaN equals itself, but -0 is not 0, and 1.5 is not 1.50.
@@ -41,6 +43,7 @@ impl PartialEq for Value {
             (Numeric(a), Numeric(b)) => a.as_bigint_and_scale() == b.as_bigint_and_scale(),
             (Interval(a), Interval(b)) => a == b,
             (Array(a), Array(b)) => a == b,
+            (Padded(a), Padded(b)) => a == b,
             _ => discriminant(self) == discriminant(other) && self.compare(other).is_eq(),
         }
     }
@@ -76,6 +79,11 @@ impl Value {
         Value::Text(format!("{oid:010}{name}"))
     }
 
+    /// A value of `Type::Regtype`.
+    pub(crate) fn regtype(ty: &crate::Type) -> Value {
+        Value::reference(ty.oid(), &ty.base().to_string())
+    }
+
     pub(crate) fn split_reference(text: &str) -> (u32, &str) {
         let (oid, name) = text.split_at_checked(10).unwrap_or_default();
         (oid.parse().unwrap_or_default(), name)
@@ -94,7 +102,7 @@ impl Value {
     }
 
     pub fn as_str(&self) -> Option<&str> {
-        if let Value::Text(text) = self { Some(text) } else { None }
+        if let Value::Text(text) | Value::Padded(text) = self { Some(text) } else { None }
     }
 
     pub fn as_array(&self) -> Option<&[Value]> {
@@ -108,6 +116,7 @@ impl Value {
         match (self, other) {
             (Int(a), Int(b)) | (Time(a), Time(b)) | (Timestamp(a), Timestamp(b)) => a.cmp(b),
             (Text(a), Text(b)) => a.cmp(b),
+            (Padded(a), Padded(b)) => a.trim_end_matches(' ').cmp(b.trim_end_matches(' ')),
             (Bool(a), Bool(b)) => a.cmp(b),
             (Float(a), Float(b)) => a.partial_cmp(b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan())),
             (Numeric(a), Numeric(b)) => a.cmp(b),

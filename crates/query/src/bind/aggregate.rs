@@ -198,7 +198,9 @@ impl Binder<'_> {
                 self.json_array(call, arg, item)?
             }
             ("string_agg", [a, b]) if is_text(a) && is_text(b) => {
-                self.reduce(call, Reduce::Concat, args, Type::Text)
+                let unpadded =
+                    |arg: Expr| if arg.ty == Type::Padded { expr::cast(arg, &Type::Text) } else { arg };
+                self.reduce(call, Reduce::Concat, args.into_iter().map(unpadded).collect(), Type::Text)
             }
             ("variance" | "var_samp" | "var_pop" | "stddev" | "stddev_samp" | "stddev_pop", [arg])
                 if arg.ty.is_number() =>

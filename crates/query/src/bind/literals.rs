@@ -43,7 +43,9 @@ impl Bound {
             rooted.plan.each_expr(&mut |expr| expr.rewrite(&mut fix));
             rooted.plan.each_op(&mut |op| {
                 if let Op::Write(write) = op
-                    && let Action::Insert { on_conflict: Some(OnConflict { update: Some(update), .. }), .. } = &mut write.action
+                    && let Action::Insert {
+                        on_conflict: Some(OnConflict { update: Some(update), .. }), ..
+                    } = &mut write.action
                 {
                     let values = update.set.iter_mut().map(|(_, value)| value);
                     values.chain(&mut update.filter).for_each(|expr| expr.rewrite(&mut fix));

@@ -4,6 +4,7 @@
 //! it takes over at subqueries, aggregates and windows: each becomes an operator and a new column.
 
 mod aggregate;
+mod constants;
 mod first;
 mod from;
 mod group;
@@ -69,7 +70,11 @@ struct Binder<'a> {
     relation_count: usize,
     /// The columns of stored tables.
     stored: Ids,
+    /// Those of set-returning functions, and of `VALUES` with several rows.
+    generated: Ids,
     in_view: bool,
+    /// See [`Binder::in_parts`].
+    may_be_dropped: bool,
     /// Names the clause, while it is one whose columns are positions in a row. It allows no subquery.
     over_one_row: Option<&'static str>,
     /// The enclosing `SELECT`s, outermost first.
@@ -174,7 +179,9 @@ impl<'a> Binder<'a> {
             effort: Effort::Full,
             relation_count: 0,
             stored: Ids::default(),
+            generated: Ids::default(),
             in_view: false,
+            may_be_dropped: false,
             over_one_row: None,
             levels: Vec::new(),
             ctes: Vec::new(),
@@ -347,15 +354,21 @@ impl Scope for Binder<'_> {
         if let Some((_, key)) = self.level().grouped.iter().find(|(written, _)| written == expr) {
             return Ok(Some(key.clone()));
         }
-        if let Some(bound) = self.subquery(expr)? {
-            return Ok(Some(bound));
-        }
-        if let ast::Expr::Call(call) = expr
-            && let Some(bound) = self.aggregate_or_window(call)?
-        {
-            return Ok(Some(bound));
-        }
-        self.system.intercept(self, expr)
+        self.in_parts(|binder| {
+            if let Some(bound) = binder.subquery(expr)? {
+                return Ok(Some(bound));
+            }
+            if let ast::Expr::Call(call) = expr
+                && let Some(bound) = binder.aggregate_or_window(call)?
+            {
+                return Ok(Some(bound));
+            }
+            binder.system.intercept(binder, expr)
+        })
+    }
+
+    fn check(&mut self, whole: &Expr) -> Result<()> {
+        self.check_constants(whole)
     }
 
     fn prelude_length(&mut self) -> usize {

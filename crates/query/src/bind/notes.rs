@@ -53,7 +53,8 @@ pub fn take_notes(
     let (headings, root) = binder.settled_query(query)?;
     let declared = declared_columns(&root.plan, &binder.shared);
     let declared = root.columns.iter().map(|column| declared.contains(&column.id)).collect();
-    let columns = headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty)).collect();
+    let columns =
+        headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty.storable())).collect();
     let literals = binder.typer.literals.unwrap_or_default();
     Ok((columns, Notes { literals, declared, ..binder.notes.unwrap_or_default() }))
 }

@@ -52,7 +52,7 @@ impl Binder<'_> {
             if with.recursive {
                 recursion::check_order(cte, &with.queries[index + 1..])?;
             }
-            let cte = self.cte(cte, with.recursive, within)?;
+            let cte = self.in_parts(|binder| binder.cte(cte, with.recursive, within))?;
             if self.ctes[outer..].iter().any(|earlier| earlier.name == cte.name) {
                 return Err(error!(
                     DUPLICATE_ALIAS,
@@ -77,6 +77,7 @@ impl Binder<'_> {
             rows.push(Relation { plan: self.attach_subqueries(Plan::unit()), outputs: outputs.collect() });
         }
         let (headings, mut union) = self.union(rows, "VALUES")?;
+        self.generated.extend(union.columns.iter().map(|column| column.id).filter(|_| values.len() > 1));
         if let Op::Union { columns, sources } = &mut union.plan.op
             && union.plan.inputs.iter().all(Plan::is_unit)
         {
@@ -214,7 +215,7 @@ impl Binder<'_> {
         let (mut headings, first) = self.settle(first)?;
         rename(&mut headings, &cte.alias)?;
         // A literal's length or scale must not bind the later rounds.
-        let types: Vec<Type> = first.columns.iter().map(|column| column.ty.base()).collect();
+        let types: Vec<Type> = first.columns.iter().map(|column| column.ty.unlimited()).collect();
         let table = self.names.count();
         let working = self.held(Source::Working(table), &headings, types.iter().cloned());
         self.ctes.push(Cte { name: name.into(), headings: headings.clone(), rooted: working });
@@ -225,7 +226,7 @@ impl Binder<'_> {
         }
         let mut sources = [Vec::new(), Vec::new()];
         for ((ty, start), (heading, next)) in types.iter().zip(&first.columns).zip(step.outputs) {
-            if common_type([ty, &next.ty], "UNION")?.base() != *ty {
+            if common_type([ty, &next.ty], "UNION")?.unlimited() != *ty {
                 return Err(error!(
                     DATATYPE_MISMATCH,
                     "recursive query \"{name}\" column \"{heading}\" has type {ty} in its first term but {} later",

@@ -11,6 +11,11 @@ use crate::plan::{Call, Column, JoinKind, Op, Plan, Reduce, Rooted, expr};
 impl Binder<'_> {
     /// The conjuncts of a clause that passes a row only if it is true.
     pub(super) fn conditions(&mut self, written: &ast::Expr, clause: Clause) -> Result<Vec<Expr>> {
+        let all = expr::test(Kind::And, self.in_parts(|binder| binder.conjuncts(written, clause))?);
+        self.check_constants(&all).map(|()| all.args)
+    }
+
+    fn conjuncts(&mut self, written: &ast::Expr, clause: Clause) -> Result<Vec<Expr>> {
         let (mut waiting, mut conditions) = (vec![written], Vec::new());
         self.in_clause(clause, |binder| {
             while let Some(next) = waiting.pop() {

@@ -126,7 +126,9 @@ fn arithmetic(op: Arithmetic, a: &Vector, b: &Vector, ty: &Type) -> Option<Array
 fn convert(vector: &Vector, from: &Type, to: &Type) -> Option<ArrayRef> {
     match (from, to) {
         (_, Type::Numeric(_)) => decimal::widen(vector, from, to),
-        (_, Type::Text | Type::Varchar(None)) if from.is_string() => Some(vector.array.clone()),
+        (_, Type::Text | Type::Varchar(None)) if from.is_string() && *from != Type::Padded => {
+            Some(vector.array.clone())
+        }
         (Type::Int2, Type::Int4)
         | (Type::Int2 | Type::Int4 | Type::Int8, Type::Int8 | Type::Float8 | Type::Text)
         | (Type::Float4, Type::Float8) => cast(&vector.array, &lg_columns::data_type(to)).ok(),

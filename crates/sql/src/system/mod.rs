@@ -51,6 +51,7 @@ pub struct Viewer {
     shows_catalog: Arc<AtomicBool>,
     /// Likewise for a view of the cluster that only takes its tables' names from there.
     names_tables: Arc<AtomicBool>,
+    will_run: bool,
 }
 
 impl Session {
@@ -61,11 +62,16 @@ impl Session {
             facts: self.facts(),
             shows_catalog: Arc::default(),
             names_tables: Arc::default(),
+            will_run: false,
         }
     }
 }
 
 impl Viewer {
+    pub fn for_running(self) -> Viewer {
+        Viewer { will_run: true, ..self }
+    }
+
     pub fn namespace(&self) -> Namespace<'_> {
         Namespace { catalog: &self.catalog, system: self }
     }
@@ -112,6 +118,10 @@ fn millis(time: std::time::Duration) -> Value {
 
 #[async_trait::async_trait]
 impl System for Viewer {
+    fn will_run(&self) -> bool {
+        self.will_run
+    }
+
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable> {
         let table = cluster_table(schema, name).or_else(|| self.noting(catalog_table(schema, name)))?;
         self.names_tables.fetch_or(["tablets", "leases"].contains(&name), Relaxed);

@@ -20,7 +20,7 @@ pub const TABLE: Table = &[
         Value::Array(fields) => Ok((fields.iter().filter(|field| field.is_null()).count() as i64).into()),
         _ => Ok(0i64.into()),
     }),
-    ("pg_typeof(any) text lax", |c| Ok(c.ty(0).base().to_string().into())),
+    ("pg_typeof(any) regtype lax", |c| Ok(Value::regtype(c.ty(0)))),
     ("subscript(T[], int4) T; subscript(int2vector, int4) int2", |c| {
         let (items, first) = (c.array(0)?, i64::from(*c.ty(0) != Type::Vector));
         Ok(usize::try_from(c.int(1)? - first).ok().and_then(|index| items.get(index)).cloned().into())

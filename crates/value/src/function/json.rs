@@ -126,8 +126,12 @@ fn position(index: i64, length: usize) -> Option<usize> {
 /// In a path, text may also be an array's index. Where a `json` repeats a key, the last that has the whole path counts.
 fn follow(call: &Call, steps: &[Value], is_path: bool) -> Result<Value> {
     let mut reached = vec![call.text(0)?];
+    if steps.is_empty() {
+        members(reached[0])?;
+    }
     for step in steps {
-        let index = step.as_int().or_else(|| step.as_str().filter(|_| is_path)?.trim_ascii_start().parse().ok());
+        let index =
+            step.as_int().or_else(|| step.as_str().filter(|_| is_path)?.trim_ascii_start().parse().ok());
         for document in std::mem::take(&mut reached) {
             let members = members(document)?;
             let at = |length| index.and_then(|index| position(index, length));

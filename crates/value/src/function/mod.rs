@@ -133,7 +133,7 @@ impl Definition {
         let mut element = common_type(elements.iter().copied(), self.name).ok()?;
         // The length or scale of the other arguments must not cut or round an untyped one.
         if slots().any(|(slot, arg)| untyped(arg) && matches!(slot, Slot::Element | Slot::Array)) {
-            element = element.base();
+            element = element.unlimited();
         }
         let fill = |slot: &Slot, arg: &Type| match slot {
             Slot::Exact(ty) => Some(ty.clone()),
@@ -293,7 +293,7 @@ impl<'a> Call<'a> {
         int -> i64: Value::Int(n) => *n,
         float -> f64: Value::Float(x) => *x,
         numeric -> &'a BigDecimal: Value::Numeric(number) => number,
-        text -> &'a str: Value::Text(text) => text,
+        text -> &'a str: Value::Text(text) | Value::Padded(text) => text,
         bytes -> &'a [u8]: Value::Bytes(bytes) => bytes,
         date -> i32: Value::Date(days) => *days,
         micros -> i64: Value::Time(micros) | Value::Timestamp(micros) => *micros,

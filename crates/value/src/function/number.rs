@@ -1,5 +1,7 @@
 //! Functions of numbers.
 
+use std::sync::LazyLock;
+
 use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero};
 use lg_types::{Result, error};
 
@@ -58,7 +60,7 @@ pub const TABLE: Table = &[
     }),
     // A sum and its count. Unlike `/`, it may underflow to zero.
     ("mean(float8, float8) float8", |c| Ok((c.float(0)? / c.float(1)?).into())),
-    ("cbrt(float8) float8", |c| Ok(c.float(0)?.cbrt().into())),
+    ("cbrt(float8) float8", |c| Ok(cube_root(c.float(0)?).into())),
     ("exp(float8) float8", |c| {
         c.float(0).and_then(|x| float(x.exp(), &Type::Float8, x.is_infinite(), x.is_infinite()))
     }),
@@ -128,6 +130,17 @@ fn shift(call: &Call) -> Result<Value> {
 
 fn round(call: &Call, mode: RoundingMode) -> Result<Value> {
     Ok(numeric::bounded(numeric::round(call.numeric(0)?, call.int_or(1, 0), mode))?.into())
+}
+
+/// The C library's, as in PostgreSQL and as for the other functions of floats. Rust links a `cbrt` of its own in
+/// that one's place, whose last digit differs.
+fn cube_root(x: f64) -> f64 {
+    type Root = extern "C" fn(f64) -> f64;
+    // SAFETY: the name ends with NUL, and the result is null or a function whose type the C standard fixes.
+    static SYSTEM: LazyLock<Option<Root>> = LazyLock::new(|| unsafe {
+        std::mem::transmute::<*mut libc::c_void, Option<Root>>(libc::dlsym(libc::RTLD_NEXT, c"cbrt".as_ptr()))
+    });
+    SYSTEM.map_or_else(|| x.cbrt(), |root| root(x))
 }
 
 fn has_root(negative: bool) -> Result<()> {

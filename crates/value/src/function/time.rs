@@ -95,7 +95,7 @@ pub const TABLE: Table = &[
         },
     ),
     ("timezone(text, timestamptz) timestamp", |c| {
-        Ok(Value::Timestamp(named_zone(c, 0)?.at(c.micros(1)?).to_local(c.micros(1)?)))
+        named_zone(c, 0)?.at(c.micros(1)?).to_timestamp(c.micros(1)?).map(Value::Timestamp)
     }),
     ("timezone(text, timestamp) timestamptz", |c| {
         named_zone(c, 0)?.to_instant(c.micros(1)?).map(Value::Timestamp)
@@ -242,7 +242,9 @@ fn truncate(call: &Call, zone: Zone) -> Result<Value> {
     let date = Civil::from_days(days);
     let first_day = match unit_size(unit) {
         _ if !is_finite(at) => return Ok(Value::Timestamp(at)),
-        (0, 0, micros) => return Ok(Value::Timestamp(at - local.rem_euclid(micros))),
+        (0, 0, micros) => {
+            return checked_timestamp((at - local.rem_euclid(micros)).into()).map(Value::Timestamp);
+        }
         (0, 1, _) => days,
         (0, ..) => days - weekday(days - 1),
         (months, ..) => {

@@ -51,7 +51,8 @@ impl ZoneName {
         let ZoneName::Abbreviation(zone, name) = self else { return self.zone() };
         let present = period_at(zone, instant);
         let latest = named(zone, name).rfind(|period| period.start <= instant);
-        let meant = Some(&present).filter(|period| period.name == name).or(latest).or(named(zone, name).next());
+        let meant =
+            Some(&present).filter(|period| period.name == name).or(latest).or(named(zone, name).next());
         Zone::Fixed(meant.unwrap_or(&present).seconds)
     }
 
@@ -82,7 +83,9 @@ fn history(zone: Tz) -> &'static [Period] {
         let [first, last] = [1840, 2040].map(|year| Civil { year, month: 1, day: 1 }.days());
         let mut periods: Vec<Period> = Vec::new();
         for period in (first..last).map(|day| period_at(zone, day * DAY)) {
-            let is_new = periods.last().is_none_or(|last| (&last.name, last.seconds) != (&period.name, period.seconds));
+            let is_new = periods
+                .last()
+                .is_none_or(|last| (&last.name, last.seconds) != (&period.name, period.seconds));
             periods.extend((is_new && !period.name.is_empty()).then_some(period));
         }
         periods

@@ -6,7 +6,8 @@ use super::flaw::Flaw;
 use super::token::{Token, clock, share, split_fraction, tokens, whole};
 use super::zone::parse_offset;
 use super::{
-    Civil, Context, DAY, DateOrder, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, ZoneName, checked_date, timestamp_at,
+    Civil, Context, DAY, DateOrder, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, Zone, ZoneName, checked_date,
+    timestamp_at,
 };
 use crate::{Type, Value};
 
@@ -72,15 +73,20 @@ fn convert(text: &str, ty: &Type, context: &Context) -> Result<Value, Flaw> {
             return Err(Flaw::Range);
         }
         // Without a date, a zone that has summer time names no offset.
-        let is_placed =
-            if dated { parts.days().map(|_| true)? } else { !matches!(parts.zone, Some(ZoneName::Zone(zone)) if !zone.is_fixed()) };
+        let is_placed = if dated {
+            parts.days().map(|_| true)?
+        } else {
+            !matches!(parts.zone, Some(ZoneName::Zone(zone)) if !zone.is_fixed())
+        };
         return time.filter(|_| is_placed).map(Value::Time).ok_or(Flaw::Syntax);
     }
     let (days, time) = (parts.days()?, time.unwrap_or(0));
     Ok(match (ty, parts.zone.unwrap_or(ZoneName::Zone(context.zone))) {
         (Type::Date, _) => Value::Date(checked_date(days)?),
         (Type::Timestamp, _) => Value::Timestamp(timestamp_at(days, time)?),
-        (_, ZoneName::Zone(zone @ Zone::Fixed(_))) => Value::Timestamp(timestamp_at(days, time - zone.offset(0))?),
+        (_, ZoneName::Zone(zone @ Zone::Fixed(_))) => {
+            Value::Timestamp(timestamp_at(days, time - zone.offset(0))?)
+        }
         (_, zone) => Value::Timestamp(zone.to_instant(timestamp_at(days, time)?)?),
     })
 }

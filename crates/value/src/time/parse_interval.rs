@@ -5,7 +5,7 @@ use lg_types::{Error, Result};
 use super::flaw::Flaw;
 use super::interval::{infinite, unit, unit_size};
 use super::token::{Token, clock, share, split_fraction, tokens, whole};
-use super::{DAY, SECOND};
+use super::{DAY, SECOND, out_of_range};
 use crate::{Interval, Type};
 
 impl Interval {
@@ -136,7 +136,10 @@ impl Sum {
 
     fn finish(&self) -> Result<Interval, Flaw> {
         let interval = Interval {
-            months: self.months.try_into().map_err(|_| Flaw::Range)?,
+            months: self.months.try_into().map_err(|_| match i32::try_from(self.months / 12) {
+                Ok(_) if self.used.contains(&"year") => out_of_range("interval").into(),
+                _ => Flaw::Range,
+            })?,
             days: self.days.try_into().map_err(|_| Flaw::Range)?,
             micros: self.micros.try_into().map_err(|_| Flaw::Range)?,
         };

@@ -123,6 +123,11 @@ impl Zone {
         if is_finite(instant) { instant + self.offset(instant) } else { instant }
     }
 
+    /// As [`Zone::to_local`], for a reading that becomes a value.
+    pub(crate) fn to_timestamp(self, instant: i64) -> Result<i64> {
+        if is_finite(instant) { checked_timestamp(self.to_local(instant).into()) } else { Ok(instant) }
+    }
+
     /// A reading that the clocks skipped takes the offset from before the change; a repeated one, from after.
     pub(crate) fn to_instant(self, local: i64) -> Result<i64> {
         if !is_finite(local) {

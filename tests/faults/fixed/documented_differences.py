@@ -1,4 +1,4 @@
-"""The cases that docs/types.md lists under "These give another answer", where PostgreSQL 18 has one definite answer.
+"""Cases that 0.2.0's manual listed under "These give another answer", where PostgreSQL 18 has one definite answer.
 The control asks a query beside each, which has the same answer."""
 
 import asyncio
