@@ -63,10 +63,8 @@ fn needed(from: &Type, to: &Type) -> Option<Coercion> {
             }
         }
         (Name, Varchar(_) | Char(_) | Padded) => Assignment,
-        _ if from.is_string() && to.is_string() => Implicit,
-        (Int2 | Int4 | Int8 | Reference | Regtype, Oid) | (Byte | Regtype, Text) | (Time, Interval) => {
-            Implicit
-        }
+        _ if (from.is_string() || *from == Regtype) && to.is_string() => Implicit,
+        (Int2 | Int4 | Int8 | Reference | Regtype, Oid) | (Byte, Text) | (Time, Interval) => Implicit,
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) => Implicit,
         (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
         (Oid | Reference | Regtype, Int4 | Int8) | (Json, Jsonb) | (Jsonb, Json) => Assignment,

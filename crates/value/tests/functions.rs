@@ -29,6 +29,8 @@ fn extremes(ty: &Type) -> Vec<Value> {
         Type::Bytea => "|\\xff00",
         Type::Text => "|é|\\|%_(|a b|0|week|epoch|century|UTC+15|Asia/Tokyo|hex|YYYY é\"|DD Mon|%s%I|1:|+é1",
         Type::Byte => "|a",
+        Type::Padded => "| |é  ",
+        Type::Regtype => "integer|text[]",
         _ => "|é",
     };
     let values = texts.split('|').map(|text| Value::parse(text, ty, &Context::default()).expect(text));
@@ -76,6 +78,7 @@ fn all_types() -> Vec<Type> {
     let scalars = Type::scalars().filter(|ty| !matches!(ty, Type::Unknown | Type::Reference));
     scalars
         .chain([Type::Numeric(Some((5, 2))), Type::Char(Some(2)), Type::Int4.array(), Type::Text.array()])
+        .chain([Type::Padded])
         .collect()
 }
 
