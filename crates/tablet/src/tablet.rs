@@ -116,8 +116,8 @@ impl Tablet {
         let mut tablet = Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
-            table_unlocked: Timestamp::MIN,
-            table_lockers: Vec::new(),
+            table_unlocked: host.clock.now(),
+            table_lockers: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             host,
             range: from.range,
             saved_ceiling: from.ledger.ceiling,
