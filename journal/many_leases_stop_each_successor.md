@@ -9,4 +9,4 @@
   The parts of a split start from their parent's floor, or a slow split would fail the batch that is being granted.
 - **Cost:** more tablets, and a pause for each split.
 - **Test:** `a_tablet_with_many_leases_splits_and_they_all_keep_their_terms` in `crates/tablet/tests/owner/crowds.rs`;
-  `tests/faults/long/many_leases_stop_each_successor.py`.
+  `tests/faults/long/many_leases_stop_each_successor.py`, and `old_leases_stop_each_successor.py` beside it.

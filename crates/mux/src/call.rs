@@ -1,5 +1,6 @@
 //! The two ends of a call.
 
+use std::borrow::Cow;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
@@ -50,6 +51,29 @@ impl<R: DeserializeOwned> Future for Reply<R> {
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
         let body = ready!(Pin::new(&mut self.receiver).poll(cx)).unwrap_or(Err(NetError::Broken));
         Poll::Ready(body.and_then(|body| decode(&body)))
+    }
+}
+
+/// A call that is not decoded yet.
+pub struct Arrived<'a, C: Call> {
+    pub(crate) body: Cow<'a, [u8]>,
+    pub(crate) responder: Responder<C::Reply>,
+}
+
+impl<C: Call> Arrived<'_, C> {
+    pub fn bytes(&self) -> usize {
+        self.body.len()
+    }
+
+    /// It copies nothing, unless the call came in one frame.
+    pub fn into_owned(self) -> Arrived<'static, C> {
+        Arrived { body: Cow::Owned(self.body.into_owned()), responder: self.responder }
+    }
+
+    /// A call that is malformed has failed.
+    pub fn decode(mut self) -> Option<(C, Responder<C::Reply>)> {
+        let request = decode(&self.body).map_err(|error| self.responder.answer(Err(error))).ok()?;
+        Some((request, self.responder))
     }
 }
 

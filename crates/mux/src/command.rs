@@ -62,7 +62,7 @@ pub(crate) struct Caller {
 
 /// See [`crate::Net::before_write`].
 pub(crate) type Chore = Box<dyn FnOnce() + Send>;
-type CallHandler = dyn FnMut(NodeId, &[u8], Option<Caller>) + Send;
+type CallHandler = dyn FnMut(NodeId, Cow<[u8]>, Option<Caller>) + Send;
 type StreamHandler = dyn FnMut(NodeId, &[u8], Sender, Receiver) + Send;
 type Callback = dyn FnOnce(Result<&[u8], NetError>) + Send;
 

@@ -54,7 +54,7 @@ mod tls;
 mod wire;
 mod writer;
 
-pub use call::{Call, Reply, Responder, Room};
+pub use call::{Arrived, Call, Reply, Responder, Room};
 pub use error::NetError;
 #[cfg(feature = "fuzz")]
 pub use link::feed::feed;

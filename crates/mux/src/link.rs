@@ -359,16 +359,14 @@ impl Link {
         let peer = self.session.peer;
         match kind {
             Kind::Call { method, id } => match shared.handlers.get_mut(&method) {
-                Some(Handler::Call(handler, _)) => handler(
-                    peer,
-                    &body,
-                    Some(Caller { session: self.session.clone(), lane, id, _room: room }),
-                ),
+                Some(Handler::Call(handler, _)) => {
+                    handler(peer, body, Some(Caller { session: self.session.clone(), lane, id, _room: room }))
+                }
                 _ => self.reply(lane, id, Err(NetError::NotServed), shared.now),
             },
             Kind::Notify { method } => {
                 if let Some(Handler::Call(handler, _)) = shared.handlers.get_mut(&method) {
-                    handler(peer, &body, None);
+                    handler(peer, body, None);
                 }
             }
             Kind::Reply { id } => self.take_waiter(id)?.complete(Ok(body)),

@@ -11,7 +11,7 @@ use tokio::sync::{broadcast, oneshot};
 
 use crate::command::{Command, Commands, Handler, Waiter, decode, encode};
 use crate::stream::Ends;
-use crate::{Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
+use crate::{Arrived, Call, Lane, LaneStats, LinkStats, NetError, Open, Receiver, Reply, Responder, Sender};
 
 /// No cluster works over longer links, so a longer measure is of a peer that was paused.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
@@ -129,13 +129,18 @@ impl Net {
     /// Handles calls and notifications of type `C`, in place of any earlier handler. It runs on the
     /// transport's task, and must not block.
     pub fn serve<C: Call>(&self, mut handler: impl FnMut(NodeId, C, Responder<C::Reply>) + Send + 'static) {
+        self.serve_encoded::<C>(move |from, arrived| {
+            if let Some((request, responder)) = arrived.decode() {
+                handler(from, request, responder);
+            }
+        });
+    }
+
+    /// The same, for calls that may take too long to decode on the transport's task.
+    pub fn serve_encoded<C: Call>(&self, mut handler: impl FnMut(NodeId, Arrived<C>) + Send + 'static) {
         let handler = Handler::Call(
             Box::new(move |from, body, caller| {
-                let mut responder = Responder::new(caller);
-                match decode(body) {
-                    Ok(request) => handler(from, request, responder),
-                    Err(error) => responder.answer(Err(error)),
-                }
+                handler(from, Arrived { body, responder: Responder::new(caller) })
             }),
             C::make_room,
         );

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::ledger::Outcome;
 use crate::ops::disks_full;
 use crate::protocol::{Once, Refusal};
-use crate::record::Entry;
+use crate::record::{Entry, Record};
 use crate::saving::Effect;
 use crate::tablet::Tablet;
 
@@ -86,6 +86,8 @@ pub struct Progress {
     pub skipped: Vec<u32>,
     pub fences: Vec<Fence>,
     pub fetched: Option<Fetched>,
+    /// A large write's rows, as far as its cursor.
+    pub encoded: Record,
     /// Set from outside: the next step fails with this.
     pub failure: Option<Error>,
 }

@@ -19,6 +19,13 @@ const VERSION: u8 = 3;
 
 pub type Version = (Key, Timestamp, Option<Row>);
 
+pub type Written = (Key, Option<Row>);
+
+/// At least what it takes in a record.
+pub fn bytes_of((key, row): &Written) -> usize {
+    8 + key.len() + row.as_ref().map_or(0, |row| row.0.len())
+}
+
 /// What is left of each explicit lease's term.
 pub type Terms = HashMap<Token, Duration>;
 
@@ -51,6 +58,18 @@ pub enum Entry<'a> {
         snapshots: Vec<Carried>,
     },
     Retire,
+    /// Some rows of the next batch in this record. A large one is encoded a slice at a time.
+    Rows(Cow<'a, [Written]>),
+}
+
+impl Entry<'_> {
+    /// Those of its batch, if it has one.
+    pub fn rows(&mut self) -> Option<&mut Vec<Written>> {
+        match self {
+            Entry::Write(batch) | Entry::Prepare(_, Prepared { batch, .. }) => Some(&mut batch.rows),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,6 +84,11 @@ pub struct TxnLeases {
 pub struct Record(Vec<u8>);
 
 impl Record {
+    /// Sets room aside, since growing would copy all that it has.
+    pub fn expect(&mut self, bytes: usize) {
+        self.0.reserve(bytes);
+    }
+
     pub fn push(&mut self, entry: &Entry) {
         if self.0.is_empty() {
             self.0.reserve(512);
@@ -115,11 +139,16 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
                 "its log has format {version}; this build reads up to {VERSION}"
             ));
         };
+        let mut ahead = Vec::new();
         while !rest.is_empty() {
             let mut entry: Entry;
             (entry, rest) = postcard::take_from_bytes(rest)
                 .map_err(|cause| error!(DATA_CORRUPTED, "log record {} is malformed: {cause}", lsn.0))?;
+            if let Some(rows) = entry.rows().filter(|_| !ahead.is_empty()) {
+                *rows = std::mem::take(&mut ahead);
+            }
             match &mut entry {
+                Entry::Rows(rows) => ahead.append(rows.to_mut()),
                 Entry::Checkpoint { manifest, rows: brought, .. } => {
                     found_checkpoint = true;
                     state.manifest = manifest.clone();

@@ -34,6 +34,7 @@ pub struct Saving {
     progress: Progress,
     /// All entries of one event share a record.
     record: Record,
+    has_rows_ahead: bool,
     pub fences: Vec<Fence>,
     last: Lsn,
     /// Bytes appended in this epoch.
@@ -50,6 +51,7 @@ impl Saving {
             log,
             progress: Progress::default(),
             record: first,
+            has_rows_ahead: false,
             fences: Vec::new(),
             last: Lsn::default(),
             appended: 0,
@@ -77,6 +79,23 @@ impl Saving {
 
     pub fn push(&mut self, entry: &Entry) {
         self.record.push(entry);
+    }
+
+    /// Starts a new open record with a batch's rows. The next batch must be that one.
+    pub fn start_with(&mut self, rows: Record) {
+        self.join();
+        (self.record, self.has_rows_ahead) = (rows, true);
+    }
+
+    /// As [`Saving::push`], but leaves out rows that the record has already.
+    pub fn push_rest(&mut self, entry: &mut Entry) {
+        let Some(rows) =
+            entry.rows().filter(|_| std::mem::take(&mut self.has_rows_ahead)).map(std::mem::take)
+        else {
+            return self.push(entry);
+        };
+        self.push(entry);
+        *entry.rows().expect("it had some") = rows;
     }
 
     pub fn then(&mut self, effect: Effect) {

@@ -28,6 +28,9 @@ use crate::time::{BUSY_TICK, IDLE_TICK, Uptime};
 /// Rows handled before the core thread gets a turn at other work: about a millisecond's worth.
 pub const SLICE: usize = 1024;
 
+/// The same for long rows.
+pub const SLICE_BYTES: usize = 1 << 20;
+
 /// A job's step takes as long as this many rows.
 const STEP_COST: usize = 8;
 
@@ -268,7 +271,7 @@ impl Tablet {
     }
 
     /// Adds an entry to the open record, and returns the writes that it commits.
-    pub fn log(&mut self, entry: Entry) -> Option<Batch> {
+    pub fn log(&mut self, mut entry: Entry) -> Option<Batch> {
         match &entry {
             Entry::Write(batch) | Entry::Prepare(_, Prepared { batch, .. }) if !batch.rows.is_empty() => {
                 self.check_under_ceiling(batch.at)
@@ -276,7 +279,7 @@ impl Tablet {
             Entry::Grant(token, _) => self.check_under_ceiling(Timestamp(token.0)),
             _ => {}
         }
-        self.saving.push(&entry);
+        self.saving.push_rest(&mut entry);
         let batch = self.ledger.apply(entry)?;
         if let Some(layout) = &batch.layout {
             self.rows.set_layout(layout.clone());

@@ -110,7 +110,8 @@ impl Footprint {
         normalize(keys.chain(ranges).chain(self.explicit.values().map(|hold| hold.span.clone())).collect())
     }
 
-    /// The parts of its leases that lie among these keys.
+    /// What a tablet must check of its leases among these keys. An owner ends a transaction's own all together, so the
+    /// oldest of those stands for the rest.
     pub fn holds_in(&self, tablet: &KeyRange) -> Vec<Hold> {
         let own = |span, token| Hold { span, token, user: None };
         let keys = self.keys.range(tablet).map(|(key, held)| own(Span::Key(key.clone()), held.since));
@@ -118,7 +119,7 @@ impl Footprint {
             ([Mode::Shared, Mode::Exclusive].into_iter().flat_map(|mode| self.ranges_in(tablet, mode)))
                 .filter_map(|(range, token)| Some(own(Span::Range(range.intersect(tablet)?), *token)));
         let explicit = self.explicit.values().filter_map(|hold| clip(hold, tablet));
-        keys.chain(ranges).chain(explicit).collect()
+        keys.chain(ranges).min_by_key(|hold| hold.token).into_iter().chain(explicit).collect()
     }
 
     /// What the tablet with these keys must check and save.
@@ -162,6 +163,24 @@ pub(crate) fn normalize(mut spans: Vec<Span>) -> Vec<Span> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tablet_is_shown_only_the_oldest_of_the_leases_that_reach_into_it() {
+        let key = |byte: u8| Key::from(&[byte][..]);
+        let range = |start, end| KeyRange { start: key(start), end: Some(key(end)) };
+        let (mut own, table) = (Footprint::default(), Table::system(lg_types::TableId(1)));
+        own.granted(table, Span::Range(range(0, 30)), Mode::Shared, Token(2));
+        own.granted(table, Span::Range(range(5, 9)), Mode::Shared, Token(7));
+        own.granted(table, Span::Range(range(25, 45)), Mode::Exclusive, Token(3));
+        own.granted(table, Span::Range(range(40, 55)), Mode::Exclusive, Token(1));
+        (0..100).for_each(|byte| {
+            own.granted(table, Span::Key(key(byte)), Mode::Exclusive, Token(200 - u64::from(byte)))
+        });
+        for (start, oldest) in [(0, 2), (10, 2), (20, 2), (30, 3), (40, 1), (50, 1), (60, 131)] {
+            let holds = own.share(&range(start, start + 10)).holds;
+            assert_eq!(Vec::from_iter(holds.iter().map(|hold| hold.token)), [Token(oldest)], "from {start}");
+        }
+    }
 
     #[test]
     fn overlapping_spans_become_one() {

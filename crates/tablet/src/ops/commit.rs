@@ -14,9 +14,9 @@ use crate::protocol::{
     Commit, Decide, Hold, Inquire, MAX_SPANS, Once, OpenPrepares, Prepare, Retire, Vote, Wait, Window,
     Writes, contended, table_was_locked,
 };
-use crate::record::Entry;
+use crate::record::{Entry, Written, bytes_of};
 use crate::saving::Effect;
-use crate::tablet::{SLICE, Tablet};
+use crate::tablet::{SLICE, SLICE_BYTES, Tablet};
 
 /// How long a prepare waits for word from its gateway. Asking the others may abort a slow transaction, so
 /// this is longer than the gap between a healthy gateway's renewals.
@@ -36,6 +36,17 @@ fn span_of<T>(rows: &[(Key, T)]) -> Span {
     }
 }
 
+/// As many of `rows` as one step should handle.
+fn first_slice(rows: &[Written]) -> &[Written] {
+    let mut bytes = 0;
+    let fits = |row: &&Written| {
+        let before = bytes;
+        bytes += bytes_of(row);
+        before < SLICE_BYTES
+    };
+    &rows[..rows.iter().take(SLICE).take_while(fits).count()]
+}
+
 impl Writes {
     fn is_empty(&self) -> bool {
         self.rows.is_empty() && self.layout.is_none()
@@ -47,7 +58,7 @@ impl Writes {
 }
 
 impl Tablet {
-    /// Checks a transaction's leases and pins them. From here on its writes cannot be refused.
+    /// Checks a transaction's leases and pins them. From here on its writes cannot be refused, and must be logged at once.
     fn admit(
         &mut self,
         txn: TxnId,
@@ -58,7 +69,8 @@ impl Tablet {
         let holder = Holder::Txn(txn);
         let at = self.issue()?;
         let since = self.enter(txn, progress, at)?;
-        let last_slice = writes.rows.len() - progress.cursor <= SLICE;
+        let slice = first_slice(&writes.rows[progress.cursor..]);
+        let last_slice = progress.cursor + slice.len() == writes.rows.len();
         if last_slice && !writes.is_empty() {
             self.await_room(progress)?;
         }
@@ -74,9 +86,16 @@ impl Tablet {
                 }
             }
         }
-        let end = writes.rows.len().min(progress.cursor + SLICE);
-        self.fence_rows(holder, &writes.rows[progress.cursor..end], &mut progress.fences)?;
-        progress.cursor = end;
+        let is_large = slice.len() < writes.rows.len();
+        if is_large {
+            if progress.cursor == 0 {
+                progress.encoded.expect(SLICE_BYTES + writes.rows.iter().map(bytes_of).sum::<usize>());
+                progress.fences.reserve(writes.rows.len());
+            }
+            progress.encoded.push(&Entry::Rows(slice.into()));
+        }
+        self.fence_rows(holder, slice, &mut progress.fences)?;
+        progress.cursor += slice.len();
         if !last_slice {
             return Err(Need::Turn.into());
         }
@@ -93,6 +112,9 @@ impl Tablet {
         self.table_lockers.extend(writes.locks_table.then_some(holder));
         if progress.fences.len() > MAX_FENCES && writes.holds.iter().all(|hold| hold.user.is_none()) {
             progress.fences = self.widen(holder, &writes.rows, Token(at.0));
+        }
+        if is_large {
+            self.saving.start_with(std::mem::take(&mut progress.encoded));
         }
         Ok(Batch { at, rows: std::mem::take(&mut writes.rows), layout: writes.layout.take().map(Arc::new) })
     }

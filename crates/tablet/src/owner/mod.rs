@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use imbl::ordmap::DiffItem;
 use lg_log::Logs;
-use lg_mux::Net;
+use lg_mux::{Net, Responder};
 use lg_rows::{InUse, Storage};
 use lg_types::cluster::{ClusterMap, Control, TabletInfo, Wish};
 use lg_types::{HashMap, Host, Patience, TabletId};
@@ -27,8 +27,11 @@ use crate::Config;
 use crate::guests;
 use crate::job::{self, Serve};
 use crate::protocol::{self, Op, Refusal, Request, Response};
+use crate::tablet::SLICE_BYTES;
 use crate::time::BUSY_TICK;
 use slot::Slot;
+
+type Answering<O> = Responder<Response<<O as Op>::Output>>;
 
 /// Owns the tablets that the map gives this node, until it is dropped.
 pub struct Tablets {
@@ -105,30 +108,43 @@ impl Node {
 
     fn serve<O: Op + Serve<Answer = <O as Op>::Output>>(self: &Arc<Self>) {
         let node = Arc::downgrade(self);
-        self.net.serve::<Request<O>>(move |_, mut request, responder| {
+        self.net.serve_encoded::<Request<O>>(move |_, arrived| {
             let Some(node) = node.upgrade() else { return };
-            if let Some((owner, lane)) = request.forward.take() {
-                return node.net.call_then(owner, lane, &request, |response| {
-                    if let Ok(response) = response {
-                        responder.reply(&response);
-                    }
-                });
+            // Only these have a part for each of millions of rows, and no cancellation that must not overtake them.
+            let is_commit = [protocol::Commit::METHOD, protocol::Prepare::METHOD].contains(&O::METHOD);
+            if !is_commit || arrived.bytes() <= SLICE_BYTES {
+                return node.accept(arrived.decode());
             }
-            let host = node.host.clone();
-            let heard = host.clock.hear(request.clock);
-            let is_saved = request.op.once().is_some();
-            let reply = move |result| {
-                guests::reply(responder, Response { clock: host.clock.now(), result }, is_saved)
-            };
-            if let Err(error) = heard {
-                return reply(Err(Refusal::Failed(error)));
-            }
-            let mut job = job::new(request.op, request.layout, reply);
-            job.progress().first_sent = request.waited.and_then(|waited| Instant::now().checked_sub(waited));
-            if let Some(slot) = node.slot(request.tablet).filter(|slot| slot.info.epoch == request.epoch) {
-                slot.submit(job);
-            }
+            let arrived = arrived.into_owned();
+            node.host.clone().spawn_blocking(move || {
+                let decoded = arrived.decode();
+                node.net.clone().before_write(move || node.accept(decoded));
+            });
         });
+    }
+
+    fn accept<O: Op + Serve<Answer = <O as Op>::Output>>(&self, call: Option<(Request<O>, Answering<O>)>) {
+        let Some((mut request, responder)) = call else { return };
+        if let Some((owner, lane)) = request.forward.take() {
+            return self.net.call_then(owner, lane, &request, |response| {
+                if let Ok(response) = response {
+                    responder.reply(&response);
+                }
+            });
+        }
+        let host = self.host.clone();
+        let heard = host.clock.hear(request.clock);
+        let is_saved = request.op.once().is_some();
+        let reply =
+            move |result| guests::reply(responder, Response { clock: host.clock.now(), result }, is_saved);
+        if let Err(error) = heard {
+            return reply(Err(Refusal::Failed(error)));
+        }
+        let mut job = job::new(request.op, request.layout, reply);
+        job.progress().first_sent = request.waited.and_then(|waited| Instant::now().checked_sub(waited));
+        if let Some(slot) = self.slot(request.tablet).filter(|slot| slot.info.epoch == request.epoch) {
+            slot.submit(job);
+        }
     }
 
     fn slot(&self, id: TabletId) -> Option<Arc<Slot>> {

@@ -13,8 +13,8 @@ use tokio::time::sleep;
 
 use super::slot::Slot;
 use super::{Node, forfeit, recut};
-use crate::record::Entry;
-use crate::tablet::{SLICE, SPLIT_LEASES, Tablet};
+use crate::record::{Entry, bytes_of};
+use crate::tablet::{SLICE, SLICE_BYTES, SPLIT_LEASES, Tablet};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -26,6 +26,11 @@ const SHORT_LOG: u64 = 256 << 10;
 /// What writers may add during that flush. On a slow link a load would otherwise refill the log, and
 /// copying it would stop reads and renewals for seconds.
 const LAST_GROWTH: u64 = 2 << 20;
+
+/// The bytes of log that a flush allows a large prepare for each second, and the most that it waits for one. Writers
+/// wait for the flush, and give up after twice as long.
+const SAVED_A_SECOND: u64 = 16 << 20;
+const MAX_FLUSH_DELAY: Duration = Duration::from_secs(5);
 
 /// Bounds how many tablets load may cut a table into, for each node, and one tablet into at once.
 const MAX_LOAD_SPLITS: usize = 512;
@@ -116,10 +121,12 @@ fn wanted_merge(node: &Node, slot: &Slot, wish: Wish) -> Option<Change> {
     (recut::can_merge(node, &all) && all.iter().all(is_short)).then_some(Change::Merge(all))
 }
 
-/// A checkpoint would copy all its rows, and it is about to be decided.
+/// A checkpoint would copy all its rows, and it is about to be decided. A longer one takes longer to save.
 fn has_large_fresh_prepare(tablet: &Tablet) -> bool {
-    let recently = tablet.host.clock.now().minus(Duration::from_secs(1));
-    tablet.ledger.prepared.values().any(|open| open.batch.rows.len() > SLICE && open.batch.at > recently)
+    let saving = Duration::from_secs(1 + tablet.log_growth() / SAVED_A_SECOND).min(MAX_FLUSH_DELAY);
+    let recently = tablet.host.clock.now().minus(saving);
+    let is_large = |rows: &[_]| rows.len() > SLICE || rows.iter().map(bytes_of).sum::<usize>() > SLICE_BYTES;
+    tablet.ledger.prepared.values().any(|open| open.batch.at > recently && is_large(&open.batch.rows))
 }
 
 pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {

@@ -1,7 +1,9 @@
 //! Transactions over many tablets, tablets with many leases, and small writes beside large ones.
 
 use futures::future::join_all;
+use lg_tablet::Config;
 use lg_tablet::protocol::*;
+use lg_txn::{Locking, Reading, Table};
 use lg_types::cluster::Wish;
 use lg_types::{KeyRange, Mode, Span, SqlState, Timestamp};
 use lg_value::{Row, Value};
@@ -143,4 +145,29 @@ async fn a_small_commit_overtakes_a_large_one_to_the_same_owner() {
     let small = c.commit(small, &c.lock(TABLE, small, 2).await.unwrap().0, 2, 5);
     let (large, small) = tokio::join!(biased; c.ask(TABLE, 1, large), c.ask(TABLE, 2, small));
     assert!(small.unwrap() < large.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_finds_writes_whole_that_were_logged_in_slices() {
+    let config = Config { flush_bytes: 1 << 30, node_log_bytes: 1 << 30, ..Config::default() };
+    let c = Cluster::with(config).await;
+    let write = async |tables: &[_], ids: std::ops::Range<i64>| {
+        let mut session = c.gateway.session("test");
+        for &table in tables {
+            let (spans, locking) = (ids.clone().map(at).collect(), Locking::without_rows(Mode::Exclusive));
+            session.lock(Table::system(table), spans, locking).await.unwrap();
+            ids.clone().for_each(|id| session.write(table, key(id), Some(row(id, id))).unwrap());
+        }
+        session.commit().await.unwrap();
+    };
+    let small = async {
+        for id in 120_000..120_050 {
+            write(&[TABLE], id..id + 1).await;
+        }
+    };
+    tokio::join!(write(&[TABLE], 0..100_000), write(&[TABLE, OTHER], 100_000..120_000), small);
+    c.kill(c.owner());
+    let (all, mut session) = (vec![Span::Range(KeyRange::default())], c.gateway.session("test"));
+    let mut scan = session.scan(Table::system(TABLE), all, Reading::default()).await.unwrap();
+    assert!(scan.all().await.unwrap().into_iter().eq((0..120_050).map(|id| (key(id), row(id, id)))));
 }
