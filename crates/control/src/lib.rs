@@ -34,6 +34,7 @@ mod planner;
 mod protocol;
 mod raft;
 mod report;
+mod room;
 mod time;
 mod unsettled;
 mod vitals;

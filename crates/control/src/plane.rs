@@ -25,6 +25,7 @@ use crate::protocol::{
 };
 use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::Reporter;
+use crate::room::Room;
 use crate::time::Timekeeper;
 use crate::{leader, witness};
 
@@ -88,14 +89,17 @@ impl Plane {
         net.serve(move |_, WhichCluster, responder| responder.reply(&identity.get()));
         let fatal = watch::Sender::default();
         let voter =
-            Voter::open(host.clone(), net.clone(), disk, feed.clone(), &config, fatal.clone()).await?;
-        let reporter = Reporter::new(feed.clone());
+            Voter::open(host.clone(), net.clone(), disk.clone(), feed.clone(), &config, fatal.clone())
+                .await?;
+        let room = Arc::new(Room::default());
+        let reporter = Reporter::new(feed.clone(), room.clone());
         reporter.serve(host.clone(), &net, &voter, Condition::default);
         let (route, tasks) = Default::default();
         let plane = Arc::new(Plane { host, net, config, feed, voter, reporter, route, fatal, tasks });
         let Plane { host, net, feed, voter, config, .. } = &*plane;
         plane.spawn(witness::beat(host.clone(), net.clone(), feed.clone()));
         plane.spawn(voter.clone().run());
+        plane.spawn(room.probe_forever(host.node, disk, feed.clone()));
         plane.spawn(time.run(feed.clone()));
         plane.spawn(leader::run(host.clone(), net.clone(), feed.clone(), voter.clone(), config.clone()));
         Ok(plane)

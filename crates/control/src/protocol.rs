@@ -36,10 +36,14 @@ calls! {
     0x205 Inspect => Inspected,
     0x206 Alarm => (),
     0x207 WhichCluster => Option<ClusterId>,
+    0x20c IsDiskFull => bool,
     0x20d ReportOf => Option<TabletReport>,
     0x20e PingFor => Pong,
     0x20f Wished => (),
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct IsDiskFull;
 
 /// Asks an owner about one of its tablets.
 #[derive(Serialize, Deserialize)]
@@ -205,6 +209,7 @@ pub struct Inspected {
 pub struct Condition {
     /// Why its disk takes no writes, in words for an operator.
     pub disk_trouble: Option<String>,
+    pub is_disk_full: bool,
     /// The stores that it has sent shards to, which no manifest names yet.
     pub writing_to: BTreeSet<NodeId>,
 }

@@ -11,8 +11,9 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::feed::Feed;
-use crate::protocol::{Condition, Inspect, Inspected, Recency, ReportOf, Reports};
+use crate::protocol::{Condition, Inspect, Inspected, IsDiskFull, Recency, ReportOf, Reports};
 use crate::raft::Voter;
+use crate::room::Room;
 use crate::vitals::Vitals;
 
 /// Owners report a few times a second.
@@ -20,6 +21,7 @@ const FRESH_WITHIN: Duration = Duration::from_millis(800);
 
 pub struct Reporter {
     feed: Arc<Feed>,
+    room: Arc<Room>,
     /// With the version that the map had when it was made.
     latest: watch::Sender<(u64, Arc<Reports>)>,
     /// The last one that differed from its predecessor here.
@@ -27,8 +29,8 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(feed: Arc<Feed>) -> Reporter {
-        Reporter { feed, latest: watch::Sender::default(), notable: watch::Sender::default() }
+    pub fn new(feed: Arc<Feed>, room: Arc<Room>) -> Reporter {
+        Reporter { feed, room, latest: watch::Sender::default(), notable: watch::Sender::default() }
     }
 
     pub fn serve(
@@ -38,7 +40,13 @@ impl Reporter {
         voter: &Arc<Voter>,
         condition: impl Fn() -> Condition + Send + Sync + 'static,
     ) {
-        let (maps, latest, condition) = (self.feed.watch(), self.latest.subscribe(), Arc::new(condition));
+        let room = self.room.clone();
+        let condition = Arc::new(move || {
+            let stores = condition();
+            Condition { is_disk_full: stores.is_disk_full || room.is_full(), ..stores }
+        });
+        let (maps, latest, disk) = (self.feed.watch(), self.latest.subscribe(), condition.clone());
+        net.serve(move |_, IsDiskFull, responder| responder.reply(&disk().is_disk_full));
         let (voter, reports) = (voter.clone(), latest.clone());
         net.serve(move |_, ReportOf(tablet), responder| {
             let report = reports.borrow().1.get(&tablet).cloned();

@@ -44,6 +44,10 @@ impl Monitor {
         }
     }
 
+    pub fn is_worn(&self) -> bool {
+        self.worn.is_some()
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ended.is_some()
     }

@@ -388,7 +388,7 @@ impl OwnedLog {
 
     /// Returns whether it needs a poll.
     fn scan(&mut self, links: &Slab<Link>) -> bool {
-        let (_, confirmed) = self.tail.reached();
+        let ((_, confirmed), was_waiting) = (self.tail.reached(), self.is_waiting());
         let mut stuck = None;
         for (kind, reached) in [(Kind::Confirm, confirmed.0), (Kind::Append, self.tail.steps())] {
             if self.monitor.scan(kind as usize, self.tail.awaits(kind).then_some(reached)) {
@@ -398,13 +398,24 @@ impl OwnedLog {
                 stuck = Some(format!("too few stores take its log{}", troubles.collect::<String>()));
             }
         }
-        let has_room = |seat: &&Seat| {
-            links[seat.link].channels[Kind::Append as usize].trouble() != Some(&Unable::DiskFull.into())
+        let count_but = |unable: &[Unable]| {
+            let trouble = |seat: &Seat| links[seat.link].channels[Kind::Append as usize].trouble();
+            let is_able =
+                |seat: &&Seat| !matches!(trouble(seat), Some(Trouble::Unable(why)) if unable.contains(why));
+            self.tail.seats.iter().filter(is_able).count()
         };
-        let is_full = || self.tail.seats.iter().filter(has_room).count() < SHARDS;
+        let is_full = || count_but(&[Unable::DiskFull]) < SHARDS;
+        // It cannot even save a handover. A new epoch would have the restarted stores again.
+        if let Some(why) = &stuck
+            && self.monitor.is_worn()
+            && !is_full()
+            && count_but(&[Unable::DiskFull, Unable::Restarted]) < SHARDS
+        {
+            self.monitor.end(why.clone());
+        }
         self.monitor
             .set_stuck(stuck.map(|why| if is_full() { Health::Full(why) } else { Health::Stuck(why) }));
-        self.is_waiting()
+        was_waiting
     }
 
     fn report(&mut self) -> Option<(Observer, Progress)> {

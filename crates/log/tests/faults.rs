@@ -250,6 +250,17 @@ async fn a_failed_sync_stops_the_store_and_a_full_disk_is_named() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_ends_if_full_disks_have_used_up_its_spares_and_another_store_restarts() {
+    let mut cluster = Cluster::start(17, 8).await;
+    let mut owned = cluster.open(1).await;
+    (2..=3).for_each(|id| cluster.disk(id).set_full(true));
+    owned.save(noise(1, 2 << 20), &[]).await.unwrap();
+    cluster.restart(8, None).await;
+    assert!(timeout(2 * SECOND, owned.save("third".into(), &[])).await.unwrap().is_err());
+    timeout(2 * SECOND, cluster.open(1)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_run_that_could_write_nothing_is_not_mistaken_for_a_third_loss() {
     let mut cluster = Cluster::start(11, 8).await;
     cluster.full = Some(8);

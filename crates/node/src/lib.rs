@@ -48,6 +48,7 @@ impl Node {
         let (logs_disk, rows) = (store.clone(), Arc::downgrade(&storage));
         plane.report_condition(move || Condition {
             disk_trouble: logs_disk.trouble(),
+            is_disk_full: logs_disk.is_disk_full(),
             writing_to: rows.upgrade().map(|rows| rows.writing_to()).unwrap_or_default(),
         });
         let tablets =

@@ -173,6 +173,10 @@ impl Store {
         unable.map(|unable| unable.to_string()).or(stalled.then(|| "its disk has stalled".to_owned()))
     }
 
+    pub fn is_disk_full(&self) -> bool {
+        self.0.check_disk() == Err(Unable::DiskFull)
+    }
+
     /// Waits until the disk fails a write, and gives the cause. Only a restart makes the store write again.
     pub async fn stopped(&self) -> String {
         let mut failure = self.0.failure.subscribe();

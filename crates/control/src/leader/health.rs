@@ -144,6 +144,9 @@ fn weak_voters(
         Some(answer) if answer.is_behind || lagging.contains(&node) => {
             Some(format!("voter {node} has yet to catch up with the cluster's map"))
         }
+        Some(answer) if answer.condition.is_disk_full => {
+            Some(format!("voter {node} has a full disk, and has yet to be replaced"))
+        }
         Some(_) => None,
     })
 }

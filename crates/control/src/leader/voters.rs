@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
+use lg_mux::Lane;
 use lg_types::cluster::{ClusterMap, Member, NodeState};
 use lg_types::{BootId, NodeId};
 use openraft::async_runtime::WatchReceiver;
@@ -11,12 +13,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Leader;
 use crate::placement::Ring;
+use crate::protocol::IsDiskFull;
 use crate::raft::{VOTERS, voters_of};
 
 /// Longer than a restart takes.
 const REPLACE_AFTER: Duration = Duration::from_secs(5);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Short, since it holds up the review. A voter that is too slow for it is asked again at the next.
+const FULL_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a node that did not save the map is passed over, once it is no longer sent any.
 const SHUN_FOR: Duration = Duration::from_secs(300);
 
@@ -70,19 +75,22 @@ impl Leader {
     pub(super) async fn keep_voters(&self) {
         let (me, mut maps) = (self.host.node, self.feed.watch());
         let (mut down_since, mut stragglers, mut announced) = (BTreeMap::new(), Stragglers::default(), None);
+        let mut full = BTreeMap::new();
         loop {
             let nodes = maps.borrow().nodes.clone();
             let _ = timeout(REVIEW_EVERY, maps.wait_for(|map| !map.nodes.ptr_eq(&nodes))).await;
+            self.note_full_disks(&voters_of(&self.raft), &mut full).await;
             let (map, voters, now) = (self.feed.map(), voters_of(&self.raft), Instant::now());
             let Some(own) = map.nodes.get(&me).filter(|own| own.boot == self.host.boot) else { continue };
             let state = |node: &NodeId| map.nodes.get(node).map_or(NodeState::Down, |node| node.state);
             let last = self.raft.metrics().borrow_watched().last_log_index;
             stragglers.review(&map, &self.saved(), last, now);
             let stuck = stragglers.stuck(now);
+            let unfit: BTreeSet<_> = stuck.iter().chain(full.keys()).copied().collect();
             // Only a voter can take over. If none is up, a leader that is on its way out first brings some in.
-            if own.state != NodeState::Up
+            if (own.state != NodeState::Up || full.contains_key(&me))
                 && let Some(heir) =
-                    voters.iter().find(|node| state(node) == NodeState::Up && !stuck.contains(node))
+                    voters.iter().find(|node| state(node) == NodeState::Up && !unfit.contains(node))
             {
                 let _ = self.raft.trigger().transfer_leader(*heir).await;
                 sleep(REVIEW_EVERY).await;
@@ -96,9 +104,12 @@ impl Leader {
             });
             let keep: Vec<_> = keep.collect();
             // With nobody better, one that is stuck goes on being sent the log, and may recover.
-            let choices =
-                [&stuck, &BTreeSet::new()].map(|shunned| choose(&map, me, keep.iter().copied(), shunned));
+            let choices = [&unfit, &stuck, &BTreeSet::new()]
+                .map(|shunned| choose(&map, me, keep.iter().copied(), shunned));
             let Some(wanted) = choices.into_iter().flatten().next() else { continue };
+            if self.note_full_disks(&(&wanted - &voters), &mut full).await {
+                continue;
+            }
             let membership = self.raft.metrics().borrow_watched().membership_config.membership().clone();
             if *membership.get_joint_config() != [wanted.clone()]
                 || membership.non_write_voter_ids().next().is_some()
@@ -110,6 +121,25 @@ impl Leader {
                 let _ = timeout(CHANGE_TIMEOUT, self.change_voters(&map, &voters, wanted)).await;
             }
         }
+    }
+
+    /// A full disk would otherwise show only at the map's next change, which may be the takeover that needs it.
+    /// Returns whether one of `nodes` is newly found full.
+    async fn note_full_disks(&self, nodes: &BTreeSet<NodeId>, full: &mut BTreeMap<NodeId, Instant>) -> bool {
+        full.retain(|_, since| since.elapsed() < SHUN_FOR);
+        let (map, patience) = (self.feed.map(), FULL_PATIENCE + 2 * self.net.round_trip());
+        let ask =
+            async |&node| (node, timeout(patience, self.net.call(node, Lane::Lease, &IsDiskFull)).await);
+        let mut is_news = false;
+        for (node, answer) in join_all(nodes.iter().filter(|node| map.state(**node).is_live()).map(ask)).await
+        {
+            match answer {
+                Ok(Ok(true)) => is_news |= full.insert(node, Instant::now()).is_none(),
+                Ok(Ok(false)) => _ = full.remove(&node),
+                _ => {}
+            }
+        }
+        is_news
     }
 
     fn saved(&self) -> Saved {

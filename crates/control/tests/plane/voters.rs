@@ -138,6 +138,18 @@ async fn a_voter_whose_disk_hangs_is_a_problem_and_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_voter_whose_disk_is_full_is_replaced_though_the_map_is_quiet() {
+    for leads in [false, true] {
+        let cluster = Cluster::start(8).await;
+        let leader = cluster.leader().await;
+        let full = if leads { leader } else { leader % 5 + 1 };
+        cluster.disks[&full].set_full(true);
+        sleep(ms(20_000)).await;
+        assert!(!cluster.plane(8).map().voters.contains(&NodeId(full)) && is_healthy(&cluster).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn three_empty_voters_wait_for_an_operator() {
     let mut cluster = Cluster::start(8).await;
     cluster.create_tables(2..=9).await;
