@@ -1,13 +1,17 @@
 //! Whether a log can go on, judged from the map, from refusals and from its progress.
 
-use lg_shard::coding::SHARDS;
+use std::sync::Arc;
+
+use lg_shard::coding::{PARITY, SHARDS};
 use lg_types::NodeId;
-use lg_types::cluster::{ClusterMap, Member, NodeState};
+use lg_types::cluster::{ClusterMap, Member, NodeInfo, NodeState};
 
 use crate::Health;
 
 /// Counted in scans, not time, so that a node which was itself paused does not blame its stores.
 const STUCK_AFTER_SCANS: u32 = 5;
+/// A whole group has a spare for each loss that the code survives.
+const SEATS: usize = SHARDS + PARITY;
 
 pub(crate) struct Monitor {
     members: Vec<Member>,
@@ -15,6 +19,8 @@ pub(crate) struct Monitor {
     draining: Vec<NodeId>,
     /// For saving and for confirming: how far it was at the last scan, and for how many it has waited there.
     waits: [(u64, u32); 2],
+    /// How many stores a new epoch would have that this log cannot use: members' new runs, and nodes for its empty seats.
+    recruits: usize,
     worn: Option<String>,
     stuck: Option<Health>,
     ended: Option<String>,
@@ -29,6 +35,7 @@ impl Monitor {
             members: members.to_vec(),
             draining,
             waits: [(0, 0); 2],
+            recruits: 0,
             worn: None,
             stuck: None,
             ended: None,
@@ -44,8 +51,8 @@ impl Monitor {
         }
     }
 
-    pub fn is_worn(&self) -> bool {
-        self.worn.is_some()
+    pub fn recruits(&self) -> usize {
+        self.recruits
     }
 
     pub fn has_ended(&self) -> bool {
@@ -60,6 +67,9 @@ impl Monitor {
     /// before the map shows that would name the old run again.
     pub fn consult(&mut self, map: &ClusterMap) {
         let mut left = self.members.len();
+        let is_unused =
+            |node: &&Arc<NodeInfo>| node.state == NodeState::Up && !self.members.contains(&node.member());
+        let unused = map.nodes.values().filter(is_unused).take(SEATS).count();
         for &Member { node, boot } in &self.members {
             let (change, is_gone) = match map.nodes.get(&node).map(|info| (info.state, info.boot)) {
                 None | Some((NodeState::Lost | NodeState::Removed, _)) => ("was removed", true),
@@ -70,6 +80,7 @@ impl Monitor {
             left -= usize::from(is_gone);
             self.worn.get_or_insert_with(|| format!("node {node}, which holds its log, {change}"));
         }
+        self.recruits = unused.min(SEATS.saturating_sub(left));
         if left < SHARDS {
             self.end(format!("its log needs {SHARDS} stores, and has {left}"));
         }

@@ -405,11 +405,11 @@ impl OwnedLog {
             self.tail.seats.iter().filter(is_able).count()
         };
         let is_full = || count_but(&[Unable::DiskFull]) < SHARDS;
-        // It cannot even save a handover. A new epoch would have the restarted stores again.
+        // It cannot even save a handover. A new epoch would have enough stores.
         if let Some(why) = &stuck
-            && self.monitor.is_worn()
-            && !is_full()
-            && count_but(&[Unable::DiskFull, Unable::Restarted]) < SHARDS
+            && let able = count_but(&[Unable::DiskFull, Unable::Restarted])
+            && able < SHARDS
+            && able + self.monitor.recruits() >= SHARDS
         {
             self.monitor.end(why.clone());
         }

@@ -258,6 +258,12 @@ async fn a_log_ends_if_full_disks_have_used_up_its_spares_and_another_store_rest
     cluster.restart(8, None).await;
     assert!(timeout(2 * SECOND, owned.save("third".into(), &[])).await.unwrap().is_err());
     timeout(2 * SECOND, cluster.open(1)).await.unwrap();
+
+    // As if it had begun while node 8 was down.
+    let mut info = cluster.map.assign(1, cluster.node(1));
+    info.group.pop();
+    let mut short = cluster.node(1).create(&info);
+    assert!(timeout(2 * SECOND, short.save("first".into(), &[])).await.unwrap().is_err());
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,8 @@
 //! A request is built afresh for each attempt, from the tablet that the map names at that moment, so a
 //! split needs no special case: the remaining keys simply take more steps.
 
+mod outage;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -308,6 +310,7 @@ impl Gateway {
                 let Ok(response) = Box::pin(timeout(LAST_WORD, reply)).await else { return Ok(None) };
                 response
             }
+            error = self.outage(tablet, &mut retry.checks) => return Err(retry.unless_saved(error)),
         };
         if !matches!(response, Err(NetError::Unreachable))
             && retry.resent.is_some_and(|resent| resent.elapsed() > SETTLED_IN)
@@ -387,11 +390,13 @@ pub(crate) struct Retry {
     resent: Option<Instant>,
     since: Option<Instant>,
     backoff: Duration,
+    checks: outage::Checks,
 }
 
 impl Retry {
     pub fn new(route: Route) -> Retry {
-        Retry { route, sent_to: None, first_sent: None, resent: None, since: None, backoff: Duration::ZERO }
+        let (sent_to, first_sent, resent, since, backoff, checks) = Default::default();
+        Retry { route, sent_to, first_sent, resent, since, backoff, checks }
     }
 
     /// The tablet has a new owner, or one that was reached, so there is fresh hope.

@@ -210,11 +210,11 @@ pub struct TabletReport {
 pub enum Service {
     #[default]
     Running,
-    /// It is being taken over, with no obstacle so far.
-    Opening,
-    /// It cannot open, save, or finish a move or a split.
+    /// It is opening, moving or splitting, or its stores are slow.
+    Delayed,
+    /// Too few of its stores are up to save a log, or to read the last.
     Stopped,
-    /// The same, for want of room on its stores' disks.
+    /// Too few of its stores have room on their disks.
     Full,
 }
 

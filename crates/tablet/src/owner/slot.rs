@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lg_log::{Health, Progress};
 use lg_rows::Fetch;
-use lg_types::cluster::{ClusterMap, Loss, Service, TabletInfo, TabletReport, Wish};
+use lg_types::cluster::{ClusterMap, Loss, MIN_NODES, Service, TabletInfo, TabletReport, Wish};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -46,7 +46,6 @@ struct State {
     tablet: Option<Tablet>,
     /// `None` while serving, and after closing.
     held: Option<Vec<Box<dyn Job>>>,
-    has_served: bool,
     /// `None` while the timer is awake.
     timer: Option<Instant>,
     /// Why it cannot open or save, and since when.
@@ -142,7 +141,6 @@ impl Slot {
     pub fn open(self: &Arc<Self>) {
         let mut state = self.state.lock();
         let held = state.held.take().unwrap_or_default();
-        state.has_served = true;
         self.run(&mut state, |tablet| {
             tablet.open();
             held.into_iter().for_each(|job| tablet.submit(job));
@@ -184,7 +182,7 @@ impl Slot {
             return TabletReport {
                 trouble,
                 stalled,
-                service: state.service(stalled),
+                service: state.service(&self.info, map),
                 loss: current.map(|(loss, _)| loss.clone()),
                 ..TabletReport::default()
             };
@@ -203,7 +201,7 @@ impl Slot {
             last_key: tablet.rows.last_key(),
             trouble: trouble.or_else(worn).or_else(|| tablet.rows.trouble(map)),
             stalled,
-            service: state.service(stalled),
+            service: state.service(&self.info, map),
             stores: tablet.rows.is_audited(map).then(|| tablet.rows.stores()),
             crowding: tablet.rows.crowding(map),
             loss: tablet.loss(self, map),
@@ -270,13 +268,16 @@ impl Slot {
 }
 
 impl State {
-    fn service(&self, is_stalled: bool) -> Service {
+    fn service(&self, info: &TabletInfo, map: &ClusterMap) -> Service {
         let is_stuck = self.trouble.as_ref().is_some_and(|(_, since)| since.elapsed() >= STOPPED);
         match self.tablet.as_ref().map(|tablet| tablet.saving.health()) {
             Some(Health::Full(_)) => Service::Full,
             Some(_) if self.held.is_none() && !is_stuck => Service::Running,
-            _ if self.has_served || is_stalled => Service::Stopped,
-            _ => Service::Opening,
+            None if self.lost_log.is_some() => Service::Stopped,
+            _ if info.group.iter().filter(|node| map.state(**node).is_live()).count() < MIN_NODES => {
+                Service::Stopped
+            }
+            _ => Service::Delayed,
         }
     }
 
