@@ -95,6 +95,11 @@ impl Table {
         self.columns.iter().enumerate().filter(|(_, column)| !column.hidden)
     }
 
+    /// What clients call the column at `position`. They count from 1, dropped columns too, but know of no row ids.
+    pub fn column_number(&self, position: usize) -> i64 {
+        self.columns[..=position].iter().filter(|column| !column.is_row_id()).count() as i64
+    }
+
     /// These columns as `a, b`.
     pub fn names(&self, columns: &[usize]) -> String {
         columns.iter().map(|&column| self.columns[column].name.as_str()).collect::<Vec<_>>().join(", ")
@@ -117,6 +122,11 @@ impl Table {
 }
 
 impl Column {
+    /// It is, or was, the key of a table without a primary key.
+    pub fn is_row_id(&self) -> bool {
+        self.hidden && self.name.starts_with(ROW_ID)
+    }
+
     /// The sequence that numbers it, if it is an identity column.
     pub fn identity_sequence(&self) -> Option<&Object> {
         self.identity.and(self.default.as_ref())?.objects().next()

@@ -140,9 +140,8 @@ pub fn role_oid(catalog: &Catalog, name: &str) -> Oid {
     catalog.roles.get(name).map_or(0, |role| role.oid)
 }
 
-/// Columns are numbered from 1.
-pub fn numbers(positions: &[usize]) -> Vec<Value> {
-    positions.iter().map(|&position| Value::Int(position as i64 + 1)).collect()
+pub fn numbers(table: &Table, positions: &[usize]) -> Vec<Value> {
+    positions.iter().map(|&position| Value::Int(table.column_number(position))).collect()
 }
 
 fn column_list(table: &Table, positions: &[usize]) -> String {
@@ -155,7 +154,9 @@ impl<'a> Relation<'a> {
             |index: usize, name, ty, stored| Attribute { number: index as i64 + 1, name, ty, stored };
         match self.kind {
             Kind::Table(table) => {
-                table.visible().map(|(at, own)| attribute(at, &own.name, &own.ty, Some(own))).collect()
+                let known = table.columns.iter().filter(|own| !own.is_row_id()).enumerate();
+                let visible = known.filter(|(_, own)| !own.hidden);
+                visible.map(|(at, own)| attribute(at, &own.name, &own.ty, Some(own))).collect()
             }
             Kind::View(view) => view
                 .columns

@@ -87,7 +87,7 @@ pub static TABLES: &[Table] = &[
                     count,
                     i.is_unique(),
                     i.primary,
-                    numbers(i.columns),
+                    numbers(i.table, i.columns),
                     zeros(),
                     zeros(),
                     zeros()
@@ -111,7 +111,7 @@ pub static TABLES: &[Table] = &[
                     c.kind[..1].to_lowercase(),
                     c.table.oid,
                     index,
-                    numbers(c.columns),
+                    numbers(c.table, c.columns),
                     c.condition
                 ]
             };
@@ -135,7 +135,7 @@ pub static TABLES: &[Table] = &[
         |catalog| {
             each_attribute(catalog, |relation, attribute| {
                 let Kind::Table(table) = relation.kind else { return None };
-                let sequence = sequence_of(catalog, table, attribute.number as usize - 1)?;
+                let sequence = sequence_of(catalog, table, table.position(attribute.name).ok()?)?;
                 let kind = if attribute.identity().is_some() { "i" } else { "a" };
                 Some(row![PG_CLASS_OID, sequence.oid, PG_CLASS_OID, table.oid, attribute.number, kind])
             })

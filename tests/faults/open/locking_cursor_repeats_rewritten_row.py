@@ -7,17 +7,8 @@ import os
 import sys
 
 from lib import cluster, connect, verdict
-from pg import PgError
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-async def answer(conn, sql):
-    """The rows, or the SQLSTATE."""
-    try:
-        return await conn.q(sql)
-    except PgError as e:
-        return e.code
 
 
 async def main():

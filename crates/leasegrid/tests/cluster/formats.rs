@@ -46,6 +46,11 @@ async fn check_cluster(archive: &str) {
         assert_eq!(lines(&client, &locking).await.unwrap(), states, "{table}");
     }
 
+    // Such a catalog says that 150 comes next, but not that the step to it was 5.
+    let smaller_step =
+        "BEGIN; ALTER SEQUENCE tickets INCREMENT 1; SELECT nextval('tickets') >= 150; ROLLBACK";
+    assert_eq!(lines(&client, smaller_step).await.unwrap(), ["t"]);
+
     check_contents(&cluster, &cluster).await;
 
     // Whatever the first start migrated opens again.

@@ -81,3 +81,24 @@ a> CREATE SEQUENCE "N"; CREATE SEQUENCE n START 100; SELECT nextval('"N"'), next
 2|101
 a> BEGIN; CREATE SEQUENCE undone; SELECT nextval('undone'); ROLLBACK; CREATE SEQUENCE fresh; SELECT currval('fresh')
 ERROR 55000
+
+# Also beside a subquery, and when the query draws the values.
+a> INSERT INTO seats (row) VALUES (1), (2) RETURNING id, lastval(), lastval() + (SELECT 0 * count(*) FROM seats s WHERE s.row = seats.row)
+5|5|5
+6|6|6
+a> INSERT INTO seats SELECT nextval('seats_id_seq'), i FROM generate_series(1, 2) i RETURNING id, lastval()
+7|7
+8|8
+a> SELECT drawn, lastval() FROM (SELECT nextval('seats_id_seq') AS drawn FROM generate_series(1, 2)) d
+9|9
+10|10
+a> CREATE TABLE twins (id bigint, again bigint DEFAULT lastval())
+a> INSERT INTO twins SELECT nextval('seats_id_seq') FROM generate_series(1, 2); SELECT * FROM twins ORDER BY 1
+11|11
+12|12
+
+# A drop that is undone leaves the current value.
+a> SELECT nextval('fresh')
+1
+a> BEGIN; DROP SEQUENCE fresh; SAVEPOINT s; ROLLBACK TO s; ROLLBACK; SELECT currval('fresh'), lastval()
+1|1

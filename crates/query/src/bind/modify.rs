@@ -5,11 +5,12 @@ use std::sync::Arc;
 use lg_catalog::{Identity, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, SqlState, error};
-use lg_value::Expr;
+use lg_value::{Expr, Kind};
 
 use super::select::{Output, Source};
-use super::{Binder, Clause, Namespace, Relation};
-use crate::plan::{Action, Ids, Locked, Op, Plan, RowLock, Write, expr};
+use super::{Binder, Clause, Namespace, Relation, steps};
+use crate::Effect;
+use crate::plan::{Action, Column, Ids, Locked, Op, Plan, RowLock, SortKey, Write, expr};
 
 impl<'a> Namespace<'a> {
     pub fn table_to_write(self, name: &str) -> Result<&'a Arc<Table>> {
@@ -128,15 +129,40 @@ impl Binder<'_> {
             });
             bound.collect::<Result<Vec<_>>>()
         };
-        let outputs = bind().map_err(name_old_and_new)?;
+        let mut outputs = bind().map_err(name_old_and_new)?;
         if outputs.is_empty() && !list.is_empty() {
             return Err(error!(SYNTAX_ERROR, "RETURNING must have at least one column"));
         }
-        let plan = self.attach_subqueries(write);
+        let plan = self.attach_after_write(write, &mut outputs);
         let written = plan.ops().into_iter().filter(|op| !matches!(op, Op::Lock(_))).flat_map(Op::exprs);
         if written.chain(outputs.iter().map(|(_, expr)| expr)).any(|expr| expr::reads(expr, own)) {
             self.privileges.push((table.name.clone(), Privilege::Select));
         }
         Ok(Relation { plan, outputs })
+    }
+
+    /// The subqueries of `RETURNING` run once all rows are written, as joins, which keep no order.
+    fn attach_after_write(&mut self, write: Plan, outputs: &mut [(String, Expr)]) -> Plan {
+        if self.level().steps.iter().all(|step| step.nested().is_none()) {
+            return self.attach_subqueries(write);
+        }
+        let (later, mut calls) = (steps::adds(&self.level().steps), Vec::new());
+        outputs.iter_mut().for_each(|(_, output)| self.take_calls(output, &later, &mut calls));
+        let (numbered, place) = self.number_rows(write.compute(calls), Vec::new(), Vec::new());
+        let keys = vec![SortKey { expr: place.expr(), descending: false, nulls_first: false }];
+        self.attach_subqueries(numbered).then(Op::Sort { keys, keep: None })
+    }
+
+    /// Moves to `calls` the parts that act and read nothing of `later`, so that each follows its own row's write.
+    fn take_calls(&mut self, part: &mut Expr, later: &Ids, calls: &mut Vec<(Column, Expr)>) {
+        if self.system.effect_of(part) != Effect::Acts {
+            return;
+        }
+        if !expr::reads(part, later) {
+            let column = self.names.column("returning", part.ty.clone());
+            calls.push((column.clone(), std::mem::replace(part, column.expr())));
+        } else if !matches!(part.kind, Kind::Case | Kind::Switch | Kind::Coalesce | Kind::And | Kind::Or) {
+            part.args.iter_mut().for_each(|argument| self.take_calls(argument, later, calls));
+        }
     }
 }

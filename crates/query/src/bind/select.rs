@@ -171,6 +171,16 @@ impl Binder<'_> {
                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
             ));
         }
+        let (numbered, number) = self.number_rows(plan, partition, order.to_vec());
+        Ok(numbered.filter(vec![expr::compare(Comparison::Eq, number.expr(), expr::int(1))]))
+    }
+
+    pub(super) fn number_rows(
+        &mut self,
+        plan: Plan,
+        partition: Vec<Expr>,
+        order: Vec<SortKey>,
+    ) -> (Plan, Column) {
         let number = self.names.column("row_number", Type::Int8);
         let call = WindowCall {
             function: WindowFunction::RowNumber,
@@ -178,12 +188,7 @@ impl Binder<'_> {
             filter: None,
             frame: super::window::WHOLE,
         };
-        let window = Window { partition, order: order.to_vec(), calls: vec![(number.clone(), call)] };
-        Ok(plan.then(Op::Window(window)).filter(vec![expr::compare(
-            Comparison::Eq,
-            number.expr(),
-            expr::int(1),
-        )]))
+        (plan.then(Op::Window(Window { partition, order, calls: vec![(number.clone(), call)] })), number)
     }
 
     pub(super) fn outputs<'q>(&mut self, items: &'q [ast::Output]) -> Result<Vec<Output<'q>>> {

@@ -52,13 +52,24 @@ fn position(sequence: &Sequence, counter: Option<i64>, setting: Option<&Row>) ->
             (i128::from(counter) - i128::from(counter.clamp(sequence.min, sequence.max))).abs();
         let steps = (past_the_end.unsigned_abs().div_ceil(sequence.increment.unsigned_abs().into())).max(1);
         let value = i128::from(counter) - steps as i128 * i128::from(sequence.increment);
-        return Ok(Position {
-            value: value.clamp(sequence.min.into(), sequence.max.into()) as i64,
-            is_given: true,
-        });
+        // Only an inherited counter can lie less than a step from where its sequence begins.
+        let value = i64::try_from(value).ok().filter(|value| (sequence.min..=sequence.max).contains(value));
+        return Ok(Position { value: value.unwrap_or(counter), is_given: value.is_some() });
     }
     let flag = setting.map(|row| row.get(store::DEFINITION)).transpose()?.flatten();
     Ok(Position { value: counter, is_given: flag.is_some_and(|flag| !flag.is_null()) })
+}
+
+/// As [`position`], but never short of a value that was given. A counter without a setting is inherited from a catalog
+/// of format 1 or 2, where the last step may have been any smaller one.
+fn furthest_position(sequence: &Sequence, counter: Option<i64>, setting: Option<&Row>) -> Result<Position> {
+    match counter.filter(|&counter| setting.is_none() && counter != sequence.first) {
+        Some(counter) => {
+            let value = counter.saturating_sub(sequence.increment.signum()).clamp(sequence.min, sequence.max);
+            Ok(Position { value, is_given: true })
+        }
+        None => position(sequence, counter, setting),
+    }
 }
 
 /// `apart` holds both of its rows.
@@ -173,8 +184,12 @@ impl Session {
             return Ok(None);
         }
         let counter = store::number_in(counter.as_ref())?;
-        let (key, thawed) = row(sequence, counter.unwrap_or(sequence.first));
-        apart.write(store::TABLE.id, key, Some(thawed))?;
+        match counter.map(|counter| row(sequence, counter)) {
+            Some((key, thawed)) => apart.write(store::TABLE.id, key, Some(thawed))?,
+            None => {
+                write_position(&mut apart, sequence, Position { value: sequence.first, is_given: false })?
+            }
+        }
         Ok(Some((apart, position(sequence, counter, setting.as_ref())?)))
     }
 
@@ -195,7 +210,7 @@ impl Session {
             apart.write(store::TABLE.id, row(sequence, 0).0, Some(Row::encode(&values)))?;
         }
         apart.commit().await.map_err(nothing_saved)?;
-        position(sequence, store::number_in(counter.as_ref())?, setting.as_ref())
+        furthest_position(sequence, store::number_in(counter.as_ref())?, setting.as_ref())
     }
 
     /// For a counter that only this transaction knows of.

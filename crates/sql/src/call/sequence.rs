@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Oid, Privilege, Sequence, Table};
+use lg_catalog::{Catalog, FIRST_OID, Oid, Privilege, Sequence, Table};
 use lg_types::{Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
@@ -68,8 +68,7 @@ impl Sequences {
 
     /// A sequence whose creation was undone leaves its OID to the next.
     pub fn forget_missing(&mut self, catalog: &Catalog) {
-        let exists = |oid| catalog.sequences.values().any(|sequence| sequence.oid == oid);
-        self.taken.current.retain(|(oid, _)| exists(*oid));
+        self.taken.current.retain(|(oid, _)| *oid <= FIRST_OID.wrapping_add(catalog.version as Oid));
     }
 
     /// No statement of the request can be tried again.

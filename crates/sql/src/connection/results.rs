@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use lg_syntax::ast::TransactionControl;
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
 
 use super::{Client, Connection, Untold, watch};
 use crate::program::Columns;
-use crate::run::{ALL, Count, Output};
+use crate::run::{ALL, Count, Held, Output};
 use crate::session::State;
 use crate::statement::{Bound, Kind, Purpose};
 use crate::syntax::Command;
@@ -64,6 +64,11 @@ impl Connection {
             Kind::Utility(Command::Empty) => {
                 self.writer.empty_query();
                 return Ok(Output::done(""));
+            }
+            Kind::Utility(Command::Fetch { name, count, skip: false }) if limit.is_some() => {
+                let (mut output, columns) = Box::pin(self.fetch_to_keep(name, *count)).await?;
+                self.finish(&mut output, Some(&columns), formats, limit, last).await?;
+                return Ok(output);
             }
             Kind::Utility(Command::Fetch { name, count, skip }) => {
                 Box::pin(self.fetch(name, *count, *skip, (!describes).then_some(formats))).await?
@@ -215,12 +220,9 @@ impl Connection {
     ) -> Result<Output> {
         self.session.transaction.check_not_failed()?;
         let mut cursor = self.session.portals.take(name)?;
-        if let State::Bound(bound) = &mut cursor.state {
-            bound.arguments.wanted = Some(0);
-            cursor.state = State::Running(self.execute_apart(bound, false).await?);
-        }
+        self.start_cursor(&mut cursor.state).await?;
         let (State::Running(output), Some(columns)) = (&mut cursor.state, &cursor.columns) else {
-            return Err(error!(NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" has no rows to fetch"));
+            return Err(no_rows(name));
         };
         if !skip && formats.is_none() {
             describe(&mut self.writer, Some(columns), &cursor.formats);
@@ -235,4 +237,36 @@ impl Connection {
         self.session.portals.put_back(name, cursor);
         Ok(Output::rows(if skip { "MOVE" } else { "FETCH" }, Count::Affected(moved), Vec::new()))
     }
+
+    /// A `FETCH` whose own portal is read a few rows at a time. The cursor moves past all of them at once.
+    async fn fetch_to_keep(&mut self, name: &str, count: Option<u64>) -> Result<(Output, Arc<Columns>)> {
+        self.session.transaction.check_not_failed()?;
+        let mut cursor = self.session.portals.take(name)?;
+        self.start_cursor(&mut cursor.state).await?;
+        let (State::Running(output), Some(columns)) = (&mut cursor.state, cursor.columns.clone()) else {
+            return Err(no_rows(name));
+        };
+        let (mut rows, mut held, count) =
+            (Vec::new(), Held::default(), count.map_or(ALL, |count| count as usize));
+        while rows.len() < count && (!output.rows.is_empty() || output.more.is_some()) {
+            match output.rows.pop_front() {
+                Some(row) => held.add_values(&row).map(|()| rows.push(row))?,
+                None => self.refill(output, count - rows.len()).await?,
+            }
+        }
+        self.session.portals.put_back(name, cursor);
+        Ok((Output::rows("FETCH", Count::Returned, rows), columns))
+    }
+
+    async fn start_cursor(&mut self, state: &mut State) -> Result<()> {
+        if let State::Bound(bound) = state {
+            bound.arguments.wanted = Some(0);
+            *state = State::Running(self.execute_apart(bound, false).await?);
+        }
+        Ok(())
+    }
+}
+
+fn no_rows(portal: &str) -> Error {
+    error!(NOT_IN_PREREQUISITE_STATE, "portal \"{portal}\" has no rows to fetch")
 }

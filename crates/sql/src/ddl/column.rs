@@ -54,7 +54,10 @@ pub(super) fn row_id_column(table: &mut Table) {
 /// The column keeps its place in stored rows.
 pub(super) fn hide_column(table: &mut Table, position: usize) {
     let column = &mut table.columns[position];
-    let name = format!("........pg.dropped.{}........", position + 1);
+    let name = match column.is_row_id() {
+        true => format!("{ROW_ID}........{}", position + 1),
+        false => format!("........pg.dropped.{}........", position + 1),
+    };
     *column = Column { hidden: true, ..blank(name, column.ty.clone()) };
 }
 
@@ -70,7 +73,17 @@ fn serial(ty: &ast::TypeName) -> Option<Type> {
 impl Editor<'_> {
     pub(super) fn define_column(&mut self, table: &mut Table, column: &ast::ColumnDefinition) -> Result<()> {
         let (serial, position) = (serial(&column.ty), table.columns.len());
-        let ty = serial.clone().map_or_else(|| lg_query::data_type(&column.ty, &self.catalog), Ok)?;
+        let ty = match column.ty.name.builtin() {
+            // Only `CREATE TABLE AS` makes such a column, and a restore must make it again.
+            Some("regclass") if self.session.is_restoring()? => {
+                if column.ty.array {
+                    Type::Reference.array()
+                } else {
+                    Type::Reference
+                }
+            }
+            _ => serial.clone().map_or_else(|| lg_query::data_type(&column.ty, &self.catalog), Ok)?,
+        };
         plain_column(table, column.name.clone(), ty)?;
         if serial.is_some() {
             self.number_from_sequence(table, position, &[])?;

@@ -319,6 +319,13 @@ impl Pipeline {
         self.lock().is_some() || self.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None)
     }
 
+    /// A step reads the value that an earlier one may have drawn from a sequence for the same row.
+    pub fn goes_row_by_row(&self) -> bool {
+        let reads =
+            |step: &Step| matches!(step, Step::Project(exprs) if exprs.iter().any(call::reads_sequence));
+        self.steps.iter().any(reads)
+    }
+
     /// What it computes besides `exprs`: the keys to look up, and its rechecks.
     fn finding_exprs(&self) -> Vec<&Expr> {
         let mut all = match &self.source {

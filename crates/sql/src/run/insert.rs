@@ -32,9 +32,13 @@ pub(super) fn stable_values(template: &[Expr], arguments: &Arguments) -> Result<
 impl Session {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
         let arguments = &execution.arguments;
+        // `currval` must see its own row's value, and so no later row may have drawn one.
+        let reads_sequence =
+            insert.writing.returning.iter().chain(&insert.rows).flatten().any(call::reads_sequence);
+        let at_once = if reads_sequence { 1 } else { ALL };
         let mut source = match insert.source.is_unit() {
             true => Output::rows("SELECT", Count::Returned, vec![Vec::new()]),
-            false => Box::pin(self.select(&insert.source, execution, None)).await?,
+            false => Box::pin(self.select(&insert.source, execution, Some(at_once))).await?,
         };
         if let (Some(stream), Source::Lookup(lookup)) = (&mut source.more, &insert.source.source)
             && lookup.stored.table.id == insert.writing.stored.table.id
@@ -44,23 +48,17 @@ impl Session {
         let (mut written, mut touched, mut pending) =
             (Written::default(), HashSet::default(), Vec::from(source.rows));
         loop {
-            while pending.len() < 4 * BATCH_ROWS
+            while pending.len() < at_once.min(4 * BATCH_ROWS)
                 && let Some(stream) = &mut source.more
             {
-                match Box::pin(self.next_rows(stream, ALL)).await? {
+                match Box::pin(self.next_rows(stream, at_once)).await? {
                     Some(rows) => pending.extend(rows),
                     None => source.more = None,
                 }
             }
             let given = std::mem::take(&mut pending);
-            // `currval` in `RETURNING` must see its own row's value, and so no later row may have drawn one.
-            let (given_at_once, templates_at_once) =
-                match insert.writing.returning.iter().flatten().any(call::reads_sequence) {
-                    true => (1, 1),
-                    false => (usize::MAX, usize::MAX),
-                };
-            for given in given.chunks(given_at_once) {
-                for templates in insert.rows.chunks(templates_at_once) {
+            for given in given.chunks(at_once) {
+                for templates in insert.rows.chunks(at_once) {
                     let rows = self.proposed_rows(templates, given, arguments).await?;
                     self.insert_proposed(insert, rows, arguments, &mut written, &mut touched).await?;
                 }

@@ -328,6 +328,7 @@ impl Session {
     ) -> Result<Option<Vec<Values>>> {
         self.venue.pause().await;
         let (arguments, most) = (&execution.arguments, demand.min(BATCH_ROWS));
+        let most = if pipeline.goes_row_by_row() { 1 } else { most };
         let batch = match (&mut progress.origin, &pipeline.source) {
             (Origin::Failed(error), _) => return Err(error.clone()),
             _ if demand == 0 => None,

@@ -6,17 +6,8 @@ import os
 import sys
 
 from lib import cluster, connect, verdict
-from pg import PgError
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-async def answer(conn, sql):
-    """The rows, or the SQLSTATE."""
-    try:
-        return await conn.q(sql)
-    except PgError as e:
-        return e.code
 
 
 async def main():
@@ -28,7 +19,9 @@ async def main():
         await conn.q("CREATE TABLE t (id serial PRIMARY KEY, item int)")
         count = "1" if CONTROL else "(SELECT count(*) FROM lines WHERE lines.item = t.item)"
         rows = await conn.q(f"INSERT INTO t (item) VALUES (9), (8), (7), (6) RETURNING id, {count}")
-        got, expected = [row[0] for row in rows], ["1", "2", "3", "4"]
+        many = "INSERT INTO t (item) SELECT 30000 - i FROM generate_series(1, 30000) i"
+        rows += await conn.q(f"{many} RETURNING id, {count}, {'1' if CONTROL else 'item IN (SELECT item FROM lines)'}")
+        got, expected = [int(row[0]) for row in rows] == list(range(1, 30005)), True
         return verdict(f"{expected}, as in PostgreSQL 18", got, got == expected)
 
 

@@ -6,17 +6,9 @@ import os
 import sys
 
 from lib import cluster, connect, verdict
-from pg import PgError, _frame
+from pg import _frame
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-async def answer(conn, sql):
-    """The rows, or the SQLSTATE."""
-    try:
-        return await conn.q(sql)
-    except PgError as e:
-        return e.code
 
 
 def run(sql, portal=b"", rows=0):
@@ -40,7 +32,10 @@ async def main():
         conn = await connect(c, 1)
         await conn.q("BEGIN; DECLARE k CURSOR FOR SELECT generate_series(1, 9)")
         conn.w.write(run("SELECT generate_series(1, 5)" if CONTROL else "FETCH 5 FROM k", rows=2) + _frame(b"S", b""))
-        got, expected = b"".join(kind for kind, _ in await until_ready(conn)), b"12DDs"
+        conn.w.write(execute(b"", 2) + execute(b"", 2) + _frame(b"S", b""))
+        got = [b"".join(kind for kind, _ in await until_ready(conn)) for _ in range(2)]
+        got.append(await conn.one("FETCH k"))
+        expected = [b"12DDs", b"DDsDC", "1" if CONTROL else "6"]
         return verdict(f"{expected}, as in PostgreSQL 18", got, got == expected)
 
 

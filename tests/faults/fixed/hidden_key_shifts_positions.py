@@ -6,25 +6,22 @@ import os
 import sys
 
 from lib import cluster, connect, verdict
-from pg import PgError
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-async def answer(conn, sql):
-    """The rows, or the SQLSTATE."""
-    try:
-        return await conn.q(sql)
-    except PgError as e:
-        return e.code
 
 
 async def main():
     with cluster("--memory-mib 512 --row-cache-mib 32", 6) as c:
         conn = await connect(c, 1)
         await conn.q("CREATE TABLE t (a int%s, b int); ALTER TABLE t ADD c int" % (" PRIMARY KEY" if CONTROL else ""))
+        if not CONTROL:
+            await conn.q("ALTER TABLE t ADD PRIMARY KEY (c)")
+        await conn.q("ALTER TABLE t ADD gone int; ALTER TABLE t DROP gone; ALTER TABLE t ADD e serial UNIQUE")
         got = await conn.q("SELECT ordinal_position FROM information_schema.columns WHERE table_name = 't' ORDER BY 1")
-        expected = [["1"], ["2"], ["3"]]
+        got += await conn.q("SELECT conkey FROM pg_constraint WHERE conname = 't_e_key'")
+        got += await conn.q("SELECT indkey FROM pg_index WHERE indexrelid = 't_e_key'::regclass")
+        got += await conn.q("SELECT refobjsubid FROM pg_depend WHERE objid = 't_e_seq'::regclass")
+        expected = [["1"], ["2"], ["3"], ["5"], ["{5}"], ["5"], ["5"]]
         return verdict(f"{expected}, as in PostgreSQL 18", got, got == expected)
 
 
