@@ -116,6 +116,11 @@ pub trait Env {
         Err(Error::internal(format!("external expression {id} has no value here")))
     }
 
+    /// The value of a volatile function, which `draw` computes.
+    fn volatile(&self, draw: &dyn Fn() -> Result<Value>) -> Result<Value> {
+        draw()
+    }
+
     /// Is shown each value of no fixed size that a step yields, before another step uses it.
     fn spend(&self, _: &Value, _: &Type) -> Result<()> {
         Ok(())
@@ -272,7 +277,8 @@ impl Expr {
             (Kind::Call(function), args) => {
                 let values =
                     args.iter().map(|arg| arg.eval(env)).collect::<Result<SmallVec<[Value; 3]>>>()?;
-                function.call(self, &values, env.context())?
+                let call = || function.call(self, &values, env.context());
+                if function.is_volatile() { env.volatile(&call)? } else { call()? }
             }
             (kind, args) => return Err(Error::internal(format!("{kind:?} has {} arguments", args.len()))),
         };

@@ -98,7 +98,7 @@ a> INSERT INTO twins SELECT nextval('seats_id_seq') FROM generate_series(1, 2); 
 12|12
 
 # A drop that is undone leaves the current value.
-a> SELECT nextval('fresh')
+a> CREATE SEQUENCE fresh; SELECT nextval('fresh')
 1
 a> BEGIN; DROP SEQUENCE fresh; SAVEPOINT s; ROLLBACK TO s; ROLLBACK; SELECT currval('fresh'), lastval()
 1|1

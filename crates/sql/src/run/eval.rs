@@ -2,9 +2,10 @@
 //!
 //! Evaluation cannot wait, and those calls must. So an attempt stops at the first call that has no answer
 //! yet; the session makes the call, and tries again with one more answer. A call in a branch of `CASE` that
-//! is not taken is therefore never made.
+//! is not taken is therefore never made. All else that could change between attempts is noted among the answers
+//! too, so that each attempt goes the way of the last.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use lg_query::plan::expr::{ONLY_ROW, only_row};
 use lg_query::{Effect, System};
@@ -18,13 +19,23 @@ use crate::session::Session;
 pub(super) struct Attempt<'a> {
     session: &'a Session,
     inputs: Inputs<'a>,
-    answers: Cell<&'a [(usize, Value)]>,
+    /// In the order in which the expression asks for them.
+    answers: RefCell<Answers>,
+    asked: Cell<usize>,
     unanswered: Cell<Option<(usize, Request)>>,
 }
+
+type Answers = Vec<Result<Value>>;
 
 enum Step {
     Done(Value),
     Asks(usize, Request),
+}
+
+impl Attempt<'_> {
+    fn next_answer(&self) -> Option<Result<Value>> {
+        self.answers.borrow().get(self.asked.replace(self.asked.get() + 1)).cloned()
+    }
 }
 
 impl Env for Attempt<'_> {
@@ -40,6 +51,14 @@ impl Env for Attempt<'_> {
         self.inputs.context
     }
 
+    fn volatile(&self, draw: &dyn Fn() -> Result<Value>) -> Result<Value> {
+        self.next_answer().unwrap_or_else(|| {
+            let answer = draw();
+            self.answers.borrow_mut().push(answer.clone());
+            answer
+        })
+    }
+
     fn external(&self, id: usize, args: &[Expr]) -> Result<Value> {
         let mut values = Vec::with_capacity(args.len());
         for arg in args {
@@ -48,12 +67,9 @@ impl Env for Attempt<'_> {
         if id == ONLY_ROW {
             return only_row(&values);
         } else if call::effect_of_call(id) == Effect::None {
-            return self.session.system().call(id, &values);
-        } else if let [(answered, answer), rest @ ..] = self.answers.get()
-            && *answered == id
-        {
-            self.answers.set(rest);
-            return Ok(answer.clone());
+            return self.volatile(&|| self.session.system().call(id, &values));
+        } else if let Some(answer) = self.next_answer() {
+            return answer;
         }
         self.unanswered.set(Some((id, Request::new(Call::numbered(id)?, args, values, &self.inputs))));
         Err(Error::new(SqlState::INTERNAL_ERROR, String::new()))
@@ -84,16 +100,23 @@ pub fn acquires_together(exprs: &[Expr]) -> bool {
 impl Session {
     /// For expressions that make no call that acts.
     pub(super) fn env<'a>(&'a self, inputs: Inputs<'a>) -> Attempt<'a> {
-        Attempt { session: self, inputs, answers: Cell::new(&[]), unanswered: Cell::new(None) }
+        Attempt {
+            session: self,
+            inputs,
+            answers: RefCell::default(),
+            asked: Cell::new(0),
+            unanswered: Cell::new(None),
+        }
     }
 
-    fn attempt(&self, expr: &Expr, inputs: Inputs, answers: &mut Vec<(usize, Value)>) -> Result<Step> {
-        let attempt = Attempt { answers: Cell::new(answers), ..self.env(inputs) };
+    fn attempt(&self, expr: &Expr, inputs: Inputs, answers: &mut Answers) -> Result<Step> {
+        let attempt = Attempt { answers: RefCell::new(std::mem::take(answers)), ..self.env(inputs) };
         let result = expr.eval(&attempt);
-        let Some((id, request)) = attempt.unanswered.take() else { return result.map(Step::Done) };
-        // Answers are left over only if `random()` chose another branch this time.
-        answers.truncate(answers.len() - attempt.answers.get().len());
-        Ok(Step::Asks(id, request))
+        *answers = attempt.answers.into_inner();
+        match attempt.unanswered.take() {
+            Some((id, request)) => Ok(Step::Asks(id, request)),
+            None => result.map(Step::Done),
+        }
     }
 
     pub(super) fn compute(&self, expr: &Expr, inputs: Inputs) -> Result<Value> {
@@ -132,7 +155,7 @@ impl Session {
                     if matches!(expr.kind, Kind::External(own) if own == id) && count_calls(&expr.args) == 0 {
                         return Ok(answer);
                     }
-                    answers.push((id, answer));
+                    answers.push(Ok(answer));
                 }
             }
         }
@@ -183,20 +206,23 @@ impl Session {
         for (row_number, row) in rows.iter().enumerate() {
             let mut result = Vec::with_capacity(exprs.len());
             for (column, expr) in exprs.iter().enumerate() {
-                result.push(match self.attempt(expr, arguments.over(row), &mut Vec::new())? {
+                let mut answers = Vec::new();
+                result.push(match self.attempt(expr, arguments.over(row), &mut answers)? {
                     Step::Done(value) => value,
-                    Step::Asks(id, request) => {
+                    Step::Asks(_, request) => {
                         requests.push(request);
-                        askers.push((row_number, column, id));
+                        askers.push((row_number, column, answers));
                         Value::Null
                     }
                 });
             }
             results.push(result);
         }
-        for ((row, column, id), token) in askers.into_iter().zip(self.acquire_all(&requests).await?) {
+        for ((row, column, mut answers), token) in askers.into_iter().zip(self.acquire_all(&requests).await?)
+        {
+            answers.push(Ok(token));
             if let Step::Done(value) =
-                self.attempt(&exprs[column], arguments.over(&rows[row]), &mut vec![(id, token)])?
+                self.attempt(&exprs[column], arguments.over(&rows[row]), &mut answers)?
             {
                 results[row][column] = value;
             }
