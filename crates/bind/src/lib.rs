@@ -40,9 +40,7 @@ pub trait Scope {
     }
 
     /// Is shown each result of [`bind`].
-    fn check(&mut self, _whole: &Expr) -> Result<()> {
-        Ok(())
-    }
+    fn inspect(&mut self, _whole: &Expr) {}
 
     /// How much work it has put before the expression so far, for subqueries.
     fn prelude_length(&mut self) -> usize {
@@ -69,5 +67,6 @@ pub struct Argument {
 /// The result may be untyped yet: pass it to the [`Typer`]'s `assign`, `condition`, `coerce` or `settle`.
 pub fn bind(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Expr> {
     let bound = expr::Binder { scope, depth: 0 }.bind(expr)?;
-    scope.check(&bound).map(|()| bound)
+    scope.inspect(&bound);
+    Ok(bound)
 }

@@ -24,10 +24,8 @@ pub trait System: Send + Sync + 'static {
     /// must mean the same in every execution of the statement.
     fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>>;
 
-    /// The statement is bound to be run, and not just defined.
-    fn will_run(&self) -> bool {
-        false
-    }
+    /// The statement has a constant expression that fails. It can be prepared or define a view, but not run.
+    fn note_failing_constant(&self, _error: Error) {}
 
     /// The key of a new row in a table that has no primary key.
     fn row_id(&self) -> Expr;

@@ -47,6 +47,16 @@ impl Statement {
         count_calls(output) == 1
     }
 
+    /// PostgreSQL computes constant expressions once it has the arguments, whether or not a row will reach them.
+    pub fn check_constants(&self) -> Result<()> {
+        match &self.kind {
+            Kind::Planned(Planning { failing_constant: Some(error), .. }) => {
+                Err(lg_types::Error::clone(error))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn literals(&self) -> Option<&Literals> {
         if let Kind::Planned(planning) = &self.kind { planning.literals.as_ref() } else { None }
     }
@@ -88,6 +98,7 @@ pub struct Planning {
     /// It lists tables by name, so it should know the newest.
     pub names_tables: bool,
     literals: Option<Literals>,
+    failing_constant: Option<Box<lg_types::Error>>,
     /// About how much memory it took to bind. A short text may name a large view.
     bytes: usize,
 }
@@ -232,6 +243,7 @@ impl Session {
         if !statement.params.is_empty() {
             return Err(error!(UNDEFINED_PARAMETER, "there is no parameter ${}", statement.params.len()));
         }
+        statement.check_constants()?;
         Ok(Bound { statement, arguments: Arguments::default(), simple: Some(text), untold: None })
     }
 
@@ -255,6 +267,7 @@ impl Session {
             };
             arguments.params.push(bytes.map_or(Ok(Value::Null), read)?.checked()?);
         }
+        statement.check_constants()?;
         Ok(Bound { statement, arguments, simple: None, untold: None })
     }
 
@@ -424,7 +437,7 @@ impl Session {
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };
-        let (system, held_before) = (self.system().for_running(), lg_memory::held());
+        let (system, held_before) = (self.system(), lg_memory::held());
         let mut bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
         let literals = bound.read_literals(|| self.context_or(earlier))?;
         let (params, own) = (bound.params.clone(), bound.columns.clone().map(Arc::new));
@@ -459,6 +472,7 @@ impl Session {
             reliance,
             names_tables: system.names_tables(),
             literals,
+            failing_constant: system.failing_constant(),
             bytes: lg_memory::held().saturating_sub(held_before),
         };
         lg_memory::reserve(0)?;

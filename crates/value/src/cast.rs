@@ -105,6 +105,9 @@ impl Value {
         let is_float = matches!(to, Type::Float4 | Type::Float8);
         Ok(match (self, to) {
             (Value::Null, _) => Value::Null,
+            // An OID has no sign, and shares an `integer`'s bits.
+            (Value::Int(n), Type::Oid) if matches!(from, Type::Int2 | Type::Int4) => (n as u32).into(),
+            (Value::Int(n), Type::Int4) if *from == Type::Oid => (n as i32).into(),
             (Value::Int(n), Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid) => integer(Some(n), to)?,
             (Value::Array(items), Type::Array(to)) => {
                 let from = from.element().unwrap_or(from);

@@ -322,7 +322,9 @@ pub fn log(base: Option<&BigDecimal>, number: &BigDecimal) -> Result<BigDecimal>
 pub fn power(base: &BigDecimal, exponent: &BigDecimal) -> Result<BigDecimal> {
     let least_scale = scale(base).max(scale(exponent));
     if base.is_zero() {
-        return Ok(BigDecimal::from(u8::from(exponent.is_zero())).with_scale(chosen_scale(0, least_scale)));
+        let is_integer = exponent.is_integer() && exponent.to_i32().is_some();
+        let places = chosen_scale(0, if is_integer { least_scale } else { 0 });
+        return Ok(BigDecimal::from(u8::from(exponent.is_zero())).with_scale(places));
     }
     // Past these the result is out of range or rounds to zero, and its exact form could have millions of digits.
     let magnitude = rough_log10(base) * exponent.to_f64().unwrap_or(f64::MAX);

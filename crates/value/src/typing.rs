@@ -389,7 +389,7 @@ impl Typer {
         }
         let shared = std::cmp::max_by_key(&a, &b, |ty| rank(ty));
         let left = self.operand(left, &a)?;
-        let ty = if a == Type::Text { Type::Text } else { left.ty.clone() };
+        let ty = if a == Type::Text && left.ty != Type::Name { Type::Text } else { left.ty.clone() };
         let args = [left, right].into_iter().map(|arg| self.coerce(arg, shared, Coercion::Assignment));
         let args = args.collect::<Result<_>>()?;
         let call = self.resolved("nullif", args)?;

@@ -180,7 +180,7 @@ impl Binder<'_> {
             ("sum", [arg]) if adds(arg) => self.sum(call, arg.clone()),
             ("avg", [arg]) if adds(arg) => self.average(call, arg)?,
             ("min" | "max", [arg]) if arg.ty.is_ordered() && !matches!(arg.ty, Type::Bool | Type::Uuid) => {
-                let arg = if let Type::Varchar(_) = arg.ty {
+                let arg = if let Type::Varchar(_) | Type::Name = arg.ty {
                     expr::cast(arg.clone(), &Type::Text)
                 } else {
                     arg.clone()

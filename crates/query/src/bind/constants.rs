@@ -25,14 +25,18 @@ impl Binder<'_> {
         result
     }
 
-    pub(super) fn check_constants(&self, whole: &Expr) -> Result<()> {
+    pub(super) fn check_constants(&self, whole: &Expr) {
         let is_outermost = self.levels.len() == 1 && !self.in_view && self.over_one_row.is_none();
-        if !is_outermost || self.may_be_dropped || !self.system.will_run() {
-            return Ok(());
+        if !is_outermost || self.may_be_dropped {
+            return;
         }
         let is_aggregate = |id| self.levels[0].aggregates.iter().any(|(column, _)| column.id == id);
-        know(whole, &|id| self.stored.contains(&id) || self.generated.contains(&id) || is_aggregate(id))
-            .map(drop)
+        let varies = |id| self.stored.contains(&id) || self.generated.contains(&id) || is_aggregate(id);
+        if let Err(error) = know(whole, &varies)
+            && error.state.as_str().starts_with("22")
+        {
+            self.system.note_failing_constant(error);
+        }
     }
 }
 

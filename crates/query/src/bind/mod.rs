@@ -367,7 +367,7 @@ impl Scope for Binder<'_> {
         })
     }
 
-    fn check(&mut self, whole: &Expr) -> Result<()> {
+    fn inspect(&mut self, whole: &Expr) {
         self.check_constants(whole)
     }
 

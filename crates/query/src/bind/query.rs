@@ -263,6 +263,11 @@ impl Binder<'_> {
     pub(super) fn cte_named(&mut self, name: &str) -> Result<Option<(Vec<String>, Rooted)>> {
         let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
         let (headings, copy) = (cte.headings.clone(), cte.rooted.renumbered(&mut self.names));
+        for (own, copied) in cte.rooted.columns.iter().zip(&copy.columns) {
+            if self.stored.contains(&own.id) {
+                self.stored.insert(copied.id);
+            }
+        }
         self.count_relation(copy.plan.ops().len() / 4)?;
         Ok(Some((headings, copy)))
     }

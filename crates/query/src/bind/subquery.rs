@@ -12,7 +12,8 @@ impl Binder<'_> {
     /// The conjuncts of a clause that passes a row only if it is true.
     pub(super) fn conditions(&mut self, written: &ast::Expr, clause: Clause) -> Result<Vec<Expr>> {
         let all = expr::test(Kind::And, self.in_parts(|binder| binder.conjuncts(written, clause))?);
-        self.check_constants(&all).map(|()| all.args)
+        self.check_constants(&all);
+        Ok(all.args)
     }
 
     fn conjuncts(&mut self, written: &ast::Expr, clause: Clause) -> Result<Vec<Expr>> {

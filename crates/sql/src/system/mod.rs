@@ -4,9 +4,9 @@ mod cluster;
 mod gather;
 mod vocabulary;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use lg_bind::{Argument, Scope};
 use lg_catalog::Catalog;
@@ -51,7 +51,7 @@ pub struct Viewer {
     shows_catalog: Arc<AtomicBool>,
     /// Likewise for a view of the cluster that only takes its tables' names from there.
     names_tables: Arc<AtomicBool>,
-    will_run: bool,
+    failing_constant: Arc<OnceLock<lg_types::Error>>,
 }
 
 impl Session {
@@ -62,14 +62,14 @@ impl Session {
             facts: self.facts(),
             shows_catalog: Arc::default(),
             names_tables: Arc::default(),
-            will_run: false,
+            failing_constant: Arc::default(),
         }
     }
 }
 
 impl Viewer {
-    pub fn for_running(self) -> Viewer {
-        Viewer { will_run: true, ..self }
+    pub fn failing_constant(&self) -> Option<Box<lg_types::Error>> {
+        self.failing_constant.get().cloned().map(Box::new)
     }
 
     pub fn namespace(&self) -> Namespace<'_> {
@@ -118,8 +118,8 @@ fn millis(time: std::time::Duration) -> Value {
 
 #[async_trait::async_trait]
 impl System for Viewer {
-    fn will_run(&self) -> bool {
-        self.will_run
+    fn note_failing_constant(&self, error: lg_types::Error) {
+        self.failing_constant.get_or_init(|| error);
     }
 
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable> {

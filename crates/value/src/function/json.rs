@@ -47,7 +47,10 @@ pub const TABLE: Table = &[
         if !matches!(json, Json::Array(_) | Json::Object(_)) {
             return failure(b"22023", "cannot set path in scalar");
         }
-        set(&mut json, c.array(1)?, parsed(c, 2)?, c.args.get(3) != Some(&Value::Bool(false)))?;
+        let create = c.args.get(3) != Some(&Value::Bool(false));
+        if create || !matches!(c.text(0)?, "[]" | "{}") {
+            set(&mut json, c.array(1)?, parsed(c, 2)?, create)?;
+        }
         Ok(json.into())
     }),
     ("json_typeof(json) text; jsonb_typeof(jsonb) text", |c| Ok(Json::outline(c.text(0)?)?.kind().into())),

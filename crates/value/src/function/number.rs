@@ -58,8 +58,8 @@ pub const TABLE: Table = &[
         has_root(c.numeric(0)?.is_negative())?;
         Ok(numeric::square_root(c.numeric(0)?).into())
     }),
-    // A sum and its count. Unlike `/`, it may underflow to zero.
-    ("mean(float8, float8) float8", |c| Ok((c.float(0)? / c.float(1)?).into())),
+    // A sum and its count. Unlike `/`, it may underflow to zero. The sum starts from 0, so it is never -0.
+    ("mean(float8, float8) float8", |c| Ok(((c.float(0)? + 0.0) / c.float(1)?).into())),
     ("cbrt(float8) float8", |c| Ok(cube_root(c.float(0)?).into())),
     ("exp(float8) float8", |c| {
         c.float(0).and_then(|x| float(x.exp(), &Type::Float8, x.is_infinite(), x.is_infinite()))
@@ -90,7 +90,9 @@ pub const TABLE: Table = &[
     ("degrees(float8) float8", |c| {
         c.float(0).and_then(|x| float(x / 1f64.to_radians(), &Type::Float8, x.is_infinite(), true))
     }),
-    ("radians(float8) float8", |c| Ok(c.float(0)?.to_radians().into())),
+    ("radians(float8) float8", |c| {
+        c.float(0).and_then(|x| float(x.to_radians(), &Type::Float8, true, x == 0.0))
+    }),
     ("sin(float8) float8", |c| trigonometry(c, f64::sin)),
     ("cos(float8) float8", |c| trigonometry(c, f64::cos)),
     ("tan(float8) float8", |c| trigonometry(c, f64::tan)),

@@ -7,6 +7,7 @@ use md5::{Digest, Md5};
 use ring::rand::{SecureRandom, SystemRandom};
 
 use super::{Call, Table, affordable, failure, within_limit};
+use crate::arithmetic::integer;
 use crate::text::{parse_hex, utf8};
 use crate::{Coercion, Type, Value};
 
@@ -63,7 +64,9 @@ pub const TABLE: Table = &[
         if start < 0 {
             return negative_length();
         }
-        Ok([prefix(text, start), new, suffix(text, start + c.int_or(3, count(new)))].concat().into())
+        let end = start + c.int_or(3, count(new));
+        integer(Some(end + 1), &Type::Int4)?;
+        Ok([prefix(text, start), new, suffix(text, end)].concat().into())
     }),
     ("strpos(text, text) int4; position(text, text) int4", |c| {
         let text = c.text(0)?;

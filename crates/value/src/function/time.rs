@@ -265,6 +265,7 @@ fn extract(call: &Call) -> Result<Option<BigDecimal>> {
     let whole = |n: i64| BigDecimal::from(n);
     let of_date = |days| date_field(field, days).map(whole);
     let number = match (&call.args[1], field) {
+        (Value::Date(_), _) if call.name == "extract" && time_field(field, 0).is_some() => None,
         (Value::Date(i32::MIN | i32::MAX) | Value::Timestamp(i64::MIN | i64::MAX), _) => {
             let unbounded =
                 ["epoch", "year", "isoyear", "decade", "century", "millennium", "julian", "j", "jd"]
