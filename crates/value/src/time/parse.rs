@@ -69,7 +69,8 @@ fn convert(text: &str, ty: &Type, context: &Context) -> Result<Value, Flaw> {
     tokens.iter().try_for_each(|&token| parts.read(token))?;
     let time = parts.time_of_day()?;
     if *ty == Type::Time {
-        if parts.carries && time != Some(DAY) {
+        if time > Some(DAY) || parts.packed.is_some_and(|packed| packed / 100 % 100 > 59 || packed % 100 > 60)
+        {
             return Err(Flaw::Range);
         }
         // Without a date, a zone that has summer time names no offset.
@@ -106,8 +107,8 @@ struct Parts {
     ordinal: bool,
     before_christ: Option<bool>,
     time: Option<i64>,
-    /// A packed time has a field that is too large. Beside a date, PostgreSQL carries that over.
-    carries: bool,
+    /// A packed time as `HHMMSS`. Beside a date, PostgreSQL carries over any field of it that is too large.
+    packed: Option<i64>,
     afternoon: Option<bool>,
     zone: Option<ZoneName>,
     /// A `T` was read, so a time must follow.
@@ -236,7 +237,7 @@ impl Parts {
             _ => return Err(Flaw::Syntax),
         };
         let (hours, minutes, seconds) = (packed / 10_000, packed / 100 % 100, packed % 100);
-        self.carries = hours > 23 || minutes > 59 || seconds > 60;
+        self.packed = Some(packed);
         set(&mut self.time, hours * HOUR + minutes * MINUTE + seconds * SECOND + share(fraction, SECOND))
     }
 
@@ -285,11 +286,12 @@ impl Parts {
         match (self.time, self.afternoon) {
             _ if self.awaits_time => Err(Flaw::Syntax),
             (None, Some(_)) => Err(Flaw::Syntax),
-            (Some(time), Some(pm)) if time < 13 * HOUR => {
-                Ok(Some(time % (12 * HOUR) + i64::from(pm) * 12 * HOUR))
-            }
+            (Some(time), Some(pm)) => match self.packed.map_or(time / HOUR, |packed| packed / 10_000) {
+                hour @ ..=12 => Ok(Some(time + (i64::from(pm) - hour / 12) * 12 * HOUR)),
+                _ => Err(Flaw::Range),
+            },
             (None | Some(..=DAY), None) => Ok(self.time),
-            (_, None) if self.carries => Ok(self.time),
+            (_, None) if self.packed.is_some() => Ok(self.time),
             _ => Err(Flaw::Range),
         }
     }
