@@ -31,6 +31,7 @@ impl Interval {
 /// An interval's fields while they are summed, wide enough not to overflow.
 #[derive(Default)]
 struct Sum {
+    years: i128,
     months: i128,
     days: i128,
     micros: i128,
@@ -58,7 +59,8 @@ impl Sum {
         let spilt_months = if months > 1 { share(fraction, months) } else { 0 };
         // PostgreSQL rounds half a microsecond towards zero here.
         let spilt_micros = fraction.unwrap_or(0.0) * micros as f64 + spilt_days.fract() * DAY as f64;
-        self.months += sign * (count * i128::from(months) + i128::from(spilt_months));
+        self.years += sign * count * i128::from(months / 12);
+        self.months += sign * (count * i128::from(months % 12) + i128::from(spilt_months));
         self.days += sign * (count * i128::from(days) + spilt_days as i128);
         self.micros += sign * (count * i128::from(micros) + (spilt_micros - 0.5).ceil() as i128);
         Ok(())
@@ -135,11 +137,11 @@ impl Sum {
     }
 
     fn finish(&self) -> Result<Interval, Flaw> {
+        let field = |count: i128| i32::try_from(count).map(i64::from).map_err(|_| Flaw::Range);
         let interval = Interval {
-            months: self.months.try_into().map_err(|_| match i32::try_from(self.months / 12) {
-                Ok(_) if self.used.contains(&"year") => out_of_range("interval").into(),
-                _ => Flaw::Range,
-            })?,
+            months: (12 * field(self.years)? + field(self.months)?)
+                .try_into()
+                .map_err(|_| out_of_range("interval"))?,
             days: self.days.try_into().map_err(|_| Flaw::Range)?,
             micros: self.micros.try_into().map_err(|_| Flaw::Range)?,
         };
