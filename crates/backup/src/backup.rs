@@ -23,7 +23,7 @@ use parquet::file::properties::WriterProperties;
 use crate::manifest::{DataFile, Manifest, VERSION, create_private};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
-use crate::{Summary, copy_options, infinity, progress_bar, stored_columns, table_name, tokens};
+use crate::{Summary, copy_options, infinity, progress_bar, references, stored_columns, table_name, tokens};
 
 /// Rows are converted once this much of the stream has arrived.
 const BATCH_BYTES: usize = 1 << 20;
@@ -79,6 +79,7 @@ async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String
     let (mut client, mut witness) = (source.connect().await?, source.connect().await?);
     let Snapshot { script, sequence_values, sequence_restarts } =
         Snapshot::open(&mut client, &mut witness).await?;
+    let numbers = references::numbers(&mut client).await?;
     let mut tables: Vec<_> = script.tables.iter().enumerate().collect();
     tables.sort_by_key(|(_, table)| Reverse(fickle.iter().rposition(|name| *name == table.name)));
     let (bar, mut files) = (progress_bar("Backing up", tables.len() as u64), Vec::new());
@@ -103,6 +104,7 @@ async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String
         script,
         sequence_values,
         sequence_restarts,
+        numbers,
         files,
     })
 }
@@ -113,11 +115,15 @@ async fn copy_table(
     mut files: Files<'_>,
 ) -> Result<Vec<DataFile>> {
     let column = |((name, ty), (_, stored)): (&(String, Type), (_, Type))| {
-        quote_identifier(name) + if *ty == stored { "" } else { "::text" }
+        match quote_identifier(name) {
+            name if ty.holds(&Type::Reference) => references::select(&name, ty),
+            name if *ty == stored => name,
+            name => name + "::text",
+        }
     };
     let columns: Vec<_> = table.columns.iter().zip(stored_columns(table)).map(column).collect();
     let sql =
-        format!("COPY (SELECT {} FROM {}) TO STDOUT (FORMAT binary)", columns.join(", "), table_name(table));
+        format!("COPY (SELECT {} FROM {} source) TO STDOUT (FORMAT binary)", columns.join(", "), table_name(table));
     let mut reader = lg_copy::Reader::new(
         copy_options(table, "binary", Direction::From)?,
         &table.name,

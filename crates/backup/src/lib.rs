@@ -7,6 +7,7 @@ mod backup;
 mod infinity;
 mod load;
 mod manifest;
+mod references;
 mod restore;
 mod snapshot;
 mod source;

@@ -15,6 +15,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tokio::sync::RwLock;
 
 use crate::manifest::{DataFile, Manifest};
+use crate::references::{self, Renumbering};
 use crate::{copy_options, infinity, progress_bar, stored_columns, table_name};
 
 /// Files that load at once.
@@ -37,8 +38,9 @@ pub async fn connect(url: &Url) -> Result<Client> {
 
 pub async fn all_rows(url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> {
     let (bar, turns) = (progress_bar("Restoring", manifest.summary().rows), RwLock::new(()));
+    let renumbering = Renumbering::new(&manifest.numbers, references::numbers(&mut connect(url).await?).await?);
     let load = async |file: &DataFile| {
-        let loaded = load_file(url, dir, manifest, file, &bar, &turns).await;
+        let loaded = load_file(url, dir, manifest, file, &renumbering, &bar, &turns).await;
         loaded.with_context(|| format!("cannot load {}", file.path))
     };
     futures::stream::iter(&manifest.files).map(Ok).try_for_each_concurrent(CONNECTIONS, load).await?;
@@ -51,6 +53,7 @@ async fn load_file(
     dir: &Path,
     manifest: &Manifest,
     file: &DataFile,
+    renumbering: &Renumbering,
     bar: &ProgressBar,
     turns: &RwLock<()>,
 ) -> Result<()> {
@@ -65,8 +68,10 @@ async fn load_file(
             columns.iter().zip(batch.columns()).map(|((_, ty), array)| lg_columns::Reader::new(ty, array));
         let readers = readers.collect::<Result<Vec<_>, _>>()?;
         for index in 0..batch.num_rows() {
-            let values = readers.iter().map(|reader| reader.value(index).map(infinity::from_file));
-            writer.row(&values.collect::<Result<Vec<_>, _>>()?, &mut lines.text);
+            let values = readers.iter().zip(&table.columns).map(|(reader, (_, ty))| {
+                renumbering.apply(infinity::from_file(reader.value(index)?), ty)
+            });
+            writer.row(&values.collect::<Result<Vec<_>>>()?, &mut lines.text);
             lines.ends.push(lines.text.len());
             if lines.text.len() >= COPY_BYTES || lines.ends.len() == COPY_ROWS {
                 sender.send(std::mem::take(&mut lines)).await?;

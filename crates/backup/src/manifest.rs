@@ -8,10 +8,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use lg_reflect::Script;
 use lg_types::directory;
-use lg_value::{Type, quote_identifier};
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 
+use crate::references::Numbers;
 use crate::{Summary, progress_bar};
 
 pub const VERSION: u32 = 3;
@@ -38,6 +38,9 @@ pub struct Manifest {
     /// The next value of each, where that does not follow from the last.
     #[serde(default)]
     pub sequence_restarts: Vec<Option<i64>>,
+    /// What the values of `regclass` columns refer to.
+    #[serde(default)]
+    pub numbers: Numbers,
     pub files: Vec<DataFile>,
 }
 
@@ -114,7 +117,6 @@ impl Manifest {
         let mut manifest: Manifest =
             serde_json::from_value(json).context("the backup's manifest is malformed")?;
         manifest.respell();
-        manifest.keep_references_as_text();
         let bar = progress_bar("Checking", manifest.summary().bytes);
         for file in &manifest.files {
             check(&file.path)?;
@@ -131,22 +133,6 @@ impl Manifest {
         let all: Vec<_> = all.collect();
         if self.version == 1 || self.version == 2 && all.iter().any(|own| is_surely_old(own)) {
             all.into_iter().for_each(|statement| *statement = lg_syntax::restorable(statement));
-        }
-    }
-
-    /// `CREATE TABLE AS` can make a column of `regclass`. Only its names mean anything after a restore.
-    fn keep_references_as_text(&mut self) {
-        for table in &self.script.tables {
-            for (column, _) in table.columns.iter().filter(|(_, ty)| ty.holds(&Type::Reference)) {
-                let (table, column) = (quote_identifier(&table.name), quote_identifier(column));
-                eprintln!(
-                    "The column {column} of {table} is restored as text, since objects get new numbers."
-                );
-                let start = format!("CREATE TABLE {table} (");
-                for create in self.script.before_rows.iter_mut().filter(|own| own.starts_with(&start)) {
-                    *create = create.replace(&format!("{column} regclass"), &format!("{column} text"));
-                }
-            }
         }
     }
 

@@ -7,6 +7,7 @@ mod fields;
 mod frame;
 mod options;
 mod reader;
+mod stored;
 mod writer;
 
 pub use options::{Direction, Format, Options};

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use lg_types::{Error, HashSet, Result, SqlState, error};
-use lg_value::{Context, Type, Value};
+use lg_types::{Error, HashSet, Result, error};
+use lg_value::{Context, Value};
 
 use crate::advice::{self, plain_name};
 use crate::fields::Fields;
 use crate::frame::Framer;
 use crate::options::{Column, Header};
-use crate::{BYTE_ORDER_MARK, Format, MAX_ROW_BYTES, Options};
+use crate::{BYTE_ORDER_MARK, Format, MAX_ROW_BYTES, Options, stored};
 
 const END_MARKER: &[u8] = b"\\.";
 
@@ -60,7 +60,7 @@ impl Reader {
         }
     }
 
-    /// For backups. A stored row may have any length as text, and functions nest JSON deeper than input may.
+    /// For backups. A stored row may have any length as text, and values that input would refuse.
     pub fn accept_any_stored_row(&mut self) {
         self.were_stored = true;
     }
@@ -195,14 +195,11 @@ impl Reader {
     fn values(&self, row: &[u8]) -> Result<Vec<Value>> {
         let format = self.options.format;
         let read = |bytes: &[u8], column: &Column| {
-            let read_as = |ty: &Type| Value::read(bytes, format == Format::Binary, ty, &self.context);
-            match read_as(&column.ty) {
-                // JSON is held as its text.
-                Err(deep) if self.were_stored && deep.state == SqlState::STATEMENT_TOO_COMPLEX => {
-                    read_as(&column.ty.element().map_or(Type::Text, |_| Type::Array(Type::Text.into())))
-                }
-                read => read.map_err(|error| advice::for_field(error, bytes, &column.ty, format)),
-            }
+            let binary = format == Format::Binary;
+            Value::read(bytes, binary, &column.ty, &self.context).or_else(|error| {
+                let stored = self.were_stored.then(|| stored::read(bytes, binary, &column.ty));
+                stored.flatten().ok_or_else(|| advice::for_field(error, bytes, &column.ty, format))
+            })
         };
         let mut values = Vec::with_capacity(self.options.columns.len());
         self.each_field(row, |field, column| {

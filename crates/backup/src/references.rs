@@ -1,0 +1,73 @@
+//! Columns of `regclass` and its kin. A value is an object's number and name, and a restore gives new numbers.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use anyhow::{Context, Result};
+use lg_client::Client;
+use lg_value::{Type, Value, quote_identifier};
+
+/// The number of each relation and role, by its kind and its name as SQL writes it.
+pub type Numbers = BTreeMap<String, u32>;
+
+pub async fn numbers(client: &mut Client) -> Result<Numbers> {
+    let all = "SELECT 'relation', relname, oid FROM pg_catalog.pg_class
+        UNION ALL SELECT 'role', rolname, oid FROM pg_catalog.pg_roles";
+    let entry = |row: &lg_client::Row| {
+        let (kind, name): (String, String) = (row.get(0)?, row.get(1)?);
+        Ok((format!("{kind} {}", quote_identifier(&name)), row.get(2)?))
+    };
+    client.run(all).await?.rows.iter().map(entry).collect()
+}
+
+/// SQL that gives the column's values as files hold them: `16390 orders`.
+pub fn select(column: &str, ty: &Type) -> String {
+    let one = |value: &str| format!("{value}::oid::text || ' ' || {value}::text");
+    match ty {
+        Type::Array(_) => format!(
+            "CASE WHEN source.{column} IS NOT NULL THEN ARRAY(SELECT {} \
+             FROM unnest(source.{column}) WITH ORDINALITY items(item, place) ORDER BY items.place)::text END",
+            one("items.item")
+        ),
+        _ => one(column),
+    }
+}
+
+pub struct Renumbering {
+    today: Numbers,
+    by_old: HashMap<u32, u32>,
+    taken: HashSet<u32>,
+}
+
+impl Renumbering {
+    pub fn new(old: &Numbers, today: Numbers) -> Renumbering {
+        let by_old = old.iter().filter_map(|(name, old)| Some((*old, *today.get(name)?))).collect();
+        Renumbering { by_old, taken: today.values().copied().collect(), today }
+    }
+
+    /// From a file's value to the same with today's numbers.
+    pub fn apply(&self, value: Value, ty: &Type) -> Result<Value> {
+        let (list, context) = (Type::Text.array(), Default::default());
+        Ok(match (value.as_str().filter(|_| ty.holds(&Type::Reference)), ty) {
+            (None, _) => value,
+            (Some(text), Type::Array(element)) => {
+                let items = Value::parse(text, &list, &context)?;
+                let items = items.as_array().context("an array is malformed")?.iter();
+                let items = items.map(|item| self.apply(item.clone(), element)).collect::<Result<_>>()?;
+                Value::Array(items).to_text(&list, &context).into()
+            }
+            (Some(text), _) => self.renumber(text).into(),
+        })
+    }
+
+    fn renumber(&self, text: &str) -> String {
+        match text.split_once(' ').and_then(|(old, name)| Some((old.parse().ok()?, name))) {
+            Some((old, name)) => {
+                // A type keeps its number. So does what was dropped, unless that would point at something else.
+                let own = if self.taken.contains(&old) { 0 } else { old };
+                format!("{} {name}", self.by_old.get(&old).unwrap_or(&own))
+            }
+            // Versions 1 and 2 have only the name.
+            None => format!("{} {text}", self.today.get(&format!("relation {text}")).unwrap_or(&0)),
+        }
+    }
+}
