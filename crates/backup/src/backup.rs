@@ -23,7 +23,7 @@ use parquet::file::properties::WriterProperties;
 use crate::manifest::{DataFile, Manifest, VERSION, create_private};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
-use crate::{Summary, copy_options, infinity, progress_bar, references, stored_columns, table_name, tokens};
+use crate::{Summary, copy_options, infinity, progress_bar, references, state_of, stored_columns, table_name, tokens};
 
 /// Rows are converted once this much of the stream has arrived.
 const BATCH_BYTES: usize = 1 << 20;
@@ -37,35 +37,47 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
     let mut source = Source::find(url).await?;
     claim_directory(dir).with_context(|| format!("cannot back up into {}", dir.display()))?;
-    let (mut tries, mut fickle) = (1, Vec::new());
+    let (mut tries, mut fickle) = (Tries(1), Vec::new());
     loop {
-        let error = match write_snapshot(&mut source, dir, &mut fickle).await {
+        let error = match write_snapshot(&mut source, dir, &mut fickle, &mut tries).await {
             Ok(manifest) => return manifest.save(dir).map(|()| manifest.summary()),
             Err(error) => error,
         };
-        match error.downcast_ref::<lg_types::Error>().map(|error| error.state) {
-            _ if tries == TRIES => return Err(error),
+        match state_of(&error) {
             Some(SqlState::CONNECTION_FAILURE) => source.note_broken_connection(),
-            Some(state) if PASSING.contains(&state) => {}
+            Some(state) if FAIL_A_READ.contains(&state) || END_A_SNAPSHOT.contains(&state) => {}
             _ => return Err(error),
         }
-        eprintln!("Starting again: {error:#}");
-        tries += 1;
+        tries.pause("Starting again", error).await?;
         // The directory was empty, so all that it holds is ours.
         fs::read_dir(dir)?.try_for_each(|table| fs::remove_dir_all(table?.path()))?;
-        tokio::time::sleep(PAUSE).await;
     }
 }
 
-/// A snapshot does not survive a lost or overloaded node, nor a change to a table that it has yet to read.
-const PASSING: [SqlState; 6] = [
-    SqlState::OUT_OF_MEMORY,
+/// A scan does not survive a lost or overloaded node, but its snapshot may.
+const FAIL_A_READ: [SqlState; 3] = [SqlState::OUT_OF_MEMORY, SqlState::INSUFFICIENT_RESOURCES, SqlState::SYSTEM_ERROR];
+/// The snapshot's own node is gone, or a table that is still unread has changed or lost its old rows.
+const END_A_SNAPSHOT: [SqlState; 4] = [
     SqlState::SNAPSHOT_TOO_OLD,
-    SqlState::SYSTEM_ERROR,
     SqlState::SERIALIZATION_FAILURE,
     SqlState::ADMIN_SHUTDOWN,
     SqlState::CANNOT_CONNECT_NOW,
 ];
+
+struct Tries(usize);
+
+impl Tries {
+    /// Fails with `cause` if none is left.
+    async fn pause(&mut self, what_next: &str, cause: anyhow::Error) -> Result<()> {
+        if self.0 == TRIES {
+            return Err(cause);
+        }
+        eprintln!("{what_next}: {cause:#}");
+        self.0 += 1;
+        tokio::time::sleep(PAUSE).await;
+        Ok(())
+    }
+}
 
 fn claim_directory(dir: &Path) -> Result<()> {
     directory::create(dir)?;
@@ -75,7 +87,7 @@ fn claim_directory(dir: &Path) -> Result<()> {
 
 /// Tables that earlier tries failed at are `fickle`. They are read first, the latest foremost, since
 /// a table may be changed or moved freely once it has been read.
-async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String>) -> Result<Manifest> {
+async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String>, tries: &mut Tries) -> Result<Manifest> {
     let (mut client, mut witness) = (source.connect().await?, source.connect().await?);
     let Snapshot { script, sequence_values, sequence_restarts } =
         Snapshot::open(&mut client, &mut witness).await?;
@@ -83,8 +95,9 @@ async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String
     let mut tables: Vec<_> = script.tables.iter().enumerate().collect();
     tables.sort_by_key(|(_, table)| Reverse(fickle.iter().rposition(|name| *name == table.name)));
     let (bar, mut files) = (progress_bar("Backing up", tables.len() as u64), Vec::new());
+    client.run("SAVEPOINT reading").await?;
     for (index, table) in tables {
-        let written = copy_table(&mut client, table, Files::new(dir, index, table, &bar)?).await;
+        let written = copy_with_retries(&mut client, table, || Files::new(dir, index, table, &bar), tries).await;
         let written = written.inspect_err(|_| fickle.push(table.name.clone()));
         files.extend(written.with_context(|| format!("cannot back up the table {}", table.name))?);
         bar.inc(1);
@@ -107,6 +120,26 @@ async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String
         numbers,
         files,
     })
+}
+
+async fn copy_with_retries<'a>(
+    client: &mut Client,
+    table: &TableColumns,
+    new_files: impl Fn() -> Result<Files<'a>>,
+    tries: &mut Tries,
+) -> Result<Vec<DataFile>> {
+    loop {
+        let files = new_files()?;
+        let folder = files.dir.join(&files.folder);
+        match copy_table(client, table, files).await {
+            Err(error) if state_of(&error).is_some_and(|state| FAIL_A_READ.contains(&state)) => {
+                tries.pause(&format!("Reading {} again", table.name), error).await?;
+                fs::remove_dir_all(folder)?;
+                client.run("ROLLBACK TO reading").await?;
+            }
+            done => return done,
+        }
+    }
 }
 
 async fn copy_table(

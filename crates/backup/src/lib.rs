@@ -48,6 +48,10 @@ async fn cluster_id(client: &mut Client) -> Result<String> {
     Ok(client.run("SELECT leasegrid_cluster_id()").await?.only_row()?.get(0)?)
 }
 
+fn state_of(error: &anyhow::Error) -> Option<lg_types::SqlState> {
+    error.downcast_ref::<lg_types::Error>().map(|error| error.state)
+}
+
 /// With its schema, since a system table may have the same name.
 fn table_name(table: &TableColumns) -> String {
     format!("public.{}", quote_identifier(&table.name))

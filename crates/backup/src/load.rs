@@ -120,7 +120,7 @@ impl Sender<'_> {
             };
             match error.state {
                 SqlState::OUT_OF_MEMORY if rows > 1 => self.most_rows = rows / 2,
-                SqlState::OUT_OF_MEMORY | SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK
+                SqlState::OUT_OF_MEMORY | SqlState::INSUFFICIENT_RESOURCES | SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK
                     if tries < TRIES =>
                 {
                     tries += 1;

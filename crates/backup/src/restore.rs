@@ -8,6 +8,7 @@ use lg_value::quote_identifier;
 
 use crate::load::{self, connect};
 use crate::manifest::Manifest;
+use crate::source::Source;
 use crate::tokens::{self, Tokens};
 use crate::{Summary, cluster_id, definitions};
 
@@ -15,8 +16,22 @@ use crate::{Summary, cluster_id, definitions};
 /// Roles that the cluster already has keep their passwords.
 pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     let manifest = Manifest::load(dir)?;
-    let script = &manifest.script;
-    let mut client = connect(url).await?;
+    let mut source = Source::find(url).await?;
+    let mut client = source.while_it_answers(prepare(url, &manifest, tokens)).await?;
+    let committed = source.while_it_answers(async { Ok(client.run("COMMIT").await?) }).await;
+    committed.context("the restore failed: if it has left empty tables, drop them before trying again")?;
+    let Err(cause) = source.while_it_answers(fill(client, url, dir, &manifest)).await else {
+        return Ok(manifest.summary());
+    };
+    Err(cause.context(match drop_relations(&mut source, &manifest).await {
+        Ok(()) => "the restore failed, and its tables were dropped again",
+        Err(_) => "the restore failed, and its tables are incomplete: drop them before trying again",
+    }))
+}
+
+/// Moves the clock, and creates the roles and relations in a transaction that is still open.
+async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Client> {
+    let (script, mut client) = (&manifest.script, connect(url).await?);
     let present = definitions(&mut client).await?;
     if let Some((_, name)) =
         script.relations.iter().find(|(_, name)| present.relations.iter().any(|own| own.1 == *name))
@@ -35,33 +50,39 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
         client.run("SELECT leasegrid_forget_aborts()").await?;
     }
     let new_roles = script.roles.iter().filter(|(name, _)| present.roles.iter().all(|own| own.0 != *name));
-    transaction(&mut client, new_roles.map(|(_, create)| create).chain(&script.before_rows)).await?;
+    begin_with(&mut client, new_roles.map(|(_, create)| create).chain(&script.before_rows)).await?;
     let made = definitions(&mut client).await?.before_rows;
     for statement in made.iter().filter(|statement| statement.contains("leasegrid_unusable(")) {
         eprintln!("This definition could not be read, and fails until you replace it: {statement}");
     }
+    Ok(client)
+}
 
-    let Err(cause) = fill(&mut client, url, dir, &manifest).await else { return Ok(manifest.summary()) };
+/// Through another node, if the one in use is what failed.
+async fn drop_relations(source: &mut Source, manifest: &Manifest) -> Result<()> {
     let drop =
         |(kind, name): &(String, String)| format!("DROP {kind} IF EXISTS {} CASCADE", quote_identifier(name));
-    let drops: Vec<_> = script.relations.iter().rev().map(drop).collect();
-    Err(cause.context(match async { transaction(&mut connect(url).await?, &drops).await }.await {
-        Ok(()) => "the restore failed, and its tables were dropped again",
-        Err(_) => "the restore failed, and its tables are incomplete: drop them before trying again",
-    }))
+    let drops: Vec<_> = manifest.script.relations.iter().rev().map(drop).collect();
+    let mut client = source.connect().await?;
+    client.patience = None;
+    source.while_it_answers(transaction(&mut client, &drops)).await
 }
 
 async fn transaction(client: &mut Client, statements: impl IntoIterator<Item = &String>) -> Result<()> {
+    begin_with(client, statements).await?;
+    Ok(client.run("COMMIT").await.map(drop)?)
+}
+
+async fn begin_with(client: &mut Client, statements: impl IntoIterator<Item = &String>) -> Result<()> {
     client.run("BEGIN").await?;
     for statement in statements {
         let shown = statement.split(" PASSWORD ").next().unwrap_or_default();
         client.run(statement).await.with_context(|| format!("cannot run {shown}"))?;
     }
-    client.run("COMMIT").await?;
     Ok(())
 }
 
-async fn fill(client: &mut Client, url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> {
+async fn fill(mut client: Client, url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> {
     load::all_rows(url, dir, manifest).await?;
     for (values, is_given) in [(&manifest.sequence_values, true), (&manifest.sequence_restarts, false)] {
         for ((_, name), value) in manifest.script.sequences.iter().zip(values) {
@@ -73,5 +94,5 @@ async fn fill(client: &mut Client, url: &Url, dir: &Path, manifest: &Manifest) -
     // A table's new owner gets its sequences too, so theirs are set last.
     let mut statements: Vec<_> = manifest.script.after_rows.iter().collect();
     statements.sort_by_key(|statement| statement.starts_with("ALTER SEQUENCE "));
-    transaction(client, statements).await
+    transaction(&mut client, statements).await
 }

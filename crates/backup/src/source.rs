@@ -1,15 +1,17 @@
-//! The nodes that a backup may read from.
+//! The nodes that a command may use.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lg_client::{Client, Url};
+use lg_types::SqlState;
 
-use crate::cluster_id;
+use crate::{cluster_id, state_of};
 
 /// A node that says nothing for this long is taken for frozen.
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(600);
+const BETWEEN_PROBES: Duration = Duration::from_secs(3);
 
 pub struct Source {
     pub cluster: String,
@@ -47,6 +49,28 @@ impl Source {
     /// The node may have been only slow, so the next try waits longer.
     pub fn note_broken_connection(&mut self) {
         self.patience = (2 * self.patience).min(LONGEST_PATIENCE);
+    }
+
+    /// Gives `work` up if the node in use stops answering. Its own statements may rightly wait for long, so
+    /// other connections tell.
+    pub async fn while_it_answers<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let probe = async || {
+            tokio::time::sleep(BETWEEN_PROBES).await;
+            let error = self.connect_to(&self.urls[0]).await.err();
+            error.filter(|error| state_of(error) == Some(SqlState::CONNECTION_FAILURE))
+        };
+        let silence = async {
+            loop {
+                if probe().await.is_some() && let Some(again) = probe().await {
+                    return again.context("the node has stopped answering");
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => done,
+            error = silence => Err(error),
+        }
     }
 
     async fn connect_to(&self, url: &Url) -> Result<Client> {
