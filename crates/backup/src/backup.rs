@@ -23,7 +23,9 @@ use parquet::file::properties::WriterProperties;
 use crate::manifest::{DataFile, Manifest, VERSION, create_private};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
-use crate::{Summary, copy_options, infinity, progress_bar, references, state_of, stored_columns, table_name, tokens};
+use crate::{
+    Summary, copy_options, infinity, progress_bar, references, state_of, stored_columns, table_name, tokens,
+};
 
 /// Rows are converted once this much of the stream has arrived.
 const BATCH_BYTES: usize = 1 << 20;
@@ -55,7 +57,8 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
 }
 
 /// A scan does not survive a lost or overloaded node, but its snapshot may.
-const FAIL_A_READ: [SqlState; 3] = [SqlState::OUT_OF_MEMORY, SqlState::INSUFFICIENT_RESOURCES, SqlState::SYSTEM_ERROR];
+const FAIL_A_READ: [SqlState; 3] =
+    [SqlState::OUT_OF_MEMORY, SqlState::INSUFFICIENT_RESOURCES, SqlState::SYSTEM_ERROR];
 /// The snapshot's own node is gone, or a table that is still unread has changed or lost its old rows.
 const END_A_SNAPSHOT: [SqlState; 4] = [
     SqlState::SNAPSHOT_TOO_OLD,
@@ -87,7 +90,12 @@ fn claim_directory(dir: &Path) -> Result<()> {
 
 /// Tables that earlier tries failed at are `fickle`. They are read first, the latest foremost, since
 /// a table may be changed or moved freely once it has been read.
-async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String>, tries: &mut Tries) -> Result<Manifest> {
+async fn write_snapshot(
+    source: &mut Source,
+    dir: &Path,
+    fickle: &mut Vec<String>,
+    tries: &mut Tries,
+) -> Result<Manifest> {
     let (mut client, mut witness) = (source.connect().await?, source.connect().await?);
     let Snapshot { script, sequence_values, sequence_restarts } =
         Snapshot::open(&mut client, &mut witness).await?;
@@ -97,7 +105,8 @@ async fn write_snapshot(source: &mut Source, dir: &Path, fickle: &mut Vec<String
     let (bar, mut files) = (progress_bar("Backing up", tables.len() as u64), Vec::new());
     client.run("SAVEPOINT reading").await?;
     for (index, table) in tables {
-        let written = copy_with_retries(&mut client, table, || Files::new(dir, index, table, &bar), tries).await;
+        let written =
+            copy_with_retries(&mut client, table, || Files::new(dir, index, table, &bar), tries).await;
         let written = written.inspect_err(|_| fickle.push(table.name.clone()));
         files.extend(written.with_context(|| format!("cannot back up the table {}", table.name))?);
         bar.inc(1);
@@ -147,16 +156,17 @@ async fn copy_table(
     table: &TableColumns,
     mut files: Files<'_>,
 ) -> Result<Vec<DataFile>> {
-    let column = |((name, ty), (_, stored)): (&(String, Type), (_, Type))| {
-        match quote_identifier(name) {
-            name if ty.holds(&Type::Reference) => references::select(&name, ty),
-            name if *ty == stored => name,
-            name => name + "::text",
-        }
+    let column = |((name, ty), (_, stored)): (&(String, Type), (_, Type))| match quote_identifier(name) {
+        name if ty.holds(&Type::Reference) => references::select(&name, ty),
+        name if *ty == stored => name,
+        name => name + "::text",
     };
     let columns: Vec<_> = table.columns.iter().zip(stored_columns(table)).map(column).collect();
-    let sql =
-        format!("COPY (SELECT {} FROM {} source) TO STDOUT (FORMAT binary)", columns.join(", "), table_name(table));
+    let sql = format!(
+        "COPY (SELECT {} FROM {} source) TO STDOUT (FORMAT binary)",
+        columns.join(", "),
+        table_name(table)
+    );
     let mut reader = lg_copy::Reader::new(
         copy_options(table, "binary", Direction::From)?,
         &table.name,

@@ -38,7 +38,8 @@ pub async fn connect(url: &Url) -> Result<Client> {
 
 pub async fn all_rows(url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> {
     let (bar, turns) = (progress_bar("Restoring", manifest.summary().rows), RwLock::new(()));
-    let renumbering = Renumbering::new(&manifest.numbers, references::numbers(&mut connect(url).await?).await?);
+    let renumbering =
+        Renumbering::new(&manifest.numbers, references::numbers(&mut connect(url).await?).await?);
     let load = async |file: &DataFile| {
         let loaded = load_file(url, dir, manifest, file, &renumbering, &bar, &turns).await;
         loaded.with_context(|| format!("cannot load {}", file.path))
@@ -68,9 +69,10 @@ async fn load_file(
             columns.iter().zip(batch.columns()).map(|((_, ty), array)| lg_columns::Reader::new(ty, array));
         let readers = readers.collect::<Result<Vec<_>, _>>()?;
         for index in 0..batch.num_rows() {
-            let values = readers.iter().zip(&table.columns).map(|(reader, (_, ty))| {
-                renumbering.apply(infinity::from_file(reader.value(index)?), ty)
-            });
+            let values = readers
+                .iter()
+                .zip(&table.columns)
+                .map(|(reader, (_, ty))| renumbering.apply(infinity::from_file(reader.value(index)?), ty));
             writer.row(&values.collect::<Result<Vec<_>>>()?, &mut lines.text);
             lines.ends.push(lines.text.len());
             if lines.text.len() >= COPY_BYTES || lines.ends.len() == COPY_ROWS {
@@ -120,7 +122,10 @@ impl Sender<'_> {
             };
             match error.state {
                 SqlState::OUT_OF_MEMORY if rows > 1 => self.most_rows = rows / 2,
-                SqlState::OUT_OF_MEMORY | SqlState::INSUFFICIENT_RESOURCES | SqlState::SERIALIZATION_FAILURE | SqlState::DEADLOCK
+                SqlState::OUT_OF_MEMORY
+                | SqlState::INSUFFICIENT_RESOURCES
+                | SqlState::SERIALIZATION_FAILURE
+                | SqlState::DEADLOCK
                     if tries < TRIES =>
                 {
                     tries += 1;

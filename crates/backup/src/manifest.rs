@@ -76,12 +76,6 @@ fn checksum(dir: &Path, path: &str) -> io::Result<String> {
     Ok(format!("{}  {path}", hex::encode(sum.finish())))
 }
 
-/// Whether no release after 0.1.0 can have written this statement.
-fn is_surely_old(statement: &str) -> bool {
-    lg_syntax::parse(statement).is_err()
-        || statement.starts_with("CREATE TABLE ") && lg_syntax::restorable(statement) != statement
-}
-
 impl Manifest {
     /// Completes the backup in `dir`, whose data files are already durable.
     pub fn save(&self, dir: &Path) -> Result<()> {
@@ -131,7 +125,7 @@ impl Manifest {
         let Script { roles, before_rows, after_rows, .. } = &mut self.script;
         let all = roles.iter_mut().map(|(_, create)| create).chain(before_rows).chain(after_rows);
         let all: Vec<_> = all.collect();
-        if self.version == 1 || self.version == 2 && all.iter().any(|own| is_surely_old(own)) {
+        if self.version == 1 || self.version == 2 && all.iter().any(|own| lg_syntax::is_surely_old(own)) {
             all.into_iter().for_each(|statement| *statement = lg_syntax::restorable(statement));
         }
     }

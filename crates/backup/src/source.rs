@@ -61,7 +61,9 @@ impl Source {
         };
         let silence = async {
             loop {
-                if probe().await.is_some() && let Some(again) = probe().await {
+                if probe().await.is_some()
+                    && let Some(again) = probe().await
+                {
                     return again.context("the node has stopped answering");
                 }
             }

@@ -4,16 +4,41 @@ use std::ops::Range;
 
 use lg_types::{Result, SqlState};
 
-use crate::ast::Expr;
-use crate::expression;
+use crate::ast::Span;
 use crate::keyword::{Class, class};
 use crate::lexer::{Kind, Token, tokens};
+use crate::parse::{Parser, loose};
 
 type Edit = (Range<usize>, String);
 
-/// Spells a query, an expression or a statement of version 1 as PostgreSQL would. Text that it cannot mend
+/// Spells an expression of version 1 so that PostgreSQL would read it as 0.1.0 did. Text that it cannot mend
 /// stays as it is, and fails where it is used.
-pub fn modernized<T>(old: &str, parse: fn(&str) -> Result<T>) -> String {
+pub fn modern_expression(old: &str) -> String {
+    modernized(old, |parser| parser.expr())
+}
+
+/// As [`modern_expression`].
+pub fn modern_query(old: &str) -> String {
+    modernized(old, |parser| parser.query())
+}
+
+/// Brackets are added only if today's grammar would group the operators otherwise.
+fn modernized<T: PartialEq>(old: &str, rule: fn(&mut Parser) -> Result<T>) -> String {
+    let text = respelt(old, |text| loose::operations(text, rule));
+    let ends = |span: &Span| [(span.start, "("), (span.end, ")")];
+    let mut brackets =
+        Vec::from_iter(loose::operations(&text, rule).unwrap_or_default().iter().flat_map(ends));
+    brackets.sort_unstable();
+    let mut bracketed = text.clone();
+    brackets.into_iter().rev().for_each(|(at, bracket)| bracketed.insert_str(at, bracket));
+    match Parser::read(&bracketed, rule) {
+        Ok(meant) if Parser::read(&text, rule).ok().as_ref() != Some(&meant) => bracketed,
+        _ => text,
+    }
+}
+
+/// Mends the words that `parse` would reject or misread.
+pub(crate) fn respelt<T>(old: &str, parse: impl Fn(&str) -> Result<T>) -> String {
     // The byte at which it stops making sense, counted from the end, which edits before it do not move.
     let unread = |text: &str| match parse(text) {
         Err(error) if error.state == SqlState::SYNTAX_ERROR => error
@@ -64,14 +89,5 @@ fn remedies(text: &str, fault: usize) -> Vec<Edit> {
             edits.push((range, "substring".into()));
         }
     }
-    let loose = first_comparison(text, &read, fault);
-    edits.extend(loose.map(|range| (range.clone(), format!("({})", &text[range]))));
     edits
-}
-
-/// `a > 0 = true` was read from the left.
-fn first_comparison(text: &str, read: &[Token], fault: usize) -> Option<Range<usize>> {
-    let end = text[fault..].starts_with(['=', '<', '>']).then(|| text[..fault].trim_end().len())?;
-    let mut ranges = read.iter().filter(|token| token.start < end).map(|token| token.start..end);
-    ranges.find(|range| matches!(expression(&text[range.clone()]), Ok(Expr::Operator { left: Some(_), .. })))
 }

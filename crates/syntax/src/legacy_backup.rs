@@ -1,12 +1,20 @@
-//! The statements in a backup of 0.1.0, whose definitions are as [`modernized`] describes.
+//! The statements in a backup of 0.1.0, whose definitions are as [`modern_expression`] describes.
 
 use std::ops::Range;
 
 use lg_types::Result;
 use lg_value::quote_literal;
 
+use crate::legacy::respelt;
 use crate::lexer::tokens;
-use crate::{expression, modernized, query};
+use crate::{expression, modern_expression, modern_query, query};
+
+/// Whether no release after 0.1.0 can have written this statement. Those add defaults and checks afterwards.
+pub fn is_surely_old(statement: &str) -> bool {
+    crate::parse(statement).is_err()
+        || statement.starts_with("CREATE TABLE ")
+            && (!expressions(statement).is_empty() || restorable(statement) != statement)
+}
 
 /// Makes the statement parse, since no definition may keep a table's rows from being restored.
 pub fn restorable(statement: &str) -> String {
@@ -15,15 +23,16 @@ pub fn restorable(statement: &str) -> String {
     if statement.starts_with("CREATE VIEW ") {
         let keyword = tokens(statement).find(|token| &statement[token.start..token.end] == "AS");
         let start = keyword.map_or(0, |token| token.end + 1);
-        let body =
-            mended(&statement[start..], query).unwrap_or_else(|failure| format!("SELECT WHERE {failure}"));
+        let body = mended(&statement[start..], modern_query, query)
+            .unwrap_or_else(|failure| format!("SELECT WHERE {failure}"));
         text = statement[..start].replace(" () AS ", " AS ") + &body;
     } else if statement.starts_with("CREATE TABLE ") {
         for range in expressions(statement).into_iter().rev() {
             // A default has no brackets, which `AT TIME ZONE` or `AND` needs.
             let needs_brackets =
                 |own: &String| crate::parse(&format!("CREATE TABLE t (c int DEFAULT {own})")).is_err();
-            let own = mended(&statement[range.clone()], expression).unwrap_or_else(|failure| failure);
+            let own = mended(&statement[range.clone()], modern_expression, expression)
+                .unwrap_or_else(|failure| failure);
             let is_default = statement[..range.start].ends_with("DEFAULT ");
             text.replace_range(
                 range,
@@ -32,7 +41,7 @@ pub fn restorable(statement: &str) -> String {
         }
     }
     // A column may have a name that is now reserved.
-    modernized(&text, crate::parse)
+    respelt(&text, crate::parse)
 }
 
 /// A column of `bpchar[]` was written as `character[]`, whose items have the length 1.
@@ -50,8 +59,12 @@ fn with_unlimited_chars(statement: &str) -> String {
 }
 
 /// Text that parses, or else a condition that fails and shows it.
-fn mended<T>(written: &str, parse: fn(&str) -> Result<T>) -> Result<String, String> {
-    let text = modernized(written, parse);
+fn mended<T>(
+    written: &str,
+    modern: fn(&str) -> String,
+    parse: fn(&str) -> Result<T>,
+) -> Result<String, String> {
+    let text = modern(written);
     match parse(&text) {
         Ok(_) => Ok(text),
         Err(cause) => Err(format!(

@@ -1,6 +1,6 @@
 //! What the oracle cannot judge: scripts, limits, the words of errors, and older definitions.
 
-use lg_syntax::{expression, modernized, parse, query, statements};
+use lg_syntax::{modern_expression, modern_query, parse, statements};
 use lg_types::SqlState;
 use proptest::prelude::*;
 
@@ -96,15 +96,19 @@ fn definitions_of_version_1_are_spelled_as_postgresql_would() {
     for (old, new) in [
         ("kg > 0", "kg > 0"),
         ("Order > 0 AND left > end", r#""order" > 0 AND "left" > "end""#),
-        ("id > 0 AND kg + 1 > 0 = true", "id > 0 AND (kg + 1 > 0) = true"),
+        ("id > 0 AND kg + 1 > 0 = true", "id > 0 AND (((kg + 1) > 0) = true)"),
+        ("~a - 1 < @b + c * 2", "(((~a) - 1) < ((@b) + (c * 2)))"),
+        ("code ~ '^' || prefix", "(code ~ ('^' || prefix))"),
+        ("-a ^ b ^ c", "(-(a ^ b) ^ c)"),
+        ("-a ^ b + ~c * 2", "-a ^ b + ~c * 2"),
         ("SUBSTR(code FROM 2) <> substr(code, 1)", "substring(code FROM 2) <> substr(code, 1)"),
         ("INTERVAL '1' DAYS < INTERVAL '2' WEEK", "INTERVAL '1' DAY < INTERVAL '2 weeks'"),
         ("kg +", "kg +"),
     ] {
-        assert_eq!(modernized(old, expression), new);
+        assert_eq!(modern_expression(old), new);
     }
     assert_eq!(
-        modernized("SELECT limit, desc AS 'It''s', INTERVAL '3' HOURS FROM t WHERE group = 'é'", query),
+        modern_query("SELECT limit, desc AS 'It''s', INTERVAL '3' HOURS FROM t WHERE group = 'é'"),
         r#"SELECT "limit", "desc" AS "It's", INTERVAL '3' HOUR FROM t WHERE "group" = 'é'"#
     );
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lg_catalog::{Object, Part, no_such_relation, type_sql};
 use lg_syntax::ast::{self, Literal, Span, TypeName};
 use lg_types::{Error, Result};
-use lg_value::{Context, Type, Value, quote_literal};
+use lg_value::{Context, Type, Value, Zone, quote_literal};
 
 use super::{Edits, Origin, Resolver, text};
 use crate::syntax::relation_in_text;
@@ -33,6 +33,14 @@ enum Place {
     Cast(TypeName),
     /// The first argument of this function.
     Argument(String),
+}
+
+/// A date or a time, as text.
+enum Reading {
+    /// Every session reads it alike.
+    Fixed(String),
+    /// It depends on the session's zone or clock.
+    AtEachUse(String),
 }
 
 fn quoted_literals(tree: &impl ast::Walk) -> impl Iterator<Item = Quoted> {
@@ -80,10 +88,10 @@ impl Resolver<'_> {
             let mut types = types.remove(&literal.span.start).unwrap_or_default();
             types.dedup();
             let value = match &types[..] {
-                [ty] if is_dated(ty) => match self.fixed_value(&literal.text, ty)? {
-                    Some(value) => value,
-                    None => {
-                        read_the_clock(&literal, ty, edits);
+                [ty] if is_dated(ty) => match self.reading(&literal.text, ty)? {
+                    Reading::Fixed(value) => value,
+                    Reading::AtEachUse(value) => {
+                        read_at_each_use(&literal, &value, ty, edits);
                         continue;
                     }
                 },
@@ -109,21 +117,24 @@ impl Resolver<'_> {
         Ok(())
     }
 
-    /// The value in a form that every session reads alike. `None` is a stored `'now'` or `'today'`.
-    fn fixed_value(self, written: &str, ty: &Type) -> Result<Option<String>> {
+    /// Format 1 read a literal anew at each use, and does not say when or in which zone it was written. So
+    /// it goes on doing that. Later formats hold only fixed ones.
+    fn reading(self, written: &str, ty: &Type) -> Result<Reading> {
+        const DAY_AND_A_HALF: i64 = 36 * 3_600_000_000;
         let plain = Context::default();
-        let value = match self.origin {
-            Origin::Statement(context) => Value::parse(written, ty, &context)?,
-            Origin::Stored => {
-                const DAY_AND_A_HALF: i64 = 36 * 3_600_000_000;
-                let value = Value::parse(written, ty, &plain)?;
-                if value != Value::parse(written, ty, &Context { now: DAY_AND_A_HALF, ..plain })? {
-                    return Ok(None);
-                }
-                value
-            }
-        };
-        Ok(Some(value.to_text(ty, &plain)))
+        let read = |context: Context| Value::parse(written, ty, &context);
+        let value = read(if let Origin::Statement(context) = self.origin { context } else { plain })?;
+        let varies = |context| self.is_stored() && read(context).ok().as_ref() != Some(&value);
+        Ok(if varies(Context { now: DAY_AND_A_HALF, ..plain }) {
+            Reading::AtEachUse(written.into())
+        } else if varies(Context { zone: Zone::Fixed(3600), ..plain }) {
+            // The order of a date's fields was not the session's, so the usual spelling takes its place.
+            let local =
+                if ty.element().is_some() { None } else { Some(value.to_text(&Type::Timestamp, &plain)) };
+            Reading::AtEachUse(local.unwrap_or_else(|| written.into()))
+        } else {
+            Reading::Fixed(value.to_text(ty, &plain))
+        })
     }
 
     /// One text that every session reads, as each of these types, as this one reads `written`.
@@ -162,13 +173,12 @@ impl Resolver<'_> {
     }
 }
 
-/// Format 1 read `'now'` anew at each use, and does not say when it was written. So it goes on doing that.
-fn read_the_clock(literal: &Quoted, ty: &Type, edits: &mut Edits) {
+fn read_at_each_use(literal: &Quoted, value: &str, ty: &Type, edits: &mut Edits) {
     let start = match &literal.place {
         // `date 'today'`
         Place::Cast(ty) if ty.name.span.end > 0 => literal.span.start.min(ty.name.span.start),
         _ => literal.span.start,
     };
-    let spelt = format!("{}::text::{}", quote_literal(&literal.text), type_sql(ty));
+    let spelt = format!("{}::text::{}", quote_literal(value), type_sql(ty));
     edits.replace(Span { start, ..literal.span }, [text(spelt)]);
 }

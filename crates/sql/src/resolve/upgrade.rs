@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lg_catalog::{Access, Catalog, Definition, Identity, Index, Oid, PrimaryKey};
-use lg_syntax::{expression, modernized, query};
+use lg_syntax::{modern_expression, modern_query};
 use lg_types::{Result, TableId};
 use lg_value::{Type, Value};
 use serde::Deserialize;
@@ -77,20 +77,17 @@ impl Format1 {
                 column.default = old
                     .default
                     .as_ref()
-                    .map(|text| resolver.default(&modernized(text, expression), column))
+                    .map(|text| resolver.default(&modern_expression(text), column))
                     .transpose()?;
             }
             for Check { oid, name, condition, columns } in &old.checks {
-                let (name, columns, condition) = (
-                    name.clone(),
-                    columns.clone(),
-                    resolver.check(&modernized(condition, expression), table)?.0,
-                );
+                let (name, columns, condition) =
+                    (name.clone(), columns.clone(), resolver.check(&modern_expression(condition), table)?.0);
                 table.checks.push(lg_catalog::Check { oid: *oid, name, condition, columns });
             }
         }
         for (old, view) in self.views.values().zip(catalog.views.values_mut().map(Arc::make_mut)) {
-            (view.query, view.columns) = resolver.view(&modernized(&old.query, query), &old.columns)?;
+            (view.query, view.columns) = resolver.view(&modern_query(&old.query), &old.columns)?;
         }
         Ok(())
     }
@@ -194,12 +191,16 @@ mod tests {
     }
 
     #[test]
-    fn times_are_fixed_in_utc_but_the_clock_goes_on_moving() {
+    fn times_go_on_following_the_clock_and_the_zone() {
         let columns =
             [("at", Type::TimestampTz, Some("'now'")), ("day", Type::Date, Some("DATE 'today' + 1"))];
-        let catalog = upgraded(&columns, "at > '01/02/2027'", &[]);
+        let catalog = upgraded(&columns, "at > '01/02/2027' AND at < '01/02/2028 00:00Z'", &[]);
         assert_eq!(defaults(&catalog), ["'now'::text::timestamp with time zone", "'today'::text::date + 1"]);
-        assert_eq!(check(&catalog), "at > '2027-01-02 00:00:00+00'::timestamp with time zone");
+        assert_eq!(
+            check(&catalog),
+            "at > '2027-01-02 00:00:00'::text::timestamp with time zone \
+ AND at < '2028-01-02 00:00:00+00'::timestamp with time zone"
+        );
     }
 
     #[test]

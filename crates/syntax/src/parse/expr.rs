@@ -10,7 +10,7 @@ use crate::lexer::Kind;
 
 /// How tightly an operator binds. An operand is read up to an operator that binds no tighter than its own.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Level {
+pub(super) enum Level {
     /// In a select list, where a word such as `AT` may be the alias.
     Output,
     Whole,
@@ -34,7 +34,7 @@ enum Level {
 
 /// Where `AND`, `IN` or `NOT NULL` may come after an expression, it can have few operators that are words.
 #[derive(Clone, Copy, PartialEq)]
-enum Words {
+pub(super) enum Words {
     All,
     Few,
 }
@@ -73,7 +73,7 @@ impl Parser<'_> {
 
     /// The rest of an expression whose first operand has been read.
     pub(super) fn expr_from(&mut self, first: Expr) -> Result<Expr> {
-        self.chain(first, Level::Whole, Words::All)
+        self.chain(first, None, Level::Whole, Words::All)
     }
 
     /// What comes next starts an expression, but is no operand.
@@ -85,10 +85,14 @@ impl Parser<'_> {
         self.infix(Words::All).is_some() && !self.sees_last_word()
     }
 
-    fn above(&mut self, floor: Level, words: Words) -> Result<Expr> {
+    pub(super) fn above(&mut self, floor: Level, words: Words) -> Result<Expr> {
         self.nested(|parser| {
-            let first = if parser.sees_prefix() { parser.prefixed(words)? } else { parser.operand()? };
-            parser.chain(first, floor, words)
+            let start = parser.at;
+            let first = match parser.sees_prefix() {
+                true => parser.prefixed(words).inspect(|_| parser.note_operation(start))?,
+                false => parser.operand()?,
+            };
+            parser.chain(first, Some(start), floor, words)
         })
     }
 
@@ -99,6 +103,7 @@ impl Parser<'_> {
                 negated_if(true, self.above(Level::Not, words)?)
             }
             "default" if words == Words::All && self.eat("default") => Expr::Default,
+            "+" | "-" | "~" | "@" | "|/" | "||/" if self.loose.is_some() => self.loose_prefixed(words)?,
             "+" | "-" => match (self.symbol()?, self.above(Level::Sign, words)?) {
                 (sign, Expr::Literal(Literal::Number(digits), _)) if sign == "-" => {
                     let digits = digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), String::from);
@@ -117,6 +122,7 @@ impl Parser<'_> {
     fn infix(&self, words: Words) -> Option<Level> {
         let second = self.ahead(1).text;
         Some(match (self.kind(), self.peek()) {
+            _ if let Some(level) = self.loose_infix() => level,
             (Kind::Operator, symbol) => symbol_level(symbol),
             (_, "::") => Level::Cast,
             (_, "operator") => Level::Other,
@@ -143,9 +149,13 @@ impl Parser<'_> {
             && (self.ahead(1).text == "," || self.ends_list(1))
     }
 
-    fn chain(&mut self, mut left: Expr, floor: Level, words: Words) -> Result<Expr> {
+    /// `left` begins at the token `start`.
+    fn chain(&mut self, mut left: Expr, start: Option<usize>, floor: Level, words: Words) -> Result<Expr> {
         while let Some(level) = self.infix(words) {
-            if level == floor && matches!(level, Level::Is | Level::Comparison | Level::Membership) {
+            if level == floor
+                && matches!(level, Level::Is | Level::Comparison | Level::Membership)
+                && self.loose.is_none()
+            {
                 // `a < b < c` means nothing.
                 return Err(self.unexpected());
             } else if level <= floor || floor == Level::Output && self.sees_last_word() {
@@ -153,6 +163,9 @@ impl Parser<'_> {
             }
             left = self.apply(left, level, words)?;
             self.grow(1)?;
+            if let Some(start) = start.filter(|_| level > Level::And && level < Level::Cast) {
+                self.note_operation(start);
+            }
         }
         // In `substring(NOT a SIMILAR b ..)`, the word can only begin a `SIMILAR TO` under the `NOT`.
         let is_under_operator = (Level::Or..=Level::Membership).contains(&floor) && words == Words::All;
@@ -174,7 +187,7 @@ impl Parser<'_> {
                 if level == Level::Or { Expr::Or(parts) } else { Expr::And(parts) }
             }
             Level::Is => self.test(Box::new(left), words)?,
-            Level::Membership => self.membership(left)?,
+            Level::Membership if self.peek() != "operator" => self.membership(left)?,
             Level::Zone => {
                 self.refuse_any("", &["at local"])?;
                 self.expect("at time zone")?;

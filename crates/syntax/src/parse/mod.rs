@@ -7,6 +7,7 @@ mod copy;
 mod create;
 mod expr;
 mod from;
+pub mod loose;
 mod operand;
 mod query;
 mod role;
@@ -61,6 +62,8 @@ pub struct Parser<'a> {
     /// How many nodes lie around the one being read, and how many levels lie under it so far.
     depth: usize,
     height: usize,
+    /// The operations so far, if the text is of 0.1.0.
+    loose: Option<Vec<Span>>,
 }
 
 fn tokens(folded: &str) -> Result<Vec<Token<'_>>> {
@@ -128,8 +131,15 @@ impl<'a> Parser<'a> {
     /// Reads all of `text` by one `rule`.
     pub fn read<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
         let folded = text.to_ascii_lowercase();
-        let mut parser =
-            Parser { text, tokens: tokens(&folded)?, at: 0, farthest: Cell::new(0), depth: 0, height: 0 };
+        let mut parser = Parser {
+            text,
+            tokens: tokens(&folded)?,
+            at: 0,
+            farthest: Cell::new(0),
+            depth: 0,
+            height: 0,
+            loose: None,
+        };
         let node = rule(&mut parser)?;
         if parser.at_end() { Ok(node) } else { Err(parser.unexpected()) }
     }
