@@ -23,8 +23,9 @@ use parquet::file::properties::WriterProperties;
 use crate::manifest::{DataFile, Manifest, VERSION, create_private};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
+use crate::tokens::Moment;
 use crate::{
-    Summary, copy_options, infinity, progress_bar, references, state_of, stored_columns, table_name, tokens,
+    Summary, copy_options, infinity, progress_bar, references, state_of, stored_columns, table_name,
 };
 
 /// Rows are converted once this much of the stream has arrived.
@@ -114,15 +115,14 @@ async fn write_snapshot(
     client.run("COMMIT").await?;
     bar.finish_and_clear();
     // By now the node has heard from every tablet's owner.
-    let clock = client.run("SELECT leasegrid_clock(0)").await?.only_row()?.get(0)?;
-    let [taken, taken_on_node] = tokens::dates(&mut client).await?;
+    let moment = Moment::now(&mut client).await?;
+    let first = Some(moment.first(&mut client).await?);
     let cluster = Some(source.cluster.clone());
     Ok(Manifest {
         version: VERSION,
         cluster,
-        clock,
-        taken,
-        taken_on_node,
+        moment,
+        first,
         script,
         sequence_values,
         sequence_restarts,

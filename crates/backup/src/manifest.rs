@@ -12,6 +12,7 @@ use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 
 use crate::references::Numbers;
+use crate::tokens::Moment;
 use crate::{Summary, progress_bar};
 
 pub const VERSION: u32 = 3;
@@ -24,14 +25,10 @@ pub struct Manifest {
     pub version: u32,
     /// The id of the cluster that it came from, if that is known.
     pub cluster: Option<String>,
-    /// Above every token that was issued before the snapshot.
-    pub clock: i64,
-    /// When `clock` was read, in seconds since 1970. Zero if that is unknown.
-    #[serde(default)]
-    pub taken: u64,
-    /// The same, by the date of the node.
-    #[serde(default)]
-    pub taken_on_node: u64,
+    #[serde(flatten)]
+    pub moment: Moment,
+    /// That of the cluster's first backup since its last restore.
+    pub first: Option<Moment>,
     pub script: Script,
     /// The last value of each of the script's sequences, if it has given any.
     pub sequence_values: Vec<Option<i64>>,

@@ -40,11 +40,8 @@ async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Clien
     }
     let in_place = manifest.cluster == Some(cluster_id(&mut client).await?);
     if tokens == Tokens::Rise {
-        let age = tokens::age([manifest.taken, manifest.taken_on_node], tokens::dates(&mut client).await?);
         // Also in the backup's own cluster, which may be on old disks, or have been stood in for by another.
-        let floor = tokens::floor(manifest.clock, age)?;
-        // Each tablet's owner hears of this reading when the table is created, and issues only higher tokens.
-        client.run(&format!("SELECT leasegrid_clock({floor})")).await?;
+        tokens::leap(&mut client, manifest.moment, manifest.first).await?;
     }
     if !in_place {
         client.run("SELECT leasegrid_forget_aborts()").await?;

@@ -43,6 +43,7 @@ pub enum Call {
     Clock,
     ClusterId,
     ForgetAborts,
+    FirstBackup,
     RowId,
     TransactionId,
     TransactionIdIfAssigned,
@@ -136,6 +137,7 @@ impl Session {
                 self.set(name, value.as_str(), *local == Value::Bool(true))?;
                 self.facts().tell(Call::Setting, &request.args[..1])
             }
+            (Call::FirstBackup, [note]) => self.first_backup(note.as_str()).await,
             (_, args) if args.iter().any(Value::is_null) => Ok(Value::Null),
             (Call::NextValue, [Value::Text(name)]) => self.next_value(name, rows_left).await.map(Value::Int),
             (Call::CurrentValue | Call::LastValue, name) => {

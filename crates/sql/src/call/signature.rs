@@ -67,7 +67,7 @@ const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
 
 /// A function's position here is its number in a plan.
-static FUNCTIONS: [Signature; 40] = [
+static FUNCTIONS: [Signature; 41] = [
     function("", Call::RowId, &[], Type::Int8),
     acquiring("lease_acquire", Call::Acquire, with_terms!("key")),
     acquiring("lease_try_acquire", Call::TryAcquire, with_terms!("key")),
@@ -96,6 +96,7 @@ static FUNCTIONS: [Signature; 40] = [
     function("leasegrid_sequence_next", Call::SequenceNext, &[TEXT], Type::Int8),
     function("leasegrid_clock", Call::Clock, &[INT], Type::Int8),
     function("leasegrid_cluster_id", Call::ClusterId, &[], Type::Text),
+    function("leasegrid_first_backup", Call::FirstBackup, &[TEXT], Type::Text),
     function("leasegrid_forget_aborts", Call::ForgetAborts, &[], Type::Void),
     function("pg_current_xact_id", Call::TransactionId, &[], Type::Int8),
     function("txid_current", Call::TransactionId, &[], Type::Int8),
