@@ -73,12 +73,41 @@ def test_hard_values_come_back(shared, empty, tmp_path):
     assert contents() == before
 
 
-def test_a_column_of_relations_comes_back_as_their_names(shared, empty, tmp_path):
-    empty.execute("CREATE TABLE seen AS SELECT 'pg_class'::regclass AS one, ARRAY['pg_type'::regclass] AS many")
+def test_times_that_older_releases_stored_past_the_calendar_come_back(shared, empty, tmp_path):
+    row = ("4714-11-23 BC", "4714-11-23 19:03:58 BC", '{"5000-01-01 00:00:00 BC",NULL,infinity}')
+    empty.execute("CREATE TABLE early (day date, at timestamp, many timestamp[])")
+    with pytest.raises(psycopg.errors.DatetimeFieldOverflow), empty.cursor().copy("COPY early FROM STDIN") as copy:
+        copy.write_row(row)
+    with empty.transaction():
+        empty.execute("SET LOCAL leasegrid.restoring = on")
+        with empty.cursor().copy("COPY early FROM STDIN") as copy:
+            copy.write_row(row)
     shared.command("backup", tmp_path)
-    empty.execute("DROP TABLE seen")
+    empty.execute("DROP TABLE early")
     shared.command("restore", tmp_path)
-    assert empty.execute("SELECT * FROM seen").fetchall() == [("pg_class", ["pg_type"])]
+    assert empty.execute("SELECT day::text, at::text, many::text FROM early").fetchall() == [row]
+
+
+def test_references_come_back_to_the_same_objects(shared, empty, tmp_path):
+    """A table, a role and a type share a name, and one table is gone."""
+    empty.execute("CREATE TABLE uuid (); CREATE TABLE gone (); CREATE ROLE uuid")
+    empty.execute("""CREATE TABLE seen AS SELECT 'uuid'::regclass AS one, 'uuid'::regrole AS who, 'uuid'::regtype AS ty,
+        'gone'::regclass AS gone, ARRAY['pg_type'::regclass, NULL, 'uuid'::regclass] AS many""")
+    empty.execute("INSERT INTO seen DEFAULT VALUES; DROP TABLE gone")
+
+    def contents():
+        found = empty.execute("SELECT * FROM seen ORDER BY one::text")
+        same = "one = 'uuid'::regclass, who = 'uuid'::regrole, ty = 'uuid'::regtype, many[3] = one"
+        same = empty.execute(f"SELECT {same} FROM seen WHERE one IS NOT NULL").fetchall()
+        return [column.type_code for column in found.description], found.fetchall(), same
+
+    before = contents()
+    assert before[2] == [(True,) * 4]
+    shared.command("backup", tmp_path)
+    empty.execute("DROP TABLE seen, uuid; DROP ROLE uuid")
+    shared.command("restore", tmp_path)
+    assert contents() == before
+    empty.execute("DROP ROLE uuid")
 
 
 def test_each_sequence_goes_on_where_it_stood(shared, empty, tmp_path):
@@ -202,3 +231,23 @@ def test_a_backup_outlives_its_node(own_cluster, tmp_path, fault):
     assert duckdb.sql(f"SELECT count(DISTINCT g), count(*) FROM '{tmp_path}/large/*.parquet'").fetchall() == [
         (60000, 60000)
     ]
+
+
+def test_a_restore_waits_for_a_lease_but_not_for_a_frozen_node(own_cluster, tmp_path):
+    with connect(own_cluster) as db:
+        db.execute("CREATE TABLE t (id int)")
+        own_cluster.command("backup", tmp_path)
+        db.execute("DROP TABLE t")
+        db.execute("BEGIN; CREATE TABLE in_the_way ()")
+        command = [PROGRAM, "restore", "--url", own_cluster.urls[1], tmp_path]
+        node = int(Path(own_cluster.dir, "run/node-2.pid").read_text())
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as restore:
+            try:
+                with pytest.raises(subprocess.TimeoutExpired):
+                    restore.wait(10)
+                os.kill(node, signal.SIGSTOP)
+                assert restore.wait(TIMEOUT) == 1
+                assert "no answer" in restore.stderr.read()
+            finally:
+                restore.kill()
+                os.kill(node, signal.SIGKILL)
