@@ -1,9 +1,10 @@
-"""A node hears of a leap, draws ids for rows without a key, and dies with the only node that saw them. Its next run
+"""A node hears of a leap, draws ids for rows without a key, and dies while the only node that saw them is paused. Its next run
 starts below those ids. If it then draws the same ones, its insert fails as a duplicate. That takes a match to the
-microsecond, so `leasegrid_clock` stands in for the leap, in both runs. In the control the tablet's owner lives."""
+microsecond, so `leasegrid_clock` stands in for the leap, in both runs. In the control the tablet's owner is not paused."""
 
 import asyncio
 import os
+import signal
 import sys
 
 from lib import ask, cluster, connect, verdict
@@ -23,14 +24,15 @@ async def main():
             leap = int(await conn.one("SELECT leasegrid_clock(0)")) + MINUTE
             insert = f"SELECT leasegrid_clock({leap}); INSERT INTO {table} SELECT generate_series(1, 100)"
             await conn.q(insert)
-            c.kill(node, *[] if CONTROL else [owner])
+            c.signal(owner, signal.SIGCONT if CONTROL else signal.SIGSTOP)
+            c.kill(node)
             c.start(node)
             if "23505" in (got := await ask(c, node, insert)):
                 break
-            c.start(owner)
+            c.signal(owner, signal.SIGCONT)
             assert not (problems := c.wait_healthy(60)), problems
             assert await ask(c, 1, f"DROP TABLE {table}") == []
-        return verdict("the insert is saved", got or "that", "23505" not in got)
+        return verdict("the insert is saved", got if "23505" in got else "that", "23505" not in got)
 
 
 sys.exit(asyncio.run(main()))
