@@ -47,7 +47,7 @@ pub(crate) fn respelt<T>(old: &str, parse: impl Fn(&str) -> Result<T>) -> String
         _ => None::<usize>,
     };
     let edited = |text: &str, (range, new): &Edit| [&text[..range.start], new, &text[range.end..]].concat();
-    let mut text = interval_units(old).iter().rev().fold(old.to_owned(), |text, edit| edited(&text, edit));
+    let mut text = misreadings(old).iter().rev().fold(old.to_owned(), |text, edit| edited(&text, edit));
     while let Some(rest) = unread(&text) {
         let attempts = remedies(&text, text.len() - rest).into_iter().map(|edit| edited(&text, &edit));
         let best = attempts.map(|attempt| (unread(&attempt), attempt)).min_by_key(|(left, _)| *left);
@@ -59,18 +59,54 @@ pub(crate) fn respelt<T>(old: &str, parse: impl Fn(&str) -> Result<T>) -> String
     text
 }
 
-/// In `INTERVAL '2' DAYS`, the unit would pass for an alias.
-fn interval_units(text: &str) -> Vec<Edit> {
-    let of = |token: &Token| &text[token.start..token.end];
-    let edit = |[keyword, count, unit]: &[Token; 3]| match of(unit) {
-        _ if of(keyword) != "INTERVAL" || count.kind != Kind::PlainString => None,
-        "WEEK" | "WEEKS" => Some((count.end - 1..unit.end, " weeks'".into())),
-        "YEARS" | "MONTHS" | "DAYS" | "HOURS" | "MINUTES" | "SECONDS" => {
-            Some((unit.end - 1..unit.end, String::new()))
+/// Edits, in order, for what today's grammar could take for something else.
+fn misreadings(text: &str) -> Vec<Edit> {
+    let all = Vec::from_iter(tokens(text));
+    let words = Vec::from_iter(all.iter().map(|token| &text[token.start..token.end]));
+    let edit = |at: usize| {
+        let through = |last: usize, new: &str| Some((all[at].start..all[at + last].end, new.to_owned()));
+        let is_string = all.get(at + 1).is_some_and(|next| next.kind == Kind::PlainString);
+        match words[at..] {
+            ["INTERVAL", count, unit, ..] if is_string && let Some(new) = interval(count, unit) => {
+                through(2, &new)
+            }
+            // `'1:2'` was read as for any other unit.
+            ["MINUTE", "TO", "SECOND", ..] => through(2, "SECOND"),
+            ["CHAR" | "CHARACTER", ..] if is_string => through(0, "CHAR(1)"),
+            ["N", ..] if is_string && all[at].end == all[at + 1].start => through(0, ""),
+            // It had no effect, and could follow any type.
+            ["COLLATE", _, ".", _, ..] => through(3, ""),
+            ["COLLATE", _, ..] => through(1, ""),
+            // Prefixes were printed without spaces, and other operators with them.
+            [symbols, _, ..]
+                if all[at].kind == Kind::Operator && !text[all[at].end..].starts_with([' ', ')']) =>
+            {
+                through(0, &Vec::from_iter(symbols.split_inclusive(['@', '~', '+', '-', '/'])).join(" "))
+            }
+            _ => None,
         }
-        _ => None,
     };
-    Vec::from_iter(tokens(text)).array_windows().filter_map(edit).collect()
+    (0..all.len()).filter_map(edit).collect()
+}
+
+/// In `INTERVAL '2' DAYS`, the unit would pass for an alias.
+fn interval(count: &str, unit: &str) -> Option<String> {
+    let (number, one) =
+        (count.trim_matches('\''), unit.strip_suffix('S').unwrap_or(unit).to_ascii_lowercase());
+    let is_number = number.trim().parse::<f64>().is_ok();
+    let whole = if is_number { format!("'{number} {one}s'") } else { count.into() };
+    Some(match one.as_str() {
+        _ if unit.bytes().any(|letter| letter.is_ascii_lowercase()) => return None,
+        "year" | "month" | "day" | "hour" | "minute" | "second" => {
+            format!("INTERVAL {count} {}", unit.strip_suffix('S')?)
+        }
+        "week" => format!("INTERVAL {whole}"),
+        "quarter" if is_number => format!("date_trunc('quarter', INTERVAL '3 months' * {number})"),
+        "microsecond" | "millisecond" | "quarter" | "decade" | "century" | "millennium" => {
+            format!("date_trunc('{one}', INTERVAL {})", whole.replace("centurys", "centuries"))
+        }
+        _ => return None,
+    })
 }
 
 /// Edits that may cure the mistake at the byte `fault`.
@@ -87,7 +123,21 @@ fn remedies(text: &str, fault: usize) -> Vec<Edit> {
             edits.push((range, format!("\"{alias}\"")));
         } else if word == "substr" {
             edits.push((range, "substring".into()));
+        } else if lg_value::Type::from_name(&word).is_some()
+            && text[token.end..].trim_start().starts_with('(')
+        {
+            // A cast that is spelt as a call.
+            edits.push((range, format!("\"{word}\"")));
         }
+    }
+    // `[1]` was an array, and any operand could take a subscript without brackets around it.
+    if text[fault..].starts_with('[') {
+        edits.push((fault..fault, " ARRAY".into()));
+        let mut operands = read.iter().rev().map(|token| token.start..fault);
+        let is_operand = |range: &Range<usize>| {
+            !text[range.start..].starts_with('(') && crate::expression(&text[range.clone()]).is_ok()
+        };
+        edits.extend(operands.find(is_operand).map(|range| (range.clone(), format!("({})", &text[range]))));
     }
     edits
 }

@@ -34,7 +34,7 @@ pub(super) enum Level {
 
 /// Where `AND`, `IN` or `NOT NULL` may come after an expression, it can have few operators that are words.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Words {
+enum Words {
     All,
     Few,
 }
@@ -85,7 +85,7 @@ impl Parser<'_> {
         self.infix(Words::All).is_some() && !self.sees_last_word()
     }
 
-    pub(super) fn above(&mut self, floor: Level, words: Words) -> Result<Expr> {
+    fn above(&mut self, floor: Level, words: Words) -> Result<Expr> {
         self.nested(|parser| {
             let start = parser.at;
             let first = match parser.sees_prefix() {
@@ -103,7 +103,9 @@ impl Parser<'_> {
                 negated_if(true, self.above(Level::Not, words)?)
             }
             "default" if words == Words::All && self.eat("default") => Expr::Default,
-            "+" | "-" | "~" | "@" | "|/" | "||/" if self.loose.is_some() => self.loose_prefixed(words)?,
+            "~" | "@" | "|/" | "||/" if self.loose.is_some() => {
+                operator(None, self.symbol()?, self.above(Level::Sum, words)?)
+            }
             "+" | "-" => match (self.symbol()?, self.above(Level::Sign, words)?) {
                 (sign, Expr::Literal(Literal::Number(digits), _)) if sign == "-" => {
                     let digits = digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), String::from);

@@ -3,8 +3,8 @@
 use lg_types::Result;
 
 use super::Parser;
-use super::expr::{Level, Words};
-use crate::ast::{Expr, Span};
+use super::expr::Level;
+use crate::ast::Span;
 
 /// Reads `text` as 0.1.0 did, and gives the stretch of each operator that has no brackets around it.
 pub fn operations<T>(text: &str, rule: fn(&mut Parser) -> Result<T>) -> Result<Vec<Span>> {
@@ -31,19 +31,5 @@ impl Parser<'_> {
             "operator" => Some(Level::Membership),
             _ => None,
         }
-    }
-
-    /// Passes a prefix and its operand. Only their extent counts, so it gives just a part of their tree.
-    pub(super) fn loose_prefixed(&mut self, words: Words) -> Result<Expr> {
-        let (is_sign, first) = (matches!(self.take(), "+" | "-"), self.at);
-        let operand = self.above(if is_sign { Level::Power } else { Level::Sum }, words)?;
-        // A sign applied to all but the last power of a chain.
-        while is_sign && self.eat("^") {
-            self.above(Level::Power, words)?;
-            if self.sees("^") {
-                self.note_operation(first);
-            }
-        }
-        Ok(operand)
     }
 }
