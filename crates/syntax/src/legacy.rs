@@ -6,7 +6,7 @@ use lg_types::{Result, SqlState};
 
 use crate::ast::Span;
 use crate::keyword::{Class, class};
-use crate::lexer::{Kind, Token, tokens};
+use crate::lexer::{Kind, tokens};
 use crate::parse::{Parser, loose};
 
 type Edit = (Range<usize>, String);
