@@ -25,8 +25,9 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(200);
 /// Long enough for takeovers to end or to find that they cannot.
 const SETTLE_WITHIN: Duration = Duration::from_secs(20);
-/// More than the clock of a node that is gone can have been ahead of all others.
-const CLOCK_SLACK: Duration = Duration::from_secs(10);
+/// More than the clock of a node that is gone can have been ahead of all others: a takeover from slow
+/// disks leaps by up to a minute. A restore's margin must cover several of these.
+const CLOCK_SLACK: Duration = Duration::from_secs(300);
 
 #[derive(Debug, PartialEq)]
 pub enum AdminError {

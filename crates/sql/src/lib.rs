@@ -12,6 +12,7 @@ mod call;
 mod connection;
 mod ddl;
 mod heavy;
+mod last_run;
 mod program;
 mod resolve;
 mod run;

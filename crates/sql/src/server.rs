@@ -23,6 +23,7 @@ use crate::ADMIN;
 use crate::activity::{Sender, Sessions, Signal};
 use crate::connection::Connection;
 use crate::heavy::Venue;
+use crate::last_run::LastRun;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::store::Store;
@@ -69,6 +70,7 @@ pub struct Node {
     pub sessions: Sessions,
     /// For sessions and logins together.
     max_sockets: usize,
+    last_run: LastRun,
     tls: Tls,
     admin_password: String,
     admin_verifier: OnceCell<String>,
@@ -98,6 +100,7 @@ pub fn start(config: Config) -> Server {
         store,
         sessions,
         max_sockets,
+        last_run: LastRun::just_ended(),
         tls,
         admin_password,
         admin_verifier,
@@ -235,6 +238,7 @@ async fn admit(node: &Arc<Node>, venue: Venue, login: &mut Login, address: Socke
         ));
     }
     let name = named("user").ok_or_else(|| error!(INVALID_AUTHORIZATION, "no user name was given"))?;
+    Box::pin(node.last_run.pass(node)).await;
     node.store.mark_in_use();
     if name != ADMIN {
         node.store.try_refresh().await?;

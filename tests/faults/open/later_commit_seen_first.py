@@ -51,7 +51,9 @@ async def main():
             c.start(busy)
             first, second, other = [await connect(c, node) for node in (busy, busy if CONTROL else quiet, busy)]
             writes = [(first, "UPDATE a SET n = n + 1 WHERE id = 1"), (second, "UPDATE b SET n = n + 1 WHERE id = 1")]
-            loads = [asyncio.create_task(repeat(*steps)) for steps in (writes, [(other, "SELECT n FROM a WHERE id = 1")])]
+            loads = [
+                asyncio.create_task(repeat(*steps)) for steps in (writes, [(other, "SELECT n FROM a WHERE id = 1")])
+            ]
             reader = await connect(c, reading)
             loads.append(asyncio.create_task(stall(c, reading)))
             seen = await read(reader, 3)

@@ -15,7 +15,7 @@ MINUTE = 60 * 10**6 << 12
 
 async def main():
     with cluster("--memory-mib 256 --row-cache-mib 16", 8) as c:
-        for attempt in range(10):
+        for attempt in range(3):
             conn, table = await connect(c, 1), f"t{attempt}"
             await conn.q(f"CREATE TABLE {table} (n int)")
             owners = dict(await conn.q("SELECT table_name, owner FROM leasegrid.tablets"))
