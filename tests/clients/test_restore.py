@@ -12,7 +12,7 @@ from pathlib import Path
 import duckdb
 import psycopg
 import pytest
-from conftest import PROGRAM, ROOT, new_cluster
+from conftest import PROGRAM, ROOT, new_cluster, run
 
 # A column's type, and values that text, JSON's parser or a limit could spoil.
 HARD = {
@@ -108,6 +108,19 @@ def test_references_come_back_to_the_same_objects(shared, empty, tmp_path):
     shared.command("restore", tmp_path)
     assert contents() == before
     empty.execute("DROP ROLE uuid")
+
+
+def test_blanked_rows_do_not_keep_the_others_out(shared, empty, tmp_path):
+    """No release can be made to blank a row on demand, so the table gets its key in the manifest."""
+    empty.execute("CREATE TABLE hit AS SELECT nullif(g, 2) AS id FROM generate_series(1, 3) g")
+    shared.command("backup", tmp_path)
+    empty.execute("DROP TABLE hit")
+    manifest = tmp_path / "manifest.json"
+    manifest.write_text(manifest.read_text().replace("hit (id integer)", "hit (id integer PRIMARY KEY)"))
+    (tmp_path / "SHA256SUMS").write_text(run("sha256sum", "manifest.json", "hit/00000.parquet", cwd=tmp_path))
+    said = run(PROGRAM, "restore", "--url", shared.urls[0], tmp_path, stderr=subprocess.STDOUT)
+    assert "1 damaged rows of hit/00000.parquet are left out" in said
+    assert empty.execute("SELECT id FROM hit ORDER BY 1").fetchall() == [(1,), (3,)]
 
 
 def test_each_sequence_goes_on_where_it_stood(shared, empty, tmp_path):

@@ -10,7 +10,9 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use lg_client::{Client, Url};
 use lg_copy::Direction;
+use lg_reflect::TableColumns;
 use lg_types::SqlState;
+use lg_value::quote_literal;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tokio::sync::RwLock;
 
@@ -62,7 +64,8 @@ async fn load_file(
     let (columns, sql) = (stored_columns(table), format!("COPY {} FROM STDIN", table_name(table)));
     let writer = lg_copy::Writer::new(copy_options(table, "text", Direction::To)?, Default::default());
     let mut sender = Sender { client: connect(url).await?, sql, turns, most_rows: COPY_ROWS, loaded: 0 };
-    let mut lines = Lines::default();
+    let (required, mut lines, mut blanked) =
+        (not_null(&mut sender.client, table).await?, Lines::default(), 0);
     for batch in ParquetRecordBatchReaderBuilder::try_new(File::open(dir.join(&file.path))?)?.build()? {
         let batch = batch?;
         let readers =
@@ -73,7 +76,13 @@ async fn load_file(
                 .iter()
                 .zip(&table.columns)
                 .map(|(reader, (_, ty))| renumbering.apply(infinity::from_file(reader.value(index)?), ty));
-            writer.row(&values.collect::<Result<Vec<_>>>()?, &mut lines.text);
+            let values = values.collect::<Result<Vec<_>>>()?;
+            // An `accept-loss` of 0.2.0 could blank rows. They must not keep the others from being restored.
+            if values.iter().zip(&required).any(|(value, required)| *required && value.is_null()) {
+                blanked += 1;
+                continue;
+            }
+            writer.row(&values, &mut lines.text);
             lines.ends.push(lines.text.len());
             if lines.text.len() >= COPY_BYTES || lines.ends.len() == COPY_ROWS {
                 sender.send(std::mem::take(&mut lines)).await?;
@@ -83,8 +92,24 @@ async fn load_file(
         bar.inc(batch.num_rows() as u64);
     }
     sender.send(lines).await?;
-    ensure!(sender.loaded == file.rows, "{} of its {} rows were loaded", sender.loaded, file.rows);
+    if blanked > 0 {
+        eprintln!(
+            "{blanked} damaged rows of {} are left out: they have NULL in a NOT NULL column.",
+            file.path
+        );
+    }
+    ensure!(sender.loaded + blanked == file.rows, "{} of its {} rows were loaded", sender.loaded, file.rows);
     Ok(())
+}
+
+/// For each column, whether it is `NOT NULL`.
+async fn not_null(client: &mut Client, table: &TableColumns) -> Result<Vec<bool>> {
+    let name = quote_literal(&table_name(table));
+    let sql = format!(
+        "SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = {name}::regclass AND attnotnull"
+    );
+    let found = client.run(&sql).await?.rows;
+    Ok(table.columns.iter().map(|(name, _)| found.iter().any(|row| row.text(0) == Some(name))).collect())
 }
 
 #[derive(Default)]

@@ -96,7 +96,7 @@ fn definitions_of_version_1_are_spelled_as_postgresql_would() {
     for (old, new) in [
         ("kg > 0", "kg > 0"),
         ("Order > 0 AND left > end", r#""order" > 0 AND "left" > "end""#),
-        ("id > 0 AND kg + 1 > 0 = true", "id > 0 AND (((kg + 1) > 0) = true)"),
+        ("id > 0 AND kg + 1 > 0 = true", "(id > 0) AND (((kg + 1) > 0) = true)"),
         ("~a - 1 < @b + c * 2", "(((~a) - 1) < ((@b) + (c * 2)))"),
         ("code ~ '^' || prefix", "(code ~ ('^' || prefix))"),
         ("@~a", "@ ~a"),

@@ -13,7 +13,7 @@ OLD, NEW = os.environ["LEASEGRID_OLD"], harness.BIN
 VALUES = [
     "a + 1",
     "~a - 1",
-    "@ -a + 1",
+    "@ a - 5",
     "@ ~a",
     "s ~ '^' || 'a'",
     "a OPERATOR(pg_catalog.+) 1 | 8",
