@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use anyhow::Result;
 use lg_client::Client;
 use lg_reflect::Script;
-use lg_types::error;
-use lg_value::quote_identifier;
+use lg_types::{SqlState, error};
+use lg_value::{quote_identifier, quote_literal};
 
 use crate::definitions;
 
@@ -17,6 +17,17 @@ pub struct Snapshot {
     /// For each of the script's sequences, as the manifest has them.
     pub sequence_values: Vec<Option<i64>>,
     pub sequence_restarts: Vec<Option<i64>>,
+}
+
+/// Each sequence, by its name as SQL writes it.
+type Sequences = HashMap<String, Sequence>;
+
+#[derive(PartialEq)]
+struct Sequence {
+    oid: u32,
+    increment: i64,
+    start: i64,
+    limits: [i64; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -47,18 +58,26 @@ impl Snapshot {
     /// that it fails to read a table which has changed.
     ///
     /// Neither the catalog nor the sequences are read at the snapshot itself. So they are read on both sides of
-    /// it, and `witness` must find the same definitions, and no sequence set back.
+    /// it, and `witness` must find the same definitions, and no sequence set back. Reading many sequences takes
+    /// long, so meanwhile only they need stay as they are.
     pub async fn open(client: &mut Client, witness: &mut Client) -> Result<Snapshot> {
+        let earlier = latest_sequences(witness).await?;
+        let before = positions(witness, &earlier).await?;
         client.run(BEGIN).await?;
-        witness.run(BEGIN).await?;
-        let before = positions(witness).await?;
         // The first statement pins the catalog, and then takes the snapshot.
         let script = definitions(client).await?;
-        witness.run(&format!("COMMIT; {BEGIN}")).await?;
-        let after = positions(witness).await?;
-        let is_steady = definitions(witness).await? == script
-            && before.iter().all(|(name, old)| after.get(name).is_none_or(|new| !new.is_behind(*old)));
+        witness.run(BEGIN).await?;
+        let is_same = definitions(witness).await? == script;
         witness.run("COMMIT").await?;
+        let own = sequences(client).await?;
+        let after = positions(witness, &own).await?;
+        let later = latest_sequences(witness).await?;
+        let is_steady = is_same
+            && script
+                .sequences
+                .iter()
+                .all(|(name, _)| after.contains_key(name) && later.get(name) == own.get(name))
+            && before.iter().all(|(name, old)| after.get(name).is_none_or(|new| !new.is_behind(*old)));
         if !is_steady {
             Err(error!(
                 SERIALIZATION_FAILURE,
@@ -73,16 +92,40 @@ impl Snapshot {
     }
 }
 
-/// Of each sequence, by its name as SQL writes it.
-async fn positions(client: &mut Client) -> Result<HashMap<String, Position>> {
-    let all = "SELECT relname, seqincrement, seqstart,
-            pg_sequence_last_value(quote_ident(relname)), leasegrid_sequence_next(quote_ident(relname))
+async fn sequences(client: &mut Client) -> Result<Sequences> {
+    let all = "SELECT relname, oid, seqincrement, seqstart, seqmin, seqmax
         FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid";
-    let position = |row: &lg_client::Row| {
-        let value = |at| row.text(at).map(str::parse).transpose();
-        let position =
-            Position { increment: row.get(1)?, start: row.get(2)?, last: value(3)?, next: value(4)? };
-        Ok((quote_identifier(&row.get::<String>(0)?), position))
+    let sequence = |row: &lg_client::Row| {
+        let limits = [row.get(4)?, row.get(5)?];
+        let sequence = Sequence { oid: row.get(1)?, increment: row.get(2)?, start: row.get(3)?, limits };
+        Ok((quote_identifier(&row.get::<String>(0)?), sequence))
     };
-    client.run(all).await?.rows.iter().map(position).collect()
+    client.run(all).await?.rows.iter().map(sequence).collect()
+}
+
+/// In a transaction like the backup's, since that begins with the latest catalog.
+async fn latest_sequences(client: &mut Client) -> Result<Sequences> {
+    client.run(BEGIN).await?;
+    let all = sequences(client).await?;
+    client.run("COMMIT").await?;
+    Ok(all)
+}
+
+/// Of those that still exist.
+async fn positions(client: &mut Client, sequences: &Sequences) -> Result<HashMap<String, Position>> {
+    let mut found = HashMap::new();
+    for (name, &Sequence { increment, start, .. }) in sequences {
+        let text = quote_literal(name);
+        let ask = format!("SELECT pg_sequence_last_value({text}), leasegrid_sequence_next({text})");
+        let answer = match client.run(&ask).await {
+            Err(gone) if [SqlState::UNDEFINED_TABLE, SqlState::WRONG_OBJECT_TYPE].contains(&gone.state) => {
+                continue;
+            }
+            answer => answer?,
+        };
+        let row = answer.only_row()?;
+        let value = |at| row.text(at).map(str::parse).transpose();
+        found.insert(name.clone(), Position { last: value(0)?, next: value(1)?, increment, start });
+    }
+    Ok(found)
 }
