@@ -8,4 +8,4 @@
 - **What is left:** a snapshot that is really lost. Replaced rows live in their owner's memory ([row-versions.md](row-versions.md)), and
   segments do not say when a row was written. So neither the old rows nor the changes since can be found. That takes versions on disk.
 - **Cost:** none.
-- **Test:** `tests/faults/fixed/backup_restarts_for_any_death.py`.
+- **Test:** `tests/faults/fixed/backup_restarts_for_any_death.py`. `tests/faults/open/backup_loses_its_snapshot.py` shows what is left.

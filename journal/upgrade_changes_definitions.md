@@ -6,7 +6,7 @@
 - **Cause:** the old text was mended only where today's parser rejected it.
 - **Fix:** the parser can read with 0.1.0's precedence, and notes each operation's extent (`parse/loose.rs`). If brackets around those change
   today's tree, they stay. Words that would be misread are respelt first. A time without a zone is read in each session's zone, as it was.
-- **What is left:** of 2,833 views of PostgreSQL's tests and 832 of ours, about 60 fail. They use what PostgreSQL rejects too, such as
+- **What is left:** of 2,833 views of PostgreSQL's tests and 832 of ours, 59 fail. They use what PostgreSQL rejects too, such as
   `'1 day 1 day'`, or what 0.1.0 got wrong and we now refuse, such as an aggregate of an outer query. They say so, and show their text.
   A function whose answer was wrong, as for `'é' ~ '\w'`, has its new answer in views as in queries.
 - **Cost:** such a definition shows more brackets. A catalog that 0.2.0 has saved keeps 0.2.0's reading, since nothing says which of its
