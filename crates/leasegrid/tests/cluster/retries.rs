@@ -235,3 +235,23 @@ async fn a_copy_takes_the_snapshot_of_repeatable_read() {
     rival.batch_execute("UPDATE t SET n = 5").await.unwrap();
     assert_eq!(lines(&client, "SELECT n FROM t").await.unwrap(), ["0"]);
 }
+
+/// The insert has read by the time of the commit, and asks for its lease only after the takeover.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_behind_lock_table_starts_again_at_a_new_owner() {
+    let cluster = Cluster::start();
+    let admin = cluster.connect(1).await;
+    admin.batch_execute("CREATE TABLE t (id int PRIMARY KEY, email text, note text)").await.unwrap();
+    let victim = owner(&cluster, &admin, "t").await;
+    let (holder, writer) = (cluster.connect(victim).await, cluster.connect(victim % 8 + 1).await);
+    holder.batch_execute("BEGIN; LOCK TABLE t; INSERT INTO t VALUES (1, 'ann@x')").await.unwrap();
+    let insert = "INSERT INTO t SELECT 2, 'ann@x', pg_sleep(4)::text
+        WHERE NOT EXISTS (SELECT FROM t WHERE email = 'ann@x')";
+    let takeover = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        holder.batch_execute("COMMIT").await.unwrap();
+        cluster.kill(victim);
+    };
+    tokio::join!(writer.batch_execute(insert), takeover).0.unwrap();
+    assert_eq!(lines(&writer, "SELECT id FROM t").await.unwrap(), ["1"]);
+}
