@@ -252,7 +252,16 @@ impl Session {
         for span in spans {
             self.attached.cut(table.id, span, |piece, lease| leased.extend(lease.map(|_| piece)));
         }
-        let mut scan = self.start_scan(table, normalize(leased), Reading::default())?;
+        self.check_unchanged(table, leased, snapshot).await
+    }
+
+    pub(crate) async fn check_unchanged(
+        &mut self,
+        table: Table,
+        spans: Vec<Span>,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let mut scan = self.start_scan(table, normalize(spans), Reading::default())?;
         while scan.next(usize::MAX).await?.is_some() {}
         self.acted_under(table, &scan.under);
         if scan.newest > snapshot.at() { Err(concurrent_update()) } else { Ok(()) }

@@ -135,6 +135,13 @@ impl Session {
         self.txn.footprint(table).rekeys = true;
     }
 
+    /// Call before inserting at `key`. If the transaction has deleted a row there, its waiters would take the new one for that.
+    pub fn note_insert(&mut self, table: TableId, key: &Key) {
+        if let Some(own) = self.txn.tables.get_mut(&table) {
+            own.rekeys |= matches!(own.writes.get(key), Some(None));
+        }
+    }
+
     /// Whether a row may have changed its key after `time`, in a tablet where this transaction has leased since.
     pub fn keys_changed_since(&self, time: Timestamp) -> bool {
         self.txn.rekeyed > time

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use lg_types::{Span, TableId, Timestamp, Token};
+use lg_types::{KeyRange, Result, Span, TableId, Timestamp, Token};
 use smallvec::SmallVec;
 use tokio::time::timeout;
 
-use crate::Session;
 use crate::footprint::normalize;
 use crate::release::Released;
+use crate::{Session, Snapshot, Table};
 
 /// A failed statement waits this long for its leases to be free. After that they are released behind its back.
 const GIVING_BACK: Duration = Duration::from_secs(1);
@@ -79,9 +79,25 @@ impl Session {
         }
     }
 
-    /// The span of the last [`Session::note_acquire`] was to be attached, but is taken. The statement goes on.
-    pub fn note_declined(&mut self) {
-        self.statement.asked.last_mut().into_iter().for_each(|asked| asked.declined = true);
+    /// The span of the last [`Session::note_acquire`] is taken, and the statement goes on. No write can count on
+    /// a lease that it was not to `attach`.
+    pub fn note_declined(&mut self, attach: bool) {
+        let last = self.statement.asked.pop().filter(|_| attach);
+        self.statement.asked.extend(last.map(|asked| Asked { declined: true, ..asked }));
+    }
+
+    /// Fails if `snapshot` hides a write among `reads` to a key that the statement has acquired, or that the
+    /// transaction has acted under.
+    pub async fn check_grants(&mut self, reads: &[(Table, KeyRange)], snapshot: &Snapshot) -> Result<()> {
+        for (table, range) in reads {
+            let asked =
+                self.statement.asked.iter().filter(|asked| asked.table == table.id && !asked.declined);
+            let used = self.txn.tables.get(&table.id).into_iter().flat_map(|own| own.explicit.values());
+            let spans = asked.map(|asked| &asked.span).chain(used.map(|hold| &hold.span));
+            let spans = spans.filter_map(|span| span.clip(range)).collect();
+            self.check_unchanged(*table, spans, snapshot).await?;
+        }
+        Ok(())
     }
 
     /// The running statement acquires for one row at a time.

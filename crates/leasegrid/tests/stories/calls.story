@@ -36,6 +36,26 @@ ann
 b> SELECT lease_release()
 1
 
+# Once the statement has read rows, it keeps their snapshot. If that hides a write to a leased row that it reads again, it fails.
+a> CREATE TABLE fares (id int PRIMARY KEY, paid int); INSERT INTO fares VALUES (1, 0)
+a> BEGIN; UPDATE seats SET holder = 'bob' WHERE id = 1; UPDATE fares SET paid = 5
+b> SELECT holder, paid FROM (SELECT id, holder, lease_acquire('seats', id, wait => '1min') FROM seats WHERE id = 1) s JOIN fares USING (id)
+WAITS
+a> COMMIT
+b resumes
+ann|0
+b> SELECT lease_release()
+1
+a> BEGIN; UPDATE seats SET holder = 'ann' WHERE id = 1
+b> SELECT holder FROM (SELECT id, lease_acquire('seats', id, wait => '1min') FROM fares) f JOIN seats USING (id)
+WAITS
+a> COMMIT
+b resumes
+ERROR 40001
+b> SELECT holder FROM (SELECT id, lease_acquire('seats', id, wait => '1min') FROM fares) f JOIN seats USING (id); SELECT lease_release()
+ann
+1
+
 # Where it would run an unpredictable number of times, it is refused.
 a> SELECT CASE WHEN id > 9 THEN (SELECT lease_acquire('seats', 1)) END FROM seats
 ERROR 0A000

@@ -58,3 +58,12 @@ b resumes
 1|NULL
 c resumes
 1
+
+# A row that is deleted and inserted again is another row, so the waiter starts again and sees all of that transaction.
+a> CREATE TABLE carts (id int PRIMARY KEY, note text); CREATE TABLE goods (cart int); INSERT INTO carts VALUES (1, 'old')
+a> BEGIN; DELETE FROM carts WHERE id = 1; INSERT INTO carts VALUES (1, 'new') ON CONFLICT DO NOTHING; INSERT INTO goods VALUES (1)
+b> DELETE FROM carts WHERE NOT EXISTS (SELECT FROM goods WHERE cart = id)
+WAITS
+a> COMMIT
+b resumes
+AFFECTS 0

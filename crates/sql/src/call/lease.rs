@@ -198,9 +198,7 @@ impl Session {
                 Err(error!(SYSTEM_ERROR, "{}", silence.message))
             }
             Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE && request.is_try() => {
-                if request.terms()?.attach {
-                    self.txn.note_declined();
-                }
+                self.txn.note_declined(request.terms()?.attach);
                 Ok(Value::Null)
             }
             tokens => Ok(tokens?.pop().unwrap_or(Value::Null)),

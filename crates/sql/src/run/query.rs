@@ -153,6 +153,27 @@ impl Session {
         {
             return Ok(None);
         }
+        let (reads, scanned) = self.reads_of_all(bodies, execution).await?;
+        self.view_of(&reads, scanned).await.map(Some)
+    }
+
+    /// Fails if `seen` hides a write to a key that the statement has leased since, and that one of `bodies` may read.
+    pub(super) async fn check_grants(
+        &mut self,
+        seen: &Seen,
+        bodies: &[&Body],
+        execution: &Execution,
+    ) -> Result<()> {
+        let (reads, _) = self.reads_of_all(bodies, execution).await?;
+        self.txn.check_grants(&reads, &seen.snapshot).await
+    }
+
+    /// With the tables that their queries may scan.
+    async fn reads_of_all<'a>(
+        &mut self,
+        bodies: &[&'a Body],
+        execution: &Execution,
+    ) -> Result<(Reads, &'a [Arc<Table>])> {
         let (mut reads, mut scanned) = (Reads::new(), &[][..]);
         for pipeline in bodies.iter().map(|body| body.source()) {
             match &pipeline.source {
@@ -172,7 +193,7 @@ impl Session {
                 _ => {}
             }
         }
-        self.view_of(&reads, scanned).await.map(Some)
+        Ok((reads, scanned))
     }
 
     /// A snapshot of `reads`, for queries that may scan the `scanned` tables.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lg_query::{Effect, Results, Yields};
 use lg_syntax::ast::IfTaken;
-use lg_txn::table_was_locked;
+use lg_txn::{Isolation, table_was_locked};
 use lg_types::{Result, Timestamp};
 use lg_value::Value;
 
@@ -113,10 +113,17 @@ impl Session {
                     // A second row is enough to tell that there are too many.
                     let wanted = if let StageResult::Param(_, Yields::Value) = result { 2 } else { ALL };
                     let rows = self.first_rows(pipeline, execution, wanted).await?;
-                    // What is read under a lease must show all that was saved before its grant.
-                    execution.seen.take_if(|_| {
-                        body.exprs().into_iter().any(|expr| call::effect(expr) == Effect::Leases)
-                    });
+                    // What is read under a lease must show all that was saved before its grant. But rows that have
+                    // been read already tie the statement to their snapshot.
+                    if body.exprs().into_iter().any(|expr| call::effect(expr) == Effect::Leases) {
+                        let (done, later) = bodies.split_at(place + 1);
+                        let is_tied = self.transaction.isolation() == Isolation::ReadCommitted
+                            && done.iter().any(|body| body.source().needs_snapshot());
+                        execution.seen.take_if(|_| !is_tied);
+                        if let Some(seen) = &execution.seen {
+                            self.check_grants(seen, later, &unstaged).await?;
+                        }
+                    }
                     rows
                 }
                 _ => std::mem::take(&mut written.insert(self.run_body(body, execution).await?).rows).into(),

@@ -164,6 +164,8 @@ impl Session {
             } else {
                 if old.is_some() {
                     self.txn.note_key_change(stored.table.id);
+                } else {
+                    self.txn.note_insert(stored.table.id, &key);
                 }
                 moves.freed.extend(old.cloned());
                 moves.filled.push((key, row, position));

@@ -1,0 +1,9 @@
+# A waiter took a reinserted row for the one that it had found
+
+- **Found by** a model that tested clients against PostgreSQL.
+- **Showed:** one transaction replaced an empty order by one with a line, under the same key. A waiting clean-up of empty orders deleted the new one.
+- **Cause:** rows are known by their keys, so the new row looked like an update. The recheck's subquery kept the old snapshot.
+- **Fix:** filling a key that the transaction has freed counts as a change of key, so the waiter starts again with a new snapshot.
+- **Cost:** such a waiter runs twice, and a cursor fails with `40001`. It may act on the new row, if that passes at the new snapshot. PostgreSQL never does.
+- **Left open:** a delete and an insert by two transactions, which both commit between the statement's snapshot and its request for that row.
+- **Test:** the last part of `changed_under_waiters.story`, and `waiter_takes_reinserted_row.py`.
