@@ -6,6 +6,6 @@
 
 **Cause.** Such reads take shared leases.
 
-**Fix.** A role that can write nothing reads one snapshot instead, which is serializable. A role that can write some table still leases all that it reads.
+**Fix.** A role that can write nothing reads one snapshot instead, which is serializable. For other roles see [serializable_writer_leases_other_tables.md](serializable_writer_leases_other_tables.md).
 
 **Test.** `tests/faults/fixed/serializable_reader_leases.py`.

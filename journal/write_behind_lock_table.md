@@ -10,6 +10,8 @@
 
 **Cost.** Such a statement runs twice, and skips the sequence values of its first try. One that has made a call that cannot be undone fails with `40001`.
 
-**Left open.** That time is not logged, so a write is not caught if the tablet changes owner between the lock's commit and the write's grant. Nor is one that waited for a holder which called `setval` and rolled back.
+That time is not logged, so a new owner takes its own start for it, and a statement that began earlier starts again.
 
-**Test.** `table_locks.story`.
+**Left open.** A write that waited for a holder which called `setval` and rolled back keeps its sequence values.
+
+**Test.** `table_locks.story`, and `a_write_behind_lock_table_starts_again_at_a_new_owner` in `cluster/retries.rs`.

@@ -259,7 +259,8 @@ pub struct Locked {
     pub page: Page,
     /// No change of a row's key has become visible in this tablet since then.
     pub rekeyed: Timestamp,
-    /// When this owner last freed the leases of a commit that [locked the table](Writes::locks_table).
+    /// When this owner last freed the leases of a commit that [locked the table](Writes::locks_table). It is not logged,
+    /// so a new owner assumes the worst.
     pub table_unlocked: Timestamp,
 }
 
@@ -318,6 +319,7 @@ pub struct Vouch {
 /// An owner tells a gateway that others have begun to wait for these transactions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Suspects {
+    pub table: TableId,
     pub txns: Vec<TxnId>,
 }
 

@@ -11,13 +11,14 @@ use futures::future::join_all;
 use lg_mux::Lane;
 use lg_tablet::protocol::{KeepAlive, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
-use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
+use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId, error};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::deadline::{Deadline, Overdue};
 use crate::few::FewMap;
 use crate::gateway::TICK;
+use crate::giving_way::GivesWay;
 use crate::local::{PerThread, Thread};
 use crate::route::Leg;
 use crate::{Gateway, Table};
@@ -42,6 +43,10 @@ pub(crate) struct Holding {
     has_failed: bool,
     /// Its last request has already waited in vain for an owner.
     is_overdue: bool,
+    pub gives_way: Option<GivesWay>,
+    /// It is about to give way.
+    pub is_in_the_way: bool,
+    pub has_given_way: bool,
 }
 
 pub(crate) struct Waiting {
@@ -90,6 +95,9 @@ impl Holder {
             renewed: Instant::now(),
             has_failed: false,
             is_overdue: false,
+            gives_way: None,
+            is_in_the_way: false,
+            has_given_way: false,
         };
         let thread = Thread::current();
         let mut holders = gateway.holders.0.of(thread).lock();
@@ -110,6 +118,10 @@ impl Holder {
                 .get_mut(&self.id)
                 .expect("registered until dropped"),
         )
+    }
+
+    pub fn give_way_in(&self, tables: GivesWay) {
+        self.with(|holding| holding.gives_way = Some(tables));
     }
 
     /// Call before asking `tablet` for a lease.
@@ -173,17 +185,7 @@ impl Holder {
             holding.tablets.values().filter(|tablet| !kept.contains(&tablet.id)).cloned().collect()
         });
         others.iter().for_each(|tablet| self.leave(tablet));
-        others.into_iter().map(|tablet| self.unlock(tablet)).collect()
-    }
-
-    /// Asked, not told: leases follow a tablet that moves, and would block others for a whole term.
-    fn unlock(&self, tablet: Arc<TabletInfo>) -> JoinHandle<()> {
-        let (gateway, txn) = (self.gateway.clone(), self.id);
-        self.gateway.runtime.spawn(async move {
-            let unlock = |_: &_| Unlock { txn, keep_leases: false };
-            let asked = gateway.ask_each(Table::system(tablet.table), &tablet.range, unlock);
-            let _ = timeout(TRANSACTION_TERM, asked).await;
-        })
+        others.into_iter().map(|tablet| self.gateway.unlock(self.id, tablet)).collect()
     }
 
     /// Runs requests that may queue for leases.
@@ -217,6 +219,13 @@ impl Holder {
         queued.is_overdue = answer.is_err();
         let answer = answer?;
         queued.answered = answer.is_ok();
+        // That has cancelled its wait.
+        if answer.is_err() && self.with(|holding| holding.has_given_way) {
+            return Ok(Err(error!(
+                SERIALIZATION_FAILURE,
+                "could not serialize access: a writer needed what was read"
+            )));
+        }
         Ok(answer)
     }
 
@@ -257,7 +266,7 @@ impl Drop for Holder {
     fn drop(&mut self) {
         let holding = self.gateway.holders.0.of(self.thread).lock().remove(&self.id);
         for tablet in holding.expect("registered until dropped").tablets.values() {
-            self.unlock(tablet.clone());
+            self.gateway.unlock(self.id, tablet.clone());
         }
     }
 }
@@ -271,6 +280,16 @@ pub(crate) async fn await_owners(tasks: Vec<JoinHandle<()>>) {
 }
 
 impl Gateway {
+    /// Asked, not told: leases follow a tablet that moves, and would block others for a whole term.
+    pub(crate) fn unlock(self: &Arc<Self>, txn: TxnId, tablet: Arc<TabletInfo>) -> JoinHandle<()> {
+        let gateway = self.clone();
+        self.runtime.spawn(async move {
+            let unlock = |_: &_| Unlock { txn, keep_leases: false };
+            let asked = gateway.ask_each(Table::system(tablet.table), &tablet.range, unlock);
+            let _ = timeout(TRANSACTION_TERM, asked).await;
+        })
+    }
+
     /// The numbers of the sessions that are asking for a lease.
     pub fn waiting_sessions(&self) -> HashSet<u32> {
         let mut sessions = HashSet::default();

@@ -22,6 +22,7 @@ mod few;
 mod first_free;
 mod footprint;
 mod gateway;
+mod giving_way;
 mod hedge;
 mod holder;
 mod local;

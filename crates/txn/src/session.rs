@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use crate::attached::{Attached, Lease};
 use crate::few::FewMap;
 use crate::footprint::Footprint;
+use crate::giving_way::GivesWay;
 use crate::holder::Holder;
 use crate::read::concurrent_update;
 use crate::release::Deferred;
@@ -50,6 +51,8 @@ pub struct Session {
 pub(crate) struct Transaction {
     pub isolation: Isolation,
     pub holder: Option<Holder>,
+    /// Until its holder takes it.
+    pub gives_way: Option<GivesWay>,
     pub snapshot: Option<Snapshot>,
     /// Storage that it has filled from rows that are newer than that snapshot.
     pub newer_copies: Vec<TableId>,
@@ -283,7 +286,9 @@ impl Session {
 
 impl Transaction {
     pub fn holder(&mut self, gateway: &Arc<Gateway>) -> &Holder {
-        self.holder.get_or_insert_with(|| Holder::new(gateway, TxnId(gateway.host.clock.now())))
+        let holder = self.holder.get_or_insert_with(|| Holder::new(gateway, TxnId(gateway.host.clock.now())));
+        self.gives_way.take().into_iter().for_each(|tables| holder.give_way_in(tables));
+        holder
     }
 
     pub fn footprint(&mut self, table: TableId) -> &mut Footprint {

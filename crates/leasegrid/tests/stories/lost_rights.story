@@ -102,3 +102,26 @@ d> ROLLBACK
 a resumes
 a> COMMIT; SELECT count(*) FROM second
 0
+
+# A SERIALIZABLE transaction gives way to the writers of a table that its role may only read, also through an index.
+a> CREATE TABLE prices (id int PRIMARY KEY, code int UNIQUE); CREATE TABLE bills (id int PRIMARY KEY); INSERT INTO prices VALUES (1, 1)
+a> CREATE USER clerk PASSWORD 'clerk'; GRANT SELECT ON prices TO clerk; GRANT ALL ON bills TO clerk
+f is clerk
+f> BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO bills SELECT count(*) FROM prices
+a> UPDATE prices SET code = 2
+f> COMMIT
+ERROR 40001
+f> BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT id FROM prices WHERE code = 7
+a> INSERT INTO prices VALUES (7, 7)
+f> SELECT id FROM prices WHERE code = 7
+ERROR 40001
+
+# Where it may write, it does not.
+f> ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM bills, prices
+0
+a> INSERT INTO bills VALUES (5)
+WAITS
+f> SELECT count(*) FROM pg_sleep(3); INSERT INTO bills VALUES (6); COMMIT
+1
+a resumes
+AFFECTS 1

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use lg_catalog::{Catalog, Role};
-use lg_types::{Error, Result, error};
+use lg_catalog::{Catalog, Privilege, Role};
+use lg_types::{Error, Result, TableId, error};
 use lg_wire::Status;
 
 use super::Session;
@@ -122,6 +122,18 @@ pub fn micros_since_1970() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }
 
+/// Whether `storage` is of a table whose rows `role` could not hold by changing them.
+fn is_guest(catalog: &Catalog, role: &str, storage: TableId) -> bool {
+    let mut tables = catalog.tables.values();
+    let table =
+        tables.find(|table| table.id == storage || table.indexes.iter().any(|index| index.id == storage));
+    table.is_some_and(|table| {
+        [Privilege::Update, Privilege::Delete]
+            .iter()
+            .all(|&right| catalog.check_privilege(role, &table.name, right).is_err())
+    })
+}
+
 impl Session {
     pub fn start_transaction(&mut self) {
         let transaction = &mut self.transaction;
@@ -138,6 +150,10 @@ impl Session {
         if !std::mem::replace(&mut self.transaction.has_run, true) {
             let isolation = self.choose_isolation();
             self.txn.set_isolation(isolation);
+            if isolation == lg_txn::Isolation::Serializable && !self.is_admin {
+                let (store, role) = (self.node.store.clone(), self.role.clone());
+                self.txn.give_way_in(move |storage| is_guest(&store.known().catalog, &role, storage));
+            }
             let pinned = (isolation == lg_txn::Isolation::RepeatableRead).then(|| self.catalog());
             self.transaction.pinned = pinned.map(|catalog| (catalog.clone(), catalog.version));
         }

@@ -38,7 +38,7 @@ pub async fn report_suspects(node: &Node, slot: &Arc<Slot>) -> Infallible {
         let mut by_gateway = BTreeMap::<NodeId, Vec<TxnId>>::new();
         suspects.iter().for_each(|&txn| by_gateway.entry(txn.0.issuer()).or_default().push(txn));
         for (gateway, txns) in by_gateway {
-            node.net.notify(gateway, Lane::Commit, &Suspects { txns });
+            node.net.notify(gateway, Lane::Commit, &Suspects { table: slot.info.table, txns });
         }
         sleep(REST_PER_SUSPECT * suspects.len() as u32).await;
     }

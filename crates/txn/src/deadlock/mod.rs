@@ -36,7 +36,8 @@ impl Gateway {
             responder.reply(&gateway.waiting_at(txns))
         });
         let gateway = self.clone();
-        self.net.serve::<Suspects>(move |_, Suspects { txns }, _| {
+        self.net.serve::<Suspects>(move |_, Suspects { table, txns }, _| {
+            txns.iter().for_each(|&txn| gateway.note_held_up(txn, table));
             let waiting = gateway.waiting_at(txns);
             if !waiting.is_empty() {
                 tokio::spawn(gateway.clone().break_deadlocks(waiting));

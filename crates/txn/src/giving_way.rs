@@ -1,0 +1,47 @@
+//! Keeps a SERIALIZABLE transaction from holding up the writers of a table that its role may only read.
+//!
+//! Its reads there take leases like any others. If someone waits for one, it has a little while to finish. Then it
+//! gives them up, and fails as after any other loss of a lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lg_types::{TableId, TxnId};
+
+use crate::holder::Holding;
+use crate::{Gateway, Session};
+
+const GRACE: Duration = Duration::from_secs(2);
+
+/// Whether a transaction must give way in this table or index.
+pub(crate) type GivesWay = Arc<dyn Fn(TableId) -> bool + Send + Sync>;
+
+impl Session {
+    /// Call before the transaction's first read.
+    pub fn give_way_in(&mut self, tables: impl Fn(TableId) -> bool + Send + Sync + 'static) {
+        self.txn.gives_way = Some(Arc::new(tables));
+    }
+}
+
+impl Gateway {
+    /// Someone waits for `txn` in `table`.
+    pub(crate) fn note_held_up(self: &Arc<Self>, txn: TxnId, table: TableId) {
+        let unwarned = |holding: &mut Holding| holding.gives_way.clone().filter(|_| !holding.is_in_the_way);
+        if !self.holders.find(txn, unwarned).flatten().is_some_and(|gives_way| gives_way(table)) {
+            return;
+        }
+        self.holders.find(txn, |holding| holding.is_in_the_way = true);
+        let gateway = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(GRACE).await;
+            // It can no longer commit, so its other leases serve nothing either.
+            let give_up = |holding: &mut Holding| {
+                (holding.is_in_the_way, holding.has_given_way) = (false, true);
+                Vec::from_iter(holding.tablets.values().cloned())
+            };
+            for tablet in gateway.holders.find(txn, give_up).into_iter().flatten() {
+                gateway.unlock(txn, tablet);
+            }
+        });
+    }
+}
