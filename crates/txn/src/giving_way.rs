@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_types::{TableId, TxnId};
+use lg_types::{Error, TableId, TxnId, error};
 
 use crate::holder::Holding;
 use crate::{Gateway, Session};
@@ -15,6 +15,10 @@ const GRACE: Duration = Duration::from_secs(2);
 
 /// Whether a transaction must give way in this table or index.
 pub(crate) type GivesWay = Arc<dyn Fn(TableId) -> bool + Send + Sync>;
+
+pub(crate) fn gave_way() -> Error {
+    error!(SERIALIZATION_FAILURE, "could not serialize access: a writer needed what the transaction had read")
+}
 
 impl Session {
     /// Call before the transaction's first read.
@@ -36,8 +40,8 @@ impl Gateway {
             tokio::time::sleep(GRACE).await;
             // It can no longer commit, so its other leases serve nothing either.
             let give_up = |holding: &mut Holding| {
-                (holding.is_in_the_way, holding.has_given_way) = (false, true);
-                Vec::from_iter(holding.tablets.values().cloned())
+                (holding.is_in_the_way, holding.has_given_way) = (false, holding.gives_way.is_some());
+                Vec::from_iter(holding.tablets.values().filter(|_| holding.has_given_way).cloned())
             };
             for tablet in gateway.holders.find(txn, give_up).into_iter().flatten() {
                 gateway.unlock(txn, tablet);

@@ -11,14 +11,14 @@ use futures::future::join_all;
 use lg_mux::Lane;
 use lg_tablet::protocol::{KeepAlive, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
-use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId, error};
+use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::deadline::{Deadline, Overdue};
 use crate::few::FewMap;
 use crate::gateway::TICK;
-use crate::giving_way::GivesWay;
+use crate::giving_way::{GivesWay, gave_way};
 use crate::local::{PerThread, Thread};
 use crate::route::Leg;
 use crate::{Gateway, Table};
@@ -124,6 +124,15 @@ impl Holder {
         self.with(|holding| holding.gives_way = Some(tables));
     }
 
+    /// Call before the commit, which must not be disturbed. Fails if it is too late.
+    pub fn stop_giving_way(&self) -> Result<()> {
+        let has_given_way = self.with(|holding| {
+            holding.gives_way = None;
+            holding.has_given_way
+        });
+        if has_given_way { Err(gave_way()) } else { Ok(()) }
+    }
+
     /// Call before asking `tablet` for a lease.
     pub fn visit(&self, tablet: &Arc<TabletInfo>) {
         self.with(|holding| holding.tablets.insert(tablet.id, tablet.clone()));
@@ -221,10 +230,7 @@ impl Holder {
         queued.answered = answer.is_ok();
         // That has cancelled its wait.
         if answer.is_err() && self.with(|holding| holding.has_given_way) {
-            return Ok(Err(error!(
-                SERIALIZATION_FAILURE,
-                "could not serialize access: a writer needed what was read"
-            )));
+            return Ok(Err(gave_way()));
         }
         Ok(answer)
     }

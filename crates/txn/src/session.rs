@@ -245,6 +245,7 @@ impl Session {
     }
 
     async fn save(&mut self, txn: &mut Transaction) -> Result<()> {
+        txn.holder.iter().try_for_each(Holder::stop_giving_way)?;
         let written = txn.tables.values().filter(|footprint| footprint.has_writes());
         let under: SmallVec<[Token; 2]> =
             written.flat_map(|footprint| footprint.explicit.keys().copied()).collect();
