@@ -4,6 +4,7 @@
 - **Showed:** one transaction replaced an empty order by one with a line, under the same key. A waiting clean-up of empty orders deleted the new one.
 - **Cause:** rows are known by their keys, so the new row looked like an update. The recheck's subquery kept the old snapshot.
 - **Fix:** filling a key that the transaction has freed counts as a change of key, so the waiter starts again with a new snapshot.
-- **Cost:** such a waiter runs twice, and a cursor fails with `40001`. It may act on the new row, if that passes at the new snapshot. PostgreSQL never does.
-- **Left open:** a delete and an insert by two transactions, which both commit between the statement's snapshot and its request for that row.
-- **Test:** the last part of `changed_under_waiters.story`, and `waiter_takes_reinserted_row.py`.
+  For two transactions, the owner says with a grant when an earlier row of that key was deleted.
+- **Cost:** a second look in memory for each leased key. Such a waiter runs twice, and a cursor fails with `40001`. It may act on the new row, if that passes at the new snapshot. PostgreSQL never does.
+- **Left open:** an owner knows of such a delete only while it has that version in memory, which a statement without a pinned snapshot does not ensure.
+- **Test:** the last two parts of `changed_under_waiters.story`, and `waiter_takes_reinserted_row.py`.

@@ -27,13 +27,17 @@ pub(crate) struct Memtable {
     all: Arc<Memtables>,
 }
 
-/// Oldest first, and never empty.
+/// Oldest first, and never empty. With them goes the time of the last delete among them.
 #[derive(Default)]
-pub(crate) struct Versions(SmallVec<[(Timestamp, Option<Row>); 1]>);
+pub(crate) struct Versions(SmallVec<[(Timestamp, Option<Row>); 1]>, Timestamp);
 
 impl Versions {
     pub fn latest(&self) -> &(Timestamp, Option<Row>) {
         &self.0[self.0.len() - 1]
+    }
+
+    pub fn last_delete(&self) -> Timestamp {
+        self.1
     }
 
     pub fn at(&self, at: Timestamp) -> Option<&(Timestamp, Option<Row>)> {
@@ -47,7 +51,10 @@ impl Memtable {
         self.bytes.fetch_add(bytes, Relaxed);
         self.all.bytes.fetch_add(bytes, Relaxed);
         let mut keys = self.keys.write();
-        let Versions(versions) = keys.entry(key).or_default();
+        let Versions(versions, last_delete) = keys.entry(key).or_default();
+        if row.is_none() {
+            *last_delete = at;
+        }
         if versions.last().is_some_and(|(last, _)| *last == at) {
             versions.pop();
         }
@@ -61,7 +68,7 @@ impl Memtable {
             return self.clone();
         }
         let copy = self.all.create(host);
-        for (key, Versions(versions)) in keys.range(range) {
+        for (key, Versions(versions, _)) in keys.range(range) {
             versions.iter().for_each(|(at, row)| copy.put(key.clone(), *at, row.clone()));
         }
         copy

@@ -104,6 +104,17 @@ impl Rows {
         Ok((changed, next))
     }
 
+    /// When the row before the present one at `key` was deleted, as far as the versions in memory tell.
+    pub fn replaced_at(&self, key: &Key) -> Timestamp {
+        let (mut is_live, mut deleted) = (false, Timestamp::MIN);
+        for generation in &self.memtables {
+            if let Some(versions) = generation.memtable.keys.read().get(key) {
+                (is_live, deleted) = (versions.latest().1.is_some(), deleted.max(versions.last_delete()));
+            }
+        }
+        if is_live { deleted } else { Timestamp::MIN }
+    }
+
     fn view<'a>(&'a self, at: Option<Timestamp>, fetched: Option<&'a Fetched>) -> Result<View<'a>> {
         let at = at.unwrap_or(Timestamp::MAX);
         Ok(View {

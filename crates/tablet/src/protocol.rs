@@ -257,7 +257,8 @@ pub struct Locked {
     /// Positions in `spans`.
     pub skipped: Vec<u32>,
     pub page: Page,
-    /// No change of a row's key has become visible in this tablet since then.
+    /// No change of a row's key has become visible in this tablet since then, and no row that it brings has taken
+    /// the place of one that was deleted since.
     pub rekeyed: Timestamp,
     /// When this owner last freed the leases of a commit that [locked the table](Writes::locks_table). It is not logged,
     /// so a new owner assumes the worst.

@@ -67,3 +67,15 @@ WAITS
 a> COMMIT
 b resumes
 AFFECTS 0
+
+# Also if two transactions do that while it waits for an earlier row.
+a> INSERT INTO carts VALUES (2, 'old'), (3, 'old')
+a> BEGIN; SELECT note FROM carts WHERE id = 2 FOR UPDATE
+old
+b> DELETE FROM carts WHERE NOT EXISTS (SELECT FROM goods WHERE cart = id) RETURNING id
+WAITS
+c> DELETE FROM carts WHERE id = 3
+c> INSERT INTO carts VALUES (3, 'new'); INSERT INTO goods VALUES (3)
+a> COMMIT
+b resumes
+2

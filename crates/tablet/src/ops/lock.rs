@@ -44,14 +44,10 @@ impl Serve for Lock {
             tablet.page(&taken, None, self.window, progress)?
         };
         let skipped = std::mem::take(&mut progress.skipped);
+        let keys = self.spans.iter().filter(|span| self.window.max_rows > 0 && matches!(span, Span::Key(_)));
+        let rekeyed = keys.map(|key| tablet.rows.replaced_at(key.start())).fold(tablet.rekeyed, Ord::max);
         Ok((
-            Locked {
-                token: Token(fresh.0),
-                skipped,
-                page,
-                rekeyed: tablet.rekeyed,
-                table_unlocked: tablet.table_unlocked,
-            },
+            Locked { token: Token(fresh.0), skipped, page, rekeyed, table_unlocked: tablet.table_unlocked },
             After::Confirmed,
         ))
     }
