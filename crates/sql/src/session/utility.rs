@@ -180,6 +180,7 @@ impl Session {
             self.venue.heavy_if(converted.may_be_slow()).await;
             arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
         }
+        statement.check_constants()?;
         Ok(Bound { statement, arguments, simple: None, untold: None })
     }
 }
