@@ -33,7 +33,7 @@ unsafe impl GlobalAlloc for Measuring {
     }
 }
 
-/// Spelled out at once, the defaults of either the files or the recent rows would take 12 MB or more.
+/// Spelled out at once, the defaults of one file or of the recent rows would take 24 MB or more.
 async fn check_blocks(what: &str, work: impl Future<Output = ()>) {
     LARGEST_BLOCK.set(0);
     work.await;
@@ -76,11 +76,11 @@ async fn a_long_default_is_spelled_out_for_few_rows_at_a_time() {
         cluster.put(id, cluster.now(), Some(&values));
         table.insert(key(id), values);
     }
-    let missing = Value::Text("x".repeat(4000));
+    let missing = Value::Text("x".repeat(16_000));
     table.values_mut().for_each(|row| row.push(missing.clone()));
     Arc::make_mut(&mut cluster.layout).columns.push(Column { ty: Type::Text, missing });
     cluster.with(&key(0), |rows| rows.set_layout(cluster.layout.clone()));
-    check_scans(&cluster, &table, 1100).await;
+    check_scans(&cluster, &table, 275).await;
 
     check_blocks("a flush", cluster.load(0..0, &mut table)).await;
     check_blocks("a compaction", cluster.settle(15)).await;

@@ -7,7 +7,7 @@ use lg_txn::{Locking, Reading, Table};
 use lg_types::cluster::Wish;
 use lg_types::{KeyRange, Mode, Span, SqlState, Timestamp};
 use lg_value::{Row, Value};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
 
@@ -143,8 +143,14 @@ async fn a_small_commit_overtakes_a_large_one_to_the_same_owner() {
     let mut large = c.commit(large, &c.lock(TABLE, large, 1).await.unwrap().0, 1, 5);
     large.writes.rows[0].1 = Some(Row::encode(&[Value::Int(1), Value::Text("x".repeat(15 << 20))]));
     let small = c.commit(small, &c.lock(TABLE, small, 2).await.unwrap().0, 2, 5);
-    let (large, small) = tokio::join!(biased; c.ask(TABLE, 1, large), c.ask(TABLE, 2, small));
-    assert!(small.unwrap() < large.unwrap());
+    let small = async {
+        let sent = Instant::now();
+        c.ask(TABLE, 2, small).await.unwrap();
+        sent.elapsed()
+    };
+    let (large, took) = tokio::join!(biased; c.ask(TABLE, 1, large), small);
+    large.unwrap();
+    assert!(took < SECOND / 50, "it took {took:?}");
 }
 
 #[tokio::test(start_paused = true)]
