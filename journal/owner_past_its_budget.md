@@ -9,4 +9,5 @@
 - **Cost:** a budget of 256 MiB takes about 120,000 explicit leases a node. A large transaction counts at its owner as well as its gateway. A write
   that is sent again after a failover, and then finds no room, ends in `40003`.
 - **Test:** `crates/tablet/tests/budget.rs`; `a_call_has_its_room_until_it_is_answered_and_one_without_is_passed_over` in
-  `crates/mux/tests/own_traffic.rs`; `tests/faults/long/owner_past_its_budget.py`.
+  `crates/mux/tests/own_traffic.rs`; `tests/faults/long/owner_past_its_budget.py`, and
+  `commits_arrive_past_the_budget.py` beside it, whose owner peaks at 148 MiB in place of 647.
