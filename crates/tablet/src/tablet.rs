@@ -91,6 +91,8 @@ pub struct Tablet {
     pub rekeying: Vec<Holder>,
     /// See [`Locked::table_unlocked`](crate::protocol::Locked::table_unlocked).
     pub table_unlocked: Timestamp,
+    /// Until then, `table_unlocked` is only the time that it opened.
+    pub has_seen_table_lock: bool,
     /// The undecided or unsaved commits that have locked the table.
     pub table_lockers: Vec<Holder>,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
@@ -120,6 +122,7 @@ impl Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             table_unlocked: host.clock.now(),
+            has_seen_table_lock: false,
             table_lockers: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             host,
             range: from.range,
@@ -375,7 +378,7 @@ impl Tablet {
             self.rekeyed = self.host.clock.now();
         }
         if self.table_lockers.extract_if(.., |other| *other == holder).count() > 0 {
-            self.table_unlocked = self.host.clock.now();
+            (self.table_unlocked, self.has_seen_table_lock) = (self.host.clock.now(), true);
         }
         self.locks.end(holder);
         self.parked.wake_for(holder, by_save);
