@@ -11,4 +11,4 @@
   Clients that wait for each answer now send fewer requests, so a node sheds tablets from 350 a second, where it was 500.
   The records that open a log are exempt: with two rounds, splits fell behind a sudden load. The journal's format is now 2.
 - **What remains.** The map has no second round. If three voters are rolled back, and neither the other two nor any other node had saved a change, it is undone.
-- **Tests.** `three_old_disks_are_noticed_after_a_single_write` in `crates/log/tests/faults.rs`, and `tests/faults/fixed/three_old_disks.py`.
+- **Tests.** `three_old_disks_are_noticed_after_a_single_write` in `crates/log/tests/faults.rs`, and `tests/faults/long/three_old_disks.py`.

@@ -1,6 +1,7 @@
-//! Control's one file, described in `docs/formats/control.md`. All of it is also kept in memory.
+//! Control's journal, described in `docs/formats/control.md`. All of it is also kept in memory.
 //!
-//! Reading stops at the first damaged record. What is left is an old disk, which floors make safe.
+//! A node that has a log writes it twice, so that one bad block costs nothing. If both files are damaged, reading
+//! stops at the first damaged record. What is left is an old disk, which floors make safe.
 //! Damage that comes while the node runs is found by a scrub, and the file is then written again.
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lg_shard::{Disk, SCRUB_REST};
 use lg_types::Meters;
 use openraft::type_config::alias::{EntryOf, SnapshotMetaOf};
@@ -24,6 +26,7 @@ use crate::history::Mark;
 use crate::identity::read_if_present;
 
 const FILE: &str = "control/journal";
+const COPY: &str = "control/journal.copy";
 const VERSION: u32 = 3;
 /// Only a voter takes snapshots, so these too must replace the file now and then.
 const SIGHTINGS_A_FILE: u64 = 4096;
@@ -78,9 +81,14 @@ struct Written {
     generation: u64,
     len: usize,
     checksum: u32,
+    has_copy: bool,
 }
 
 impl Written {
+    fn files(self) -> &'static [&'static str] {
+        if self.has_copy { &[FILE, COPY] } else { &[FILE] }
+    }
+
     fn and(self, bytes: &[u8]) -> Written {
         let mut checksum = crc32fast::Hasher::new_with_initial(self.checksum);
         checksum.update(bytes);
@@ -97,9 +105,20 @@ struct Write {
 impl Journal {
     pub async fn open(disk: Arc<dyn Disk>, fatal: watch::Sender<Option<Exit>>) -> io::Result<Journal> {
         let bytes = read_if_present(&*disk, FILE).await?;
-        let (saved, intact) = Saved::parse(&bytes)?;
+        let copy = read_if_present(&*disk, COPY).await?;
+        let (mut saved, intact) = Saved::parse(&bytes)?;
+        // Nothing is acknowledged until both have it, so either will do if it is whole.
+        if !intact
+            && let (spare, is_whole) = Saved::parse(&copy)?
+            && (is_whole || sound_bytes(&copy) > sound_bytes(&bytes))
+        {
+            tracing::warn!("{FILE} is damaged or unfinished, so {COPY} is used");
+            saved = spare;
+        }
+        let has_copy = saved.needs_copy();
         // A damaged tail goes with the next write. Appending after it would hide the new records too.
-        let written = intact.then(|| Written::default().and(&bytes));
+        let written = (intact && (!has_copy || copy == bytes))
+            .then(|| Written { has_copy, ..Written::default() }.and(&bytes));
         let (writes, queue) = mpsc::unbounded_channel();
         let journal = Journal(Arc::new(Shared {
             saved: Mutex::new(saved),
@@ -181,9 +200,13 @@ impl Journal {
 
     async fn is_damaged(&self) -> bool {
         let Some(written) = *self.0.written.lock() else { return false };
-        let file = self.0.disk.reread(FILE).await.unwrap_or_default();
+        let mut is_sound = true;
+        for name in written.files() {
+            let file = self.0.disk.reread(name).await.unwrap_or_default();
+            is_sound &= file.get(..written.len).map(crc32fast::hash) == Some(written.checksum);
+        }
         let is_replaced = self.0.written.lock().is_none_or(|now| now.generation != written.generation);
-        !is_replaced && file.get(..written.len).map(crc32fast::hash) != Some(written.checksum)
+        !is_replaced && !is_sound
     }
 
     fn enqueue(&self, write: Write) {
@@ -196,18 +219,26 @@ impl Journal {
         let mut generation = 0;
         while let Some(first) = queue.recv().await {
             // The lock keeps the batch and the state that a rewrite encodes in step.
-            let (batch, bytes, kept) = self.read(|saved| {
+            let (batch, bytes, kept, has_copy) = self.read(|saved| {
                 let batch: Vec<_> =
                     std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())).collect();
-                let kept = self.0.written.lock().filter(|_| !batch.iter().any(|write| write.replaces_file));
+                let (has_copy, replaces) =
+                    (saved.needs_copy(), batch.iter().any(|write| write.replaces_file));
+                let kept = self.0.written.lock().filter(|kept| !replaces && kept.has_copy == has_copy);
                 let appended = || batch.iter().flat_map(|write| &write.bytes).copied().collect();
                 let bytes = Bytes::from(if kept.is_some() { appended() } else { saved.whole_file() });
-                (batch, bytes, kept)
+                (batch, bytes, kept, has_copy)
             });
             *self.0.written.lock() = kept;
             generation += u64::from(kept.is_none());
             *self.0.writing_since.lock() = Some(Instant::now());
-            while let Err(error) = self.write(kept.map(|kept| kept.len as u64), bytes.clone()).await {
+            let written = Written { generation, has_copy, ..kept.unwrap_or_default() }.and(&bytes);
+            let write =
+                |name: &&'static str| self.write(name, kept.map(|kept| kept.len as u64), bytes.clone());
+            // Both run to their ends, so that no write is still under way when it is tried again.
+            while let Some(error) =
+                join_all(written.files().iter().map(write)).await.into_iter().find_map(Result::err)
+            {
                 if error.kind() != io::ErrorKind::StorageFull {
                     return self.fail(error);
                 }
@@ -216,19 +247,19 @@ impl Journal {
             let took = self.0.writing_since.lock().take().map_or(Duration::ZERO, |since| since.elapsed());
             let slow_write = took.max(self.slow_write() * 3 / 4);
             *self.0.slow_write.lock() = slow_write;
-            *self.0.written.lock() = Some(Written { generation, ..kept.unwrap_or_default() }.and(&bytes));
+            *self.0.written.lock() = Some(written);
             batch.into_iter().for_each(|write| (write.done)());
         }
     }
 
-    async fn write(&self, at: Option<u64>, bytes: Bytes) -> io::Result<()> {
+    async fn write(&self, name: &str, at: Option<u64>, bytes: Bytes) -> io::Result<()> {
         if self.0.writes.lock().is_none() {
             return Err(io::Error::other("the node has stopped"));
         }
         let disk = &self.0.disk;
-        let Some(at) = at else { return disk.replace(FILE, bytes).await };
-        disk.write(FILE, at, bytes).await?;
-        disk.sync(FILE).await
+        let Some(at) = at else { return disk.replace(name, bytes).await };
+        disk.write(name, at, bytes).await?;
+        disk.sync(name).await
     }
 }
 
@@ -236,6 +267,11 @@ impl Saved {
     pub fn last(&self) -> Option<LogId> {
         let in_snapshot = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
         self.entries.values().next_back().map(|entry| entry.log_id).max(in_snapshot)
+    }
+
+    /// Any other node has only what it has seen of the map, which all the rest have too.
+    fn needs_copy(&self) -> bool {
+        self.vote.is_some() || self.last().is_some()
     }
 
     fn apply(&mut self, record: Record) {
@@ -302,6 +338,13 @@ fn frame(file: &mut Vec<u8>, payload: &[u8]) {
     file.extend((payload.len() as u32).to_le_bytes());
     file.extend(crc32fast::hash(payload).to_le_bytes());
     file.extend(payload);
+}
+
+/// How far a file can be read.
+fn sound_bytes(file: &[u8]) -> usize {
+    let mut rest = file;
+    while unframe(&mut rest).is_some() {}
+    file.len() - rest.len()
 }
 
 fn unframe<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {

@@ -150,6 +150,25 @@ async fn a_voter_whose_disk_is_full_is_replaced_though_the_map_is_quiet() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_bad_block_at_every_voter_costs_nothing() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.create_tables(2..=9).await;
+    for is_unreadable in [true, false] {
+        let damage = |cluster: &mut Cluster| {
+            for disk in (1..=5).map(|node| &cluster.disks[&node]) {
+                match is_unreadable {
+                    true => disk.spoil("control/journal", 100),
+                    false => drop(disk.corrupt("control/journal").unwrap()),
+                }
+            }
+        };
+        cluster.restart_all(damage).await;
+        cluster.settle().await;
+        assert_eq!(cluster.map().tables.len(), 9);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn three_empty_voters_wait_for_an_operator() {
     let mut cluster = Cluster::start(8).await;
     cluster.create_tables(2..=9).await;
