@@ -26,6 +26,7 @@ halved round by round. Now the owner cuts pieces of half its node's *other* load
 
 - Faster moves first made the result worse. Before its first report a piece weighed nothing, so it was moved to even out bytes, and then had to rest for 5 s on a node that was given busy ones too.
 - The test later failed at 0.191 against its bound of 0.1875, after an unrelated change. Pieces are weighed by the samples that cut them, so they look equal whatever they are. More samples fixed it, and the bound stayed.
+- It failed again once commits took two rounds: slower clients left too few samples in a window. Every request is now sampled, up to 2,048.
 
 Letting the leader choose the pieces was only argued. It knows the cluster's true average, but would add a report and a wish to each round.
 

@@ -19,7 +19,8 @@ pub(crate) struct Monitor {
     draining: Vec<NodeId>,
     /// For saving and for confirming: how far it was at the last scan, and for how many it has waited there.
     waits: [(u64, u32); 2],
-    /// How many stores a new epoch would have that this log cannot use: members' new runs, and nodes for its empty seats.
+    /// How many stores a new epoch would have that this log cannot use: members' new runs, and nodes for the seats
+    /// that are empty or whose members are draining.
     recruits: usize,
     worn: Option<String>,
     stuck: Option<Health>,
@@ -80,7 +81,10 @@ impl Monitor {
             left -= usize::from(is_gone);
             self.worn.get_or_insert_with(|| format!("node {node}, which holds its log, {change}"));
         }
-        self.recruits = unused.min(SEATS.saturating_sub(left));
+        let is_draining =
+            |member: &&Member| map.is_live(**member) && map.state(member.node) == NodeState::Draining;
+        let staying = left - self.members.iter().filter(is_draining).count();
+        self.recruits = unused.min(SEATS.saturating_sub(staying));
         if left < SHARDS {
             self.end(format!("its log needs {SHARDS} stores, and has {left}"));
         }

@@ -267,6 +267,18 @@ async fn a_log_ends_if_full_disks_have_used_up_its_spares_and_another_store_rest
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_on_three_full_disks_ends_once_one_is_drained_and_another_node_can_take_its_seat() {
+    let mut cluster = Cluster::start(18, 8).await;
+    let mut owned = cluster.open(1).await;
+    (6..=8).for_each(|id| cluster.disk(id).set_full(true));
+    let lsn = owned.log.append(noise(1, 2 << 20), &[]);
+    let _ninth = cluster.boot(9, Image::default()).await;
+    assert!(timeout(5 * SECOND, owned.until(|progress| progress.saved == lsn)).await.is_err());
+    cluster.map.set_state(8, NodeState::Draining);
+    assert!(timeout(SECOND, owned.until(|progress| progress.saved == lsn)).await.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_run_that_could_write_nothing_is_not_mistaken_for_a_third_loss() {
     let mut cluster = Cluster::start(11, 8).await;
     cluster.full = Some(8);

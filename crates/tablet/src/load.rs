@@ -11,10 +11,8 @@ use tokio::time::Instant;
 /// A window ends at the first tick after this.
 const LEAST_WINDOW: Duration = Duration::from_millis(100);
 /// Enough to cut 32 pieces that differ by about a fifth.
-const SAMPLES: usize = 1024;
-const LEAST_SAMPLES: usize = 32;
-/// One request in this many is sampled.
-const STRIDE: usize = 3;
+const SAMPLES: usize = 2048;
+const LEAST_SAMPLES: usize = 96;
 /// No row has a longer key, but a request may name one, and a cut enters every node's map.
 const MAX_SAMPLE_BYTES: usize = 4096;
 
@@ -58,8 +56,8 @@ impl Load {
         if self.is_idle() {
             self.since = now;
         }
-        if self.requests.is_multiple_of(STRIDE) && key.len() <= MAX_SAMPLE_BYTES {
-            match self.samples.get_mut(self.requests / STRIDE % SAMPLES) {
+        if key.len() <= MAX_SAMPLE_BYTES {
+            match self.samples.get_mut(self.requests % SAMPLES) {
                 Some(oldest) => oldest.clone_from(key),
                 None => self.samples.push(key.clone()),
             }
