@@ -125,9 +125,10 @@ async fn transfers_keep_their_total_through_splits_moves_and_failovers() {
 
 #[tokio::test(start_paused = true)]
 async fn a_range_is_not_granted_once_part_of_it_has_run_out() {
-    let c = Cluster::with(Config { split_rate: 50.0, ..Config::default() }).await;
+    let c = Cluster::start().await;
     c.load(0..1000, 0).await;
-    hammer(&c, 2 * SECOND, |rng| rng.i64(0..1000)).await;
+    // Few enough that the acquire gets through them before the fault.
+    cut(&c, &[250, 500, 750]).await;
     sleep(5 * SECOND).await;
     let (slow, prompt) = (NodeId(1), NodeId(2));
     c.control.request_move(c.tablet(TABLE, 0).id, slow);
