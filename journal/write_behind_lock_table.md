@@ -10,7 +10,7 @@
 
 **Cost.** Such a statement runs twice, and skips the sequence values of its first try. One that has made a call that cannot be undone fails with `40001`.
 
-That time is not logged, so a new owner takes its own start for it, and a statement that began earlier starts again.
+That time is not logged, so a new owner takes its own start for it, and a statement that began earlier starts again. A second try after a lost lease still keeps its sequence values, unless an owner has seen a lock.
 
 **Left open.** A write that waited for a holder which called `setval` and rolled back keeps its sequence values.
 

@@ -263,6 +263,8 @@ pub struct Locked {
     /// When this owner last freed the leases of a commit that [locked the table](Writes::locks_table). It is not logged,
     /// so a new owner assumes the worst.
     pub table_unlocked: Timestamp,
+    /// That time is more than such an assumption.
+    pub has_seen_table_lock: bool,
 }
 
 /// Keeps a place in line for a [`Lock`] of this span that is still at an earlier tablet. [`Unlock`] gives it up.

@@ -42,6 +42,8 @@ pub struct Session {
     pub number: u32,
     /// Limits the waits that are given no limit of their own, such as a SERIALIZABLE read's.
     pub patience: Wait,
+    /// See [`Session::note_second_try`].
+    pub(crate) tried_again: Timestamp,
     pub(crate) attached: Attached,
     pub(crate) txn: Transaction,
     pub(crate) statement: Statement,
@@ -90,6 +92,7 @@ impl Gateway {
             role: role.into(),
             number: 0,
             patience: Wait::Forever,
+            tried_again: Timestamp::MIN,
             attached,
             txn,
             statement,

@@ -24,6 +24,12 @@ impl Session {
         self.statement.relies_since = time;
     }
 
+    /// The transaction has lost a lease, and starts again with the sequence values that it had. The change of owner
+    /// that cost it the lease is no reason to draw them anew.
+    pub fn note_second_try(&mut self) {
+        self.tried_again = self.gateway.host.clock.now();
+    }
+
     /// Whether the transaction has a lease in `table`, which keeps out whoever wants all of it.
     pub fn holds_any_in(&self, table: TableId) -> bool {
         self.txn.tables.get(&table).is_some_and(|own| !own.keys.is_empty() || !own.ranges.is_empty())
@@ -55,7 +61,8 @@ impl Session {
 
     /// Ask before `grant` is recorded, and fail only afterwards.
     pub(crate) fn check_not_overtaken(&self, table: TableId, grant: &Grant) -> Result<()> {
-        let is_late = self.statement.relies_since.is_some_and(|since| grant.table_unlocked > since);
+        let is_late = self.statement.relies_since.is_some_and(|since| grant.table_unlocked > since)
+            && (grant.has_seen_table_lock || grant.table_unlocked > self.tried_again);
         if is_late && !self.holds_any_in(table) { Err(table_was_locked()) } else { Ok(()) }
     }
 }

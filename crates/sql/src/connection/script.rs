@@ -51,6 +51,7 @@ impl Connection {
                 return Err(error);
             }
             Box::pin(self.session.restart_transaction()).await;
+            self.session.txn.note_second_try();
             self.session.return_to(&bookmark);
         }
     }

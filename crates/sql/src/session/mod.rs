@@ -356,6 +356,9 @@ impl Session {
                 || alone && error.state == SqlState::DEADLOCK
             {
                 Box::pin(self.restart_transaction()).await;
+                if lost_a_lease(&error, level) {
+                    self.txn.note_second_try();
+                }
                 if let Some(draft) = self.transaction.draft.take() {
                     draft.abandon(&self.node);
                 }

@@ -47,7 +47,14 @@ impl Serve for Lock {
         let keys = self.spans.iter().filter(|span| self.window.max_rows > 0 && matches!(span, Span::Key(_)));
         let rekeyed = keys.map(|key| tablet.rows.replaced_at(key.start())).fold(tablet.rekeyed, Ord::max);
         Ok((
-            Locked { token: Token(fresh.0), skipped, page, rekeyed, table_unlocked: tablet.table_unlocked },
+            Locked {
+                token: Token(fresh.0),
+                skipped,
+                page,
+                rekeyed,
+                table_unlocked: tablet.table_unlocked,
+                has_seen_table_lock: tablet.has_seen_table_lock,
+            },
             After::Confirmed,
         ))
     }

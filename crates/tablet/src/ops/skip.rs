@@ -122,6 +122,7 @@ impl Serve for LockFirst {
             page,
             rekeyed: tablet.rekeyed,
             table_unlocked: tablet.table_unlocked,
+            has_seen_table_lock: tablet.has_seen_table_lock,
         };
         Ok(((taken, grant), After::Confirmed))
     }
