@@ -1,11 +1,12 @@
 //! Keeps a transaction that has lost a lease from showing what depends on it.
 //!
-//! A lease can be lost unnoticed, and the commit would find that out too late for two kinds of answer.
+//! A lease can be lost unnoticed, and the commit would find that out too late for three kinds of answer.
 //!
 //! - A SERIALIZABLE transaction's reads agree because it leases what it reads. Whoever writes those keys after a loss
 //!   does so at a time above the last at which the leases were known to be whole. So older rows are safe to show, and
 //!   a newer one is shown only after the owners have vouched for every lease again.
 //! - At any level, an error that was computed from a leased row never reaches the commit.
+//! - At any level, its unsaved index entries fit the saved ones only while nobody else has written its rows.
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::Vouch;
@@ -23,6 +24,12 @@ impl Session {
     pub(crate) async fn vouch_for(&mut self, newest: Timestamp) -> Result<()> {
         let granted = self.txn.tables.values().map(|footprint| footprint.newest);
         if granted.fold(newest, Timestamp::max) > self.txn.whole_at { self.vouch().await } else { Ok(()) }
+    }
+
+    /// Call after reading entries of `index`, and before showing their rows.
+    pub async fn vouch_for_entries(&mut self, index: Table) -> Result<()> {
+        let has_own = self.txn.tables.get(&index.id).is_some_and(|footprint| footprint.has_writes());
+        if has_own { Box::pin(self.vouch()).await } else { Ok(()) }
     }
 
     /// What to tell the client of a statement that failed with `error`: the loss of a lease, if that may be its cause.
