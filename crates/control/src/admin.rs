@@ -22,6 +22,8 @@ use crate::unsettled::Unsettled;
 use crate::{MIN_NODES, Plane};
 
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the check of a removal waits for tablets to open. The removal itself waits for them all.
+const TAKEOVER: Duration = Duration::from_millis(1500);
 const LOOK_AGAIN: Duration = Duration::from_millis(200);
 /// Long enough for takeovers to end or to find that they cannot.
 const SETTLE_WITHIN: Duration = Duration::from_secs(20);
@@ -99,18 +101,29 @@ impl Plane {
 
     /// Fails if a removal could not end before other nodes return.
     pub async fn check_removal(&self, node: NodeId) -> Result<(), AdminError> {
-        let (Survey { reports, .. }, map) = (self.survey(Recency::SinceAsked).await?, self.map());
-        if map.state(node) == NodeState::Removed {
-            return Ok(());
-        }
-        let logs = map.tablets().map(|tablet| {
-            Loss::of_log(tablet, tablet.log_stores().filter(|store| !map.state(*store).is_live()).collect())
-        });
-        let reported = reports.into_values().filter_map(|report| report.loss);
-        // A log may wait for one or two nodes, in case others have old disks. Removal is what ends that wait.
-        let is_at_risk = |loss: &Loss| loss.nodes.len() > PARITY && loss.awaited(&map).contains(&node);
-        let at_risk: BTreeMap<_, _> =
-            reported.chain(logs).filter(is_at_risk).map(|loss| (loss.tablet, loss)).collect();
+        let (deadline, mut at_risk) = (Instant::now() + TAKEOVER, BTreeMap::new());
+        let mut unsettled = Unsettled::everything(&self.map());
+        let map = loop {
+            let (Survey { reports, .. }, map) = (self.survey(Recency::SinceAsked).await?, self.map());
+            if map.state(node) == NodeState::Removed {
+                return Ok(());
+            }
+            // A tablet that is changing owner has yet to learn what its segments lack.
+            let can_say = |report: &TabletReport| report.loss.is_some() || report.stores.is_some();
+            unsettled.narrow(&map, |tablet| reports.get(&tablet.id).is_some_and(can_say));
+            let logs = map.tablets().map(|tablet| {
+                let away = tablet.log_stores().filter(|store| !map.state(*store).is_live());
+                Loss::of_log(tablet, away.collect())
+            });
+            let reported = reports.into_values().filter_map(|report| report.loss);
+            // A log may wait for one or two nodes, in case others have old disks. Removal is what ends that wait.
+            let is_at_risk = |loss: &Loss| loss.nodes.len() > PARITY && loss.awaited(&map).contains(&node);
+            at_risk.extend(reported.chain(logs).filter(is_at_risk).map(|loss| (loss.tablet, loss)));
+            if unsettled.count() == 0 || map.state(node).is_live() || Instant::now() > deadline {
+                break map;
+            }
+            sleep(LOOK_AGAIN).await;
+        };
         if !at_risk.is_empty() {
             return Err(AdminError::AtRisk(at_risk.into_values().collect()));
         }
