@@ -12,6 +12,4 @@
 
 That time is not logged, so a new owner takes its own start for it, and a statement that began earlier starts again. A second try after a lost lease still keeps its sequence values, unless an owner has seen a lock.
 
-**Left open.** A write that waited for a holder which called `setval` and rolled back keeps its sequence values.
-
 **Test.** `table_locks.story`, and `a_write_behind_lock_table_starts_again_at_a_new_owner` in `cluster/retries.rs`.

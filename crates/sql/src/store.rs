@@ -368,7 +368,7 @@ mod tests {
         rows.extend(writes.into_iter().map(|(key, row)| (key, row.unwrap())));
         let catalog = decode(&rows).unwrap();
         assert_eq!((catalog.version, &catalog.roles["analyst"]), (7, &role));
-        rows[0] = header("format", 3);
-        assert!(decode(&rows).unwrap_err().message.contains("format 3"));
+        rows[0] = header("format", FORMAT + 1);
+        assert!(decode(&rows).unwrap_err().message.contains(&format!("format {}", FORMAT + 1)));
     }
 }

@@ -78,8 +78,10 @@ impl Session {
             Box::pin(self.vouch_for(Timestamp::MIN)).await?;
         }
         // With a lease in the table it has met any `LOCK TABLE`, whatever the owners of its indexes assume.
-        let relies_since =
-            self.statement.relies_since.filter(|_| !first_table.is_some_and(|id| self.holds_any_in(id)));
+        let relies_since = self
+            .statement
+            .relies_since
+            .filter(|_| !first_table.is_some_and(|id| later.is_empty() || self.keeps_lock_out(id)));
         for Claims { table, rivals, keys } in later {
             let new = || Box::new(Owed { table, rivals, keys: FewMap::default(), relies_since });
             let owed = self.txn.footprint(table.id).owed.get_or_insert_with(new);

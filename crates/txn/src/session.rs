@@ -275,7 +275,7 @@ impl Session {
         self.end(txn, false).await;
     }
 
-    async fn end(&mut self, mut txn: Transaction, saved: bool) {
+    pub(crate) async fn end(&mut self, mut txn: Transaction, saved: bool) {
         let releases = self.releases_due(&txn, saved);
         let holder = txn.holder.take();
         drop(txn);

@@ -8,8 +8,10 @@
 
 use lg_tablet::protocol::{Locked as Grant, table_was_locked};
 use lg_types::{Key, Mode, Result, Span, TableId, Timestamp};
+use tokio::time::timeout;
 
 use crate::footprint::Footprint;
+use crate::holder::ENDING_PATIENCE;
 use crate::{Locking, Session, Table};
 
 impl Session {
@@ -35,11 +37,38 @@ impl Session {
         self.txn.tables.get(&table).is_some_and(|own| !own.keys.is_empty() || !own.ranges.is_empty())
     }
 
+    /// Whether its leases keep out every lock that the running statement would wait for. A shared lease lets a
+    /// `SHARE` lock in, which only a write minds.
+    pub(crate) fn keeps_lock_out(&self, table: TableId) -> bool {
+        let has_exclusive = |own: &Footprint| {
+            own.keys.values().any(|held| held.mode == Mode::Exclusive)
+                || own.ranges.keys().any(|(mode, _)| *mode == Mode::Exclusive)
+        };
+        match self.statement.writes {
+            true => self.txn.tables.get(&table).is_some_and(has_exclusive),
+            false => self.holds_any_in(table),
+        }
+    }
+
+    /// Rolls back a transaction that has done something lasting under its locks, such as `setval`. Owners hear of a lock
+    /// only from a commit, so this is one that writes nothing.
+    pub async fn rollback_as_holder(&mut self) {
+        let mut txn = std::mem::take(&mut self.txn);
+        for own in txn.tables.values_mut() {
+            own.locks_table |= own.layout.is_some();
+            (own.writes, own.layout, own.owed, own.rekeys) = Default::default();
+        }
+        if txn.tables.values().any(|own| own.locks_table) {
+            let _ = timeout(ENDING_PATIENCE, txn.commit(&self.gateway)).await;
+        }
+        self.end(txn, false).await;
+    }
+
     /// Call after a statement that would have leased any rows that it found in `table`.
     pub async fn meet_table_lock(&mut self, table: Table) -> Result<()> {
         let owes = self.txn.tables.get(&table.id).is_some_and(|own| own.owed.is_some());
         // A lock that waits for this connection's explicit lease must not be waited for.
-        if !owes && !self.holds_any_in(table.id) && !self.is_attached_to(table.id) {
+        if !owes && !self.keeps_lock_out(table.id) && !self.is_attached_to(table.id) {
             Box::pin(self.lease_empty_key(table, Mode::Shared)).await?;
         }
         Ok(())
@@ -63,6 +92,6 @@ impl Session {
     pub(crate) fn check_not_overtaken(&self, table: TableId, grant: &Grant) -> Result<()> {
         let is_late = self.statement.relies_since.is_some_and(|since| grant.table_unlocked > since)
             && (grant.has_seen_table_lock || grant.table_unlocked > self.tried_again);
-        if is_late && !self.holds_any_in(table) { Err(table_was_locked()) } else { Ok(()) }
+        if is_late && !self.keeps_lock_out(table) { Err(table_was_locked()) } else { Ok(()) }
     }
 }

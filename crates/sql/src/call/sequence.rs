@@ -231,7 +231,7 @@ impl Session {
                 ));
             }
             // A second try would take back values that others have been given since the first.
-            self.progress.acted = true;
+            (self.progress.acted, self.transaction.has_set_sequence) = (true, true);
             if self.set_counter(&sequence, Position { value, is_given: called }).await?.is_some() {
                 self.sequences.forget(&sequence);
                 self.sequences.spare.clear();

@@ -70,6 +70,9 @@ impl Connection {
         }
         self.session.transaction.rows_written = rows_written;
         self.session.return_to(&bookmark);
+        if error == lg_txn::table_was_locked() || error.state == SqlState::STALE_PLAN {
+            self.session.sequences.draw_afresh();
+        }
         self.one_by_one = writes.len();
         None
     }
@@ -138,7 +141,7 @@ impl Connection {
             watch!(self).check()?;
         }
         if is_whole && self.session.transaction.rows_written <= MAX_OWED {
-            self.session.commit().await?;
+            self.session.commit_before_rows().await?;
             self.deadline.commit();
         } else {
             let patience = self.session.patience();

@@ -2,6 +2,7 @@
 
 use lg_types::{HashSet, Result};
 use lg_value::{Expr, Value};
+use smallvec::SmallVec;
 
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Held, Output, Values};
 use crate::program::{Modify, Source, Writing};
@@ -73,7 +74,9 @@ impl Session {
         arguments: &Arguments,
         rows_left: usize,
     ) -> Result<Values> {
-        let mut new = old.to_vec();
+        // In the order of the columns, as in PostgreSQL, which `currval` can tell.
+        let (mut new, mut set) = (old.to_vec(), SmallVec::<[_; 8]>::from_iter(set));
+        set.sort_unstable_by_key(|(column, _)| *column);
         for (column, value) in set {
             new[*column] = self.evaluate(value, arguments.over(old), rows_left).await?;
         }

@@ -145,8 +145,11 @@ impl Session {
         };
         let mut later = bodies.iter().skip_while(|body| !leaves_a_trace(body)).skip(1);
         // Nor may a later grant bring rows that are newer than those which an earlier body has read without leases.
-        let is_unleased =
-            |body: &&Body| body.source().needs_snapshot() && body.source().locked_lookup().is_none();
+        // A lock of several rows may stop early, and then finds them at a snapshot too.
+        let is_unleased = |body: &&Body| {
+            body.source().needs_snapshot()
+                || body.source().locked_lookup().is_some_and(|(own, _)| !own.access.is_one_row())
+        };
         let mut after_unleased = bodies.iter().skip_while(|body| !is_unleased(body)).skip(1);
         if !later.any(|body| body.source().needs_snapshot())
             && !after_unleased.any(|body| body.source().locked_lookup().is_some())

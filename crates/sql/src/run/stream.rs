@@ -281,7 +281,10 @@ impl Session {
         let (wanted, mut rows, mut held) =
             (progress.demand(gathered..steps.len(), wanted), Vec::new(), Held::default());
         while rows.len() < wanted || wanted == 0 {
-            let demand = progress.demand(0..gathered, less(wanted, rows.len()));
+            let mut demand = progress.demand(0..gathered, less(wanted, rows.len()));
+            if goes_row_by_row(pipeline) {
+                demand = demand.min(1);
+            }
             let batch = match self.skipping_target(pipeline, execution, demand).filter(|_| !progress.leased) {
                 Some(target) => {
                     Box::pin(self.take_free(pipeline, target, execution, progress, demand)).await?
@@ -404,6 +407,15 @@ impl Session {
 /// the client fetches at a time.
 fn acquiring_step(pipeline: &Pipeline) -> Option<usize> {
     pipeline.steps.iter().position(|step| matches!(step, Step::Project(exprs) if acquires_together(exprs)))
+}
+
+/// `currval` in one list must see the value that an earlier list drew for its own row.
+fn goes_row_by_row(pipeline: &Pipeline) -> bool {
+    let lists = pipeline
+        .steps
+        .iter()
+        .filter_map(|step| if let Step::Project(exprs) = step { Some(exprs) } else { None });
+    lists.skip(1).flatten().any(crate::call::reads_sequence)
 }
 
 fn first_of(batch: Vec<Values>, most: usize, rest: &mut vec::IntoIter<Values>) -> Vec<Values> {

@@ -368,9 +368,17 @@ impl Session {
             (self.progress.wrote, self.progress.later) = (false, Later::Nothing);
             self.return_to(&bookmark);
             if stale {
+                // Whoever changed the table held all of it, as `LOCK TABLE` would.
+                self.sequences.draw_afresh();
                 watch.over(Box::pin(self.node.store.refresh())).await?;
             }
         }
+    }
+
+    /// Commits, while its rows are still to be printed.
+    pub async fn commit_before_rows(&mut self) -> Result<()> {
+        self.progress.ended_in = Some(self.present_context());
+        self.commit().await
     }
 
     pub async fn try_plan(&mut self, bound: &mut Bound<'_>, watch: &mut Watch<'_>) -> Result<Output> {
@@ -434,8 +442,7 @@ impl Session {
             _ => watch.over(std::pin::pin!(self.run(program, arguments))).await?,
         };
         if self.progress.alone && output.more.is_none() {
-            self.progress.ended_in = Some(self.present_context());
-            self.commit().await?;
+            self.commit_before_rows().await?;
             if writes.is_some() || self.progress.acted {
                 watch.deadline.commit();
             }

@@ -39,6 +39,8 @@ pub struct Transaction {
     pub has_run: bool,
     /// It ran `LOCK TABLE`, which takes no snapshot.
     pub holds_tables: bool,
+    /// It has called `setval`, which a rollback does not undo.
+    pub has_set_sequence: bool,
     /// From `pg_current_xact_id`.
     pub id: Option<i64>,
     /// Roughly, the work that its commit will be.
@@ -92,7 +94,7 @@ impl Transaction {
 
     /// No block is open, and no statement of an implicit transaction has run.
     pub fn is_idle(&self) -> bool {
-        self.block == Block::None && !self.has_run
+        self.block == Block::None && !self.has_run && !self.holds_tables
     }
 
     fn has_savepoints(&self) -> bool {
@@ -407,7 +409,11 @@ impl Session {
 
     async fn discard_work(&mut self) {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
-        self.txn.rollback().await;
+        if self.transaction.has_set_sequence {
+            Box::pin(self.txn.rollback_as_holder()).await;
+        } else {
+            self.txn.rollback().await;
+        }
         if let Some(draft) = self.transaction.draft.take() {
             self.sequences.forget_missing(&draft.base);
             draft.abandon(&self.node);

@@ -141,7 +141,9 @@ impl Session {
     }
 
     async fn lock_tables(&mut self, tables: &[String], mode: Mode, nowait: bool) -> Result<()> {
-        self.check_in_block("LOCK TABLE")?;
+        if self.progress.alone {
+            self.check_in_block("LOCK TABLE")?;
+        }
         self.check_writable("LOCK TABLE")?;
         self.node.store.refresh().await?;
         self.follow_rights()?;
