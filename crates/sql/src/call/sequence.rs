@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::counter::Position;
 use crate::session::Session;
+use crate::statement::{Kind, Planning, Statement};
 use crate::syntax::relation_in_text;
 
 /// A session's dealings with sequences.
@@ -120,6 +121,17 @@ fn exhausted(sequence: &Sequence) -> Error {
 }
 
 impl Session {
+    /// Call after [`Session::return_to`] if the plan of `statement` was stale. Whoever changed its table held all of it,
+    /// as `LOCK TABLE` would. So only values of a sequence that is newer than the plan were surely drawn afterwards.
+    pub fn draw_afresh_for(&mut self, statement: &Statement) {
+        let Kind::Planned(Planning { catalog, .. }) = &statement.kind else { return };
+        let mut kept = std::mem::take(&mut self.sequences.spare);
+        kept.retain(|spare| catalog.sequences.get(&spare.sequence.name) != Some(&spare.sequence));
+        self.sequences.draw_afresh();
+        self.sequences.drawn_since = (!kept.is_empty()).then(|| self.node.host.clock.now());
+        self.sequences.spare = kept;
+    }
+
     async fn sequence(&mut self, name: &str, privileges: &[Privilege]) -> Result<Arc<Sequence>> {
         self.confirm_catalog().await?;
         let (name, role) = (relation_in_text(name)?, self.role.clone());

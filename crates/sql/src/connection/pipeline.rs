@@ -70,8 +70,10 @@ impl Connection {
         }
         self.session.transaction.rows_written = rows_written;
         self.session.return_to(&bookmark);
-        if error == lg_txn::table_was_locked() || error.state == SqlState::STALE_PLAN {
+        if error == lg_txn::table_was_locked() {
             self.session.sequences.draw_afresh();
+        } else if error.state == SqlState::STALE_PLAN {
+            self.session.draw_afresh_for(&writes[0].bound.statement);
         }
         self.one_by_one = writes.len();
         None

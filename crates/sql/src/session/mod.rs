@@ -368,8 +368,7 @@ impl Session {
             (self.progress.wrote, self.progress.later) = (false, Later::Nothing);
             self.return_to(&bookmark);
             if stale {
-                // Whoever changed the table held all of it, as `LOCK TABLE` would.
-                self.sequences.draw_afresh();
+                self.draw_afresh_for(&bound.statement);
                 watch.over(Box::pin(self.node.store.refresh())).await?;
             }
         }
