@@ -133,6 +133,7 @@ ops! {
     0x41e Vouch => (),
     0x440 Count => Option<i64>,
     0x441 AcquireRow => (Vec<Token>, Option<Option<Row>>),
+    0x442 LockNamed => Vec<Option<Token>>,
     0x430 WaitsAmong => Vec<WaitsFor>,
     0x431 Untangle => (),
     0x434 Reserve => (),
@@ -486,6 +487,21 @@ pub struct FindNamed {
     pub mode: Mode,
     pub role: String,
     pub name: String,
+}
+
+/// A [`Lock`] that leaves out each span that has a lease of this name, or gets one while it waits.
+/// It answers with their tokens.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockNamed {
+    pub txn: TxnId,
+    pub named: FindNamed,
+    pub wait: Wait,
+    pub began: Option<Timestamp>,
+    /// A token that the sender has seen. If one up to this is not in the answer, it will never be granted here.
+    pub seen: Option<Token>,
+    /// The owner's answer so far.
+    #[serde(skip)]
+    pub found: Vec<Option<Token>>,
 }
 
 /// A lease's role is a name, and after a NUL perhaps a number that tells it from its namesakes.

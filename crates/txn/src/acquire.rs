@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Unlock, Wait};
 use lg_types::{
-    Error, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId, error,
+    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId,
+    error,
 };
 use lg_value::Row;
 use tokio::time::{Instant, timeout_at};
@@ -17,9 +18,8 @@ use crate::attached::Lease;
 use crate::deadline::{Deadline, Overdue};
 use crate::explicit::{Errand, NO_ROWS};
 use crate::footprint::normalize;
-use crate::holder::Holder;
+use crate::holder::{Holder, await_owners};
 use crate::lost::lost;
-use crate::named::Found;
 use crate::once::Identity;
 use crate::route::{Leg, Route};
 use crate::{Session, Table};
@@ -64,7 +64,7 @@ impl Session {
         table: Table,
         spans: Vec<Span>,
         terms: &Terms,
-        mut row: Option<&mut Option<Option<Row>>>,
+        row: Option<&mut Option<Option<Row>>>,
     ) -> Result<Vec<Token>> {
         let sorted = normalize(spans.clone());
         if sorted.len() != spans.len() {
@@ -82,9 +82,17 @@ impl Session {
         let _place = self.admit_within(table, sorted.first().map(Span::start), &mut wait).await?;
         let table = self.as_saved(table)?;
         let (identity, deadline) = (Identity::new(&self.gateway), Deadline::start(wait));
-        let mut request = Acquiring { session: self, table, terms, deadline, identity, unanswered: None };
+        let mut request = Acquiring {
+            session: self,
+            table,
+            terms,
+            deadline,
+            identity,
+            unanswered: None,
+            users: HashMap::default(),
+        };
         let tokens = match (&sorted[..], deadline.overdue_at()) {
-            ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => match row.as_deref_mut() {
+            ([key @ Span::Key(_)], _) if !self.may_hold(table.id, key) => match row {
                 None => request.one_key(key, |acquire| acquire).await?,
                 Some(row) => {
                     let tokens;
@@ -98,20 +106,15 @@ impl Session {
                 Box::pin(timeout_at(overdue, request.in_steps(&sorted))).await.map_err(|_| Overdue)??
             }
         };
-        let own = request.identity.once.id;
+        let (own, users) = (request.identity.once.id, std::mem::take(&mut request.users));
         drop(request);
-        // Only a new grant brings its row.
-        let may_be_old = terms.name.is_some() && terms.attach && row.is_none_or(|row| row.is_none());
-        let found =
-            if may_be_old { Box::pin(self.find_named(table.id, &sorted, terms)).await? } else { Vec::new() };
         let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
         let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
-        for (at, (span, token)) in sorted.iter().cloned().zip(tokens).enumerate() {
+        for (span, token) in sorted.iter().cloned().zip(tokens) {
             // The client counts on it again.
             self.txn.releases.remove(&token);
             if terms.attach {
-                let found = found.get(at).copied().flatten().filter(|found| found.token == token);
-                let user = found.map_or(Some(own), |found| found.user);
+                let user = users.get(&token).copied().unwrap_or(Some(own));
                 let lease =
                     Lease { table: table.id, span, mode: terms.mode, token, user: own, borrowed: false };
                 if user == Some(own) { self.attached.insert(lease) } else { self.attach_found(lease, user) }
@@ -148,7 +151,7 @@ impl Session {
     }
 
     /// Waiting for a lease of one's own would never end well.
-    async fn refuse_own_leases(&self, table: TableId, spans: &[Span], found: &[Option<Found>]) -> Result<()> {
+    async fn refuse_own_leases(&self, table: TableId, spans: &[Span], terms: &Terms) -> Result<()> {
         let refuse =
             |what| error!(NOT_IN_PREREQUISITE_STATE, "this connection already holds {what} on these keys");
         if let Some(footprint) = self.txn.tables.get(&table) {
@@ -160,9 +163,12 @@ impl Session {
                 return Err(refuse("a transaction lease"));
             }
         }
-        let found: HashSet<_> = found.iter().flatten().map(|found| found.token).collect();
-        let own = spans.iter().flat_map(|span| self.attached.overlapping(table, span));
-        let own: Vec<_> = own.filter(|lease| !found.contains(&lease.token)).collect();
+        let mut own: Vec<_> = spans.iter().flat_map(|span| self.attached.overlapping(table, span)).collect();
+        if !own.is_empty() {
+            let found = Box::pin(self.find_named(table, spans, terms)).await?;
+            let found: HashSet<_> = found.iter().map(|found| found.token).collect();
+            own.retain(|lease| !found.contains(&lease.token));
+        }
         if !own.is_empty()
             && Box::pin(try_join_all(own.into_iter().map(|lease| self.is_usable(lease))))
                 .await?
@@ -174,13 +180,15 @@ impl Session {
     }
 }
 
-struct Acquiring<'a> {
-    session: &'a Session,
-    table: Table,
-    terms: &'a Terms,
-    deadline: Deadline,
+pub(crate) struct Acquiring<'a> {
+    pub session: &'a Session,
+    pub table: Table,
+    pub terms: &'a Terms,
+    pub deadline: Deadline,
     identity: Identity,
     unanswered: Option<Unanswered<'a>>,
+    /// Of the leases to attach that another try may have been granted.
+    users: HashMap<Token, Option<RequestId>>,
 }
 
 /// What an owner may have granted, though the caller has not heard.
@@ -202,8 +210,15 @@ impl Drop for Acquiring<'_> {
             Unanswered::Leases(txn, leases) => (txn, leases, false),
         };
         self.session.gateway.runtime.spawn(async move {
-            let request =
-                Acquiring { session: &session, table, terms: &terms, deadline, identity, unanswered: None };
+            let request = Acquiring {
+                session: &session,
+                table,
+                terms: &terms,
+                deadline,
+                identity,
+                unanswered: None,
+                users: HashMap::default(),
+            };
             // The same request again gets the same answer. As a conversion, it takes nothing anew.
             if is_key {
                 let again = |_: &Leg<_>| {
@@ -218,7 +233,7 @@ impl Drop for Acquiring<'_> {
 }
 
 impl<'a> Acquiring<'a> {
-    fn holder(&self) -> Holder {
+    pub fn holder(&self) -> Holder {
         Holder::new(&self.session.gateway, TxnId(self.session.gateway.host.clock.now()))
     }
 
@@ -234,13 +249,11 @@ impl<'a> Acquiring<'a> {
     }
 
     async fn in_steps(&mut self, spans: &'a [Span]) -> Result<Vec<Token>> {
-        let found = self.session.find_named(self.table.id, spans, self.terms).await?;
-        self.session.refuse_own_leases(self.table.id, spans, &found).await?;
+        self.session.refuse_own_leases(self.table.id, spans, self.terms).await?;
         if let [key @ Span::Key(_)] = spans {
             return self.one_key(key, |acquire| acquire).await;
         }
-        let missing = spans.iter().zip(found).filter(|(_, found)| found.is_none());
-        self.hold_then_convert(spans, &missing.map(|(span, _)| span.clone()).collect::<Vec<_>>()).await
+        self.hold_then_convert(spans).await
     }
 
     async fn one_key<O: Op<Output: HasTokens>>(
@@ -269,15 +282,29 @@ impl<'a> Acquiring<'a> {
             .take_if(|_| !answer.as_ref().is_err_and(|error| error.state == SqlState::SYSTEM_ERROR));
         let (tablet, tokens) = answer?;
         holder.leave(&tablet);
+        if self.needs_users() && !tokens.is_surely_new() {
+            let (asked, lease) = (Instant::now(), [(span.clone(), tokens.tokens()[0])]);
+            Box::pin(self.find_users(std::slice::from_ref(span))).await?;
+            Box::pin(self.restart_terms(&lease, asked, 1)).await?;
+        }
         Ok(tokens)
     }
 
-    /// Holds everything under transaction leases first. Only then is a token sure to be above all earlier
-    /// ones in each tablet, and only then does any term begin. An earlier try has all but `missing`.
-    async fn hold_then_convert(&mut self, spans: &[Span], missing: &[Span]) -> Result<Vec<Token>> {
-        let (gateway, holder, deadline) = (&self.session.gateway, self.holder(), self.deadline);
+    fn needs_users(&self) -> bool {
+        self.terms.name.is_some() && self.terms.attach
+    }
+
+    /// Terms run meanwhile, so [`Self::restart_terms`] must follow.
+    async fn find_users(&mut self, spans: &[Span]) -> Result<()> {
+        let found = self.session.find_named(self.table.id, spans, self.terms).await?;
+        self.users.extend(found.iter().map(|found| (found.token, found.user)));
+        Ok(())
+    }
+
+    async fn hold(&self, spans: &[Span]) -> Result<Holder> {
+        let holder = self.holder();
         let lock = |leg: &Leg<Span>| {
-            let (mode, wait) = (self.terms.mode, deadline.left());
+            let (mode, wait) = (self.terms.mode, self.deadline.left());
             Lock {
                 txn: holder.id,
                 spans: leg.spans(),
@@ -285,17 +312,37 @@ impl<'a> Acquiring<'a> {
                 wait,
                 max_spans: u32::MAX,
                 window: NO_ROWS,
-                began: holder.line_up(leg, missing, mode, wait, holder.id.0),
+                began: holder.line_up(leg, spans, mode, wait, holder.id.0),
             }
         };
-        let (route, number) = (Route::reading(self.table), self.session.number);
+        self.lock_in_order(&holder, spans, lock).await?;
+        Ok(holder)
+    }
+
+    /// If it fails, what it had taken is free again.
+    pub(crate) async fn lock_in_order<'s, O: Op>(
+        &self,
+        holder: &Holder,
+        spans: &'s [Span],
+        lock: impl Fn(&Leg<Span>) -> O,
+    ) -> Result<Vec<(Leg<'s, Span>, O::Output)>> {
+        let locks =
+            self.session.gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock);
         // The caller keeps the time, with an allowance for the size of the batch.
-        let locks = gateway.in_order(route, missing, KeyRange::default(), &lock);
-        let locked = holder.wait(number, Deadline::start(Wait::Forever), pin!(locks)).await?;
-        if let Err(error) = locked {
-            holder.end().await;
-            return Err(error);
+        let locked = holder.wait(self.session.number, Deadline::start(Wait::Forever), pin!(locks)).await?;
+        if locked.is_err() {
+            await_owners(holder.unlock_except(&[])).await;
         }
+        locked
+    }
+
+    /// Holds everything under transaction leases first. Only then is a token sure to be above all earlier
+    /// ones in each tablet, and only then does any term begin.
+    async fn hold_then_convert(&mut self, spans: &[Span]) -> Result<Vec<Token>> {
+        let holder = match &self.terms.name {
+            Some(name) => self.hold_named(spans, name).await?,
+            None => self.hold(spans).await?,
+        };
         let leases = self.with_new_tokens(spans);
         self.unanswered = Some(Unanswered::Leases(holder.id, leases.clone()));
         let converted = self.convert(holder.id, &leases).await;
@@ -312,7 +359,12 @@ impl<'a> Acquiring<'a> {
         let (gateway, table) = (&self.session.gateway, self.table.id);
         let route = Route { table: Table::system(table), ..self.route() };
         let ended = gateway.each(route, leases, |_| Unlock { txn, keep_leases: false }).await;
-        self.session.ask_about(table, leases, Errand::Release(&Identity::new(gateway))).await?;
+        if self.terms.name.is_none() {
+            self.session.ask_about(table, leases, Errand::Release(&Identity::new(gateway))).await?;
+        } else if ended.is_ok() {
+            // Another try may have been handed those that are whole. Asking ends only the rest.
+            self.session.ask_about(table, leases, Errand::Nothing).await?;
+        }
         ended.map(drop)
     }
 
@@ -321,7 +373,7 @@ impl<'a> Acquiring<'a> {
     }
 
     /// The tokens that the owners answered with, by the start of their spans.
-    async fn convert(&self, txn: TxnId, leases: &[(Span, Token)]) -> Result<BTreeMap<Key, Token>> {
+    async fn convert(&mut self, txn: TxnId, leases: &[(Span, Token)]) -> Result<BTreeMap<Key, Token>> {
         let acquire = |leg: &Leg<(Span, Token)>| {
             let spans = leg.items.iter().map(|(span, token)| (span.clone(), Some(*token)));
             self.request(txn, spans.collect(), AT_ONCE)
@@ -341,6 +393,10 @@ impl<'a> Acquiring<'a> {
         if parts > leases.len() {
             // A revocation between two grants of a range has missed the later part, which this then ends.
             self.session.ask_about(self.table.id, &granted, Errand::Nothing).await?;
+        }
+        if self.needs_users() {
+            let old = granted.iter().zip(leases).filter(|(granted, brought)| granted.1 != brought.1);
+            self.find_users(&old.map(|((span, _), _)| span.clone()).collect::<Vec<_>>()).await?;
         }
         self.restart_terms(&granted, started, parts).await?;
         Ok(tokens)
@@ -378,6 +434,11 @@ fn ran_out() -> Error {
 /// An owner's answer to an acquire.
 trait HasTokens {
     fn tokens(&self) -> &[Token];
+
+    /// No earlier try was granted them.
+    fn is_surely_new(&self) -> bool {
+        false
+    }
 }
 
 impl HasTokens for Vec<Token> {
@@ -386,8 +447,13 @@ impl HasTokens for Vec<Token> {
     }
 }
 
-impl<Row> HasTokens for (Vec<Token>, Row) {
+impl<Row> HasTokens for (Vec<Token>, Option<Row>) {
     fn tokens(&self) -> &[Token] {
         &self.0
+    }
+
+    /// Only a new grant brings its row.
+    fn is_surely_new(&self) -> bool {
+        self.1.is_some()
     }
 }

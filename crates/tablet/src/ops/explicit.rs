@@ -22,14 +22,15 @@ use crate::saving::Effect;
 use crate::tablet::Tablet;
 
 /// Leases with a name, and requests that wait for one, find each other by this among any number of others.
-fn label(name: &str, span: &Span) -> u64 {
+/// A request that may want several has no `span`.
+pub(super) fn label(name: &str, span: Option<&Span>) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((name, span))
 }
 
 impl Lease {
     pub fn label(&self, token: Token, locks: &mut LockTable) {
         if let Some(name) = &self.name {
-            locks.label(Holder::Lease(token), label(name, &self.span));
+            locks.label(Holder::Lease(token), label(name, Some(&self.span)));
         }
     }
 
@@ -87,12 +88,12 @@ impl Tablet {
         tokens
     }
 
-    fn named_lease(&mut self, name: &str, span: &Span, mode: Mode, role: &str) -> Option<Token> {
+    pub(super) fn named_lease(&mut self, name: &str, span: &Span, mode: Mode, role: &str) -> Option<Token> {
         let is_same = |lease: &Lease| {
             (&lease.span, lease.mode, lease.name.as_deref()) == (span, mode, Some(name))
                 && lease.belongs_to(role)
         };
-        let namesakes: Vec<_> = self.locks.labelled(label(name, span)).collect();
+        let namesakes: Vec<_> = self.locks.labelled(label(name, Some(span))).collect();
         namesakes.into_iter().find_map(|holder| match holder {
             Holder::Lease(token) => self.live_lease(token).is_some_and(is_same).then_some(token),
             Holder::Txn(_) => None,
@@ -145,7 +146,7 @@ impl Acquire {
             Some(_) => return Err(lost_txn_lease().into()),
             None => {
                 if let Some(name) = &self.name {
-                    tablet.locks.label(Holder::Txn(self.txn), label(name, whole));
+                    tablet.locks.label(Holder::Txn(self.txn), label(name, Some(whole)));
                 }
                 tablet.await_decisions(want, &span, progress)?;
                 tablet.take(want, &span, progress)?;
@@ -158,7 +159,7 @@ impl Acquire {
         let span = lease.span.clip(&tablet.range).expect("checked on arrival");
         if let Some(name) = &self.name {
             // A retry under the same name may be waiting behind.
-            for waiter in tablet.locks.labelled(label(name, &lease.span)) {
+            for waiter in tablet.locks.labelled(label(name, Some(&lease.span))) {
                 tablet.parked.wake_for(waiter, false);
             }
         }
@@ -225,6 +226,9 @@ impl Serve for Acquire {
                 );
             }
             tablet.saving.then(Effect::StartTerm(*token));
+        }
+        for retry in self.name.iter().flat_map(|name| tablet.locks.labelled(label(name, None))) {
+            tablet.parked.wake_for(retry, false);
         }
         tablet.free(Holder::Txn(self.txn), false);
         let tokens = leases.iter().map(|(token, _)| *token).collect();

@@ -6,6 +6,7 @@ mod commit;
 mod count;
 mod explicit;
 mod lock;
+mod named;
 mod read;
 mod skip;
 
@@ -116,9 +117,7 @@ impl Tablet {
         }
         match want.wait {
             Wait::Skip => return Ok(false),
-            _ if !queue => {
-                return Err(error!(LOCK_NOT_AVAILABLE, "could not obtain the lease in time").into());
-            }
+            _ if !queue => return Err(not_in_time().into()),
             _ if self.locks.upgrades_in_vain(Holder::Txn(want.txn)) => return Err(deadlock().into()),
             Wait::For(limit) => progress.deadline = progress.deadline.or(now.checked_add(limit)),
             Wait::Forever => {}
@@ -219,6 +218,10 @@ pub fn disks_full() -> Error {
 
 fn no_layout() -> Error {
     error!(STALE_PLAN, "the table has no definition yet")
+}
+
+fn not_in_time() -> Error {
+    error!(LOCK_NOT_AVAILABLE, "could not obtain the lease in time")
 }
 
 fn deadlock() -> Error {

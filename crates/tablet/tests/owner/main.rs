@@ -8,6 +8,7 @@ mod full_disks;
 mod leases;
 mod log_size;
 mod losses;
+mod named;
 mod nonsense;
 mod prepares;
 mod ranges;

@@ -11,14 +11,14 @@ use tokio::time::sleep;
 
 use crate::cluster::*;
 
-const SYSTEM: Table = Table { id: TABLE, version: None };
+pub const SYSTEM: Table = Table { id: TABLE, version: None };
 
-fn terms() -> Terms {
+pub fn terms() -> Terms {
     Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: Duration::ZERO, attach: true, name: None }
 }
 
 /// Rows 0 to 99, cut at 50.
-async fn two_tablets() -> Cluster {
+pub async fn two_tablets() -> Cluster {
     let c = Cluster::start().await;
     c.load(0..100, 0).await;
     c.control.wish(c.owner(), Wish::Cut(c.tablet(TABLE, 0).id, vec![key(50)]));
@@ -28,7 +28,7 @@ async fn two_tablets() -> Cluster {
 }
 
 /// The holder of a range that has ended at the second tablet only.
-async fn holder_of_half(c: &Cluster, terms: &Terms) -> (Session, Token) {
+pub async fn holder_of_half(c: &Cluster, terms: &Terms) -> (Session, Token) {
     let mut holder = c.gateway.session("test");
     let tokens = holder.acquire(SYSTEM, vec![between(10, 90)], terms).await.unwrap();
     c.ask(TABLE, 60, Revoke { tokens: tokens.clone() }).await.unwrap();
