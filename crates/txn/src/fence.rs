@@ -3,6 +3,7 @@
 use futures::future::{join_all, try_join_all};
 use lg_tablet::protocol::{Hold, Read, Use, Used};
 use lg_types::{Error, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token};
+use tokio::task::yield_now;
 
 use crate::attached::Lease;
 use crate::explicit::{Errand, NO_ROWS, SIDE_BY_SIDE, references};
@@ -14,6 +15,13 @@ use crate::{Session, Table};
 
 fn says_ended(error: &Error) -> bool {
     matches!(error.state, SqlState::LEASE_LOST | SqlState::STALE_PLAN)
+}
+
+/// A statement is dropped when it waits and its client has gone. The first wait brings news of the sockets, and the
+/// second lets the connection act on it.
+async fn notice_hang_up() {
+    yield_now().await;
+    yield_now().await;
 }
 
 impl Session {
@@ -96,6 +104,9 @@ impl Session {
     async fn become_user(&self, table: TableId, named: Span, token: Token) -> Result<(RequestId, Used)> {
         loop {
             let identity = Identity::new(&self.gateway);
+            // A client that has hung up may have tried again elsewhere. If it hangs up after this, its retry has
+            // the later identity.
+            notice_hang_up().await;
             let whole = async {
                 let (keys, used) = self.take_over(table, named.clone(), token, &identity).await?;
                 if used.span != named && !keys.covers(&used.span.to_range()) {
