@@ -51,6 +51,9 @@ pub use system::{Effect, System, SystemTable, misplaced_call};
 /// The headings and types of a result.
 pub type Columns = Vec<(String, Type)>;
 
+/// A table or view, and the number of one of its columns.
+pub type Origin = (lg_catalog::Oid, i16);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// What this node's queries may hold together. Past it they spill or queue.

@@ -11,6 +11,7 @@ mod activity;
 mod call;
 mod connection;
 mod ddl;
+mod heading;
 mod heavy;
 mod last_run;
 mod program;

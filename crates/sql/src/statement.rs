@@ -15,6 +15,7 @@ use quick_cache::sync::Cache;
 
 use crate::activity::shown;
 use crate::connection::Untold;
+use crate::heading::Heading;
 use crate::heavy::LIGHT_TEXT_BYTES;
 use crate::program::{Columns, Insert, Point, Program};
 use crate::run::{Arguments, count_calls};
@@ -35,7 +36,7 @@ pub struct Statement {
     pub shown: Arc<str>,
     pub params: Vec<Type>,
     /// `None` if it sends no rows, or if that depends on a cursor or another statement.
-    pub columns: Option<Arc<Columns>>,
+    pub columns: Option<Arc<Heading>>,
     pub kind: Kind,
 }
 
@@ -61,7 +62,7 @@ impl Statement {
         if let Kind::Planned(planning) = &self.kind { planning.literals.as_ref() } else { None }
     }
 
-    fn new(text: &str, params: Vec<Type>, columns: Option<Arc<Columns>>, kind: Kind) -> Arc<Statement> {
+    fn new(text: &str, params: Vec<Type>, columns: Option<Arc<Heading>>, kind: Kind) -> Arc<Statement> {
         Arc::new(Statement { text: text.into(), shown: shown(text).into(), params, columns, kind })
     }
 }
@@ -93,7 +94,7 @@ pub struct Planning {
     /// See [`Session::unreadable_indexes`].
     pub unreadable: Vec<TableId>,
     /// The plan's own result.
-    pub columns: Arc<Columns>,
+    pub columns: Arc<Heading>,
     pub reliance: Reliance,
     /// It lists tables by name, so it should know the newest.
     pub names_tables: bool,
@@ -136,7 +137,7 @@ pub struct Bound<'a> {
 
 impl Bound<'_> {
     /// The columns of its plan, whatever becomes of them.
-    pub fn own_columns(&self) -> Arc<Columns> {
+    pub fn own_columns(&self) -> Arc<Heading> {
         if let Kind::Planned(planning) = &self.statement.kind {
             planning.columns.clone()
         } else {
@@ -198,9 +199,12 @@ fn check_readable(catalog: &Catalog, role: &str, relation: &str) -> Result<()> {
 }
 
 /// Whether a client that was told of the one would read the other rightly.
-pub fn same_result(a: Option<&Columns>, b: Option<&Columns>) -> bool {
-    fn described(columns: Option<&Columns>) -> impl Iterator<Item = (&String, u32, i32)> {
-        columns.into_iter().flatten().map(|(name, ty)| (name, ty.oid(), ty.modifier()))
+pub fn same_result(a: Option<&Heading>, b: Option<&Heading>) -> bool {
+    fn described(columns: Option<&Heading>) -> impl Iterator<Item = (&String, u32, i32)> {
+        columns
+            .into_iter()
+            .flat_map(|heading| &heading.columns)
+            .map(|(name, ty)| (name, ty.oid(), ty.modifier()))
     }
     described(a).eq(described(b))
 }
@@ -432,20 +436,23 @@ impl Session {
                     Command::Show(None) => Some(["name", "setting", "description"].map(text_column).into()),
                     _ => None,
                 };
-                let (params, columns) =
-                    (Typer { params: declared.into(), literals: None }.finish(), columns.map(Arc::new));
+                let (params, columns) = (
+                    Typer { params: declared.into(), literals: None }.finish(),
+                    columns.map(|own| Arc::new(own.into())),
+                );
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));
             }
         };
         let (system, held_before) = (self.system(), lg_memory::held());
         let mut bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
         let literals = bound.read_literals(|| self.context_or(earlier))?;
-        let (params, own) = (bound.params.clone(), bound.columns.clone().map(Arc::new));
+        let (params, origins) = (bound.params.clone(), std::mem::take(&mut bound.origins));
+        let own = bound.columns.clone().map(|columns| Arc::new(Heading { columns, origins }));
         let reads_views = bound.relations.iter().any(|name| catalog.views.contains_key(name));
         let has_indexes = bound.tables.iter().any(|table| !table.indexes.is_empty());
         let columns = match purpose {
             Purpose::Send => own.clone(),
-            Purpose::Explain { .. } => Some(Arc::new(vec![text_column("QUERY PLAN")])),
+            Purpose::Explain { .. } => Some(Arc::new(vec![text_column("QUERY PLAN")].into())),
             _ if own.is_none() => {
                 return Err(error!(
                     FEATURE_NOT_SUPPORTED,

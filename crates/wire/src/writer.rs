@@ -42,6 +42,8 @@ pub enum Status {
 /// One column of a result.
 pub struct Field<'a> {
     pub name: &'a str,
+    /// The relation that it is a column of, and its number there. Zeros for one that is computed.
+    pub origin: (u32, i16),
     pub type_oid: u32,
     pub type_size: i16,
     pub type_modifier: i32,
@@ -216,8 +218,8 @@ impl Writer {
             out.put_u16(fields.len() as u16);
             for field in fields {
                 put_text(out, field.name);
-                // The table and column that it came from are not reported.
-                out.put_bytes(0, 6);
+                out.put_u32(field.origin.0);
+                out.put_i16(field.origin.1);
                 out.put_u32(field.type_oid);
                 out.put_i16(field.type_size);
                 out.put_i32(field.type_modifier);

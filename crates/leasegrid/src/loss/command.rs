@@ -75,8 +75,8 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
 
 /// These tables, and the tables of these indexes, each with its name as SQL writes it.
 async fn tables_of(client: &mut Client, relations: &BTreeSet<String>) -> Result<BTreeMap<String, String>> {
-    let all = "SELECT tablename, tablename, quote_ident(tablename) FROM pg_tables WHERE schemaname = 'public'
-        UNION ALL SELECT indexname, tablename, quote_ident(tablename) FROM pg_indexes WHERE schemaname = 'public'";
+    let all = "SELECT tablename, tablename, quote_ident(tablename) FROM pg_catalog.pg_tables WHERE schemaname = 'public'
+        UNION ALL SELECT indexname, tablename, quote_ident(tablename) FROM pg_catalog.pg_indexes WHERE schemaname = 'public'";
     let rows = client.run(all).await?.rows;
     let wanted = rows.iter().filter(|row| row.text(0).is_some_and(|name| relations.contains(name)));
     wanted.map(|row| Ok((row.get(1)?, row.get(2)?))).collect()

@@ -23,7 +23,7 @@ impl Names {
             let map = site.node.plane.map();
             let tables: BTreeMap<_, _> =
                 map.tablets().map(|tablet| (tablet.id.to_string(), tablet.table)).collect();
-            let indexes = client.run("SELECT indexname FROM pg_indexes").await?.rows;
+            let indexes = client.run("SELECT indexname FROM pg_catalog.pg_indexes").await?.rows;
             let mut names = Names::default();
             for row in client.run("SELECT id, table_name FROM leasegrid.tablets").await?.rows {
                 let is_index = || indexes.iter().any(|index| index.text(0) == row.text(1));

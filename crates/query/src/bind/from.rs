@@ -246,6 +246,9 @@ impl Binder<'_> {
         {
             let column = self.names.column(&stored.name, stored.ty.clone());
             self.stored.insert(column.id);
+            if !stored.hidden {
+                self.origins.insert(column.id, (table.oid, table.column_number(position) as i16));
+            }
             let reach = if stored.hidden { Reach::Named } else { Reach::Plain };
             fields.push(Field {
                 table: Some(alias.into()),
@@ -294,7 +297,9 @@ impl Binder<'_> {
         self.in_view = true;
         let bound = self.settled_query(&query);
         (self.levels, self.ctes, self.in_view) = around;
-        Ok((view.columns.iter().map(|(name, _)| name.clone()).collect(), bound?.1))
+        let (_, rooted) = bound?;
+        self.origins.extend(rooted.columns.iter().zip(1..).map(|(own, number)| (own.id, (view.oid, number))));
+        Ok((view.columns.iter().map(|(name, _)| name.clone()).collect(), rooted))
     }
 
     /// The function need not return a set. `unnest` makes a column of each of its arguments.

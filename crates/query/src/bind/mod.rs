@@ -29,7 +29,7 @@ use std::sync::Arc;
 use lg_bind::{Argument, Scope};
 use lg_catalog::{Catalog, Privilege, Table};
 use lg_syntax::ast;
-use lg_types::{Error, Result, error};
+use lg_types::{Error, HashMap, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Kind, Type};
 
@@ -39,8 +39,8 @@ pub use statement::{Bound, Effort, Namespace};
 pub use types::data_type;
 
 pub use self::notes::{Found, Notes, take_notes};
-use crate::System;
 use crate::plan::{Call, Column, Id, Ids, Names, Op, Plan, Rooted, expr};
+use crate::{Origin, System};
 
 /// Every later pass recurses over the plan, so its depth must fit a thread's stack.
 const MAX_RELATIONS: usize = 1000;
@@ -57,6 +57,7 @@ struct Binder<'a> {
     system: &'a dyn System,
     typer: Typer,
     names: Names,
+    origins: HashMap<Id, Origin>,
     tables: Vec<Arc<Table>>,
     shared: Vec<Rooted>,
     /// Those of `shared` that lease rows.
@@ -169,6 +170,7 @@ impl<'a> Binder<'a> {
             system,
             typer: Typer::default(),
             names: Names::default(),
+            origins: HashMap::default(),
             tables: Vec::new(),
             shared: Vec::new(),
             leasing: Vec::new(),
@@ -259,9 +261,14 @@ impl<'a> Binder<'a> {
         for (column, name) in columns.iter_mut().zip(&headings).filter(|(column, _)| !seen.insert(column.id))
         {
             let original = std::mem::replace(column, self.names.column(name, column.ty.clone()));
+            self.pass_origin(original.id, column.id);
             copies.push((column.clone(), original.expr()));
         }
         Ok((headings, Rooted { plan: plan.compute(copies), columns }))
+    }
+
+    fn pass_origin(&mut self, from: Id, to: Id) {
+        self.origins.extend(self.origins.get(&from).map(|&origin| (to, origin)));
     }
 
     /// The fields of the nearest table called `table`.

@@ -263,7 +263,8 @@ impl Binder<'_> {
     pub(super) fn cte_named(&mut self, name: &str) -> Result<Option<(Vec<String>, Rooted)>> {
         let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
         let (headings, copy) = (cte.headings.clone(), cte.rooted.renumbered(&mut self.names));
-        for (own, copied) in cte.rooted.columns.iter().zip(&copy.columns) {
+        for (own, copied) in cte.rooted.columns.clone().iter().zip(&copy.columns) {
+            self.pass_origin(own.id, copied.id);
             if self.stored.contains(&own.id) {
                 self.stored.insert(copied.id);
             }

@@ -11,13 +11,15 @@ use lg_value::{Kind, Type};
 use super::first::{FIRST_PARAM, Yields};
 use super::{Binder, Relation};
 use crate::plan::{Names, Rooted};
-use crate::{Columns, System};
+use crate::{Columns, Origin, System};
 
 /// A statement whose names and types are resolved. It holds for as long as the catalog's version does.
 pub struct Bound {
     pub root: Rooted,
     /// `None` for a write that returns no rows.
     pub columns: Option<Columns>,
+    /// Of those among `columns` that it passes on unchanged.
+    pub origins: Vec<Option<Origin>>,
     pub params: Vec<Type>,
     /// The queries inside it that must run only once.
     pub shared: Vec<Rooted>,
@@ -77,6 +79,7 @@ impl<'a> Namespace<'a> {
 impl Binder<'_> {
     fn finish(mut self, relation: Relation, returns: bool) -> Result<Bound> {
         let (headings, mut root) = self.settle(relation)?;
+        let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
         let Binder { typer, names, tables, mut shared, firsts, relations, privileges, .. } = self;
         let params = typer.finish();
         for rooted in shared.iter_mut().chain([&mut root]).filter(|_| !firsts.is_empty()) {
@@ -90,6 +93,6 @@ impl Binder<'_> {
         }
         let types = root.columns.iter().map(|column| column.ty.clone());
         let columns = returns.then(|| headings.into_iter().zip(types).collect());
-        Ok(Bound { root, columns, params, shared, firsts, tables, names, relations, privileges })
+        Ok(Bound { root, columns, origins, params, shared, firsts, tables, names, relations, privileges })
     }
 }

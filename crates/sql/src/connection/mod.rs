@@ -443,7 +443,7 @@ impl Connection {
         self.session.portals.open("", State::Running(output), bound.statement.columns.clone(), formats, false)
     }
 
-    fn columns_of(&self, statement: &Statement) -> Option<Arc<crate::program::Columns>> {
+    fn columns_of(&self, statement: &Statement) -> Option<Arc<crate::heading::Heading>> {
         match &statement.kind {
             Kind::Utility(Command::Execute { name, .. }) => {
                 self.session.statements.get(name)?.columns.clone()

@@ -8,17 +8,18 @@ use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
 
 use super::{Client, Connection, Untold, watch};
-use crate::program::Columns;
+use crate::heading::Heading;
 use crate::run::{ALL, Count, Held, Output};
 use crate::session::State;
 use crate::statement::{Bound, Kind, Purpose};
 use crate::syntax::Command;
 use crate::watch::Watch;
 
-pub(super) fn describe(writer: &mut Writer, columns: Option<&Columns>, formats: &Formats) {
+pub(super) fn describe(writer: &mut Writer, columns: Option<&Heading>, formats: &Formats) {
     let Some(columns) = columns else { return writer.no_data() };
     writer.row_description(columns.iter().enumerate().map(|(position, (name, ty))| Field {
         name,
+        origin: columns.origins.get(position).copied().flatten().unwrap_or_default(),
         type_oid: ty.oid(),
         type_size: ty.size(),
         type_modifier: ty.modifier(),
@@ -29,7 +30,7 @@ pub(super) fn describe(writer: &mut Writer, columns: Option<&Columns>, formats: 
 /// For a portal that has yet to run.
 pub(super) fn describe_bound(
     writer: &mut Writer,
-    columns: Option<&Columns>,
+    columns: Option<&Heading>,
     formats: &Formats,
     untold: &mut Option<Untold>,
 ) {
@@ -38,7 +39,7 @@ pub(super) fn describe_bound(
     *untold = untold.take().and_then(|untold| untold.described(start, writer));
 }
 
-fn data_row(out: &mut Vec<u8>, row: &[Value], columns: &Columns, formats: &Formats, context: &Context) {
+fn data_row(out: &mut Vec<u8>, row: &[Value], columns: &Heading, formats: &Formats, context: &Context) {
     let values = row.iter().map(|value| (!value.is_null()).then_some(value));
     lg_wire::data_row(out, values, |position, value, out| match &columns[position] {
         (_, ty) if formats.is_binary(position) => value.write_binary(ty, out),
@@ -134,7 +135,7 @@ impl Connection {
     pub(super) async fn finish(
         &mut self,
         output: &mut Output,
-        columns: Option<&Columns>,
+        columns: Option<&Heading>,
         formats: &Formats,
         limit: Option<u64>,
         last: bool,
@@ -169,7 +170,7 @@ impl Connection {
     pub(super) async fn send(
         &mut self,
         output: &mut Output,
-        columns: &Columns,
+        columns: &Heading,
         limit: Option<u64>,
         mut encode: impl FnMut(&mut Vec<u8>, &[Value]),
     ) -> Result<u64> {
@@ -239,7 +240,7 @@ impl Connection {
     }
 
     /// A `FETCH` whose own portal is read a few rows at a time. The cursor moves past all of them at once.
-    async fn fetch_to_keep(&mut self, name: &str, count: Option<u64>) -> Result<(Output, Arc<Columns>)> {
+    async fn fetch_to_keep(&mut self, name: &str, count: Option<u64>) -> Result<(Output, Arc<Heading>)> {
         self.session.transaction.check_not_failed()?;
         let mut cursor = self.session.portals.take(name)?;
         self.start_cursor(&mut cursor.state).await?;

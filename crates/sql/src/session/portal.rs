@@ -7,13 +7,13 @@ use lg_types::{Result, error};
 use lg_wire::Formats;
 
 use super::{MAX_NAMED, Session};
-use crate::program::Columns;
+use crate::heading::Heading;
 use crate::run::Output;
 use crate::statement::Bound;
 
 pub struct Portal {
     pub state: State,
-    pub columns: Option<Arc<Columns>>,
+    pub columns: Option<Arc<Heading>>,
     pub formats: Formats,
     /// It outlives its transaction, if that commits.
     pub hold: bool,
@@ -41,7 +41,7 @@ impl Portals {
         &mut self,
         name: &str,
         state: State,
-        columns: Option<Arc<Columns>>,
+        columns: Option<Arc<Heading>>,
         formats: Formats,
         hold: bool,
     ) -> Result<()> {
