@@ -147,22 +147,32 @@ impl Binder<'_> {
             return self.attach_subqueries(write);
         }
         let (later, mut calls) = (steps::adds(&self.level().steps), Vec::new());
-        outputs.iter_mut().for_each(|(_, output)| self.take_calls(output, &later, &mut calls));
+        let mut rest = outputs.to_vec();
+        // A row's calls must keep their order, so either all of them move or none does.
+        if rest.iter_mut().all(|(_, output)| self.take_calls(output, &later, &mut calls)) {
+            outputs.swap_with_slice(&mut rest);
+        } else {
+            calls.clear();
+        }
         let (numbered, place) = self.number_rows(write.compute(calls), Vec::new(), Vec::new());
         let keys = vec![SortKey { expr: place.expr(), descending: false, nulls_first: false }];
         self.attach_subqueries(numbered).then(Op::Sort { keys, keep: None })
     }
 
-    /// Moves to `calls` the parts that act and read nothing of `later`, so that each follows its own row's write.
-    fn take_calls(&mut self, part: &mut Expr, later: &Ids, calls: &mut Vec<(Column, Expr)>) {
-        if self.system.effect_of(part) != Effect::Acts {
-            return;
-        }
-        if !expr::reads(part, later) {
+    /// Moves to `calls` the parts that call the session, so that each follows its own row's write. Says whether it
+    /// could: they must read nothing of `later`, and act on no lease.
+    fn take_calls(&mut self, part: &mut Expr, later: &Ids, calls: &mut Vec<(Column, Expr)>) -> bool {
+        let is_call = |part: &Expr| matches!(part.kind, Kind::External(id) if id != expr::ONLY_ROW);
+        if !part.any(&mut { is_call }) {
+            return true;
+        } else if !expr::reads(part, later) && self.system.effect_of(part) != Effect::Leases {
             let column = self.names.column("returning", part.ty.clone());
             calls.push((column.clone(), std::mem::replace(part, column.expr())));
-        } else if !matches!(part.kind, Kind::Case | Kind::Switch | Kind::Coalesce | Kind::And | Kind::Or) {
-            part.args.iter_mut().for_each(|argument| self.take_calls(argument, later, calls));
+            return true;
         }
+        let branches = matches!(part.kind, Kind::Case | Kind::Switch | Kind::Coalesce | Kind::And | Kind::Or);
+        !branches
+            && !is_call(part)
+            && part.args.iter_mut().all(|argument| self.take_calls(argument, later, calls))
     }
 }

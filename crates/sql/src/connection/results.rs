@@ -249,6 +249,8 @@ impl Connection {
         };
         let (mut rows, mut held, count) =
             (Vec::new(), Held::default(), count.map_or(ALL, |count| count as usize));
+        // All that is left need not be read yet, since the cursor has no more use for it.
+        let more = output.more.take_if(|_| count == ALL);
         while rows.len() < count && (!output.rows.is_empty() || output.more.is_some()) {
             match output.rows.pop_front() {
                 Some(row) => held.add_values(&row).map(|()| rows.push(row))?,
@@ -256,7 +258,7 @@ impl Connection {
             }
         }
         self.session.portals.put_back(name, cursor);
-        Ok((Output::rows("FETCH", Count::Returned, rows), columns))
+        Ok((Output { more, ..Output::rows("FETCH", Count::Returned, rows) }, columns))
     }
 
     async fn start_cursor(&mut self, state: &mut State) -> Result<()> {

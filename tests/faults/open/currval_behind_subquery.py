@@ -1,0 +1,19 @@
+"""If a call in RETURNING needs the value of a subquery, all its calls run once every row is written. `currval` then gives
+each row the value that the last row's default drew."""
+
+import asyncio
+import os
+import sys
+
+from lib import ask, cluster, verdict
+
+
+async def main():
+    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+        assert await ask(c, 1, "CREATE TABLE t (id serial, v int); CREATE TABLE o (k int, x int)") == []
+        x = "NULL" if os.environ.get("CONTROL") else "(SELECT x FROM o WHERE k = v)"
+        got = await ask(c, 1, f"INSERT INTO t (v) VALUES (1), (2) RETURNING coalesce({x}, currval('t_id_seq'))")
+        return verdict([["1"], ["2"]], got, got == [["1"], ["2"]])
+
+
+sys.exit(asyncio.run(main()))
