@@ -101,6 +101,7 @@ impl Attached {
     pub fn pass_on(&mut self, table: TableId, heirs: &[Heir]) {
         self.displace(table, &Span::Range(KeyRange::default()));
         self.lost.pass_on(table, heirs);
+        self.missed.declined.pass_on(table, heirs);
     }
 
     /// Stops acting under a lease, and stops refusing its keys.

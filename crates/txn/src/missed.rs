@@ -38,6 +38,12 @@ impl Session {
         if *any_key { Err(sent_behind()) } else { declined.check(table, &[Span::Key(key.clone())]) }
     }
 
+    /// Call before emptying or changing all of a table.
+    pub fn check_none_missed(&self, table: TableId) -> Result<()> {
+        let Missed { any_key, declined, .. } = &self.attached.missed;
+        if *any_key || declined.has_keys_in(table) { Err(sent_behind()) } else { Ok(()) }
+    }
+
     /// Call before a write releases all leases.
     pub(crate) fn check_has_any_to_release(&self) -> Result<()> {
         let has_none = self.attached.len() == 0 && self.attached.lost.tokens().is_empty();

@@ -5,6 +5,7 @@
 use lg_wire::{Frame, Message};
 
 use super::Connection;
+use crate::syntax::{self, Command};
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|letter: char| !letter.is_alphanumeric() && letter != '_').filter(|word| !word.is_empty())
@@ -19,12 +20,16 @@ impl Connection {
     /// The statements of `text` have failed, or will not run.
     pub(super) fn note_unfinished(&mut self, text: &str) {
         let mut count = count_acquires(text);
-        for (_, name) in
-            words(text).zip(words(text).skip(1)).filter(|(word, _)| word.eq_ignore_ascii_case("execute"))
-        {
-            let statements = &self.session.statements;
-            let named = statements.get(name).or_else(|| statements.get(&name.to_ascii_lowercase()));
-            count += named.map_or(0, |statement| count_acquires(&statement.text));
+        for own in syntax::statements(text) {
+            if words(own).next().is_some_and(|first| first.eq_ignore_ascii_case("execute")) {
+                count += match syntax::parse(own) {
+                    Ok(Command::Execute { name, .. }) => {
+                        self.session.statements.get(&name).map_or(0, |named| count_acquires(&named.text))
+                    }
+                    // It may have named any statement.
+                    _ => 1,
+                };
+            }
         }
         self.session.txn.note_unfinished_acquires(count);
     }

@@ -132,6 +132,7 @@ impl Editor<'_> {
         }
         let table = Table::clone(self.catalog.table(name)?);
         self.session.follow_catalog(&self.session.catalog())?;
+        self.session.txn.check_none_missed(table.id)?;
         self.session.txn.refuse_any_attached(table.id).await?;
         self.lease_whole(table.id).await?;
         Ok(table)

@@ -59,8 +59,8 @@ impl Session {
             } else {
                 Box::pin(self.run_stages(program, &mut execution)).await
             };
-            if result.as_ref().is_ok_and(|output| output.more.is_none()) && !self.progress.wrote {
-                result = self.meet_table_locks(program).await.and(result);
+            if result.is_ok() {
+                result = self.meet_table_locks(&program.body).await.and(result);
             }
             self.txn.rely_since(None);
             match result {
@@ -76,15 +76,13 @@ impl Session {
     }
 
     /// It may have found no row to lease only because the holder of a `LOCK TABLE` has yet to commit.
-    async fn meet_table_locks(&mut self, program: &Program) -> Result<()> {
-        for body in program.bodies() {
-            let targets = body.source().lock().into_iter().flat_map(|lock| &lock.targets);
-            let locked =
-                targets.filter(|target| target.lock.if_taken == IfTaken::Wait).map(|target| &target.stored);
-            for stored in Vec::from_iter(locked.chain(body.writing().map(|writing| &writing.stored))) {
-                if self.transaction.fills.iter().all(|fill| fill.id != stored.table.id) {
-                    self.txn.meet_table_lock(stored.storage()).await?;
-                }
+    async fn meet_table_locks(&mut self, body: &Body) -> Result<()> {
+        let targets = body.source().lock().into_iter().flat_map(|lock| &lock.targets);
+        let locked =
+            targets.filter(|target| target.lock.if_taken == IfTaken::Wait).map(|target| &target.stored);
+        for stored in Vec::from_iter(locked.chain(body.writing().map(|writing| &writing.stored))) {
+            if !self.progress.wrote && self.transaction.fills.iter().all(|fill| fill.id != stored.table.id) {
+                self.txn.meet_table_lock(stored.storage()).await?;
             }
         }
         Ok(())
@@ -128,6 +126,7 @@ impl Session {
                 }
                 _ => std::mem::take(&mut written.insert(self.run_body(body, execution).await?).rows).into(),
             };
+            self.meet_table_locks(body).await?;
             match *result {
                 StageResult::Shared(index) => drop(execution.results.given.insert(index, Arc::new(rows))),
                 StageResult::Param(number, Yields::Array) => {

@@ -41,7 +41,7 @@ impl Session {
 
     pub(super) fn follow_leased_tables(&mut self, catalog: &Catalog) {
         let mut known = std::mem::take(&mut self.leased);
-        known.retain(|old| self.txn.is_attached_to(old.storage));
+        known.retain(|old| self.txn.is_attached_to(old.storage) || self.txn.has_missed_leases());
         for old in known {
             let namesake = catalog.tables.get(&old.name);
             if let Some(same) = namesake.filter(|table| table.id == old.storage) {
