@@ -23,6 +23,7 @@ mod owner;
 mod participants;
 pub mod protocol;
 mod record;
+mod refills;
 mod saving;
 mod snapshots;
 mod tablet;

@@ -364,6 +364,8 @@ pub struct Writes {
     pub layout: Option<Layout>,
     /// The transaction changed the key of some row in this table.
     pub rekeys: bool,
+    /// It deleted the rows of these keys, and inserted others.
+    pub refills: Vec<Key>,
     /// The transaction ran `LOCK TABLE` on this table.
     pub locks_table: bool,
     /// The positions in `rows` whose leases it has yet to take, each with whether the key must have no row.

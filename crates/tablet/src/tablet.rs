@@ -21,6 +21,7 @@ use crate::load::Load;
 use crate::ops::{Counter, Ride};
 use crate::protocol::TRANSACTION_TERM;
 use crate::record::{Entry, Terms, TxnLeases};
+use crate::refills::Refills;
 use crate::saving::{Effect, Saving};
 use crate::snapshots::Snapshots;
 use crate::time::{BUSY_TICK, IDLE_TICK, Uptime};
@@ -89,6 +90,7 @@ pub struct Tablet {
     pub rekeyed: Timestamp,
     /// The undecided or unsaved writers that may change a row's key.
     pub rekeying: Vec<Holder>,
+    pub refills: Refills,
     /// See [`Locked::table_unlocked`](crate::protocol::Locked::table_unlocked).
     pub table_unlocked: Timestamp,
     /// Until then, `table_unlocked` is only the time that it opened.
@@ -121,6 +123,7 @@ impl Tablet {
         let mut tablet = Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
+            refills: Refills::default(),
             table_unlocked: host.clock.now(),
             has_seen_table_lock: false,
             table_lockers: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
@@ -377,6 +380,7 @@ impl Tablet {
             self.rekeying.retain(|other| *other != holder);
             self.rekeyed = self.host.clock.now();
         }
+        self.refills.end(holder, || self.host.clock.now());
         if self.table_lockers.extract_if(.., |other| *other == holder).count() > 0 {
             (self.table_unlocked, self.has_seen_table_lock) = (self.host.clock.now(), true);
         }

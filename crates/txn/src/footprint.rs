@@ -23,6 +23,7 @@ pub(crate) struct Footprint {
     pub writes: FewMap<Key, Option<Row>>,
     pub layout: Option<Box<Layout>>,
     pub rekeys: bool,
+    pub refills: Vec<Key>,
     pub locks_table: bool,
     /// The latest saved write of the keys that it has leased, as far as it has read them.
     pub newest: Timestamp,
@@ -133,6 +134,7 @@ impl Footprint {
             rows,
             layout: self.layout.as_deref().cloned(),
             rekeys: self.rekeys,
+            refills: self.refills.iter().filter(|key| tablet.contains(key)).cloned().collect(),
             locks_table: self.locks_table,
             relies_since: self.owed.as_ref().and_then(|owed| owed.relies_since),
         }

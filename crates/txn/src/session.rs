@@ -23,6 +23,8 @@ use crate::{Gateway, Snapshot, Table};
 pub const MAX_TRANSACTION_BYTES: usize = 1 << 30;
 /// What a row or a lease costs in memory beyond its own bytes, roughly.
 const ENTRY_BYTES: usize = 96;
+/// Past this many in a table, they count as a change of any of its keys.
+const MAX_REFILLS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -143,8 +145,11 @@ impl Session {
 
     /// Call before inserting at `key`. If the transaction has deleted a row there, its waiters would take the new one for that.
     pub fn note_insert(&mut self, table: TableId, key: &Key) {
-        if let Some(own) = self.txn.tables.get_mut(&table) {
-            own.rekeys |= matches!(own.writes.get(key), Some(None));
+        if let Some(own) = self.txn.tables.get_mut(&table)
+            && matches!(own.writes.get(key), Some(None))
+        {
+            own.rekeys |= own.refills.len() == MAX_REFILLS;
+            own.refills.extend((!own.rekeys).then(|| key.clone()));
         }
     }
 

@@ -56,7 +56,7 @@ impl Session {
         let mut txn = std::mem::take(&mut self.txn);
         for own in txn.tables.values_mut() {
             own.locks_table |= own.layout.is_some();
-            (own.writes, own.layout, own.owed, own.rekeys) = Default::default();
+            (own.writes, own.layout, own.owed, own.rekeys, own.refills) = Default::default();
         }
         if txn.tables.values().any(|own| own.locks_table) {
             let _ = timeout(ENDING_PATIENCE, txn.commit(&self.gateway)).await;

@@ -109,6 +109,7 @@ impl Tablet {
         }
         self.locks.set_term(holder, Term::Pinned { at, prepared });
         self.rekeying.extend(writes.rekeys.then_some(holder));
+        self.refills.expect(holder, std::mem::take(&mut writes.refills));
         self.table_lockers.extend(writes.locks_table.then_some(holder));
         if progress.fences.len() > MAX_FENCES && writes.holds.iter().all(|hold| hold.user.is_none()) {
             progress.fences = self.widen(holder, &writes.rows, Token(at.0));
