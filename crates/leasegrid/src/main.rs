@@ -58,7 +58,7 @@ enum Command {
     Node(Box<node::NodeArgs>),
     /// Move a node's tablets and shards to other nodes
     Drain(admin::DrainArgs),
-    /// Take a node out of the cluster, once no data depends on it. One that is down counts as lost for good
+    /// Take a node out of the cluster, once no data depends on it. Nothing waits for one that is down
     Remove(admin::RemoveArgs),
     /// After the loss of more than two disks, show which keys are lost, and reopen the rest
     AcceptLoss(loss::AcceptLossArgs),

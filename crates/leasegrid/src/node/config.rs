@@ -47,7 +47,7 @@ pub struct NodeArgs {
     /// Listen on this address, such as 0.0.0.0, instead of the hosts above
     #[arg(long, env = "LEASEGRID_LISTEN", value_name = "IP")]
     listen: Option<std::net::IpAddr>,
-    /// Its failure domain: shards of one record go to different machines [default: the host name]
+    /// Its failure domain: shards of one record go to different machines, if there are enough [default: the host name]
     #[arg(long, env = "LEASEGRID_MACHINE", value_name = "NAME")]
     machine: Option<String>,
     /// Threads for requests: the first for leases and writes, and any others for SQL sessions. Queries have their own [default: 1 to 3, by cores]
@@ -80,7 +80,7 @@ pub struct NodeArgs {
     /// The values in a full segment, before they are encoded, in KiB [default: 32768]
     #[arg(long, env = "LEASEGRID_SEGMENT_KIB", value_name = "KIB")]
     segment_kib: Option<usize>,
-    /// Remove a node that has been down for this long, if eight others are up [default: 3600]
+    /// Remove a node that has been down for this long, if eight others are up, few are down and no data depends on it [default: 3600]
     #[arg(long, env = "LEASEGRID_REMOVE_AFTER_SECS", value_name = "SECONDS")]
     remove_after_secs: Option<u64>,
 }
