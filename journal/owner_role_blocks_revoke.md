@@ -8,4 +8,4 @@
   Ending that transaction instead would let a new password undo hours of a table's copy.
 - **Cost:** two more rounds to the catalog for a change of definition. The open transaction fails with `40001` if it changed the same rights.
   A superuser's transaction that passes one, and then defines something, can deadlock with it.
-- **Test:** the last four parts of `lost_rights.story`, and `owner_role_blocks_revoke.py`.
+- **Test:** `lost_rights.story`, and `owner_role_blocks_revoke.py`.

@@ -7,4 +7,4 @@
   the gateway gives up the transaction's leases 2 s later. It then fails as after any lost lease, so it stays serializable.
 - **Cost:** a long SERIALIZABLE transaction of such a role fails with `40001` if those tables are written, where it used to stop their writers.
   A role that keeps trying can still delay them, by 2 s each time.
-- **Test:** the last two parts of `lost_rights.story`, and `serializable_writer_leases_other_tables.py`.
+- **Test:** `lost_rights.story`, and `serializable_writer_leases_other_tables.py`.

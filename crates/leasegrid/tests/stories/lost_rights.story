@@ -125,3 +125,17 @@ f> SELECT count(*) FROM pg_sleep(3); INSERT INTO bills VALUES (6); COMMIT
 1
 a resumes
 AFFECTS 1
+
+# A commit that waits for a superuser who has passed it can be interrupted.
+d> BEGIN; CREATE TABLE late (id int)
+a> BEGIN; REVOKE ALL ON wages FROM kim
+d> SET LOCAL statement_timeout = '500ms'; COMMIT
+ERROR 57014
+a> COMMIT; SELECT FROM late
+ERROR 42P01
+
+# A change of a role clashes with one that passes it, even if it found nothing to change.
+e> BEGIN; CREATE TABLE late (id int); ALTER ROLE kim NOLOGIN
+a> ALTER ROLE kim LOGIN
+e> COMMIT
+ERROR 40001

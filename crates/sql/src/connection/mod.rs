@@ -342,6 +342,7 @@ impl Connection {
         match self.session.transaction.started && self.session.transaction.block == Block::None {
             true => {
                 self.read_held_cursors().await?;
+                self.session.wait_to_commit(&mut watch!(self)).await?;
                 Box::pin(self.session.commit()).await
             }
             false => Ok(()),

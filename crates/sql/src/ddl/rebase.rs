@@ -69,12 +69,14 @@ impl Draft {
             base.roles.keys().chain(latest.roles.keys().filter(|name| !base.roles.contains_key(*name)))
         {
             let (old, new) = (base.roles.get(name), latest.roles.get(name));
-            if old == new {
-                continue;
-            }
-            if own.roles.remove(name).as_ref() != old {
+            // By address, since a statement that left a role as it was still means it to be so at its commit.
+            if own.roles.get(name).map(Arc::as_ptr) != old.map(Arc::as_ptr) {
+                if old == new {
+                    continue;
+                }
                 return Err(concurrent_change());
             }
+            own.roles.remove(name);
             own.roles.extend(new.map(|new| (name.clone(), new.clone())));
         }
         if base.roles.keys().any(|name| !latest.roles.contains_key(name) && names_role(&own, name)) {

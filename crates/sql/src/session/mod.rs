@@ -29,7 +29,7 @@ use crate::run::Output;
 use crate::server::Node;
 use crate::settings::{Isolation, Settings};
 use crate::statement::{Bound, Kind, Planning, Purpose, Reliance, Statement};
-use crate::syntax::Command;
+use crate::syntax::{Command, TransactionControl};
 use crate::watch::Watch;
 
 /// Each try follows a change to the catalog or the loss of an owner, so this many mean that something is wrong.
@@ -273,12 +273,31 @@ impl Session {
         self.start_transaction();
         match command {
             // A commit is never interrupted, as that would leave its outcome unknown.
-            Command::Transaction(control) => self.control(control).await,
+            Command::Transaction(control) => {
+                if matches!(control, TransactionControl::Commit { .. }) {
+                    self.wait_to_commit(watch).await?;
+                }
+                self.control(control).await
+            }
             Command::Lock { .. } | Command::Define(_) | Command::Admin(_) => {
                 Box::pin(self.run_with_retries(bound, watch)).await
             }
             _ => watch.over(Box::pin(self.checked_utility(command))).await,
         }
+    }
+
+    /// A change to the catalog commits after a superuser's that has passed it. That wait can still be interrupted, which
+    /// ends the transaction as a failed commit would.
+    pub async fn wait_to_commit(&mut self, watch: &mut Watch<'_>) -> Result<()> {
+        if self.transaction.draft.is_none() || self.transaction.block == Block::Failed {
+            return Ok(());
+        }
+        let wait = self.patience();
+        let locked = watch.over(Box::pin(self.node.store.lock_version(&mut self.txn, wait))).await;
+        if locked.is_err() {
+            Box::pin(self.rollback()).await;
+        }
+        locked.map(drop)
     }
 
     /// One try at a command that takes leases.
@@ -290,6 +309,7 @@ impl Session {
             .await
             .inspect_err(|_| self.progress.wrote |= is_change)?;
         if self.progress.alone {
+            self.wait_to_commit(watch).await?;
             self.commit().await?;
         } else if is_change {
             // Not before it, since a table's copy must have all that was saved while it waited for the table.
