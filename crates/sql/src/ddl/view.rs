@@ -32,6 +32,7 @@ impl Editor<'_> {
         // This checks the role's privileges, and that what is stored can be run.
         let bound = self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?).await?;
         refuse([(changes_anything(&bound), "a view that locks rows or calls a function that acts")])?;
+        let changes_precision = old.as_ref().is_some_and(|old| !columns.starts_with(&old.columns));
         let (oid, access) = match old {
             Some(old) if self.keeps_columns(&old, &query, &columns) => (old.oid, old.access.clone()),
             Some(_) => {
@@ -45,12 +46,33 @@ impl Editor<'_> {
         self.catalog
             .views
             .insert(name.clone(), Arc::new(View { oid, name: name.clone(), query, columns, access }));
-        self.check_view_depth(&name)
+        self.check_view_depth(&name)?;
+        if changes_precision {
+            self.update_precisions_above(name);
+        }
+        Ok(())
+    }
+
+    /// Has the views that read `changed`, directly or not, declare what they now return.
+    fn update_precisions_above(&mut self, changed: String) {
+        let mut level = BTreeSet::from([changed]);
+        while !level.is_empty() {
+            let is_above =
+                |view: &&Arc<View>| view.reads(&self.catalog).into_iter().any(|read| level.contains(read));
+            let above: Vec<_> = self.catalog.views.values().filter(is_above).cloned().collect();
+            level = above.iter().map(|view| view.name.clone()).collect();
+            for view in above {
+                let mut view = View::clone(&view);
+                let outputs = self.outputs(&view.query).0;
+                view.columns.iter_mut().zip(outputs).for_each(|((_, ty), (_, now))| *ty = now);
+                self.catalog.views.insert(view.name.clone(), Arc::new(view));
+            }
+        }
     }
 
     /// A computed `numeric` has a precision here and none in PostgreSQL, so that may change.
     fn keeps_columns(&self, old: &View, query: &Definition, columns: &Columns) -> bool {
-        let declared = [&old.query, query].map(|query| self.declared_outputs(query));
+        let declared = [&old.query, query].map(|query| self.outputs(query).1);
         let is_computed = |at| declared.iter().all(|outputs| outputs.get(at) != Some(&true));
         old.columns.iter().enumerate().all(|(at, (name, ty))| match (columns.get(at), ty) {
             (Some((new_name, Type::Numeric(_))), Type::Numeric(_)) if is_computed(at) => new_name == name,
@@ -58,11 +80,12 @@ impl Editor<'_> {
         })
     }
 
-    /// Empty if the query cannot be bound, so that such a view can still be replaced.
-    fn declared_outputs(&self, query: &Definition) -> Vec<bool> {
+    /// With whether each type was declared. Empty if the query cannot be bound, so that such a view can still be replaced.
+    fn outputs(&self, query: &Definition) -> (Columns, Vec<bool>) {
         lg_syntax::query(&query.sql(&self.catalog))
             .and_then(|tree| lg_query::take_notes(&tree, &self.catalog, &Vocabulary))
-            .map_or(Vec::new(), |(_, notes)| notes.declared)
+            .map(|(columns, notes)| (columns, notes.declared))
+            .unwrap_or_default()
     }
 
     /// `changed` may have come between others, so every view counts.
