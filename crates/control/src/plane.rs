@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lg_mux::{Lane, Net, NetError};
 use lg_shard::Disk;
 use lg_types::cluster::{
     ClusterMap, Command, Control, ControlUnavailable, Health, NodeState, TabletInfo, TabletReport, Wish,
 };
-use lg_types::{BootId, Host, NodeId, TableId, TabletId};
+use lg_types::{BootId, Host, NodeId, TableId, TabletId, list};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -21,7 +22,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::feed::Feed;
 use crate::identity::Identity;
 use crate::protocol::{
-    Answer, Ask, Condition, Recency, Reign, ReportOf, Reports, Request, Survey, WhichCluster, Wished,
+    Answer, Ask, Condition, IsDiskFull, Recency, Reign, ReportOf, Reports, Request, Survey, WhichCluster,
+    Wished,
 };
 use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::Reporter;
@@ -166,8 +168,23 @@ impl Plane {
 
     /// Like [`Plane::obstacle`], but also asks the voters.
     pub async fn diagnose(&self) -> String {
-        let lost = self.lost_voters().await;
-        if lost.is_empty() { self.obstacle() } else { lost_voters_obstacle(&lost) }
+        let (lost, full) = tokio::join!(biased; self.lost_voters(), self.contacts_with_full_disks());
+        let obstacle = if lost.is_empty() { self.obstacle() } else { lost_voters_obstacle(&lost) };
+        match full.is_empty() {
+            true => obstacle,
+            false => {
+                format!("{obstacle}. Nodes {} have full disks, and a voter needs room to vote", list(full))
+            }
+        }
+    }
+
+    async fn contacts_with_full_disks(&self) -> BTreeSet<NodeId> {
+        let ask = async |node| {
+            let answer = timeout(HEDGE_AFTER, self.net.call(node, Lane::Lease, &IsDiskFull)).await;
+            matches!(answer, Ok(Ok(true))).then_some(node)
+        };
+        let contacts = BTreeSet::from_iter(self.voter.contacts());
+        join_all(contacts.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// The voters that have lost their logs, if they are so many that control waits for an operator.

@@ -40,10 +40,11 @@ impl Reporter {
         voter: &Arc<Voter>,
         condition: impl Fn() -> Condition + Send + Sync + 'static,
     ) {
-        let room = self.room.clone();
+        let (room, saver) = (self.room.clone(), voter.clone());
         let condition = Arc::new(move || {
             let stores = condition();
-            Condition { is_disk_full: stores.is_disk_full || room.is_full(), ..stores }
+            let is_disk_full = stores.is_disk_full || room.is_full() || saver.waits_for_room();
+            Condition { is_disk_full, ..stores }
         });
         let (maps, latest, disk) = (self.feed.watch(), self.latest.subscribe(), condition.clone());
         net.serve(move |_, IsDiskFull, responder| responder.reply(&disk().is_disk_full));

@@ -68,6 +68,7 @@ struct Shared {
     writes: Mutex<Option<mpsc::UnboundedSender<Write>>>,
     writing_since: Mutex<Option<Instant>>,
     slow_write: Mutex<Duration>,
+    waits_for_room: Mutex<bool>,
     /// `None` while the file is being replaced, or must be.
     written: Mutex<Option<Written>>,
     disk: Arc<dyn Disk>,
@@ -125,6 +126,7 @@ impl Journal {
             writes: Mutex::new(Some(writes)),
             writing_since: Mutex::default(),
             slow_write: Mutex::default(),
+            waits_for_room: Mutex::default(),
             written: Mutex::new(written),
             disk,
             fatal,
@@ -167,6 +169,10 @@ impl Journal {
     /// How long the write in progress has taken.
     pub fn stall(&self) -> Duration {
         self.0.writing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    pub fn waits_for_room(&self) -> bool {
+        *self.0.waits_for_room.lock()
     }
 
     /// About the slowest of the last few writes.
@@ -242,8 +248,10 @@ impl Journal {
                 if error.kind() != io::ErrorKind::StorageFull {
                     return self.fail(error);
                 }
+                *self.0.waits_for_room.lock() = true;
                 sleep(Duration::from_millis(500)).await;
             }
+            *self.0.waits_for_room.lock() = false;
             let took = self.0.writing_since.lock().take().map_or(Duration::ZERO, |since| since.elapsed());
             let slow_write = took.max(self.slow_write() * 3 / 4);
             *self.0.slow_write.lock() = slow_write;

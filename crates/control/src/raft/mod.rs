@@ -184,6 +184,10 @@ impl Voter {
         self.votes() && self.journal.read(|saved| saved.last().is_none())
     }
 
+    pub fn waits_for_room(&self) -> bool {
+        self.journal.waits_for_room()
+    }
+
     fn votes(&self) -> bool {
         self.feed.map().voters.contains(&self.host.node)
     }
