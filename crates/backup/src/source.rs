@@ -26,7 +26,8 @@ impl Source {
         client.patience = Some(FIRST_PATIENCE);
         // This fails at once for a role that may not take a backup.
         let (cluster, mut urls) = (cluster_id(&mut client).await?, vec![url.clone()]);
-        for node in client.run("SELECT sql_addr FROM leasegrid.nodes WHERE state = 'up'").await?.rows {
+        let nodes = "SELECT sql_addr FROM leasegrid.nodes WHERE state IN ('up', 'unknown')";
+        for node in client.run(nodes).await?.rows {
             urls.extend(node.text(0).and_then(|address| url.at(address)));
         }
         Ok(Source { cluster, urls, patience: FIRST_PATIENCE })

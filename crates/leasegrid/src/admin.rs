@@ -125,7 +125,7 @@ pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &Drai
             return Ok(());
         }
         // A drain outlasts a restart, and a node that stays down has its shards rebuilt.
-        let is_over = |state: &str| !["draining", "stopping", "down"].contains(&state);
+        let is_over = |state: &str| !["draining", "stopping", "down", "unknown"].contains(&state);
         if let Some(node) = status.nodes.iter().find(|node| node.id == *id && is_over(&node.state)) {
             bail!("node {id} is {}, so it is not draining", node.state);
         }

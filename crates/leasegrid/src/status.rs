@@ -65,9 +65,10 @@ impl Status {
         let health = if plane.map().version == 0 { None } else { plane.health().await.ok() };
         let (map, mut owned) = (plane.map(), BTreeMap::<_, usize>::new());
         map.tablets().for_each(|tablet| *owned.entry(tablet.owner.node).or_default() += 1);
+        let leader = health.as_ref().map(|health| health.leader.0);
         let nodes = map.nodes.values().map(|node| NodeStatus {
             id: node.id.0,
-            state: node.state.as_str().into(),
+            state: node.state.as_shown(leader.is_some()).into(),
             machine: node.machine.clone(),
             sql_addr: node.sql_addr.clone(),
             peer_addr: node.peer_addr.clone(),
@@ -76,7 +77,6 @@ impl Status {
             tablets: Some(owned.get(&node.id).copied().unwrap_or(0)),
             ..NodeStatus::default()
         });
-        let leader = health.as_ref().map(|health| health.leader.0);
         let tablets_troubled = health.as_ref().map(|health| health.troubled_tablets);
         let (problems, notes) = match health {
             Some(health) => (health.problems, health.notes),
@@ -134,7 +134,7 @@ impl Status {
         let up = self.nodes.iter().filter(|node| node.state == "up").count();
         let members = self.nodes.iter().filter(|node| node.state != "removed").count();
         if members > 0 && self.tablets.is_some() && self.leader.is_none() {
-            writeln!(text, "\nAs last known, {up} of {members} nodes were up.")?;
+            writeln!(text, "\nWithout a leader, it is unknown which of the {members} nodes are up.")?;
         } else if members > 0 {
             writeln!(text, "\n{up} of {members} nodes are up.")?;
         }

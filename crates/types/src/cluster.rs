@@ -274,6 +274,11 @@ impl NodeState {
         matches!(self, NodeState::Lost | NodeState::Removed)
     }
 
+    /// Only a leader changes states, so without its word just a removal is known to hold.
+    pub fn as_shown(self, is_current: bool) -> &'static str {
+        if is_current || self == NodeState::Removed { self.as_str() } else { "unknown" }
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             NodeState::Up => "up",

@@ -33,13 +33,19 @@ impl Viewer {
         all
     }
 
-    pub(super) fn nodes(&self) -> Vec<Values> {
+    pub(super) async fn nodes(&self) -> Vec<Values> {
+        let is_current = self.node.control.refresh().await.is_ok();
         let (map, mut owned) = (self.node.control.map(), BTreeMap::<_, usize>::new());
         map.tablets().for_each(|tablet| *owned.entry(tablet.owner.node).or_default() += 1);
         let rows = map.nodes.values().map(|node| {
-            let words =
-                [node.state.as_str(), &node.machine, &node.sql_addr, &node.peer_addr, &node.http_addr]
-                    .map(text);
+            let words = [
+                node.state.as_shown(is_current),
+                &node.machine,
+                &node.sql_addr,
+                &node.peer_addr,
+                &node.http_addr,
+            ]
+            .map(text);
             let facts =
                 [Value::Bool(map.voters.contains(&node.id)), int(owned.get(&node.id).copied().unwrap_or(0))];
             [int(node.id.0)].into_iter().chain(words).chain(facts).collect()

@@ -130,7 +130,7 @@ impl System for Viewer {
 
     async fn rows(&self, schema: &str, name: &str) -> Result<Vec<Values>> {
         match (schema, name) {
-            ("leasegrid", "nodes") => Ok(self.nodes()),
+            ("leasegrid", "nodes") => Ok(self.nodes().await),
             ("leasegrid", "health") => self.health().await,
             ("leasegrid", "tablets") => Ok(self.tablets().await),
             ("leasegrid", "leases") => self.leases().await,
