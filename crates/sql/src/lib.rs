@@ -13,6 +13,7 @@ mod connection;
 mod ddl;
 mod heading;
 mod heavy;
+mod inventory;
 mod last_run;
 mod program;
 mod resolve;
@@ -28,6 +29,7 @@ mod trust;
 mod watch;
 
 pub use heavy::in_connection;
+pub use inventory::{Inventory, Storage};
 pub use lg_wire::Tls;
 pub use server::{Config, Server, start};
 

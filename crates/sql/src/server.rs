@@ -23,6 +23,7 @@ use crate::ADMIN;
 use crate::activity::{Sender, Sessions, Signal};
 use crate::connection::Connection;
 use crate::heavy::Venue;
+use crate::inventory::Inventory;
 use crate::last_run::LastRun;
 use crate::session::Session;
 use crate::settings::Settings;
@@ -114,6 +115,10 @@ pub fn start(config: Config) -> Server {
 }
 
 impl Server {
+    pub fn inventory(&self) -> Inventory {
+        Inventory(self.node.clone())
+    }
+
     pub fn connections(&self) -> usize {
         self.node.sessions.count()
     }

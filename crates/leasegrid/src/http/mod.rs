@@ -25,6 +25,7 @@ pub struct Site {
     pub node: Arc<lg_node::Node>,
     pub secrets: Arc<Secrets>,
     pub own_sql: lg_client::Url,
+    pub inventory: lg_sql::Inventory,
 }
 
 type Shared = State<Arc<Site>>;

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lg_control::{AdminError, MIN_NODES};
-use lg_types::cluster::{Control, Loss, LossKind, NodeState};
+use lg_types::cluster::{Command, Control, ControlUnavailable, Loss, LossKind, NodeState};
 use lg_types::{NodeId, TableId, list};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -23,6 +23,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(300);
 /// `accept-loss` fails once no tablet has finished for this long, and can then be run again.
 const PATIENCE: Duration = Duration::from_secs(300);
 const SWEEP_PATIENCE: Duration = Duration::from_secs(10);
+const CATALOG_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_LINES_AT_RISK: usize = 20;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -43,6 +44,9 @@ pub struct Assessment {
     unnamed: BTreeSet<TableId>,
     #[serde(skip)]
     losses: Vec<Loss>,
+    /// Storage that was made after the map that control has gone on from.
+    #[serde(skip)]
+    missing: Vec<TableId>,
 }
 
 pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
@@ -69,10 +73,27 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
                 None => found.unnamed.insert(table),
             };
         }
+        // Other losses may keep the catalog from being read. The assessment that follows theirs asks again.
+        if found.losses.is_empty() {
+            found.add_missing(site).await?;
+        }
     }
     let shown = format!("{:?}", (&found.lost_voters, &found.awaited, &found.lines));
     found.code = hex::encode(&ring::digest::digest(&ring::digest::SHA256, shown.as_bytes()).as_ref()[..4]);
     Ok(found)
+}
+
+impl Assessment {
+    async fn add_missing(&mut self, site: &Site) -> Result<(), AdminError> {
+        let missing = timeout(CATALOG_PATIENCE, site.inventory.missing()).await;
+        let unread = || AdminError::Refused("the catalog cannot be read; see `status`".into());
+        for storage in missing.ok().and_then(Result::ok).ok_or_else(unread)? {
+            self.lines.push(names::describe_missing(&storage));
+            self.relations.insert(storage.name);
+            self.missing.push(storage.id);
+        }
+        Ok(())
+    }
 }
 
 async fn assess_as_agreed(site: &Site, code: &str) -> Result<Assessment, AdminError> {
@@ -127,6 +148,11 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<(), AdminError> {
         if left.len() < before {
             progressed = Instant::now();
         }
+    }
+    // It has no layout, so statements fail until the command has rebuilt the table's indexes.
+    for table in found.missing {
+        let create = Command::CreateTable { table, seen: plane.map().version };
+        plane.propose(create).await.map_err(|ControlUnavailable| AdminError::Unavailable)?;
     }
     if !found.unnamed.is_empty() {
         let failed = |error| AdminError::Refused(format!("storage that no table uses is left: {error:#}"));

@@ -11,6 +11,7 @@ use lg_value::key::{decode, display};
 use crate::http::Site;
 
 const PATIENCE: Duration = Duration::from_secs(5);
+const ENTRIES: &str = "entries, which are rebuilt from its table";
 
 /// Each storage's kind and name.
 #[derive(Default)]
@@ -60,12 +61,19 @@ impl Names {
             } else if ranges.is_empty() {
                 lines.push(format!("{name}: no rows, only their redundancy"));
             } else if kind == "index" {
-                lines.push(format!("{name}: entries, which are rebuilt from its table"));
+                lines.push(format!("{name}: {ENTRIES}"));
             } else {
                 lines.extend(ranges.iter().map(|range| format!("{name}: {}", keys(range))));
             }
         }
         lines
+    }
+}
+
+pub fn describe_missing(lg_sql::Storage { name, is_index, .. }: &lg_sql::Storage) -> String {
+    match is_index {
+        true => format!("index {name:?}: {ENTRIES}"),
+        false => format!("table {name:?}: all keys"),
     }
 }
 

@@ -100,7 +100,10 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         tls: lg_sql::Tls::from_pem(&secrets.certificate_pem, &secrets.key_pem)?,
     });
     let own_sql = secrets.url(&addresses.sql_addr).parse()?;
-    http::serve(http_listener, http::Site { node: node.clone(), secrets, own_sql })?;
+    http::serve(
+        http_listener,
+        http::Site { node: node.clone(), secrets, own_sql, inventory: sql.inventory() },
+    )?;
 
     let run = async {
         if let Err(reason) = node.join().await {
