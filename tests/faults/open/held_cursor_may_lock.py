@@ -1,0 +1,21 @@
+"""A cursor `WITH HOLD` outlives its transaction's locks, so PostgreSQL refuses one that has `FOR UPDATE`."""
+
+import asyncio
+import os
+import sys
+
+from lib import ask, cluster, verdict
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+async def main():
+    with cluster("--memory-mib 256 --row-cache-mib 8", 6) as c:
+        assert await ask(c, 1, "CREATE TABLE t (k int PRIMARY KEY)") == []
+        got = await ask(
+            c, 1, f"BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT k FROM t {'' if CONTROL else 'FOR UPDATE'}"
+        )
+        return verdict("no error" if CONTROL else "0A000", got, got == [] if CONTROL else "0A000" in got)
+
+
+sys.exit(asyncio.run(main()))

@@ -1,0 +1,18 @@
+"""PostgreSQL looks in `pg_catalog` before `public`. Here a user's table named `pg_class` hides the catalog's."""
+
+import asyncio
+import os
+import sys
+
+from lib import ask, cluster, verdict
+
+
+async def main():
+    with cluster("--memory-mib 256 --row-cache-mib 8", 6) as c:
+        name = "other" if os.environ.get("CONTROL") == "1" else "pg_class"
+        assert await ask(c, 1, f"CREATE TABLE public.{name} (n int)") == []
+        got = await ask(c, 1, "SELECT count(*) > 0 FROM pg_class")
+        return verdict([["t"]], got, got == [["t"]])
+
+
+sys.exit(asyncio.run(main()))
