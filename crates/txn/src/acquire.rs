@@ -12,7 +12,8 @@ use lg_types::{
     error,
 };
 use lg_value::Row;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::attached::Lease;
 use crate::deadline::{Deadline, Overdue};
@@ -34,6 +35,9 @@ const PROMPT: Duration = Duration::from_millis(50);
 const PER_LEASE: Duration = Duration::from_micros(200);
 const AT_ONCE: Wait = Wait::For(Duration::ZERO);
 const MAX_RESTARTS: usize = 4;
+const UNDO_EVERY: Duration = Duration::from_millis(500);
+/// Bounds the memory of failed acquires that wait for a tablet to come back. The leases of any more run out by themselves.
+static OUTWAITING: Semaphore = Semaphore::const_new(10_000);
 
 #[derive(Clone, Debug)]
 pub struct Terms {
@@ -219,17 +223,21 @@ impl Drop for Acquiring<'_> {
                 unanswered: None,
                 users: HashMap::default(),
             };
-            // The same request again gets the same answer. As a conversion, it takes nothing anew.
-            if is_key {
-                let again = |_: &Leg<_>| {
-                    request.request(txn, vec![(leases[0].0.clone(), Some(leases[0].1))], AT_ONCE)
-                };
-                let tokens = session.gateway.each(Route::saving(table), &leases, again).await?.remove(0).1;
-                leases[0].1 = tokens[0];
+            // A grant that is waiting to be saved takes effect when its tablet is back, however late that is.
+            let mut place = None;
+            while request.undo(txn, &mut leases, is_key).await.is_err_and(|error| is_outage(&error))
+                && let Some(own) = place.or_else(|| OUTWAITING.try_acquire().ok())
+            {
+                place = Some(own);
+                sleep(UNDO_EVERY).await;
             }
-            request.give_back(txn, &leases).await
         });
     }
+}
+
+/// The owner has not said what became of a request.
+fn is_outage(error: &Error) -> bool {
+    matches!(error.state, SqlState::SYSTEM_ERROR | SqlState::DISK_FULL | SqlState::OUTCOME_UNKNOWN)
 }
 
 impl<'a> Acquiring<'a> {
@@ -277,9 +285,7 @@ impl<'a> Acquiring<'a> {
         {
             Box::pin(self.renew(&[(span.clone(), granted.tokens()[0])])).await?;
         }
-        // This error alone says that no owner answered.
-        self.unanswered
-            .take_if(|_| !answer.as_ref().is_err_and(|error| error.state == SqlState::SYSTEM_ERROR));
+        self.unanswered.take_if(|_| !answer.as_ref().is_err_and(is_outage));
         let (tablet, tokens) = answer?;
         holder.leave(&tablet);
         if self.needs_users() && !tokens.is_surely_new() {
@@ -346,12 +352,23 @@ impl<'a> Acquiring<'a> {
         let leases = self.with_new_tokens(spans);
         self.unanswered = Some(Unanswered::Leases(holder.id, leases.clone()));
         let converted = self.convert(holder.id, &leases).await;
-        if converted.is_err() {
-            let _ = self.give_back(holder.id, &leases).await;
+        if converted.is_ok() || self.give_back(holder.id, &leases).await.is_ok() {
+            self.unanswered = None;
         }
-        self.unanswered = None;
         // A span keeps its token if an earlier try's lease on it is still live.
         converted.map(|tokens| spans.iter().map(|span| tokens[span.start()]).collect())
+    }
+
+    /// With `is_key`, the owner chose the token, and must be asked for it first.
+    async fn undo(&self, txn: TxnId, leases: &mut [(Span, Token)], is_key: bool) -> Result<()> {
+        // The same request again gets the same answer. As a conversion, it takes nothing anew.
+        if is_key {
+            let again =
+                |_: &Leg<_>| self.request(txn, vec![(leases[0].0.clone(), Some(leases[0].1))], AT_ONCE);
+            let token = self.session.gateway.each(Route::saving(self.table), leases, again).await?[0].1[0];
+            leases[0].1 = token;
+        }
+        self.give_back(txn, leases).await
     }
 
     /// A conversion may still be waiting at an owner. Once `txn` has ended there, it can grant nothing.

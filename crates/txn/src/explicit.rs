@@ -139,8 +139,7 @@ impl Session {
     pub(crate) async fn revoke_leases(&self, table: TableId, leases: &[(Token, Span)]) -> Result<()> {
         let spans = normalize(leases.iter().map(|(_, span)| span.clone()).collect());
         let revoke = Revoke { tokens: leases.iter().map(|(token, _)| *token).collect() };
-        let route = Route { max_items: usize::MAX, ..Route::reading(Table::system(table)) };
-        self.gateway.each(route, &spans, |_| revoke.clone()).await.map(drop)
+        self.gateway.each(Route::acting(table), &spans, |_| revoke.clone()).await.map(drop)
     }
 
     pub(crate) fn resolve(&self, name: LeaseName) -> Result<(TableId, Span, Token)> {
@@ -198,7 +197,7 @@ impl Session {
             Errand::Release(&Identity { once, .. }) => {
                 let release =
                     |leg: &Leg<_>| Release { once, leases: references(leg), role: self.role.clone() };
-                self.live_among(Route { max_items: usize::MAX, ..route }, leases, release).await
+                self.live_among(Route::acting(table), leases, release).await
             }
         }
     }

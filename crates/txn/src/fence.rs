@@ -102,15 +102,16 @@ impl Session {
     /// Becomes the user of the whole lease that covers `named`. An owner refuses an identity that is older than its
     /// user's, and that answer moves this node's clock past it.
     async fn become_user(&self, table: TableId, named: Span, token: Token) -> Result<(RequestId, Used)> {
+        let route = Route::acting(table);
         loop {
             let identity = Identity::new(&self.gateway);
             // A client that has hung up may have tried again elsewhere. If it hangs up after this, its retry has
             // the later identity.
             notice_hang_up().await;
             let whole = async {
-                let (keys, used) = self.take_over(table, named.clone(), token, &identity).await?;
+                let (keys, used) = self.take_over(route, named.clone(), token, &identity).await?;
                 if used.span != named && !keys.covers(&used.span.to_range()) {
-                    self.take_over(table, used.span.clone(), token, &identity).await?;
+                    self.take_over(route, used.span.clone(), token, &identity).await?;
                 }
                 Ok::<_, Error>((identity.once.id, used))
             };
@@ -124,12 +125,11 @@ impl Session {
     /// Makes `identity` the lease's user at each tablet of `span`. Returns the first one's keys, and its answer.
     async fn take_over(
         &self,
-        table: TableId,
+        route: Route,
         span: Span,
         token: Token,
         identity: &Identity,
     ) -> Result<(KeyRange, Used)> {
-        let route = Route { saves: false, ..Route::saving(Table::system(table)) };
         let request = |leg: &Leg<_>| Use {
             once: identity.once,
             lease: references(leg).remove(0),
@@ -147,6 +147,8 @@ impl Session {
         // A transaction stays the user that it began as.
         let is_due = |lease: &&Lease| lease.table == table && self.txn.hold(table, lease.token).is_none();
         let due: Vec<_> = unsettled.filter(is_due).cloned().collect();
+        // If it fails, the statement that it is for has done nothing.
+        let route = Route { acts: false, ..Route::acting(table) };
         for leases in due.chunks(SIDE_BY_SIDE) {
             let checks = leases.iter().map(|lease| async {
                 let has_begun = self.attached.unsettled.get(&lease.token) == Some(&true);
@@ -164,7 +166,7 @@ impl Session {
             }
             let takings = takers
                 .iter()
-                .map(|(lease, identity)| self.take_over(table, lease.span.clone(), lease.token, identity));
+                .map(|(lease, identity)| self.take_over(route, lease.span.clone(), lease.token, identity));
             for (taken, (lease, identity)) in join_all(takings).await.into_iter().zip(takers) {
                 match taken {
                     // With a later user, the lease refuses both those writes and this identity.

@@ -79,6 +79,8 @@ pub(crate) struct Route {
     pub max_items: usize,
     /// An unanswered copy may have been saved.
     pub saves: bool,
+    /// An unanswered copy may have ended a lease or taken it over, unless the table is gone and its leases with it.
+    pub acts: bool,
     /// A copy may have run already, as one that was made for a tablet that has since split.
     pub may_have_run: bool,
 }
@@ -92,8 +94,13 @@ impl Route {
             reverse: false,
             max_items: 1024,
             saves: false,
+            acts: false,
             may_have_run: false,
         }
+    }
+
+    pub fn acting(table: TableId) -> Route {
+        Route { acts: true, max_items: usize::MAX, ..Route::reading(Table::system(table)) }
     }
 
     /// Whole, since an owner applies each identity once.
@@ -409,7 +416,8 @@ impl Retry {
     }
 
     pub fn unless_saved(&self, cause: Error) -> Error {
-        if self.route.saves && self.may_have_run() { unknown(&cause.message) } else { cause }
+        let acts = self.route.acts && cause.state != SqlState::STALE_PLAN;
+        if (self.route.saves || acts) && self.may_have_run() { unknown(&cause.message) } else { cause }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the running statement has asked of explicit leases, which holds only if the statement succeeds.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lg_types::{KeyRange, Result, Span, TableId, Timestamp, Token};
@@ -96,6 +97,32 @@ impl Session {
             let spans = asked.map(|asked| &asked.span).chain(used.map(|hold| &hold.span));
             let spans = spans.filter_map(|span| span.clip(range)).collect();
             self.check_unchanged(*table, spans, snapshot).await?;
+        }
+        Ok(())
+    }
+
+    /// How many spans the running statement has asked for.
+    pub fn count_acquires(&self) -> usize {
+        self.statement.asked.len()
+    }
+
+    /// Fails if `snapshot` has hidden a write among `reads` to a key that the statement was granted after its first
+    /// `count`. It looks as an outsider, since an abandoned try must not become a lease's user.
+    pub async fn check_grants_after(
+        &self,
+        count: usize,
+        reads: &[(Table, KeyRange)],
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let mut read = BTreeMap::<_, Vec<_>>::new();
+        for asked in self.statement.asked[count..].iter().filter(|asked| !asked.declined) {
+            let ranges = reads.iter().filter(|(table, _)| table.id == asked.table);
+            read.entry(asked.table)
+                .or_default()
+                .extend(ranges.filter_map(|(_, range)| asked.span.clip(range)));
+        }
+        for (table, spans) in read {
+            self.gateway.session(&self.role).check_unchanged(Table::system(table), spans, snapshot).await?;
         }
         Ok(())
     }

@@ -92,3 +92,70 @@ b> SELECT lease_try_acquire('prices', 1.5), lease_try_acquire('prices', 100000) 
 NULL|t
 a> SELECT lease_acquire_range('prices', 2, 2.504, ttl => '1 min') > 0; INSERT INTO prices VALUES (2.5)
 t
+
+# A value beside a token is never older than the grant.
+a> CREATE TABLE counts (id int PRIMARY KEY, n int); INSERT INTO counts VALUES (1, 0), (2, 0)
+e> SELECT lease_acquire('counts', 1, ttl => '1 min') > 0
+t
+f> SELECT lease_acquire('counts', id), n FROM counts WHERE id = 1
+WAITS
+e> UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING lease_release()
+1
+f resumes
+ERROR 40001
+e> SELECT lease_acquire('counts', 1, ttl => '1 min') > 0
+t
+f> SELECT lease_acquire('counts', 1), (SELECT n FROM counts WHERE id = 1)
+WAITS
+e> UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING lease_release()
+1
+f resumes
+ERROR 40001
+e> SELECT lease_acquire('counts', 1, ttl => '1 min') > 0
+t
+f> SELECT lease_try_acquire('counts', id, wait => '5s'), n FROM counts
+WAITS
+e> UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING lease_release()
+1
+f resumes
+ERROR 40001
+e> SELECT lease_acquire('counts', 1, ttl => '1 min') > 0
+t
+f> SELECT sum(n) FROM (SELECT lease_acquire('counts', id, attach => false), n FROM counts WHERE n >= 0) leased
+WAITS
+e> UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING lease_release()
+1
+f resumes
+ERROR 40001
+e> SELECT lease_acquire('counts', 1, ttl => '1 min') > 0
+t
+f> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT lease_acquire('counts', id), n FROM counts WHERE id = 1
+WAITS
+e> UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING lease_release()
+1
+f resumes
+ERROR 40001
+f> ROLLBACK
+
+# Keys stay as they were, and so do rows that it has not leased.
+e> SELECT lease_acquire('counts', 1, ttl => '1 min') > 0
+t
+f> SELECT id, lease_acquire('counts', id) > 0 FROM counts WHERE n > 0
+WAITS
+e> UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING lease_release()
+1
+f resumes
+1|t
+f> SELECT lease_release()
+1
+e> SELECT lease_acquire('counts', 1, ttl => '1 min') > 0
+t
+f> SELECT n, lease_acquire('counts', 1) > 0 FROM counts WHERE id = 2
+WAITS
+e> UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING lease_release()
+1
+f resumes
+0|t
+f> SELECT lease_release(); SELECT n, lease_acquire('counts', id) > 0 FROM counts WHERE id = 1
+1
+7|t

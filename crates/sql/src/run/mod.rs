@@ -4,6 +4,7 @@ mod ahead;
 mod claim;
 mod eval;
 mod explain;
+mod grants;
 mod head;
 mod hints;
 pub mod index;

@@ -12,14 +12,17 @@ use lg_txn::{Gateway, Isolation};
 use lg_types::{HashMap, Key, KeyRange, Result, TableId};
 use lg_value::Row;
 
+use super::grants::shows_reads;
 use super::{Execution, Values, index};
-use crate::program::{Body, Lookup, Source};
+use crate::program::{Body, Lookup, Pipeline, Source};
 use crate::session::Session;
 
 /// The saved rows at one time, and the transaction's own writes from before the statement.
 pub(super) struct Seen {
     gateway: Arc<Gateway>,
     pub snapshot: lg_txn::Snapshot,
+    /// What it was taken for.
+    pub reads: Reads,
     tables: HashMap<TableId, (lg_txn::Table, Writes)>,
 }
 
@@ -42,6 +45,10 @@ impl lg_query::Snapshot for Seen {
 
 fn storage(table: &Table) -> lg_txn::Table {
     lg_txn::Table::new(table.id, table.version)
+}
+
+fn sources<'a>(bodies: &[&'a Body]) -> Vec<&'a Pipeline> {
+    bodies.iter().map(|body| body.source()).collect()
 }
 
 fn reads_of(query: &Query) -> Reads {
@@ -152,12 +159,21 @@ impl Session {
         };
         let mut after_unleased = bodies.iter().skip_while(|body| !is_unleased(body)).skip(1);
         if !later.any(|body| body.source().needs_snapshot())
-            && !after_unleased.any(|body| body.source().locked_lookup().is_some())
+            && !after_unleased
+                .any(|body| body.source().locked_lookup().is_some() || shows_reads(body.source()))
         {
             return Ok(None);
         }
-        let (reads, scanned) = self.reads_of_all(bodies, execution).await?;
-        self.view_of(&reads, scanned).await.map(Some)
+        self.view_for(&sources(bodies), execution).await.map(Some)
+    }
+
+    pub(super) async fn view_for(
+        &mut self,
+        pipelines: &[&Pipeline],
+        execution: &Execution,
+    ) -> Result<Arc<Seen>> {
+        let (reads, scanned) = self.reads_of_all(pipelines, execution).await?;
+        self.view_of(&reads, scanned).await
     }
 
     /// Fails if `seen` hides a write to a key that the statement has leased since, and that one of `bodies` may read.
@@ -167,26 +183,26 @@ impl Session {
         bodies: &[&Body],
         execution: &Execution,
     ) -> Result<()> {
-        let (reads, _) = self.reads_of_all(bodies, execution).await?;
+        let (reads, _) = self.reads_of_all(&sources(bodies), execution).await?;
         self.txn.check_grants(&reads, &seen.snapshot).await
     }
 
     /// With the tables that their queries may scan.
     async fn reads_of_all<'a>(
         &mut self,
-        bodies: &[&'a Body],
+        pipelines: &[&'a Pipeline],
         execution: &Execution,
     ) -> Result<(Reads, &'a [Arc<Table>])> {
         let (mut reads, mut scanned) = (Reads::new(), &[][..]);
-        for pipeline in bodies.iter().map(|body| body.source()) {
+        for &pipeline in pipelines {
             match &pipeline.source {
                 Source::Query(part) if pipeline.needs_snapshot() => {
                     reads.extend(reads_of(&self.optimize(part, execution).await?));
                     scanned = &part.common.tables;
                 }
-                // At the other levels a lookup has the transaction's snapshot, or leases what it reads.
+                // Under SERIALIZABLE a lookup leases what it reads.
                 Source::Lookup(Lookup { stored, access, .. })
-                    if self.transaction.isolation() == Isolation::ReadCommitted =>
+                    if self.transaction.isolation() != Isolation::Serializable =>
                 {
                     let ranges = access.ranges(&execution.arguments.over(&[]));
                     let index = access.index.map(|position| index::storage(&stored.table.indexes[position]));
@@ -207,6 +223,6 @@ impl Session {
             let writes = self.txn.unsaved_writes(table.id, &KeyRange::default());
             tables.insert(table.id, (self.txn.as_saved(storage(table))?, writes));
         }
-        Ok(Arc::new(Seen { gateway: self.node.gateway.clone(), snapshot, tables }))
+        Ok(Arc::new(Seen { gateway: self.node.gateway.clone(), snapshot, reads: reads.clone(), tables }))
     }
 }

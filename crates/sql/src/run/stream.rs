@@ -11,6 +11,7 @@ use lg_value::{Expr, Value};
 
 use super::claim::Claim;
 use super::eval::acquires_together;
+use super::grants::shows_reads;
 use super::head::Head;
 use super::lookup::Cursor;
 use super::query::{Route, Seen, Writes};
@@ -39,6 +40,8 @@ pub(super) struct Progress {
     leased: bool,
     /// What the source's query sees.
     seen: Option<Arc<Seen>>,
+    /// What it has read by the time it acquires, if it shows any of that.
+    shown: Option<Arc<Seen>>,
     /// When its first rows reached the lock. Its source shows no later write.
     read_by: Option<Timestamp>,
     /// For each locked table, the transaction's writes from before the pipeline began. Noted before the next write.
@@ -175,6 +178,7 @@ impl Session {
             windows: Vec::new(),
             leased: false,
             seen: None,
+            shown: None,
             read_by: None,
             earlier_writes: None,
             candidates: Vec::new(),
@@ -184,6 +188,11 @@ impl Session {
                 progress.windows.push((place, self.window(offset, count, execution)?));
             }
         }
+        if shows_reads(pipeline) {
+            progress.shown = Box::pin(self.view_before_grants(pipeline, execution)).await?;
+        }
+        let viewed = progress.shown.clone().map(|seen| Execution { seen: Some(seen), ..execution.clone() });
+        let execution = viewed.as_ref().unwrap_or(execution);
         match &pipeline.source {
             Source::Values(_) => {}
             Source::Lookup(lookup) => {
@@ -381,7 +390,13 @@ impl Session {
         for place in steps {
             match &pipeline.steps[place] {
                 Step::Filter(condition) => rows = self.passing(condition, rows, &execution.arguments)?,
-                Step::Project(exprs) => self.project(exprs, &mut rows, &execution.arguments).await?,
+                Step::Project(exprs) => {
+                    let before = self.txn.count_acquires();
+                    self.project(exprs, &mut rows, &execution.arguments).await?;
+                    if let Some(seen) = &progress.shown {
+                        Box::pin(self.txn.check_grants_after(before, &seen.reads, &seen.snapshot)).await?;
+                    }
+                }
                 Step::Limit { .. } => progress
                     .windows
                     .iter_mut()

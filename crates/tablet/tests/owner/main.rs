@@ -10,6 +10,7 @@ mod log_size;
 mod losses;
 mod named;
 mod nonsense;
+mod outages;
 mod prepares;
 mod ranges;
 mod spreading;

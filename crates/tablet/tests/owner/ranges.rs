@@ -35,7 +35,7 @@ pub async fn holder_of_half(c: &Cluster, terms: &Terms) -> (Session, Token) {
     (holder, tokens[0])
 }
 
-async fn leases_at(c: &Cluster, id: i64) -> usize {
+pub async fn leases_at(c: &Cluster, id: i64) -> usize {
     sleep(SECOND / 10).await;
     let all = c.ask(TABLE, id, ListLeases { limit: 10 }).await.unwrap();
     all.iter().filter(|lease| matches!(lease.holder, LeaseHolder::Explicit { .. })).count()
