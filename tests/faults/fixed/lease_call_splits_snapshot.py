@@ -16,8 +16,8 @@ async def main():
         for table in "checking", "savings":
             await writer.q(f"CREATE TABLE {table} (id int PRIMARY KEY, v int); INSERT INTO {table} VALUES (1, 100)")
         totals = []
-        for call in "lease_acquire('checking', id)", "lease_renew(), pg_sleep(1)":
-            await writer.q("SELECT lease_acquire('checking', 1, ttl => '1 min')")
+        for call in "lease_acquire('checking', 2)", "lease_renew(), pg_sleep(1)":
+            await writer.q("SELECT lease_acquire('checking', 2, ttl => '1 min')")
             query = f"""SELECT c.v + s.v FROM (SELECT id, v, {"pg_sleep(1)" if CONTROL else call}
                         FROM checking WHERE id = 1) c JOIN savings s ON s.id = c.id"""
             total = asyncio.create_task(reader.one(query))

@@ -38,8 +38,8 @@ b> SELECT lease_release()
 
 # Once the statement has read rows, it keeps their snapshot. If that hides a write to a leased row that it reads again, it fails.
 a> CREATE TABLE fares (id int PRIMARY KEY, paid int); INSERT INTO fares VALUES (1, 0)
-a> BEGIN; UPDATE seats SET holder = 'bob' WHERE id = 1; UPDATE fares SET paid = 5
-b> SELECT holder, paid FROM (SELECT id, holder, lease_acquire('seats', id, wait => '1min') FROM seats WHERE id = 1) s JOIN fares USING (id)
+a> BEGIN; UPDATE seats SET holder = 'bob' WHERE id = 1; UPDATE seats SET price = price WHERE id = 2; UPDATE fares SET paid = 5
+b> SELECT holder, paid FROM (SELECT id, holder, lease_acquire('seats', id + 1, wait => '1min') FROM seats WHERE id = 1) s JOIN fares USING (id)
 WAITS
 a> COMMIT
 b resumes
