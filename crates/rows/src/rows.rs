@@ -192,8 +192,22 @@ impl Rows {
             self.storage.segments.release(all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref));
         }
 
-        let is_short = self.storage.memtables.bytes() > self.storage.config.memtable_bytes;
-        let needed_from = if is_short { self.current().unflushed } else { self.states[0].unflushed };
+        let is_overdrawn = self.storage.memtables.bytes() / 3 > self.storage.config.memtable_bytes / 2;
+        self.keep_memtables_from(if is_overdrawn { self.current() } else { &self.states[0] }.unflushed);
+    }
+
+    /// Whether the memtables of all this node's tablets hold more than they should.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.storage.memtables.bytes() > self.storage.config.memtable_bytes
+    }
+
+    /// Drops the memtables that only snapshots before `at` need, pinned or not. Those then fail.
+    pub fn give_up_snapshots_before(&mut self, at: Timestamp) {
+        let needed = self.states.iter().find(|state| state.replaced_at >= at);
+        self.keep_memtables_from(needed.unwrap_or(self.current()).unflushed);
+    }
+
+    fn keep_memtables_from(&mut self, needed_from: u64) {
         self.kept_from = self.kept_from.max(needed_from);
         let unneeded = self.memtables.partition_point(|generation| generation.number < needed_from);
         if unneeded > 0 {

@@ -20,7 +20,7 @@ use crate::memtable::Memtables;
 pub struct Config {
     pub row_cache_bytes: u64,
     pub filter_cache_bytes: u64,
-    /// Past this, flushed memtables are dropped even if a snapshot needs them, which then fails.
+    /// Past this, tablets flush early and give up old snapshots. Half as much again, and they give up all snapshots.
     pub memtable_bytes: u64,
     /// The values in a full segment, before encoding. A scan works on a quarter of one at a time.
     pub segment_bytes: usize,

@@ -9,10 +9,11 @@ use lg_log::{Health, Lsn};
 use lg_rows::Job;
 use lg_types::cluster::{ClusterMap, Loss, NodeState, TabletInfo, Wish};
 use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::slot::Slot;
 use super::{Node, forfeit, recut};
+use crate::protocol::SNAPSHOT_TERM;
 use crate::record::{Entry, bytes_of};
 use crate::tablet::{SLICE, SLICE_BYTES, SPLIT_LEASES, Tablet};
 
@@ -53,7 +54,7 @@ pub enum Change {
 
 /// Flushes whenever the log has grown, until the tablet should move, split or merge.
 pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
-    let mut checkpoint = None;
+    let (mut checkpoint, mut flushed_at) = (None, Instant::now());
     loop {
         let due = |tablet: &mut Tablet, wish: Option<Wish>| {
             tablet.flush_after = node.flush_after();
@@ -62,7 +63,8 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             let change = wanted_change(node, slot, tablet, wish.as_ref());
             let is_ending = change.is_some() || matches!(wish, Some(Wish::Join(_)));
             let enough = if is_ending { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };
-            let is_due = idle || tablet.cannot_flush || tablet.log_growth() >= enough;
+            let is_crowded = free_memory(tablet, flushed_at);
+            let is_due = idle || is_crowded || tablet.cannot_flush || tablet.log_growth() >= enough;
             let flush = is_due && !has_large_fresh_prepare(tablet);
             tablet.write_limit = (flush && change.is_some()).then(|| tablet.saving.appended() + LAST_GROWTH);
             (flush, change)
@@ -83,6 +85,9 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
                 slot.on(|tablet| tablet.cannot_flush = true).await;
             }
         }
+        if flush_due {
+            flushed_at = Instant::now();
+        }
         // A split would copy the unflushed rows to new logs. On full disks that never ends, and requests wait.
         let change = change.filter(|change| !failed || matches!(change, Change::Move(_)));
         // A tablet that has stopped cannot start again without control, so it first checks that control is up.
@@ -96,6 +101,16 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+/// If the node's memtables hold too much, gives up the snapshots that have had their term. Returns whether to flush
+/// as well: many tablets can fill the node together, though none has a long log.
+fn free_memory(tablet: &mut Tablet, flushed_at: Instant) -> bool {
+    if !tablet.rows.is_short_of_memory() {
+        return false;
+    }
+    tablet.rows.give_up_snapshots_before(tablet.host.clock.now().minus(SNAPSHOT_TERM));
+    tablet.rows.unflushed_bytes() > 0 && flushed_at.elapsed() > SNAPSHOT_TERM
 }
 
 /// Once this returns true for a merge, its tablets must stop before anything else runs.
