@@ -4,6 +4,7 @@
 //! and is parked. When that may have changed, the step runs again from the top and so rechecks everything.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use lg_lease::Holder;
 use lg_log::{Fence, Health, Ticket};
@@ -14,13 +15,16 @@ use tokio::time::Instant;
 
 use crate::ledger::Outcome;
 use crate::ops::disks_full;
-use crate::protocol::{Once, Refusal};
+use crate::protocol::{Once, Refusal, SNAPSHOT_TERM};
 use crate::record::{Entry, Record};
 use crate::saving::Effect;
 use crate::tablet::Tablet;
 
 /// Ten times the largest stampede planned for. Each costs a few hundred bytes besides its request.
 const MAX_PARKED: usize = 100_000;
+
+/// Time for a flush, and for the snapshots that need its memtables to have had their term.
+const MAX_WAIT_FOR_MEMORY: Duration = SNAPSHOT_TERM.saturating_add(Duration::from_secs(2));
 
 /// In order of arrival.
 pub type JobId = u64;
@@ -77,6 +81,8 @@ pub struct Progress {
     /// When it stops waiting for a lease.
     pub deadline: Option<Instant>,
     pub throttled_since: Option<Instant>,
+    /// When a large write first found the node's memtables over their limit.
+    pub crowded_since: Option<Instant>,
     /// Writes admitted after this are not its concern.
     pub arrived: Option<Timestamp>,
     /// See [`Request::waited`](crate::protocol::Request::waited).
@@ -169,7 +175,19 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Call<O, R> {
             return Err(error.into());
         }
         tablet.check_layout(self.layout)?;
+        self.await_memory(tablet)?;
         self.op.step(tablet, &mut self.progress)
+    }
+
+    /// Slows large writes, which would otherwise cost even the newest snapshots their rows. In the end they go on,
+    /// since on full disks only a delete makes room for the flush.
+    fn await_memory(&mut self, tablet: &Tablet) -> Step<()> {
+        if self.progress.encoded.bytes() == 0 || !tablet.rows.is_short_of_memory() {
+            return Ok(());
+        }
+        let now = tablet.uptime.instant();
+        let waited = now - *self.progress.crowded_since.get_or_insert(now);
+        if waited < MAX_WAIT_FOR_MEMORY { Err(Need::Change.into()) } else { Ok(()) }
     }
 
     fn give_up(&self, tablet: &mut Tablet) {

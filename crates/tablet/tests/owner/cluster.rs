@@ -35,6 +35,7 @@ pub struct Cluster {
     running: Mutex<BTreeMap<NodeId, (Tablets, Arc<Storage>)>>,
     stores: Mutex<BTreeMap<NodeId, Store>>,
     store_config: lg_shard::Config,
+    rows_config: lg_rows::Config,
     config: Config,
     host: Arc<Host>,
     pub net: Net,
@@ -81,6 +82,14 @@ impl Cluster {
     }
 
     pub async fn with_stores(config: Config, store_config: lg_shard::Config) -> Cluster {
+        Cluster::with_all(config, store_config, Default::default()).await
+    }
+
+    pub async fn with_all(
+        config: Config,
+        store_config: lg_shard::Config,
+        rows_config: lg_rows::Config,
+    ) -> Cluster {
         let (network, control) = (MemoryNetwork::new(1), LocalCluster::default());
         network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
         let (host, net) =
@@ -95,6 +104,7 @@ impl Cluster {
             running: Mutex::default(),
             stores: Mutex::default(),
             store_config,
+            rows_config,
             started: Instant::now(),
             network,
             control,
@@ -123,7 +133,7 @@ impl Cluster {
         store.serve(&net).await.unwrap();
         self.stores.lock().insert(node, store);
         let logs = Logs::start(host.clone(), net.clone(), control.watch());
-        let rows = lg_rows::Config { row_cache_bytes: 32 << 10, ..Default::default() };
+        let rows = lg_rows::Config { row_cache_bytes: 32 << 10, ..self.rows_config.clone() };
         let storage = Storage::start(host.clone(), net.clone(), disk, control.clone(), rows).await.unwrap();
         self.running.lock().insert(
             node,
