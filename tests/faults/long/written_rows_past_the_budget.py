@@ -1,5 +1,5 @@
 """Commits of 40 MB reach one owner one after another. It keeps their rows until they are flushed and no snapshot
-needs them, outside its memory budget. The control waits between commits."""
+needs them, which must not take it far past its memory budget. The control waits between commits."""
 
 import asyncio
 import os
