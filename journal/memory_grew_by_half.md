@@ -1,0 +1,16 @@
+# Memory grew by half in thirty minutes
+
+- **Found by** `scripts/soak`: eight nodes went from 2,177 to 3,428 MiB, while the table nearly tripled.
+- **Looked for:** anything that grows with time or with requests. Outcomes, pins, manifests, heads, the row cache, fences, stores' shards of logs and
+  owners' copies of them are each trimmed or bounded.
+- **Measured** on eight nodes with caches of 8 MiB and tables of a fixed size, on a busy machine. 48 connections updated rows, ran transactions over two tables and an
+  index, leased new keys, inserted and deleted, sent queries that never repeat, joined, and reconnected.
+
+| Rows | MiB, over all nodes |
+|---|---|
+| Up to 200 bytes | 434 at first, 1,065 after five minutes and 426,000 operations, then 1,010 to 1,221 up to minute 13 and 773,000 |
+| 1,500 bytes | 564 to 723 from the first half minute to the eighth, and 293,000 operations |
+
+- **Cause,** of that rise: a busy tablet flushes only after up to 8 MiB of log. With small rows that takes minutes, in which its memtable, its log and
+  every store's fences grow. Long rows flush within seconds, and show no rise.
+- **Fix:** none, as no leak was found. A leak of under about 200 bytes an operation would not show in runs so short, and the first run was not repeated at its size.
