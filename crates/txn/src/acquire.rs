@@ -8,12 +8,10 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Unlock, Wait};
 use lg_types::{
-    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token, TxnId,
-    error,
+    Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, TableId, Token, TxnId, error,
 };
 use lg_value::Row;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::attached::Lease;
 use crate::deadline::{Deadline, Overdue};
@@ -22,6 +20,7 @@ use crate::footprint::normalize;
 use crate::holder::{Holder, await_owners};
 use crate::lost::lost;
 use crate::once::Identity;
+use crate::outwait::{Outwait, is_outage};
 use crate::route::{Leg, Route};
 use crate::{Session, Table};
 
@@ -35,9 +34,6 @@ const PROMPT: Duration = Duration::from_millis(50);
 const PER_LEASE: Duration = Duration::from_micros(200);
 const AT_ONCE: Wait = Wait::For(Duration::ZERO);
 const MAX_RESTARTS: usize = 4;
-const UNDO_EVERY: Duration = Duration::from_millis(500);
-/// Bounds the memory of failed acquires that wait for a tablet to come back. The leases of any more run out by themselves.
-static OUTWAITING: Semaphore = Semaphore::const_new(10_000);
 
 #[derive(Clone, Debug)]
 pub struct Terms {
@@ -224,20 +220,12 @@ impl Drop for Acquiring<'_> {
                 users: HashMap::default(),
             };
             // A grant that is waiting to be saved takes effect when its tablet is back, however late that is.
-            let mut place = None;
+            let mut outwait = Outwait::default();
             while request.undo(txn, &mut leases, is_key).await.is_err_and(|error| is_outage(&error))
-                && let Some(own) = place.or_else(|| OUTWAITING.try_acquire().ok())
-            {
-                place = Some(own);
-                sleep(UNDO_EVERY).await;
-            }
+                && outwait.pause().await
+            {}
         });
     }
-}
-
-/// The owner has not said what became of a request.
-fn is_outage(error: &Error) -> bool {
-    matches!(error.state, SqlState::SYSTEM_ERROR | SqlState::DISK_FULL | SqlState::OUTCOME_UNKNOWN)
 }
 
 impl<'a> Acquiring<'a> {

@@ -32,6 +32,7 @@ mod missed;
 mod named;
 mod once;
 mod one_key;
+mod outwait;
 mod read;
 mod release;
 mod route;

@@ -11,6 +11,7 @@ use crate::attached::Lease;
 use crate::explicit::{Errand, SIDE_BY_SIDE};
 use crate::lost::Lost;
 use crate::once::Identity;
+use crate::outwait::{Outwait, is_outage};
 use crate::session::Transaction;
 use crate::{LeaseName, Session};
 
@@ -145,14 +146,32 @@ impl Session {
         due
     }
 
-    /// Nobody could act on a failure here, and a lease that stays behind expires.
-    pub(crate) async fn release_each(&self, leases: Vec<(TableId, Span, Token)>) {
+    /// Nobody could act on a failure here, and a lease that stays behind expires. Returns those that met an outage.
+    pub(crate) async fn release_each(
+        &self,
+        leases: Vec<(TableId, Span, Token)>,
+    ) -> Vec<(TableId, Span, Token)> {
+        let mut left = Vec::new();
         for leases in leases.chunks(SIDE_BY_SIDE) {
-            let releases = leases.iter().map(|(table, span, token)| async move {
+            let releases = leases.iter().map(|lease @ (table, span, token)| async move {
                 let identity = Identity::new(&self.gateway);
-                let _ = self.ask_about_one(*table, span.clone(), *token, Errand::Release(&identity)).await;
+                let answer =
+                    self.ask_about_one(*table, span.clone(), *token, Errand::Release(&identity)).await;
+                answer.is_err_and(|error| is_outage(&error)).then(|| lease.clone())
             });
-            Box::pin(join_all(releases)).await;
+            left.extend(Box::pin(join_all(releases)).await.into_iter().flatten());
+        }
+        left
+    }
+
+    /// For leases with no name, which nobody can have found again by the time that their tablets are back.
+    pub(crate) async fn release_despite_outages(&self, mut leases: Vec<(TableId, Span, Token)>) {
+        let mut outwait = Outwait::default();
+        loop {
+            leases = self.release_each(leases).await;
+            if leases.is_empty() || !outwait.pause().await {
+                return;
+            }
         }
     }
 }

@@ -183,7 +183,8 @@ impl Session {
         self.take_back(released);
         if !granted.is_empty() {
             let apart = self.gateway.session(&self.role);
-            let releases = self.gateway.runtime.spawn(async move { apart.release_each(granted).await });
+            let releases =
+                self.gateway.runtime.spawn(async move { apart.release_despite_outages(granted).await });
             let _ = timeout(GIVING_BACK, releases).await;
         }
     }

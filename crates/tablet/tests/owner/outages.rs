@@ -1,7 +1,7 @@
 //! What a lease call says while its tablet can save nothing is still true once it can.
 
 use lg_txn::{LeaseName, Terms};
-use lg_types::SqlState;
+use lg_types::{NodeId, SqlState};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -36,4 +36,22 @@ async fn an_acquire_that_fails_in_a_long_outage_is_given_back() {
         sleep(30 * SECOND).await;
         assert_eq!(leases_at(&c, 1).await, 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_fails_while_cut_off_gives_its_lease_back_later() {
+    let c = Cluster::start().await;
+    let mut holder = c.gateway.session("test");
+    holder.note_acquire(TABLE, &[at(1)]);
+    let tokens = holder.acquire(SYSTEM, vec![at(1)], &for_a_day()).await.unwrap();
+    holder.note_tokens(&tokens);
+    let (own, all) = (c.gateway.host.node, Vec::from_iter((1..=8).map(NodeId)));
+    c.network.partition(&[own], &all);
+    all.iter().for_each(|&node| c.network.break_connection(own, node));
+    sleep(SECOND).await;
+    holder.statement_failed().await;
+    sleep(600 * SECOND).await;
+    c.network.heal();
+    sleep(30 * SECOND).await;
+    assert_eq!(leases_at(&c, 1).await, 0);
 }
