@@ -8,9 +8,10 @@
 
 | Rows | MiB, over all nodes |
 |---|---|
-| Up to 200 bytes | 434 at first, 1,065 after five minutes and 426,000 operations, then 1,010 to 1,221 up to minute 13 and 773,000 |
-| 1,500 bytes | 564 to 723 from the first half minute to the eighth, and 293,000 operations |
+| Up to 200 bytes | 434 at first, 1,065 after five minutes and 426,000 operations, then 1,010 to 1,221 up to minute 18 and 954,000 |
+| 1,500 bytes | 564 to 679 in the first four minutes, and 689 to 822 in minutes 11 to 14, after 589,000 operations |
 
 - **Cause,** of that rise: a busy tablet flushes only after up to 8 MiB of log. With small rows that takes minutes, in which its memtable, its log and
-  every store's fences grow. Long rows flush within seconds, and show no rise.
+  every store's fences grow. Long rows flush within seconds, and show no such rise. Their slower drift is not explained, though the caches can account for 64 MiB.
+  The main job, with the same caches, went from 1,098 to 1,453 MiB in 18 minutes while its segments nearly tripled.
 - **Fix:** none, as no leak was found. A leak of under about 200 bytes an operation would not show in runs so short, and the first run was not repeated at its size.
