@@ -68,10 +68,16 @@ pub struct Summary {
     pub tables: usize,
     pub rows: u64,
     pub bytes: u64,
+    /// Damaged rows that a restore could not load. They are not among `rows`.
+    pub left_out: u64,
 }
 
 impl std::fmt::Display for Summary {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} rows of {} tables ({})", self.rows, self.tables, indicatif::HumanBytes(self.bytes))
+        write!(f, "{} rows of {} tables ({})", self.rows, self.tables, indicatif::HumanBytes(self.bytes))?;
+        if self.left_out > 0 {
+            write!(f, ", and left out {} damaged rows", self.left_out)?;
+        }
+        Ok(())
     }
 }

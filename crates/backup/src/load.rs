@@ -38,7 +38,8 @@ pub async fn connect(url: &Url) -> Result<Client> {
     Ok(client)
 }
 
-pub async fn all_rows(url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> {
+/// Returns how many were damaged, and so left out.
+pub async fn all_rows(url: &Url, dir: &Path, manifest: &Manifest) -> Result<u64> {
     let (bar, turns) = (progress_bar("Restoring", manifest.summary().rows), RwLock::new(()));
     let renumbering =
         Renumbering::new(&manifest.numbers, references::numbers(&mut connect(url).await?).await?);
@@ -46,9 +47,10 @@ pub async fn all_rows(url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> 
         let loaded = load_file(url, dir, manifest, file, &renumbering, &bar, &turns).await;
         loaded.with_context(|| format!("cannot load {}", file.path))
     };
-    futures::stream::iter(&manifest.files).map(Ok).try_for_each_concurrent(CONNECTIONS, load).await?;
+    let loads = futures::stream::iter(&manifest.files).map(load).buffer_unordered(CONNECTIONS);
+    let left_out: Vec<_> = loads.try_collect().await?;
     bar.finish_and_clear();
-    Ok(())
+    Ok(left_out.iter().sum())
 }
 
 async fn load_file(
@@ -59,7 +61,7 @@ async fn load_file(
     renumbering: &Renumbering,
     bar: &ProgressBar,
     turns: &RwLock<()>,
-) -> Result<()> {
+) -> Result<u64> {
     let table = manifest.script.tables.get(file.table).context("the manifest names no such table")?;
     let (columns, sql) = (stored_columns(table), format!("COPY {} FROM STDIN", table_name(table)));
     let writer = lg_copy::Writer::new(copy_options(table, "text", Direction::To)?, Default::default());
@@ -99,7 +101,7 @@ async fn load_file(
         );
     }
     ensure!(sender.loaded + blanked == file.rows, "{} of its {} rows were loaded", sender.loaded, file.rows);
-    Ok(())
+    Ok(blanked)
 }
 
 /// For each column, whether it is `NOT NULL`.

@@ -133,6 +133,7 @@ impl Manifest {
             tables: self.script.tables.len(),
             rows: total(|file| file.rows),
             bytes: total(|file| file.bytes),
+            left_out: 0,
         }
     }
 }

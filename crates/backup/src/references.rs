@@ -6,12 +6,13 @@ use anyhow::{Context, Result};
 use lg_client::Client;
 use lg_value::{Type, Value, quote_identifier};
 
-/// The number of each relation and role, by its kind and its name as SQL writes it.
+/// The number of each relation, role and schema, by its kind and its name as SQL writes it.
 pub type Numbers = BTreeMap<String, u32>;
 
 pub async fn numbers(client: &mut Client) -> Result<Numbers> {
     let all = "SELECT 'relation', relname, oid FROM pg_catalog.pg_class
-        UNION ALL SELECT 'role', rolname, oid FROM pg_catalog.pg_roles";
+        UNION ALL SELECT 'role', rolname, oid FROM pg_catalog.pg_roles
+        UNION ALL SELECT 'schema', nspname, oid FROM pg_catalog.pg_namespace";
     let entry = |row: &lg_client::Row| {
         let (kind, name): (String, String) = (row.get(0)?, row.get(1)?);
         Ok((format!("{kind} {}", quote_identifier(&name)), row.get(2)?))
@@ -49,17 +50,32 @@ impl Renumbering {
         let (list, context) = (Type::Text.array(), Default::default());
         Ok(match (value.as_str().filter(|_| ty.holds(&Type::Reference)), ty) {
             (None, _) => value,
-            (Some(text), Type::Array(element)) => {
+            (Some(text), Type::Array(_)) => {
                 let items = Value::parse(text, &list, &context)?;
-                let items = items.as_array().context("an array is malformed")?.iter();
-                let items = items.map(|item| self.apply(item.clone(), element)).collect::<Result<_>>()?;
-                Value::Array(items).to_text(&list, &context).into()
+                let items = items.as_array().context("an array is malformed")?;
+                let kind = self.kind_of(&Vec::from_iter(items.iter().filter_map(Value::as_str)));
+                let items =
+                    items.iter().map(|item| item.as_str().map(|text| self.renumber(text, kind)).into());
+                Value::Array(items.collect()).to_text(&list, &context).into()
             }
-            (Some(text), _) => self.renumber(text).into(),
+            (Some(text), _) => self.renumber(text, self.kind_of(&[text])).into(),
         })
     }
 
-    fn renumber(&self, text: &str) -> String {
+    /// Versions 1 and 2 do not say what a name is of. It is taken for the first kind that has the most of `names`.
+    fn kind_of(&self, names: &[&str]) -> &'static str {
+        let unknown = |kind: &&str| names.iter().filter(|name| self.number(kind, name).is_none()).count();
+        ["relation", "type", "role", "schema"].into_iter().min_by_key(unknown).unwrap_or_default()
+    }
+
+    fn number(&self, kind: &str, name: &str) -> Option<u32> {
+        match kind {
+            "type" => Type::from_name(name).filter(|ty| ty.to_string() == name).map(|ty| ty.oid()),
+            _ => self.today.get(&format!("{kind} {name}")).copied(),
+        }
+    }
+
+    fn renumber(&self, text: &str, kind: &str) -> String {
         match text.split_once(' ').and_then(|(old, name)| Some((old.parse().ok()?, name))) {
             Some((old, name)) => {
                 // A type keeps its number. So does what was dropped, unless that would point at something else.
@@ -67,7 +83,30 @@ impl Renumbering {
                 format!("{} {name}", self.by_old.get(&old).unwrap_or(&own))
             }
             // Versions 1 and 2 have only the name.
-            None => format!("{} {text}", self.today.get(&format!("relation {text}")).unwrap_or(&0)),
+            None => format!("{} {text}", self.number(kind, text).unwrap_or(0)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bare_names_of_every_kind_get_their_numbers() {
+        let today = [("relation t", 7), ("role t", 8), ("role bob", 9), ("schema public", 2200)];
+        let renumbering =
+            Renumbering::new(&Numbers::new(), today.map(|(name, oid)| (name.into(), oid)).into());
+        for (old, new) in [
+            ("{t}", r#"{"7 t"}"#),
+            ("{t,NULL,bob}", r#"{"8 t",NULL,"9 bob"}"#),
+            ("{public}", r#"{"2200 public"}"#),
+            (
+                r#"{integer,"double precision",text[]}"#,
+                r#"{"23 integer","701 double precision","1009 text[]"}"#,
+            ),
+        ] {
+            assert_eq!(renumbering.apply(old.into(), &Type::Reference.array()).unwrap(), new.into());
         }
     }
 }

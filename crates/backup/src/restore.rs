@@ -20,8 +20,10 @@ pub async fn restore(url: &Url, dir: &Path, tokens: Tokens) -> Result<Summary> {
     let mut client = source.while_it_answers(prepare(url, &manifest, tokens)).await?;
     let committed = source.while_it_answers(async { Ok(client.run("COMMIT").await?) }).await;
     committed.context("the restore failed: if it has left empty tables, drop them before trying again")?;
-    let Err(cause) = source.while_it_answers(fill(client, url, dir, &manifest)).await else {
-        return Ok(manifest.summary());
+    let whole = manifest.summary();
+    let cause = match source.while_it_answers(fill(client, url, dir, &manifest)).await {
+        Ok(left_out) => return Ok(Summary { rows: whole.rows - left_out, left_out, ..whole }),
+        Err(cause) => cause,
     };
     Err(cause.context(match drop_relations(&mut source, &manifest).await {
         Ok(()) => "the restore failed, and its tables were dropped again",
@@ -79,8 +81,9 @@ async fn begin_with(client: &mut Client, statements: impl IntoIterator<Item = &S
     Ok(())
 }
 
-async fn fill(mut client: Client, url: &Url, dir: &Path, manifest: &Manifest) -> Result<()> {
-    load::all_rows(url, dir, manifest).await?;
+/// Returns how many rows were left out.
+async fn fill(mut client: Client, url: &Url, dir: &Path, manifest: &Manifest) -> Result<u64> {
+    let left_out = load::all_rows(url, dir, manifest).await?;
     for (values, is_given) in [(&manifest.sequence_values, true), (&manifest.sequence_restarts, false)] {
         for ((_, name), value) in manifest.script.sequences.iter().zip(values) {
             if let Some(value) = value {
@@ -91,5 +94,5 @@ async fn fill(mut client: Client, url: &Url, dir: &Path, manifest: &Manifest) ->
     // A table's new owner gets its sequences too, so theirs are set last.
     let mut statements: Vec<_> = manifest.script.after_rows.iter().collect();
     statements.sort_by_key(|statement| statement.starts_with("ALTER SEQUENCE "));
-    transaction(&mut client, statements).await
+    transaction(&mut client, statements).await.map(|()| left_out)
 }

@@ -67,6 +67,9 @@ impl Binder<'_> {
             return Err(missing::argument(name, argument));
         }
         let mut args: Vec<_> = args.into_iter().map(|arg| arg.value).collect();
+        if let ("timezone", [zone, _]) | ("date_trunc", [_, _, zone]) = (name, &mut args[..]) {
+            typer.pin_zone(zone);
+        }
         match (name, args.len()) {
             ("row", _) => Ok(Expr::row(args)),
             ("pg_typeof", 1) if args[0].ty == Type::Unknown && matches!(args[0].kind, Kind::Const(_)) => {

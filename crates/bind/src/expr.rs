@@ -5,7 +5,7 @@ use lg_types::{Error, Result, SqlState, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Comparison, Expr, Interval, Kind, Type, Value};
 
-use crate::Scope;
+use crate::{AS_BEFORE, Scope};
 
 /// Bounds the stack of everything that walks an expression. Chains of `AND` and `OR` count as one level.
 const MAX_DEPTH: usize = 256;
@@ -62,11 +62,18 @@ impl Binder<'_> {
         }
         lg_memory::check()?;
         if let Some(own) = self.scope.intercept(expr)? {
-            return Ok(own);
+            return self.typer().narrow(own);
         }
         self.depth += 1;
         let bound = self.form(expr);
         self.depth -= 1;
+        self.typer().narrow(bound?)
+    }
+
+    fn as_before(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        let around = std::mem::replace(&mut self.typer().as_before, true);
+        let bound = self.bind(expr);
+        self.typer().as_before = around;
         bound
     }
 
@@ -126,6 +133,9 @@ impl Binder<'_> {
                 Err(Error::new(SqlState(*b"42P18"), "cannot determine type of empty array"))
             }
             E::Array(items) => self.all(items).and_then(|items| self.typer().array(items)),
+            E::Call(call) if call.name.builtin() == Some(AS_BEFORE) && call.args.len() == 1 => {
+                self.as_before(&call.args[0].value)
+            }
             E::Call(call) => self.function(call),
             E::Subscripts(operand, subscripts) => self.subscripts(operand, subscripts),
             E::Field(_, field) => {

@@ -15,6 +15,9 @@ use lg_value::{Expr, Type};
 pub use call::function_name;
 pub use names::{column_name, data_type};
 
+/// As a function, or as a subquery's alias, it has what is inside bound as 0.2.0 did: see [`Typer::narrow`].
+pub const AS_BEFORE: &str = "leasegrid_as_before";
+
 /// What names mean in one clause of a statement.
 pub trait Scope {
     /// Shared by all of the statement's scopes.

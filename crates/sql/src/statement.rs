@@ -437,7 +437,7 @@ impl Session {
                     _ => None,
                 };
                 let (params, columns) = (
-                    Typer { params: declared.into(), literals: None }.finish(),
+                    Typer { params: declared.into(), ..Typer::default() }.finish(),
                     columns.map(|own| Arc::new(own.into())),
                 );
                 return Ok(Statement::new(text, params, columns, Kind::Utility(utility)));

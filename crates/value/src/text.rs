@@ -85,7 +85,7 @@ pub(crate) fn parse(text: &str, ty: &Type, context: &Context) -> Result<Value> {
     Ok(match ty {
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::Unknown => text.into(),
         Type::Padded => Value::Padded(text.into()),
-        Type::Regtype => Value::regtype(&Type::from_name(text).ok_or_else(|| missing::data_type(text))?),
+        Type::Regtype => Value::regtype(&Type::from_spelling(text).ok_or_else(|| missing::data_type(text))?),
         Type::Byte => match text.as_bytes() {
             [b'\\', b'0'..=b'7', b'0'..=b'7', b'0'..=b'7'] | [0x80..=0xff, ..] => {
                 return Err(Error::unsupported("a \"char\" in octal or beyond ASCII"));

@@ -105,6 +105,32 @@ impl Type {
         }
     }
 
+    /// As [`Type::from_name`], for any way in which a cast could spell it. A length or scale is left out.
+    pub(crate) fn from_spelling(written: &str) -> Option<Type> {
+        let written = written.trim();
+        if let Some((element, _)) = written.strip_suffix(']').and_then(|rest| rest.split_once('[')) {
+            return Type::from_spelling(element).map(Type::array);
+        }
+        let written = written.strip_prefix("pg_catalog.").unwrap_or(written);
+        if let Some(exact) = written.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+            return Type::from_name(exact);
+        }
+        let (head, modifier, tail) = match written.split_once('(') {
+            Some((head, rest)) => rest.split_once(')').map(|(modifier, tail)| (head, modifier, tail))?,
+            None => (written, "", ""),
+        };
+        let words: Vec<_> = head.split_whitespace().chain(tail.split_whitespace()).collect();
+        Type::from_name(match &*words.join(" ").to_ascii_lowercase() {
+            "int" => "int4",
+            "dec" | "decimal" => "numeric",
+            "float" if modifier.trim().parse().is_ok_and(|bits: u32| bits <= 24) => "float4",
+            "float" => "float8",
+            "char" | "nchar" => "bpchar",
+            "char varying" | "nchar varying" => "varchar",
+            name => name,
+        })
+    }
+
     fn entry(&self) -> &'static (Type, u32, u32, &'static str, &'static str) {
         let own = std::mem::discriminant(if *self == Type::Padded { &Type::Char(None) } else { self });
         SCALARS.iter().find(|entry| std::mem::discriminant(&entry.0) == own).unwrap_or(&RECORD)

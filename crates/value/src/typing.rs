@@ -19,6 +19,12 @@ pub struct Typer {
     pub params: Vec<Type>,
     /// If it is asked to note them: where each quoted literal starts, and the type that its use gave it.
     pub literals: Option<Vec<(usize, Type)>>,
+    /// It is within a definition of 0.1.0 or 0.2.0: see [`Typer::narrow`].
+    pub as_before: bool,
+    /// Whether that has made a difference.
+    pub has_narrowed: bool,
+    /// Quoted dates and times that the default session cannot read, wherever they stood.
+    pub doubtful: Vec<Expr>,
 }
 
 impl Expr {
@@ -90,6 +96,25 @@ impl Typer {
         }
     }
 
+    /// Values of 0.1.0 and 0.2.0 had only the types that a table can have.
+    pub fn narrow(&mut self, expr: Expr) -> Result<Expr> {
+        if !self.as_before || expr.ty.storable() == expr.ty {
+            return Ok(expr);
+        }
+        self.has_narrowed = true;
+        let to = expr.ty.storable();
+        self.coerce(expr, &to, Coercion::Assignment)
+    }
+
+    /// Nor did they look for an abbreviation in the session's zone.
+    pub fn pin_zone(&mut self, zone: &mut Expr) {
+        if let (Kind::Const(Value::Text(name)), true) = (&mut zone.kind, self.as_before)
+            && let Some(pinned) = crate::Zone::pinned(name)
+        {
+            (*name, self.has_narrowed) = (pinned, true);
+        }
+    }
+
     /// `$1` is 0.
     pub fn param(&mut self, index: usize) -> Result<Expr> {
         if index >= MAX_PARAMS {
@@ -147,6 +172,7 @@ impl Typer {
                 to.element().unwrap_or(to),
                 Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz
             );
+            let is_doubtful = converted.is_err();
             let differs = |order: &DateOrder| convert(*order).ok().as_ref() != converted.as_ref().ok();
             match converted {
                 _ if is_dated && DateOrder::ALL[1..].iter().any(differs) => {}
@@ -158,7 +184,9 @@ impl Typer {
                 _ => {}
             }
             if expr.ty == Type::Unknown {
-                return Ok(Expr::new(Kind::Cast(how), to.clone(), vec![expr]));
+                let unread = Expr::new(Kind::Cast(how), to.clone(), vec![expr]);
+                self.doubtful.extend(is_doubtful.then(|| unread.clone()));
+                return Ok(unread);
             }
         }
         Ok(Expr::new(Kind::Cast(how), to.clone(), vec![self.settle(expr)?]))

@@ -180,6 +180,11 @@ impl Binder<'_> {
         self.count_relation(usize::from(!matches!(source, ast::Source::Join(_))))?;
         let item = match source {
             ast::Source::Relation(name) => self.relation(name)?,
+            ast::Source::Subquery { query, lateral: false }
+                if alias.as_ref().is_some_and(|alias| alias.name == lg_bind::AS_BEFORE) =>
+            {
+                self.subquery_as_before(query)?
+            }
             ast::Source::Subquery { query, lateral } => {
                 let visible = if *lateral { self.level().fields.clone() } else { Vec::new() };
                 Item::new(None, self.seeing(visible, |binder| binder.settled_query(query))?)
@@ -197,6 +202,19 @@ impl Binder<'_> {
             Some(alias) => item.aliased(alias),
             None => Ok(item),
         }
+    }
+
+    fn subquery_as_before(&mut self, query: &ast::Query) -> Result<Item> {
+        let around = std::mem::replace(&mut self.typer.as_before, true);
+        let item = self.seeing(Vec::new(), |binder| {
+            let mut item = Item::new(None, binder.settled_query(query)?);
+            for field in &mut item.fields {
+                field.expr = binder.typer.narrow(field.expr.clone())?;
+            }
+            Ok(item)
+        });
+        self.typer.as_before = around;
+        item
     }
 
     fn relation(&mut self, written: &ast::Name) -> Result<Item> {
@@ -295,7 +313,9 @@ impl Binder<'_> {
             .map_err(|cause| Error::internal(format!("view \"{}\" does not parse: {cause}", view.name)))?;
         let around = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.in_view);
         self.in_view = true;
+        let rules = (std::mem::take(&mut self.typer.as_before), self.typer.has_narrowed);
         let bound = self.settled_query(&query);
+        (self.typer.as_before, self.typer.has_narrowed) = rules;
         (self.levels, self.ctes, self.in_view) = around;
         let (_, rooted) = bound?;
         self.origins.extend(rooted.columns.iter().zip(1..).map(|(own, number)| (own.id, (view.oid, number))));

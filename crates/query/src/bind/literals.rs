@@ -39,6 +39,8 @@ impl Bound {
                 Err(error) => failure = Some(error),
             }
         };
+        // These must be valid even if their part of the statement was dropped.
+        self.doubtful.drain(..).for_each(|mut literal| fix(&mut literal));
         for rooted in self.shared.iter_mut().chain([&mut self.root]) {
             rooted.plan.each_expr(&mut |expr| expr.rewrite(&mut fix));
             rooted.plan.each_op(&mut |op| {

@@ -26,6 +26,8 @@ pub struct Notes {
     pub names: BTreeSet<String>,
     /// As [`Typer::literals`].
     pub literals: Vec<(usize, Type)>,
+    /// As [`Typer::has_narrowed`].
+    pub has_narrowed: bool,
     /// For each output, whether a table or a cast gave it its type.
     pub declared: Vec<bool>,
     /// For a table's column: the place of the table, and the column's position.
@@ -55,8 +57,8 @@ pub fn take_notes(
     let declared = root.columns.iter().map(|column| declared.contains(&column.id)).collect();
     let columns =
         headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty.storable())).collect();
-    let literals = binder.typer.literals.unwrap_or_default();
-    Ok((columns, Notes { literals, declared, ..binder.notes.unwrap_or_default() }))
+    let (literals, has_narrowed) = (binder.typer.literals.unwrap_or_default(), binder.typer.has_narrowed);
+    Ok((columns, Notes { literals, has_narrowed, declared, ..binder.notes.unwrap_or_default() }))
 }
 
 impl Notes {

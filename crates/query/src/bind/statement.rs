@@ -32,6 +32,8 @@ pub struct Bound {
     pub relations: Vec<String>,
     /// What else its role must be allowed.
     pub privileges: Vec<(String, Privilege)>,
+    /// As [`Typer::doubtful`].
+    pub doubtful: Vec<lg_value::Expr>,
 }
 
 /// What names can mean.
@@ -52,8 +54,11 @@ pub enum Effort {
 impl<'a> Namespace<'a> {
     /// `params` are the declared types, `Type::Unknown` where there is none.
     pub fn statement(self, statement: &ast::Data, params: &[Type], effort: Effort) -> Result<Bound> {
-        let mut binder =
-            Binder { effort, typer: Typer { params: params.into(), literals: None }, ..Binder::new(self) };
+        let mut binder = Binder {
+            effort,
+            typer: Typer { params: params.into(), ..Typer::default() },
+            ..Binder::new(self)
+        };
         let (relation, returns) = match statement {
             ast::Data::Query(query) => (binder.query(query)?, true),
             ast::Data::Insert(insert) => {
@@ -80,8 +85,8 @@ impl Binder<'_> {
     fn finish(mut self, relation: Relation, returns: bool) -> Result<Bound> {
         let (headings, mut root) = self.settle(relation)?;
         let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
-        let Binder { typer, names, tables, mut shared, firsts, relations, privileges, .. } = self;
-        let params = typer.finish();
+        let Binder { mut typer, names, tables, mut shared, firsts, relations, privileges, .. } = self;
+        let (doubtful, params) = (std::mem::take(&mut typer.doubtful), typer.finish());
         for rooted in shared.iter_mut().chain([&mut root]).filter(|_| !firsts.is_empty()) {
             rooted.plan.each_expr(&mut |expr| {
                 expr.rewrite(&mut |part| {
@@ -93,6 +98,18 @@ impl Binder<'_> {
         }
         let types = root.columns.iter().map(|column| column.ty.clone());
         let columns = returns.then(|| headings.into_iter().zip(types).collect());
-        Ok(Bound { root, columns, origins, params, shared, firsts, tables, names, relations, privileges })
+        Ok(Bound {
+            root,
+            columns,
+            origins,
+            params,
+            shared,
+            firsts,
+            tables,
+            names,
+            relations,
+            privileges,
+            doubtful,
+        })
     }
 }

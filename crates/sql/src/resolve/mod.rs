@@ -3,6 +3,7 @@
 //! The text is bound once, and the binder notes what its names and literals turned out to be. Those places
 //! are then replaced. All else stays as it was written.
 
+mod as_before;
 mod constants;
 mod upgrade;
 mod view;
@@ -22,9 +23,11 @@ use crate::system::Vocabulary;
 pub enum Origin {
     /// A statement, in a session with these settings.
     Statement(Context),
-    /// A backup, or a catalog of format 1. Nobody is there to correct it, so what cannot be resolved becomes
-    /// a definition that fails when it is used.
+    /// A backup. Nobody is there to correct it, so what cannot be resolved becomes a definition that fails when
+    /// it is used.
     Stored,
+    /// Likewise, from a catalog or a backup of 0.1.0 or 0.2.0.
+    Older,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +63,7 @@ impl Resolver<'_> {
         table: Option<&Table>,
         finish: impl FnOnce(&mut Typer, Expr) -> Result<Expr>,
     ) -> Result<(Definition, Vec<usize>)> {
+        let written = &self.scalar_as_meant(written, table);
         let (tree, mut typer) = (lg_syntax::expression(written)?, Typer::noting_literals());
         refuse_parameters(&tree)?;
         let names_a_column = ast::any_expr(&tree, |part| matches!(part, ast::Expr::Column(_)));
@@ -82,7 +86,7 @@ impl Resolver<'_> {
     }
 
     fn is_stored(self) -> bool {
-        matches!(self.origin, Origin::Stored)
+        matches!(self.origin, Origin::Stored | Origin::Older)
     }
 
     /// A condition that raises an error with `cause` and the text, or `cause` itself if there is a client to tell.

@@ -71,7 +71,7 @@ impl Format1 {
         catalog.tables.extend(self.tables.iter().map(|(name, old)| (name.clone(), Arc::new(old.outline()))));
         catalog.views.extend(self.views.iter().map(|(name, old)| (name.clone(), Arc::new(old.outline()))));
         let outlines = catalog.clone();
-        let resolver = Resolver { catalog: &outlines, origin: Origin::Stored };
+        let resolver = Resolver { catalog: &outlines, origin: Origin::Older };
         for (old, table) in self.tables.values().zip(catalog.tables.values_mut().map(Arc::make_mut)) {
             for (old, column) in old.columns.iter().zip(&mut table.columns) {
                 column.default = old

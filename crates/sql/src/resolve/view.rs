@@ -21,6 +21,7 @@ impl Resolver<'_> {
     }
 
     fn query(self, written: &str, named: &Columns) -> Result<(Definition, Columns)> {
+        let written = &self.query_as_meant(written);
         let tree = lg_syntax::query(written)?;
         refuse_parameters(&tree)?;
         let (headings, notes) = lg_query::take_notes(&tree, self.catalog, &Vocabulary)?;

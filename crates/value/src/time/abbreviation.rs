@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use chrono::{DateTime, Offset, TimeZone};
-use chrono_tz::{OffsetName, TZ_VARIANTS, Tz};
+use chrono_tz::{OffsetComponents, OffsetName, TZ_VARIANTS, Tz};
 use lg_types::Result;
 
 use super::zone::within_rules;
@@ -23,6 +23,14 @@ struct Period {
     start: i64,
     name: String,
     seconds: i32,
+    is_summer: bool,
+}
+
+impl Period {
+    /// London's `BST` has had one offset, but was once its standard time.
+    fn meaning(&self) -> (i32, bool) {
+        (self.seconds, self.is_summer)
+    }
 }
 
 impl ZoneName {
@@ -30,7 +38,7 @@ impl ZoneName {
         if let Zone::Named(zone) = session
             && let Some(first) = named(zone, name).next()
         {
-            return Ok(match named(zone, name).all(|other| other.seconds == first.seconds) {
+            return Ok(match named(zone, name).all(|other| other.meaning() == first.meaning()) {
                 true => ZoneName::Zone(Zone::Fixed(first.seconds)),
                 false => ZoneName::Abbreviation(zone, &first.name),
             });
@@ -69,7 +77,12 @@ fn period_at(zone: Tz, instant: i64) -> Period {
     let time = DateTime::from_timestamp_micros(within_rules(instant)).unwrap_or_default();
     let offset = zone.offset_from_utc_datetime(&time.naive_utc());
     let name = offset.abbreviation().unwrap_or_default().into();
-    Period { start: instant, name, seconds: offset.fix().local_minus_utc() }
+    Period {
+        start: instant,
+        name,
+        seconds: offset.fix().local_minus_utc(),
+        is_summer: !offset.dst_offset().is_zero(),
+    }
 }
 
 fn named(zone: Tz, name: &str) -> impl DoubleEndedIterator<Item = &'static Period> {
@@ -85,7 +98,7 @@ fn history(zone: Tz) -> &'static [Period] {
         for period in (first..last).map(|day| period_at(zone, day * DAY)) {
             let is_new = periods
                 .last()
-                .is_none_or(|last| (&last.name, last.seconds) != (&period.name, period.seconds));
+                .is_none_or(|last| (&last.name, last.meaning()) != (&period.name, period.meaning()));
             periods.extend((is_new && !period.name.is_empty()).then_some(period));
         }
         periods

@@ -75,6 +75,12 @@ impl Zone {
         Zone::named(name).map_or_else(|| Zone::posix(name), Ok)
     }
 
+    /// An abbreviation's usual meaning, in a spelling that no session reads otherwise. Those of UTC need none.
+    pub(crate) fn pinned(name: &str) -> Option<String> {
+        let (_, hours) = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name))?;
+        (*hours != 0).then(|| format!("UTC{:+}", -hours))
+    }
+
     /// `UTC+3` or `<+03>-3`, which count westwards.
     fn posix(name: &str) -> Result<Zone> {
         let signed = match name.strip_prefix('<').and_then(|quoted| quoted.split_once('>')) {

@@ -1,0 +1,47 @@
+//! Definitions of 0.1.0 and 0.2.0, where merged `char(n)` values lost their spaces and `pg_typeof` gave text.
+//!
+//! One that has such a value is wrapped in [`AS_BEFORE`], under which the binder keeps those rules. Since that is
+//! part of its text, backups have it too.
+
+use lg_bind::AS_BEFORE;
+use lg_catalog::{Catalog, Table};
+use lg_value::typing::Typer;
+
+use super::{Origin, Resolver};
+use crate::system::Vocabulary;
+
+/// What goes before a text, and what after.
+type Wrapping = [String; 2];
+
+fn wrapped([open, close]: &Wrapping, sql: &str) -> String {
+    format!("{open}{sql}{close}")
+}
+
+/// For a default, or a check of `table`, if it needs one.
+fn around_scalar(catalog: &Catalog, sql: &str, table: Option<&Table>) -> Option<Wrapping> {
+    let (wrapping, mut typer) = ([format!("{AS_BEFORE}("), ")".into()], Typer::default());
+    let tree = lg_syntax::expression(&wrapped(&wrapping, sql)).ok()?;
+    Vocabulary::beside(catalog).scalar(&mut typer, table, &tree, "definitions").ok()?;
+    typer.has_narrowed.then_some(wrapping)
+}
+
+fn around_query(catalog: &Catalog, sql: &str) -> Option<Wrapping> {
+    let wrapping = ["SELECT * FROM (".into(), format!(") {AS_BEFORE}")];
+    let tree = lg_syntax::query(&wrapped(&wrapping, sql)).ok()?;
+    lg_query::take_notes(&tree, catalog, &Vocabulary).ok()?.1.has_narrowed.then_some(wrapping)
+}
+
+impl Resolver<'_> {
+    pub(super) fn scalar_as_meant(self, sql: &str, table: Option<&Table>) -> String {
+        self.as_meant(sql, || around_scalar(self.catalog, sql, table))
+    }
+
+    pub(super) fn query_as_meant(self, sql: &str) -> String {
+        self.as_meant(sql, || around_query(self.catalog, sql))
+    }
+
+    fn as_meant(self, sql: &str, wrapping: impl FnOnce() -> Option<Wrapping>) -> String {
+        let wrapping = matches!(self.origin, Origin::Older).then(wrapping).flatten();
+        wrapping.map_or(sql.into(), |wrapping| wrapped(&wrapping, sql))
+    }
+}
