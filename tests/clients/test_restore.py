@@ -124,6 +124,28 @@ def test_blanked_rows_do_not_keep_the_others_out(shared, empty, tmp_path):
     assert empty.execute("SELECT id FROM hit ORDER BY 1").fetchall() == [(1,), (3,)]
 
 
+def test_definitions_of_an_older_backup_keep_their_meaning(shared, empty, tmp_path):
+    """The backup is called version 2 in its manifest. A backup of the restored cluster keeps the meaning too."""
+    empty.execute("CREATE TABLE t (code char(5) CHECK (coalesce(code, 'A') ~ '^[A-Z]+$'))")
+    empty.execute("""CREATE VIEW v AS SELECT coalesce(code, '') LIKE '%B' AS ends,
+        greatest(pg_typeof(1), pg_typeof(current_date)) AS last,
+        extract(hour FROM timestamptz '2027-01-01 12:00Z' AT TIME ZONE 'CST') AS hour FROM t""")
+    older, again = tmp_path / "older", tmp_path / "again"
+    shared.command("backup", older)
+    manifest = older / "manifest.json"
+    manifest.write_text(manifest.read_text().replace('"version": 3', '"version": 2'))
+    files = [path.relative_to(older) for path in older.glob("*/*.parquet")]
+    (older / "SHA256SUMS").write_text(run("sha256sum", "manifest.json", *files, cwd=older))
+    empty.execute("SET TIME ZONE 'Asia/Shanghai'")
+    for backup in (older, again):
+        empty.execute("DROP TABLE t CASCADE")
+        shared.command("restore", backup)
+        if backup == older:
+            shared.command("backup", again)
+        empty.execute("INSERT INTO t VALUES ('AB')")
+        assert empty.execute("SELECT * FROM v").fetchall() == [(True, "integer", 6)]
+
+
 def test_each_sequence_goes_on_where_it_stood(shared, empty, tmp_path):
     sequences = {
         "unused": ("START 5", "", 5),

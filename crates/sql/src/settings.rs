@@ -110,6 +110,8 @@ pub struct Settings {
     pub idle_in_transaction_timeout: Option<Option<Duration>>,
     pub workers: Option<usize>,
     pub restoring: bool,
+    /// The backup is of 0.1.0 or 0.2.0.
+    pub restoring_older: bool,
     pub hide_notices: bool,
     pub hide_warnings: bool,
 }
@@ -260,8 +262,12 @@ impl Settings {
                 shown = on_off(self.read_only).into();
             }
             "leasegrid.restoring" => {
-                self.restoring = boolean(name, value)?;
-                shown = on_off(self.restoring).into();
+                if value == "older" {
+                    (self.restoring, self.restoring_older) = (true, true);
+                } else {
+                    (self.restoring, self.restoring_older) = (boolean(name, value)?, false);
+                    shown = on_off(self.restoring).into();
+                }
             }
             "leasegrid.workers" => {
                 let workers = value.parse().ok().filter(|&workers| workers <= lg_query::MAX_WORKERS);

@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::ADMIN;
-use crate::resolve::Format1;
+use crate::resolve::{Format1, upgrade_format_2};
 use crate::run::Hints;
 use crate::statement::Plans;
 use crate::trust::Trust;
@@ -264,7 +264,7 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
     let format = vec![Span::Key(headers[0].0.clone())];
     let format = txn.lock(TABLE, format, Locking::new(Mode::Exclusive, lg_txn::Wait::Forever)).await?.rows;
     let mut writes: Vec<_> = headers.into_iter().map(|(key, row)| (key, Some(row))).collect();
-    if number_in(format.first().map(|(_, row)| row))? < Some(2) {
+    if number_in(format.first().map(|(_, row)| row))? < Some(FORMAT) {
         // These were upgraded as they were read. Later writes replace them.
         differences(Section::Tables, &BTreeMap::new(), &old.tables, &mut writes)?;
         differences(Section::Views, &BTreeMap::new(), &old.views, &mut writes)?;
@@ -315,14 +315,15 @@ fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
         Ok(())
     }
     // The header comes first.
-    let (mut catalog, mut format_1) = (empty(), None);
+    let (mut catalog, mut format_1, mut is_format_2) = (empty(), None, false);
     for (_, row) in rows {
         let values = row.decode()?;
         match (values.first().and_then(Value::as_int), &values[1.min(values.len())..]) {
             (Some(0), [Value::Text(name), _, Value::Int(version)]) if name == "version" => {
                 catalog.version = *version as u64
             }
-            (Some(0), [_, _, Value::Int(2..=FORMAT)]) => {}
+            (Some(0), [_, _, Value::Int(FORMAT)]) => {}
+            (Some(0), [_, _, Value::Int(2)]) => is_format_2 = true,
             (Some(0), [_, _, Value::Int(1)]) => format_1 = Some(Format1::default()),
             (Some(0), [_, _, Value::Int(other)]) => {
                 return Err(error!(
@@ -346,12 +347,35 @@ fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
         }
     }
     format_1.map_or(Ok(()), |old| lg_memory::uncharged(|| old.upgrade(&mut catalog)))?;
+    if is_format_2 {
+        lg_memory::uncharged(|| upgrade_format_2(&mut catalog));
+    }
     Ok(catalog)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_view_of_format_2_keeps_the_older_rules() {
+        let query = "SELECT coalesce(pg_typeof(1), 'none') AS a";
+        let view = lg_catalog::View {
+            oid: 1,
+            name: "v".into(),
+            query: lg_catalog::Definition::text(query),
+            columns: vec![("a".into(), Type::Text)],
+            access: Default::default(),
+        };
+        let bytes = Value::Bytes(postcard::to_stdvec(&view).unwrap());
+        let read = |format| {
+            let rows = [header("format", format), row(Section::Views, "v", bytes.clone(), Value::Null)];
+            let catalog = decode(&rows).unwrap();
+            catalog.views["v"].query.sql(&catalog)
+        };
+        assert_eq!(read(2), format!("SELECT * FROM ({query}) leasegrid_as_before"));
+        assert_eq!(read(FORMAT), query);
+    }
 
     #[test]
     fn definitions_are_read_back_and_an_unknown_format_is_refused() {

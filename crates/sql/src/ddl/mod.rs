@@ -389,8 +389,11 @@ impl Editor<'_> {
     }
 
     fn resolver(&mut self) -> Result<Resolver<'_>> {
-        let restoring = self.session.is_restoring()?;
-        let origin = if restoring { Origin::Stored } else { Origin::Statement(self.session.context()) };
+        let origin = match self.session.is_restoring()? {
+            true if self.session.settings.restoring_older => Origin::Older,
+            true => Origin::Stored,
+            false => Origin::Statement(self.session.context()),
+        };
         Ok(Resolver { catalog: &self.catalog, origin })
     }
 

@@ -3,11 +3,14 @@
 //! One that has such a value is wrapped in [`AS_BEFORE`], under which the binder keeps those rules. Since that is
 //! part of its text, backups have it too.
 
+use std::sync::Arc;
+
 use lg_bind::AS_BEFORE;
-use lg_catalog::{Catalog, Table};
+use lg_catalog::{Catalog, Definition, Table};
 use lg_value::typing::Typer;
 
-use super::{Origin, Resolver};
+use super::view::select_nulls;
+use super::{Origin, Resolver, text};
 use crate::system::Vocabulary;
 
 /// What goes before a text, and what after.
@@ -29,6 +32,35 @@ fn around_query(catalog: &Catalog, sql: &str) -> Option<Wrapping> {
     let wrapping = ["SELECT * FROM (".into(), format!(") {AS_BEFORE}")];
     let tree = lg_syntax::query(&wrapped(&wrapping, sql)).ok()?;
     lg_query::take_notes(&tree, catalog, &Vocabulary).ok()?.1.has_narrowed.then_some(wrapping)
+}
+
+fn wrap(definition: &mut Definition, wrapping: Option<Wrapping>) {
+    if let Some([open, close]) = wrapping {
+        definition.parts.insert(0, text(open));
+        definition.parts.push(text(close));
+    }
+}
+
+/// Done whenever such a catalog is read, alike on every node, until its next change saves it.
+pub fn upgrade_format_2(catalog: &mut Catalog) {
+    // A view cannot be bound on top of one that has yet to be wrapped, and needs only its columns.
+    let mut outlines = catalog.clone();
+    for view in outlines.views.values_mut().map(Arc::make_mut) {
+        view.query = Definition::text(select_nulls(&view.columns));
+    }
+    for (old, table) in outlines.tables.values().zip(catalog.tables.values_mut().map(Arc::make_mut)) {
+        for default in table.columns.iter_mut().filter_map(|column| column.default.as_mut()) {
+            wrap(default, around_scalar(&outlines, &default.sql(&outlines), None));
+        }
+        for check in &mut table.checks {
+            let wrapping = around_scalar(&outlines, &check.sql(&outlines, old), Some(old));
+            wrap(&mut check.condition, wrapping);
+        }
+    }
+    for view in catalog.views.values_mut().map(Arc::make_mut) {
+        let wrapping = around_query(&outlines, &view.query.sql(&outlines));
+        wrap(&mut view.query, wrapping);
+    }
 }
 
 impl Resolver<'_> {

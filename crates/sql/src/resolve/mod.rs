@@ -14,6 +14,7 @@ use lg_types::{Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Kind};
 
+pub use as_before::upgrade_format_2;
 pub use upgrade::Format1;
 
 use crate::syntax::refuse;
