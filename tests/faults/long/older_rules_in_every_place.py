@@ -19,7 +19,7 @@ VIEWS = [
     "code, count(*) FROM (SELECT code FROM t UNION ALL SELECT wide FROM t) u GROUP BY code ORDER BY 1",
     "* FROM (SELECT code FROM t) a FULL JOIN (SELECT wide AS code FROM t) b USING (code) ORDER BY 1",
     "column1 LIKE '%a' a FROM (VALUES ('a'::char(2)), ('a'::char(3))) v",
-    "array_append(ARRAY[code], 'x ') a, nullif(code, 'x') b, lag(code, 1, 'x') OVER (ORDER BY id) c FROM t ORDER BY id",
+    "array_append(ARRAY[code], wide) a, nullif(code, 'x') b, lag(code, 1, 'x') OVER (ORDER BY id) c FROM t ORDER BY id",
     "coalesce(pg_typeof(id), 'none') a, pg_typeof(id) < pg_typeof(current_date) b, ARRAY[pg_typeof(id), 'x'] c FROM t",
     "max(a) FROM v10 WHERE pg_typeof(a) IN ('none', 'text')",
     "DISTINCT pg_typeof(id), pg_typeof(code) c FROM t ORDER BY pg_typeof(id)",
