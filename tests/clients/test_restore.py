@@ -144,6 +144,7 @@ def test_definitions_of_an_older_backup_keep_their_meaning(shared, empty, tmp_pa
             shared.command("backup", again)
         empty.execute("INSERT INTO t VALUES ('AB')")
         assert empty.execute("SELECT * FROM v").fetchall() == [(True, "integer", 6)]
+    empty.execute("DROP VIEW v; RESET TIME ZONE")
 
 
 def test_each_sequence_goes_on_where_it_stood(shared, empty, tmp_path):
