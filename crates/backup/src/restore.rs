@@ -48,12 +48,8 @@ async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Clien
     if !in_place {
         client.run("SELECT leasegrid_forget_aborts()").await?;
     }
-    // A cluster that does not know this value has the older rules anyway.
-    if manifest.version < 3
-        && let Err(error) = client.run("SET leasegrid.restoring = older").await
-        && error.state != lg_types::SqlState::INVALID_PARAMETER_VALUE
-    {
-        return Err(error.into());
+    if manifest.version < 3 {
+        client.run("SET leasegrid.restoring = older").await?;
     }
     let new_roles = script.roles.iter().filter(|(name, _)| present.roles.iter().all(|own| own.0 != *name));
     begin_with(&mut client, new_roles.map(|(_, create)| create).chain(&script.before_rows)).await?;
