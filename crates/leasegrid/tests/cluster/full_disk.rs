@@ -13,6 +13,8 @@ use tokio::time::{sleep, timeout};
 use crate::common::Cluster;
 
 const BATCH: u64 = 200;
+/// Together they take more than the journals' spare files, before a flush of any is due.
+const OVERFLOW: [&str; 3] = ["overflow_1", "overflow_2", "overflow_3"];
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -72,6 +74,9 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
                   CREATE TABLE old (id bigint PRIMARY KEY); INSERT INTO old VALUES (1), (2);
                   CREATE TABLE notes (id bigint PRIMARY KEY)";
     loader.client.run(tables).await.unwrap();
+    for table in OVERFLOW {
+        loader.client.run(&format!("CREATE TABLE {table} (cargo text)")).await.unwrap();
+    }
 
     // The last tenth is the journals', so all but new rows goes on.
     fill(&ballast, 820);
@@ -87,8 +92,14 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
     fill(&ballast, 1024);
     let (stop, stopped) = tokio::sync::watch::channel(false);
     let writer = tokio::spawn(async move {
-        while !*stopped.borrow() {
-            let outcome = loader.insert().await.map_err(|error| error.state);
+        for table in OVERFLOW.into_iter().cycle().take_while(|_| !*stopped.borrow()) {
+            let mut outcome = loader.insert().await.map_err(|error| error.state);
+            // A tablet whose flush has failed refuses rows, perhaps before they have filled the journals.
+            if outcome == Err(SqlState::DISK_FULL) {
+                let more =
+                    format!("INSERT INTO {table} SELECT repeat('x', 1000) FROM generate_series(1, {BATCH})");
+                outcome = loader.client.run(&more).await.map(drop).map_err(|error| error.state);
+            }
             assert!(matches!(outcome, Ok(()) | Err(SqlState::DISK_FULL)), "{outcome:?}");
         }
         loader
