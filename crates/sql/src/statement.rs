@@ -446,7 +446,9 @@ impl Session {
         let (system, held_before) = (self.system(), lg_memory::held());
         let mut bound = self.bound(&data, declared, Namespace { catalog, system: &system }).await?;
         let literals = bound.read_literals(|| self.context_or(earlier))?;
-        let (params, origins) = (bound.params.clone(), std::mem::take(&mut bound.origins));
+        // Drivers remember what a number stands for, and a change that is undone leaves its numbers to the next.
+        let origins = if self.transaction.draft.is_some() { Vec::new() } else { bound.origins.clone() };
+        let params = bound.params.clone();
         let own = bound.columns.clone().map(|columns| Arc::new(Heading { columns, origins }));
         let reads_views = bound.relations.iter().any(|name| catalog.views.contains_key(name));
         let has_indexes = bound.tables.iter().any(|table| !table.indexes.is_empty());

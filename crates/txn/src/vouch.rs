@@ -6,7 +6,7 @@
 //!   does so at a time above the last at which the leases were known to be whole. So older rows are safe to show, and
 //!   a newer one is shown only after the owners have vouched for every lease again.
 //! - At any level, an error that was computed from a leased row never reaches the commit.
-//! - At any level, its unsaved index entries fit the saved ones only while nobody else has written its rows.
+//! - At any level, its own rows and entries fit the saved index only while nobody else has written those rows.
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::Vouch;
@@ -26,10 +26,10 @@ impl Session {
         if granted.fold(newest, Timestamp::max) > self.txn.whole_at { self.vouch().await } else { Ok(()) }
     }
 
-    /// Call after reading entries of `index`, and before showing their rows.
-    pub async fn vouch_for_entries(&mut self, index: Table) -> Result<()> {
-        let has_own = self.txn.tables.get(&index.id).is_some_and(|footprint| footprint.has_writes());
-        if has_own { Box::pin(self.vouch()).await } else { Ok(()) }
+    /// Call after reading entries of an index of `table`, and before showing their rows.
+    pub async fn vouch_for_entries(&mut self, table: Table) -> Result<()> {
+        let has_written = self.txn.tables.get(&table.id).is_some_and(|footprint| footprint.has_writes());
+        if has_written || self.holds_any_in(table.id) { Box::pin(self.vouch()).await } else { Ok(()) }
     }
 
     /// What to tell the client of a statement that failed with `error`: the loss of a lease, if that may be its cause.

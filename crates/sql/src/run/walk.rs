@@ -227,7 +227,7 @@ impl Trial<'_> {
     /// Puts each row in the place of its index entry.
     async fn stored_rows(&mut self, walk: &Walk, mut pages: Vec<Page>) -> Tried<Vec<Page>> {
         if walk.access.index.is_some() {
-            self.session.txn.vouch_for_entries(storage(walk)).await?;
+            self.session.txn.vouch_for_entries(rows_of(&walk.table)).await?;
             for (key, entry) in pages.iter_mut().flatten() {
                 *key = index::row_key(entry)?;
             }
