@@ -1,0 +1,31 @@
+"""A FETCH with a count, under an Execute's row limit, keeps all its rows in memory, and fails with `53200` if they are
+very many. Drivers set that limit when they have a fetch size. The control has none, and the same rows are streamed."""
+
+import asyncio
+import os
+import sys
+
+from lib import cluster, connect, verdict
+from pg import _error, _frame
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+async def main():
+    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+        conn = await connect(c, 1)
+        await conn.q("BEGIN; DECLARE c CURSOR FOR SELECT g, repeat('x', 500) || g FROM generate_series(1, 400000) g")
+        execute = _frame(b"E", b"p\0" + (0 if CONTROL else 5000).to_bytes(4, "big")) + _frame(b"S", b"")
+        conn.w.write(_frame(b"P", b"\0FETCH 400000 c" + bytes(3)) + _frame(b"B", b"p" + bytes(8)))
+        rows, error, more = 0, None, True
+        while more:
+            conn.w.write(execute)
+            more = False
+            while (message := await conn._next())[0] != b"Z":
+                rows += message[0] == b"D"
+                more |= message[0] == b"s"
+                error = _error(message[1]) if message[0] == b"E" else error
+        return verdict("400000 rows", f"{rows} rows, error {error}", rows == 400000)
+
+
+sys.exit(asyncio.run(main()))

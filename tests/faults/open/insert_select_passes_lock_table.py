@@ -1,0 +1,26 @@
+"""INSERT .. SELECT does not wait for a LOCK TABLE on its source, so it copies the rows from before the holder's change.
+PostgreSQL 18 waits, and copies the new ones. The control's SELECT has FOR SHARE."""
+
+import asyncio
+import os
+import sys
+
+from lib import cluster, connect, verdict
+
+LOCKING = "FOR SHARE" if os.environ.get("CONTROL") == "1" else ""
+
+
+async def main():
+    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+        holder, copier = await connect(c, 1), await connect(c, 2)
+        await holder.q("CREATE TABLE source (id int PRIMARY KEY, v text); CREATE TABLE target (v text)")
+        await holder.q("INSERT INTO source VALUES (1, 'old')")
+        await holder.q("BEGIN; LOCK TABLE source")
+        copy = asyncio.create_task(copier.one(f"INSERT INTO target SELECT v FROM source {LOCKING} RETURNING v"))
+        await asyncio.wait([copy], timeout=3)
+        await holder.q("UPDATE source SET v = 'new'; COMMIT")
+        got = await copy
+        return verdict("new, as in PostgreSQL 18", got, got == "new")
+
+
+sys.exit(asyncio.run(main()))
