@@ -13,6 +13,7 @@ mod lookup;
 mod point;
 mod recheck;
 mod release;
+mod shown;
 mod write;
 
 use std::sync::Arc;
@@ -46,6 +47,8 @@ pub struct Program {
     pub may_be_slow: bool,
     /// It writes, and makes no call that a second try could not take back.
     pub may_owe_leases: bool,
+    /// For each body up to the last that acquires, the tables read so far whose values the statement returns or saves.
+    pub shown: Vec<Vec<TableId>>,
 }
 
 pub struct Stage {
@@ -177,6 +180,7 @@ pub struct Modify {
 impl Program {
     /// It reads through none of `unreadable_indexes`.
     pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
+        let shown = shown::shown_tables(&bound);
         let Bound { mut root, columns, params, mut shared, firsts, tables, names, .. } = bound;
         let staged = divide::divide(&mut root, &mut shared, &firsts, params.len())?;
         // The engine needs to know only the columns of what the session gives it.
@@ -190,7 +194,9 @@ impl Program {
         if stages.is_empty() {
             body.offer_to_owner();
         }
-        Ok(Program::of(stages, body, firsts.len()))
+        let mut program = Program::of(stages, body, firsts.len());
+        program.shown = shown::read_before_grants(&shown, &Vec::from_iter(program.bodies()));
+        Ok(program)
     }
 
     fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
@@ -203,7 +209,17 @@ impl Program {
             && !bodies().flat_map(Body::exprs).any(call::needs_transaction);
         let point = stages.is_empty().then(|| Point::of(&body)).flatten();
         let releasing = stages.is_empty().then(|| Releasing::of(&body)).flatten().map(Box::new);
-        Program { point, releasing, stages, body, added_params, write_command, may_be_slow, may_owe_leases }
+        Program {
+            point,
+            releasing,
+            stages,
+            body,
+            added_params,
+            write_command,
+            may_be_slow,
+            may_owe_leases,
+            shown: Vec::new(),
+        }
     }
 
     /// Inserts the rows of this query, as `insert` would those of a `COPY`.
@@ -211,7 +227,8 @@ impl Program {
         let Body::Select(source) = self.body else {
             return Err(lg_types::Error::internal("a write has no rows to give"));
         };
-        Ok(Program::of(self.stages, Body::Insert(Box::new(Insert { source, ..insert })), self.added_params))
+        let body = Body::Insert(Box::new(Insert { source, ..insert }));
+        Ok(Program { shown: self.shown, ..Program::of(self.stages, body, self.added_params) })
     }
 
     /// Whether it reads tables, and writes and acquires nothing until its rows are asked for.

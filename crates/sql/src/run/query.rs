@@ -12,7 +12,6 @@ use lg_txn::{Gateway, Isolation};
 use lg_types::{HashMap, Key, KeyRange, Result, TableId};
 use lg_value::Row;
 
-use super::grants::shows_reads;
 use super::{Execution, Values, index};
 use crate::program::{Body, Lookup, Pipeline, Source};
 use crate::session::Session;
@@ -159,8 +158,7 @@ impl Session {
         };
         let mut after_unleased = bodies.iter().skip_while(|body| !is_unleased(body)).skip(1);
         if !later.any(|body| body.source().needs_snapshot())
-            && !after_unleased
-                .any(|body| body.source().locked_lookup().is_some() || shows_reads(body.source()))
+            && !after_unleased.any(|body| body.source().locked_lookup().is_some())
         {
             return Ok(None);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lg_query::{Effect, Results, Yields};
 use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, table_was_locked};
-use lg_types::{Result, Timestamp};
+use lg_types::{Result, TableId, Timestamp};
 use lg_value::Value;
 
 use super::lock::row_may_have_moved;
@@ -25,6 +25,8 @@ pub(super) struct Execution {
     pub results: Results,
     /// What it sees, if several of its bodies read.
     pub seen: Option<Arc<Seen>>,
+    /// The tables in which `seen` must hide no write to a row that the running body is granted.
+    pub shown: Vec<TableId>,
 }
 
 impl Session {
@@ -34,6 +36,7 @@ impl Session {
             began: self.node.host.clock.now(),
             results: Results::default(),
             seen: None,
+            shown: Vec::new(),
         }
     }
 
@@ -54,7 +57,7 @@ impl Session {
         loop {
             let mut execution = self.execution(arguments);
             self.rely_from(execution.began);
-            let mut result = if program.stages.is_empty() {
+            let mut result = if program.stages.is_empty() && program.shown.is_empty() {
                 self.run_body(&program.body, &execution).await
             } else {
                 Box::pin(self.run_stages(program, &mut execution)).await
@@ -89,11 +92,15 @@ impl Session {
     }
 
     async fn run_body(&mut self, body: &Body, execution: &Execution) -> Result<Output> {
-        match body {
-            Body::Select(pipeline) => self.select(pipeline, execution, execution.arguments.wanted).await,
-            Body::Modify(modify) => Box::pin(self.modify(modify, execution)).await,
-            Body::Insert(insert) => Box::pin(self.insert(insert, execution)).await,
-        }
+        let before = self.txn.count_acquires();
+        let written = match body {
+            Body::Select(pipeline) => {
+                return self.select(pipeline, execution, execution.arguments.wanted).await;
+            }
+            Body::Modify(modify) => Box::pin(self.modify(modify, execution)).await?,
+            Body::Insert(insert) => Box::pin(self.insert(insert, execution)).await?,
+        };
+        self.check_shown(before, execution).await.map(|()| written)
     }
 
     async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
@@ -106,6 +113,7 @@ impl Session {
             if execution.seen.is_none() {
                 execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
             }
+            self.view_before_grants(program, place, &unstaged, execution).await?;
             let rows = match body {
                 Body::Select(pipeline) => {
                     // A second row is enough to tell that there are too many.
@@ -138,6 +146,7 @@ impl Session {
                 }
             }
         }
+        self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
         let mut output = self.run_body(&program.body, execution).await?;
         // The body was a write's `RETURNING`.
         if let Some(Output { command, count, .. }) = written {

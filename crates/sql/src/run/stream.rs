@@ -11,7 +11,6 @@ use lg_value::{Expr, Value};
 
 use super::claim::Claim;
 use super::eval::acquires_together;
-use super::grants::shows_reads;
 use super::head::Head;
 use super::lookup::Cursor;
 use super::query::{Route, Seen, Writes};
@@ -40,8 +39,6 @@ pub(super) struct Progress {
     leased: bool,
     /// What the source's query sees.
     seen: Option<Arc<Seen>>,
-    /// What it has read by the time it acquires, if it shows any of that.
-    shown: Option<Arc<Seen>>,
     /// When its first rows reached the lock. Its source shows no later write.
     read_by: Option<Timestamp>,
     /// For each locked table, the transaction's writes from before the pipeline began. Noted before the next write.
@@ -178,7 +175,6 @@ impl Session {
             windows: Vec::new(),
             leased: false,
             seen: None,
-            shown: None,
             read_by: None,
             earlier_writes: None,
             candidates: Vec::new(),
@@ -188,11 +184,6 @@ impl Session {
                 progress.windows.push((place, self.window(offset, count, execution)?));
             }
         }
-        if shows_reads(pipeline) {
-            progress.shown = Box::pin(self.view_before_grants(pipeline, execution)).await?;
-        }
-        let viewed = progress.shown.clone().map(|seen| Execution { seen: Some(seen), ..execution.clone() });
-        let execution = viewed.as_ref().unwrap_or(execution);
         match &pipeline.source {
             Source::Values(_) => {}
             Source::Lookup(lookup) => {
@@ -348,10 +339,11 @@ impl Session {
                 Some(progress.candidates.drain(..most.min(progress.candidates.len())).collect())
             }
             (Origin::Values(given), Source::Values(rows)) if *given < rows.len() => {
-                let mut batch = Vec::new();
+                let (mut batch, before) = (Vec::new(), self.txn.count_acquires());
                 for row in rows[*given..].iter().take(most) {
                     batch.push(self.evaluate_all(row, arguments.over(&[]), 1).await?);
                 }
+                self.check_shown(before, execution).await?;
                 *given += batch.len();
                 Some(batch)
             }
@@ -393,9 +385,7 @@ impl Session {
                 Step::Project(exprs) => {
                     let before = self.txn.count_acquires();
                     self.project(exprs, &mut rows, &execution.arguments).await?;
-                    if let Some(seen) = &progress.shown {
-                        Box::pin(self.txn.check_grants_after(before, &seen.reads, &seen.snapshot)).await?;
-                    }
+                    self.check_shown(before, execution).await?;
                 }
                 Step::Limit { .. } => progress
                     .windows
