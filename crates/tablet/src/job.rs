@@ -81,6 +81,8 @@ pub struct Progress {
     /// When it stops waiting for a lease.
     pub deadline: Option<Instant>,
     pub throttled_since: Option<Instant>,
+    /// A large write is under an explicit lease, which its client cannot renew while it waits.
+    pub is_under_term: bool,
     /// When a large write first found the node's memtables over their limit.
     pub crowded_since: Option<Instant>,
     /// Writes admitted after this are not its concern.
@@ -182,7 +184,10 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Call<O, R> {
     /// Slows large writes, which would otherwise cost even the newest snapshots their rows. In the end they go on,
     /// since on full disks only a delete makes room for the flush.
     fn await_memory(&mut self, tablet: &Tablet) -> Step<()> {
-        if self.progress.encoded.bytes() == 0 || !tablet.rows.is_short_of_memory() {
+        if self.progress.encoded.bytes() == 0
+            || self.progress.is_under_term
+            || !tablet.rows.is_short_of_memory()
+        {
             return Ok(());
         }
         let now = tablet.uptime.instant();

@@ -99,6 +99,7 @@ impl Assessment {
             say(format!(
                 "Voters {} have lost their copies of the cluster's map, and the other copies may lack its last changes.\n\
                  Any table that was created, truncated or rewritten in those changes then loses all its rows.\n\
+                 Other tables can lose their latest writes, and are not named. A backup is safer.\n\
                  Once control goes on from those, this command can say which rows are lost.",
                 list(&self.lost_voters)
             ))?;
