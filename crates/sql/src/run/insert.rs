@@ -199,6 +199,12 @@ impl Session {
                         let old = stored.layout.decode(
                             &self.lease_key(stored.storage(), &key, false).await?.ok_or_else(missing)?,
                         )?;
+                        // Only a lost lease lets the two disagree, and that is then reported in place of this error.
+                        let key_in = |arbiter, row| claim(stored, arbiter, row).map(|(_, key)| key);
+                        if on_conflict.arbiters.iter().all(|&own| key_in(own, &old) != key_in(own, &proposed))
+                        {
+                            return Err(missing());
+                        }
                         let both = [&old[..], &proposed].concat();
                         if !self.passes(update.filter.as_ref(), &both, arguments)? {
                             continue;
