@@ -92,6 +92,7 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
     fill(&ballast, 1024);
     let (stop, stopped) = tokio::sync::watch::channel(false);
     let writer = tokio::spawn(async move {
+        let mut overflowed = 0;
         for table in OVERFLOW.into_iter().cycle().take_while(|_| !*stopped.borrow()) {
             let mut outcome = loader.insert().await.map_err(|error| error.state);
             // A tablet whose flush has failed refuses rows, perhaps before they have filled the journals.
@@ -99,10 +100,11 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
                 let more =
                     format!("INSERT INTO {table} SELECT repeat('x', 1000) FROM generate_series(1, {BATCH})");
                 outcome = loader.client.run(&more).await.map(drop).map_err(|error| error.state);
+                overflowed += BATCH * u64::from(outcome.is_ok());
             }
             assert!(matches!(outcome, Ok(()) | Err(SqlState::DISK_FULL)), "{outcome:?}");
         }
-        loader
+        (loader, overflowed)
     });
     cluster.wait_for("the cause", |status| status["problems"].to_string().contains("disk is full"));
     let (mut noted, mut waiting) = (Vec::new(), None);
@@ -129,7 +131,7 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
             Err(refusal) => assert_eq!(refusal.state, SqlState::DISK_FULL),
         }
     }
-    let mut loader = writer.await.unwrap();
+    let (mut loader, overflowed) = writer.await.unwrap();
     loader.insert_until(Ok(())).await;
     cluster.wait_until_healthy();
 
@@ -137,6 +139,8 @@ async fn a_full_disk_refuses_rows_and_loses_none() {
     cluster.up();
     let mut loader = Loader::connect(&cluster, loader.rows).await;
     loader.check().await;
+    let counts = OVERFLOW.map(|table| format!("(SELECT count(*) FROM {table})")).join(" + ");
+    assert_eq!(loader.client.run(&format!("SELECT {counts}")).await.unwrap().rows[0].get(0), Ok(overflowed));
     let notes = loader.client.run("SELECT id FROM notes ORDER BY id").await.unwrap().rows;
     noted.sort_unstable();
     assert_eq!(notes.iter().map(|row| row.get(0).unwrap()).collect::<Vec<u32>>(), noted);
