@@ -181,4 +181,8 @@ impl Control for LocalControl {
         let problems = self.reports().await?.into_values().filter_map(|report| report.trouble).collect();
         Ok(Health { problems, ..Health::default() })
     }
+
+    async fn diagnose(&self) -> String {
+        "this node is cut off".into()
+    }
 }

@@ -4,7 +4,7 @@
 //! and the next seven. So there are only as many groups as nodes, each node serves in about eight, and
 //! three random failures seldom fall in one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use lg_types::cluster::MIN_NODES;
 use lg_types::cluster::{ClusterMap, NodeState};
@@ -18,6 +18,7 @@ pub struct Ring {
     seats: Vec<Seat>,
     seat_of: HashMap<NodeId, usize>,
     machines: usize,
+    full: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -44,16 +45,38 @@ impl Ring {
         spaced.sort_by_key(|(angle, _)| *angle);
         let seats: Vec<Seat> = spaced.into_iter().map(|(_, seat)| seat).collect();
         let seat_of = seats.iter().enumerate().map(|(index, seat)| (seat.node, index)).collect();
-        Ring { seats, seat_of, machines: by_machine.len() }
+        Ring { seats, seat_of, machines: by_machine.len(), full: BTreeSet::new() }
+    }
+
+    pub fn with_full_disks(self, full: BTreeSet<NodeId>) -> Ring {
+        Ring { full, ..self }
     }
 
     pub fn len(&self) -> usize {
         self.seats.len()
     }
 
-    /// `owner` and up to seven nodes that are up. Others are taken only to make six.
+    /// `owner` and up to seven nodes that are up. Others are taken only to make six. Full disks are passed over
+    /// only where that is what lets the group save.
     pub fn group(&self, owner: NodeId) -> Vec<NodeId> {
-        let mut group = vec![owner];
+        let usual = self.filled(vec![owner]);
+        if self.full.is_empty() || self.has_room(&usual) {
+            return usual;
+        }
+        let mut roomy = vec![owner];
+        self.extend(&mut roomy, GROUP_SIZE, |node, state| {
+            state == NodeState::Up && !self.full.contains(&node)
+        });
+        if self.has_room(&roomy) { self.filled(roomy) } else { usual }
+    }
+
+    /// Whether six of `group` are live, and not known to be full.
+    pub fn has_room(&self, group: &[NodeId]) -> bool {
+        let seats = group.iter().filter_map(|node| Some(self.seats[*self.seat_of.get(node)?]));
+        seats.filter(|seat| seat.state.is_live() && !self.full.contains(&seat.node)).count() >= MIN_NODES
+    }
+
+    fn filled(&self, mut group: Vec<NodeId>) -> Vec<NodeId> {
         self.extend(&mut group, GROUP_SIZE, |_, state| state == NodeState::Up);
         self.extend(&mut group, MIN_NODES, |_, state| state.is_live());
         self.extend(&mut group, MIN_NODES, |_, _| true);

@@ -360,4 +360,8 @@ impl Control for Plane {
             _ => Err(ControlUnavailable),
         }
     }
+
+    async fn diagnose(&self) -> String {
+        Plane::diagnose(self).await
+    }
 }

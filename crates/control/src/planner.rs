@@ -23,6 +23,7 @@ pub struct Planner {
     owned: HashMap<NodeId, BTreeSet<TabletId>>,
     /// Built on demand, since a thousand nodes may join in one delta.
     ring: Option<Ring>,
+    full_disks: BTreeSet<NodeId>,
     /// The tables dropped since the map's version was `remembers_from`, each with the version that this made.
     /// A late copy of the command that created one must not bring it back.
     dropped: VecDeque<(u64, TableId)>,
@@ -38,6 +39,7 @@ impl Planner {
             tablets: HashMap::default(),
             owned: HashMap::default(),
             ring: None,
+            full_disks: BTreeSet::new(),
             dropped: VecDeque::new(),
             remembers_from: map.version,
             rng: fastrand::Rng::with_seed(seed),
@@ -51,7 +53,11 @@ impl Planner {
     }
 
     pub fn ring(&mut self) -> &Ring {
-        self.ring.get_or_insert_with(|| Ring::new(&self.map))
+        self.ring.get_or_insert_with(|| Ring::new(&self.map).with_full_disks(self.full_disks.clone()))
+    }
+
+    pub fn set_full_disks(&mut self, nodes: BTreeSet<NodeId>) {
+        (self.full_disks, self.ring) = (nodes, None);
     }
 
     pub fn tablet(&self, id: TabletId) -> Option<&Arc<TabletInfo>> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lg_mux::Net;
 use lg_types::Host;
-use lg_types::cluster::TabletReport;
+use lg_types::cluster::{Service, TabletReport};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -97,6 +97,7 @@ impl Reporter {
 fn alike((a, b): (&TabletReport, &TabletReport)) -> bool {
     let near = |a: f64, b: f64, noise: f64| (a - b).abs() <= noise + a.max(b) / 10.0;
     a.stalled == b.stalled
+        && (a.service == Service::Full) == (b.service == Service::Full)
         && a.fullness.is_some() == b.fullness.is_some()
         && (a.last_key == b.last_key || b.requests_per_second < 100.0)
         && near(a.requests_per_second.into(), b.requests_per_second.into(), 5.0)

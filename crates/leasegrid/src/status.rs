@@ -133,7 +133,7 @@ impl Status {
         self.notes.iter().try_for_each(|note| writeln!(text, "Note: {note}."))?;
         let up = self.nodes.iter().filter(|node| node.state == "up").count();
         let members = self.nodes.iter().filter(|node| node.state != "removed").count();
-        if members > 0 && self.tablets.is_some() && self.leader.is_none() {
+        if self.nodes.iter().any(|node| node.state == "unknown") {
             writeln!(text, "\nWithout a leader, it is unknown which of the {members} nodes are up.")?;
         } else if members > 0 {
             writeln!(text, "\n{up} of {members} nodes are up.")?;

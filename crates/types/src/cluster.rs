@@ -261,6 +261,9 @@ pub trait Control: Send + Sync + 'static {
     async fn report_of(&self, tablet: &TabletInfo) -> Option<TabletReport>;
 
     async fn health(&self) -> Result<Health, ControlUnavailable>;
+
+    /// Why control may not be answering, in words for an operator.
+    async fn diagnose(&self) -> String;
 }
 
 impl NodeState {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::Lane;
-use lg_types::cluster::{ClusterMap, NodeState, TabletInfo};
+use lg_types::cluster::{ClusterMap, NodeState, Service, TabletInfo};
 use lg_types::{Epoch, HashMap, NodeId, TabletId};
 use tokio::time::{Instant, sleep};
 
@@ -63,6 +63,8 @@ pub struct Move {
 #[derive(Debug, PartialEq)]
 pub enum Action {
     HandOver(NodeId, &'static str),
+    /// A new epoch in a fresh group, without the last entry that a handover would have to save.
+    Reopen,
     Evict,
 }
 
@@ -74,6 +76,7 @@ pub struct Balancer {
     busy_since: HashMap<NodeId, Instant>,
     /// The nodes as last seen, and since when they have been so.
     nodes: Option<(ClusterMap, Instant)>,
+    full_disks: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -106,7 +109,8 @@ impl Balancer {
         self.remember(map, accounts, now);
         let up = map.nodes.values().filter(|node| node.state == NodeState::Up);
         let mut shares: BTreeMap<NodeId, Share> = up.map(|node| (node.id, Share::default())).collect();
-        let (ring, mut groups) = (Ring::new(map), HashMap::default());
+        let (ring, mut groups) =
+            (Ring::new(map).with_full_disks(self.full_disks.clone()), HashMap::default());
         let unchanged = self.nodes.as_ref().map_or(Duration::ZERO, |(_, since)| now - *since);
         let (mut moves, mut homeless, mut regroups) = (Vec::new(), Vec::new(), Vec::new());
         self.shaper.plan(map, accounts, now, &mut moves);
@@ -123,6 +127,11 @@ impl Balancer {
                 moves.push(Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::Evict });
                 continue;
             }
+            let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
+            if is_full(tablet, accounts) && !ring.has_room(&tablet.group) && ring.has_room(fresh) {
+                moves.push(Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::Reopen });
+                continue;
+            }
             let target = tablet.move_to.filter(|to| shares.contains_key(to));
             let Some(share) = shares.get_mut(&target.unwrap_or(owner)) else {
                 homeless.extend(map.is_live(tablet.owner).then_some((&**tablet, memory.weight)));
@@ -132,7 +141,6 @@ impl Balancer {
             let is_placed = self.shaper.placed.contains(&tablet.id);
             share.add(if is_placed { [0; 2] } else { memory.weight });
             placed_load += if is_placed { memory.weight[LOAD] } else { 0 };
-            let fresh = groups.entry(owner).or_insert_with(|| ring.group(owner));
             if target.is_some() || !tablet.is_open() {
                 // One that cannot open must not keep the others from their turn.
                 let is_stuck = !tablet.is_open() && memory.stalled_since.is_some();
@@ -242,6 +250,11 @@ pub fn hand_over(tablet: &TabletInfo, to: NodeId, reason: &'static str) -> Move 
     Move { tablet: tablet.id, epoch: tablet.epoch, action: Action::HandOver(to, reason) }
 }
 
+fn is_full(tablet: &TabletInfo, accounts: &Accounts) -> bool {
+    let report = accounts.get(&tablet.owner.node).and_then(|reports| reports.get(&tablet.id));
+    report.is_some_and(|report| report.service == Service::Full)
+}
+
 /// `unchanged` is how long the nodes have been as they are.
 fn needs_regroup(map: &ClusterMap, tablet: &TabletInfo, fresh: &[NodeId], unchanged: Duration) -> bool {
     let members = || tablet.log.iter().flat_map(|log| &log.members);
@@ -304,10 +317,15 @@ fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>)
 
 impl Leader {
     pub(super) async fn keep_balance(&self) {
-        let mut balancer = Balancer::default();
+        let (mut balancer, mut full) = (Balancer::default(), BTreeMap::new());
         loop {
             let tablets: usize = self.feed.map().tables.values().map(|tablets| tablets.len()).sum();
             sleep(Duration::from_millis(200) + Duration::from_micros(10) * tablets as u32).await;
+            self.review_full_disks(&mut full).await;
+            if !full.keys().eq(&balancer.full_disks) {
+                balancer.full_disks = full.keys().copied().collect();
+                let _ = self.events.send(Event::FullDisks(balancer.full_disks.clone())).await;
+            }
             let (map, accounts, now) = (self.feed.map(), self.accounts.lock().clone(), Instant::now());
             let moves;
             (moves, balancer) =
@@ -319,5 +337,14 @@ impl Leader {
                 let _ = self.events.send(Event::Moves(moves)).await;
             }
         }
+    }
+
+    /// Asks only where a tablet is out of room, and those that were full, so an idle cluster stays quiet.
+    async fn review_full_disks(&self, full: &mut BTreeMap<NodeId, Instant>) {
+        let (map, accounts) = (self.feed.map(), self.accounts.lock().clone());
+        let groups =
+            map.tablets().filter(|tablet| is_full(tablet, &accounts)).flat_map(|tablet| &tablet.group);
+        let suspects = groups.chain(full.keys()).copied().collect();
+        self.note_full_disks(&suspects, full).await;
     }
 }

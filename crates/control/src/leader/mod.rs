@@ -14,6 +14,7 @@ mod shape;
 mod term;
 mod voters;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_mux::{Lane, Net, Responder};
@@ -38,6 +39,7 @@ enum Event {
     Accused(NodeId, Accuse),
     Probed(Member, court::Probe),
     Moves(Vec<balance::Move>),
+    FullDisks(BTreeSet<NodeId>),
     /// It is due to go, and no segment depends on it.
     Free(Arc<NodeInfo>),
 }

@@ -125,6 +125,7 @@ impl Term {
             }
             Event::Probed(member, probe) => self.court.probed(member, probe),
             Event::Moves(moves) => moves.into_iter().for_each(|step| self.start_move(step)),
+            Event::FullDisks(nodes) => self.planner.set_full_disks(nodes),
             Event::Free(node) => self.remove(&node),
         }
     }
@@ -366,6 +367,11 @@ impl Term {
             Action::HandOver(to, reason) => {
                 tracing::debug!("tablet {tablet} moves from node {from} to node {to}: {reason}");
                 self.planner.request_move(tablet, Some(to));
+            }
+            Action::Reopen => {
+                tracing::warn!("tablet {tablet} leaves a group in which too many disks are full");
+                let table = current.table;
+                self.planner.command(Command::Reassign { table, tablet, epoch, to: Some(from) });
             }
             Action::Evict => {
                 tracing::warn!("tablet {tablet} is taken from node {from}, which cannot reach its stores");

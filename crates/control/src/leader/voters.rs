@@ -125,7 +125,11 @@ impl Leader {
 
     /// A full disk would otherwise show only at the map's next change, which may be the takeover that needs it.
     /// Returns whether one of `nodes` is newly found full.
-    async fn note_full_disks(&self, nodes: &BTreeSet<NodeId>, full: &mut BTreeMap<NodeId, Instant>) -> bool {
+    pub(super) async fn note_full_disks(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        full: &mut BTreeMap<NodeId, Instant>,
+    ) -> bool {
         full.retain(|_, since| since.elapsed() < SHUN_FOR);
         let (map, patience) = (self.feed.map(), FULL_PATIENCE + 2 * self.net.round_trip());
         let ask =

@@ -1,10 +1,11 @@
 //! The `leasegrid` tables that come from the cluster map and from tablet owners.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 
 use lg_catalog::Privilege;
 use lg_tablet::protocol::{LeaseHolder, ListLeases};
-use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId};
 use lg_value::{Value, key};
 
 use super::{Viewer, int, millis, text};
@@ -54,17 +55,12 @@ impl Viewer {
     }
 
     pub(super) async fn health(&self) -> Result<Vec<Values>> {
-        let health = self
-            .node
-            .control
-            .health()
-            .await
-            .map_err(|_| error!(SYSTEM_ERROR, "most voters cannot be reached from this node"))?;
-        let problems = health.problems.iter().map(|message| ("problem", message));
-        Ok(problems
-            .chain(health.notes.iter().map(|message| ("note", message)))
-            .map(|(kind, message)| vec![text(kind), text(message)])
-            .collect())
+        let (problems, notes) = match self.node.control.health().await {
+            Ok(health) => (health.problems, health.notes),
+            Err(_) => (vec![self.node.control.diagnose().await], Vec::new()),
+        };
+        let (problems, notes) = (repeat("problem").zip(problems), repeat("note").zip(notes));
+        Ok(problems.chain(notes).map(|(kind, message)| vec![text(kind), text(message)]).collect())
     }
 
     /// Routes are known even while the voters, who have the sizes and loads, are not reachable.

@@ -1,5 +1,5 @@
-"""Groups take no account of full disks. With three of them in a group its tablets take no writes, though eight other
-nodes have room, until an operator drains one.
+"""With three full disks in their group, tablets must take writes again once other nodes have room, and no operator
+drains a node.
 
 In the control two disks are full. (Needs root, for small tmpfs disks in a private mount namespace.)"""
 
