@@ -6,6 +6,5 @@
 - **Cause:** every input of the select list that was not passed to the acquire was taken for a value of the leased row.
 - **Fix:** `sql/src/program/shown.rs` follows what a statement returns or saves back to its scans. Grants are checked only in the tables
   that it finds.
-- **Cost:** none. Still open: a count, window, subquery or outer join over keys alone fails after a mere update, which the check cannot
-  tell from an insert or delete (`count_beside_acquire_fails_needlessly.py`).
+- **Cost:** none. For counts, see [count_beside_acquire_fails_needlessly.md](count_beside_acquire_fails_needlessly.md).
 - **Test:** `waiting_acquire_fails_needlessly.py`.

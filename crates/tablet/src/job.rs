@@ -80,8 +80,10 @@ pub struct Progress {
     pub cursor: usize,
     /// When it stops waiting for a lease.
     pub deadline: Option<Instant>,
+    /// The uptime at which it first waited for a prepare's decision, though it does not queue.
+    pub undecided_since: Option<Duration>,
     pub throttled_since: Option<Instant>,
-    /// A large write is under an explicit lease, which its client cannot renew while it waits.
+    /// See [`Writes::is_under_term`](crate::protocol::Writes::is_under_term).
     pub is_under_term: bool,
     /// When a large write first found the node's memtables over their limit.
     pub crowded_since: Option<Instant>,

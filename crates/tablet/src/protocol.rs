@@ -141,6 +141,10 @@ ops! {
     0x433 LockFirst => (Vec<bool>, Locked),
     0x41d FreshRead => Page,
     0x41c Changed => ChangedKeys,
+    0x435 AwaitTurn => (),
+    0x436 BarReaders => (),
+    0x437 AreReadersBarred => bool,
+    0x438 NoteTableLock => (),
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -261,7 +265,7 @@ pub struct Locked {
     /// No change of a row's key has become visible in this tablet since then, and no row that it brings has taken
     /// the place of one that was deleted since.
     pub rekeyed: Timestamp,
-    /// When this owner last freed the leases of a commit that [locked the table](Writes::locks_table). It is not logged,
+    /// When this owner last freed the leases of a transaction that [locked the table](Writes::locks_table). It is not logged,
     /// so a new owner assumes the worst.
     pub table_unlocked: Timestamp,
     /// That time is more than such an assumption.
@@ -276,6 +280,25 @@ pub struct Reserve {
     pub mode: Mode,
     pub began: Timestamp,
 }
+
+/// Waits as `lock` would, which must say when it began. But it keeps at most a place, like that of a [`Reserve`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitTurn {
+    pub lock: Lock,
+    pub keeps_place: bool,
+}
+
+/// Tells a table's first tablet that this transaction's lock is `ACCESS EXCLUSIVE`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BarReaders(pub TxnId);
+
+/// Asks a table's first tablet whether a transaction that sent [`BarReaders`] still has its lock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AreReadersBarred;
+
+/// A [`Vouch`] after which the transaction counts as one that [locked the table](Writes::locks_table), however it ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteTableLock(pub Vouch);
 
 /// Reads the latest rows as candidates for [`LockFirst`]. It may show some whose deletion was acknowledged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -368,6 +391,8 @@ pub struct Writes {
     pub refills: Vec<Key>,
     /// The transaction ran `LOCK TABLE` on this table.
     pub locks_table: bool,
+    /// Its client has an explicit lease, in any table, which it cannot renew until this is answered.
+    pub is_under_term: bool,
     /// The positions in `rows` whose leases it has yet to take, each with whether the key must have no row.
     /// It waits only briefly, and only for writes that are being saved. Otherwise it fails as [`contended`].
     pub takes: Vec<(u32, bool)>,
@@ -536,6 +561,8 @@ pub struct Release {
     pub once: Once,
     pub leases: Vec<LeaseRef>,
     pub role: String,
+    /// It is sent again long after its client was answered, at this time. So it spares a lease that has a later user.
+    pub due_since: Option<Timestamp>,
 }
 
 /// Makes `once.id` the lease's user. Its reads and writes then wait for the earlier user's admitted writes.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lg_lease::{Holder, LockTable, Term};
 use lg_log::{Fence, Floor, Health, Log, Lsn, Progress};
 use lg_rows::Rows;
-use lg_types::{Host, Key, KeyRange, Mode, NodeId, Timestamp, Token, TxnId, error, invariant};
+use lg_types::{Host, Key, KeyRange, Mode, NodeId, Span, Timestamp, Token, TxnId, error, invariant};
 use lg_value::Row;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -95,7 +95,7 @@ pub struct Tablet {
     pub table_unlocked: Timestamp,
     /// Until then, `table_unlocked` is only the time that it opened.
     pub has_seen_table_lock: bool,
-    /// The undecided or unsaved commits that have locked the table.
+    /// The transactions whose end is that of a table lock. It is not logged, so a new owner counts all that may be.
     pub table_lockers: Vec<Holder>,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
     expired: BTreeMap<(NodeId, Option<Arc<str>>), u32>,
@@ -120,13 +120,19 @@ impl Tablet {
     pub fn new(host: Arc<Host>, log: Log, unpacked: Unpacked, flush_after: u64) -> Tablet {
         let Unpacked { from, locks, checkpoint, ledger_bytes } = unpacked;
         host.clock.observe(from.ledger.ceiling);
+        let whole = Span::Range(from.range.clone());
+        let may_lock_table = |&(holder, _, term): &_| match (holder, term) {
+            (Holder::Txn(_), Term::Until(_)) => locks.claim_on(holder, &whole, Mode::Shared).is_some(),
+            _ => matches!(term, Term::Pinned { .. }),
+        };
+        let table_lockers = locks.holders().filter(may_lock_table).map(|(holder, ..)| holder).collect();
         let mut tablet = Tablet {
             rekeyed: host.clock.now(),
             rekeying: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
             refills: Refills::default(),
             table_unlocked: host.clock.now(),
             has_seen_table_lock: false,
-            table_lockers: from.ledger.prepared.values().map(|prepared| Holder::Txn(prepared.txn)).collect(),
+            table_lockers,
             host,
             range: from.range,
             saved_ceiling: from.ledger.ceiling,

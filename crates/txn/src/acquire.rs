@@ -365,7 +365,7 @@ impl<'a> Acquiring<'a> {
         let route = Route { table: Table::system(table), ..self.route() };
         let ended = gateway.each(route, leases, |_| Unlock { txn, keep_leases: false }).await;
         if self.terms.name.is_none() {
-            self.session.ask_about(table, leases, Errand::Release(&Identity::new(gateway))).await?;
+            self.session.ask_about(table, leases, Errand::Release(&Identity::new(gateway), None)).await?;
         } else if ended.is_ok() {
             // Another try may have been handed those that are whole. Asking ends only the rest.
             self.session.ask_about(table, leases, Errand::Nothing).await?;

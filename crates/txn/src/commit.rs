@@ -25,6 +25,7 @@ struct Committing<'a> {
     gateway: &'a Arc<Gateway>,
     identity: Identity,
     holder: Holder,
+    is_under_term: bool,
     tables: SmallVec<[(TableId, &'a Footprint, Vec<Span>); 1]>,
 }
 
@@ -34,14 +35,15 @@ fn route(table: TableId, footprint: &Footprint) -> Route {
 }
 
 impl Transaction {
-    pub(crate) async fn commit(&mut self, gateway: &Arc<Gateway>) -> Result<()> {
+    pub(crate) async fn commit(&mut self, gateway: &Arc<Gateway>, is_under_term: bool) -> Result<()> {
         self.holder(gateway);
         let holder = self.holder.take().expect("just made");
         let tables = self.tables.iter().map(|(&id, footprint)| (id, footprint, footprint.extent()));
         // A savepoint may have undone all that was owed in a table.
         let tables =
             tables.filter(|(_, footprint, extent)| !extent.is_empty() || footprint.has_writes()).collect();
-        let committing = Committing { gateway, identity: Identity::new(gateway), holder, tables };
+        let committing =
+            Committing { gateway, identity: Identity::new(gateway), holder, is_under_term, tables };
         if !self.tables.values().any(Footprint::has_writes) {
             return Box::pin(committing.confirm()).await;
         }
@@ -79,7 +81,11 @@ impl Transaction {
 
 impl Committing<'_> {
     fn commit_at(&self, footprint: &Footprint, tablet: &TabletInfo) -> Commit {
-        Commit { once: self.identity.once, txn: self.holder.id, writes: footprint.share(&tablet.range) }
+        Commit {
+            once: self.identity.once,
+            txn: self.holder.id,
+            writes: footprint.share(&tablet.range, self.is_under_term),
+        }
     }
 
     /// Each lease is checked after the last was granted, so at that moment all were held together.

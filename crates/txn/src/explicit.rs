@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use futures::future::{join_all, try_join_all};
 use lg_mux::Lane;
 use lg_tablet::protocol::{AreLive, FindLeases, LeaseRef, Op, Release, Renew, Revoke, Window};
-use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Token, error};
+use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, Token, error};
 use tokio::time::{Instant, sleep};
 
 use crate::attached::Lease;
@@ -43,7 +43,8 @@ pub(crate) const SIDE_BY_SIDE: usize = 256;
 pub(crate) enum Errand<'a> {
     Nothing,
     Renew,
-    Release(&'a Identity),
+    /// See [`Release::due_since`].
+    Release(&'a Identity, Option<Timestamp>),
 }
 
 /// Leases by table, each list in key order.
@@ -194,9 +195,13 @@ impl Session {
                 self.gateway.host.meters.renewals.record(started.elapsed());
                 live
             }
-            Errand::Release(&Identity { once, .. }) => {
-                let release =
-                    |leg: &Leg<_>| Release { once, leases: references(leg), role: self.role.clone() };
+            Errand::Release(&Identity { once, .. }, due_since) => {
+                let release = |leg: &Leg<_>| Release {
+                    once,
+                    leases: references(leg),
+                    role: self.role.clone(),
+                    due_since,
+                };
                 self.live_among(Route::acting(table), leases, release).await
             }
         }

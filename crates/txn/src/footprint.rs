@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use lg_tablet::protocol::{Hold, Writes};
-use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token};
+use lg_types::{HashMap, Key, KeyRange, Mode, Span, Timestamp, Token};
 use lg_value::{Layout, Row};
+use parking_lot::Mutex;
 
 use crate::Table;
 use crate::claim::Owed;
@@ -25,6 +26,10 @@ pub(crate) struct Footprint {
     pub rekeys: bool,
     pub refills: Vec<Key>,
     pub locks_table: bool,
+    /// See [`Session::announce_table_locks`](crate::Session::announce_table_locks).
+    pub is_announced: bool,
+    /// The oldest lease in each tablet that has vouched. Later grants there have higher tokens, so it stays the oldest.
+    pub oldest: Mutex<HashMap<KeyRange, Hold>>,
     /// The latest saved write of the keys that it has leased, as far as it has read them.
     pub newest: Timestamp,
     pub owed: Option<Box<Owed>>,
@@ -111,31 +116,42 @@ impl Footprint {
         normalize(keys.chain(ranges).chain(self.explicit.values().map(|hold| hold.span.clone())).collect())
     }
 
-    /// What a tablet must check of its leases among these keys. An owner ends a transaction's own all together, so the
-    /// oldest of those stands for the rest.
-    pub fn holds_in(&self, tablet: &KeyRange) -> Vec<Hold> {
+    /// Whether it has a lease of its own among these keys.
+    pub fn reaches(&self, keys: &KeyRange) -> bool {
+        self.own_holds(keys).next().is_some()
+    }
+
+    fn own_holds(&self, keys: &KeyRange) -> impl Iterator<Item = Hold> {
         let own = |span, token| Hold { span, token, user: None };
-        let keys = self.keys.range(tablet).map(|(key, held)| own(Span::Key(key.clone()), held.since));
         let ranges =
-            ([Mode::Shared, Mode::Exclusive].into_iter().flat_map(|mode| self.ranges_in(tablet, mode)))
-                .filter_map(|(range, token)| Some(own(Span::Range(range.intersect(tablet)?), *token)));
-        let explicit = self.explicit.values().filter_map(|hold| clip(hold, tablet));
-        keys.chain(ranges).min_by_key(|hold| hold.token).into_iter().chain(explicit).collect()
+            ([Mode::Shared, Mode::Exclusive].into_iter().flat_map(|mode| self.ranges_in(keys, mode)))
+                .filter_map(move |(range, token)| Some(own(Span::Range(range.intersect(keys)?), *token)));
+        self.keys.range(keys).map(move |(key, held)| own(Span::Key(key.clone()), held.since)).chain(ranges)
+    }
+
+    /// An owner ends a transaction's own leases all together, so the oldest of those stands for the rest.
+    pub fn oldest_in(&self, tablet: &KeyRange) -> Option<Hold> {
+        self.own_holds(tablet).min_by_key(|hold| hold.token)
+    }
+
+    pub fn explicit_in(&self, keys: &KeyRange) -> impl Iterator<Item = Hold> {
+        self.explicit.values().filter_map(|hold| clip(hold, keys))
     }
 
     /// What the tablet with these keys must check and save.
-    pub fn share(&self, tablet: &KeyRange) -> Writes {
+    pub fn share(&self, tablet: &KeyRange, is_under_term: bool) -> Writes {
         let rows: Vec<_> = self.writes.range(tablet).map(|(key, row)| (key.clone(), row.clone())).collect();
         let owed = self.owed.iter().flat_map(|owed| owed.keys.range(tablet));
         let position = |key: &Key| rows.binary_search_by(|(own, _)| own.cmp(key)).ok();
         Writes {
-            holds: self.holds_in(tablet),
+            holds: self.oldest_in(tablet).into_iter().chain(self.explicit_in(tablet)).collect(),
             takes: owed.filter_map(|(key, &vacant)| Some((position(key)? as u32, vacant))).collect(),
             rows,
             layout: self.layout.as_deref().cloned(),
             rekeys: self.rekeys,
             refills: self.refills.iter().filter(|key| tablet.contains(key)).cloned().collect(),
             locks_table: self.locks_table,
+            is_under_term,
             relies_since: self.owed.as_ref().and_then(|owed| owed.relies_since),
         }
     }
@@ -179,7 +195,7 @@ mod tests {
             own.granted(table, Span::Key(key(byte)), Mode::Exclusive, Token(200 - u64::from(byte)))
         });
         for (start, oldest) in [(0, 2), (10, 2), (20, 2), (30, 3), (40, 1), (50, 1), (60, 131)] {
-            let holds = own.share(&range(start, start + 10)).holds;
+            let holds = own.share(&range(start, start + 10), false).holds;
             assert_eq!(Vec::from_iter(holds.iter().map(|hold| hold.token)), [Token(oldest)], "from {start}");
         }
     }

@@ -24,7 +24,7 @@ use crate::route::Leg;
 use crate::{Gateway, Table};
 
 /// How long a silent owner may hold up the end of a transaction.
-pub(crate) const ENDING_PATIENCE: Duration = Duration::from_secs(1);
+const ENDING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Each is listed by the thread that it began on.
 pub(crate) struct Holders(PerThread<HashMap<TxnId, Holding>>);

@@ -26,6 +26,8 @@ pub struct Locking {
     pub any_order: bool,
     /// Take one span at a time, from the highest key down.
     pub descending: bool,
+    /// Take none until the turn of all has come. It costs a round.
+    pub keeps_places: bool,
 }
 
 impl Locking {
@@ -38,6 +40,7 @@ impl Locking {
             to_fill: false,
             any_order: false,
             descending: false,
+            keeps_places: false,
         }
     }
 
@@ -101,6 +104,10 @@ impl Session {
         let table = self.as_saved(table)?;
         let wanted = self.not_yet_held(table, &spans, locking, &mut progress)?;
         if !wanted.is_empty() {
+            if locking.keeps_places {
+                Box::pin(self.await_turns(table, &wanted, locking)).await?;
+                locking.any_order = true;
+            }
             self.take_leases(table, &wanted, locking, &mut progress).await?;
         }
         if !progress.unread.is_empty() {

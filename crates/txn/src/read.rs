@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{Changed, FreshRead, Glance, Hold, Page, Read, Window};
-use lg_types::{Error, Key, KeyRange, Mode, Result, Span, Timestamp, error};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, TableId, Timestamp, error};
 use lg_value::Row;
 
 use crate::footprint::{clip, normalize};
@@ -265,6 +265,42 @@ impl Session {
         while scan.next(usize::MAX).await?.is_some() {}
         self.acted_under(table, &scan.under);
         if scan.newest > snapshot.at() { Err(concurrent_update()) } else { Ok(()) }
+    }
+
+    /// Fails unless `spans` have the keys that they had at `snapshot`, each with a row that `looks_alike`.
+    pub(crate) async fn check_alike(
+        &self,
+        table: TableId,
+        spans: Vec<Span>,
+        snapshot: &Snapshot,
+        looks_alike: impl Fn(&Row, &Row) -> Result<bool>,
+    ) -> Result<()> {
+        let (table, spans) = (Table::system(table), normalize(spans));
+        let scan =
+            |snapshot| self.start_scan(table, spans.clone(), Reading { snapshot, ..Reading::default() });
+        let mut latest = scan(None)?;
+        while latest.next(usize::MAX).await?.is_some() {}
+        if latest.newest <= snapshot.at() {
+            return Ok(());
+        }
+        let (mut latest, mut earlier, mut old_rows) =
+            (scan(None)?, scan(Some(snapshot.clone()))?, VecDeque::new());
+        while let Some(page) = latest.next(usize::MAX).await? {
+            for (key, new) in page {
+                if old_rows.is_empty() {
+                    old_rows.extend(earlier.next(usize::MAX).await?.unwrap_or_default());
+                }
+                match old_rows.pop_front() {
+                    Some((old_key, old)) if old_key == key && looks_alike(&old, &new)? => {}
+                    _ => return Err(concurrent_update()),
+                }
+            }
+        }
+        if old_rows.is_empty() && earlier.next(1).await?.is_none() {
+            Ok(())
+        } else {
+            Err(concurrent_update())
+        }
     }
 
     pub(crate) fn isolation_for(&self, table: Table) -> Isolation {

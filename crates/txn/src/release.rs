@@ -5,7 +5,7 @@
 //! Any other statement releases where it says so, and puts the fence back if it then fails.
 
 use futures::future::join_all;
-use lg_types::{Result, Span, TableId, Token};
+use lg_types::{Result, Span, TableId, Timestamp, Token};
 
 use crate::attached::Lease;
 use crate::explicit::{Errand, SIDE_BY_SIDE};
@@ -71,7 +71,7 @@ impl Session {
         let span = own.clone().unwrap_or(named);
         if !self.must_defer(table, token) {
             let identity = Identity::new(&self.gateway);
-            let live = self.ask_about_one(table, span, token, Errand::Release(&identity)).await?;
+            let live = self.ask_about_one(table, span, token, Errand::Release(&identity, None)).await?;
             if own.is_some() {
                 self.attached.forget(token);
             }
@@ -103,7 +103,7 @@ impl Session {
                 }
             }
             let identity = Identity::new(&self.gateway);
-            released += self.ask_about(table, &now, Errand::Release(&identity)).await?.len() as u64;
+            released += self.ask_about(table, &now, Errand::Release(&identity, None)).await?.len() as u64;
             now.into_iter().for_each(|(_, token)| self.attached.forget(token));
         }
         if self.statement.writes {
@@ -146,17 +146,28 @@ impl Session {
         due
     }
 
-    /// Nobody could act on a failure here, and a lease that stays behind expires. Returns those that met an outage.
-    pub(crate) async fn release_each(
+    /// The transaction is over, so nobody could act on a failure. Releases that meet an outage go on behind its back.
+    pub(crate) async fn release_now_or_later(&self, leases: Vec<(TableId, Span, Token)>) {
+        let left = self.release_each(leases, None).await;
+        if !left.is_empty() {
+            let (apart, now) = (self.gateway.session(&self.role), self.gateway.host.clock.now());
+            self.gateway.runtime.spawn(async move { apart.release_despite_outages(left, Some(now)).await });
+        }
+    }
+
+    /// Returns those that met an outage.
+    async fn release_each(
         &self,
         leases: Vec<(TableId, Span, Token)>,
+        due_since: Option<Timestamp>,
     ) -> Vec<(TableId, Span, Token)> {
         let mut left = Vec::new();
         for leases in leases.chunks(SIDE_BY_SIDE) {
             let releases = leases.iter().map(|lease @ (table, span, token)| async move {
                 let identity = Identity::new(&self.gateway);
-                let answer =
-                    self.ask_about_one(*table, span.clone(), *token, Errand::Release(&identity)).await;
+                let answer = self
+                    .ask_about_one(*table, span.clone(), *token, Errand::Release(&identity, due_since))
+                    .await;
                 answer.is_err_and(|error| is_outage(&error)).then(|| lease.clone())
             });
             left.extend(Box::pin(join_all(releases)).await.into_iter().flatten());
@@ -164,11 +175,15 @@ impl Session {
         left
     }
 
-    /// For leases with no name, which nobody can have found again by the time that their tablets are back.
-    pub(crate) async fn release_despite_outages(&self, mut leases: Vec<(TableId, Span, Token)>) {
+    /// It needs `due_since` if a client knows their tokens or names, and may have taken one up again meanwhile.
+    pub(crate) async fn release_despite_outages(
+        &self,
+        mut leases: Vec<(TableId, Span, Token)>,
+        due_since: Option<Timestamp>,
+    ) {
         let mut outwait = Outwait::default();
         loop {
-            leases = self.release_each(leases).await;
+            leases = self.release_each(leases, due_since).await;
             if leases.is_empty() || !outwait.pause().await {
                 return;
             }

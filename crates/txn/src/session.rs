@@ -263,7 +263,8 @@ impl Session {
             Some(owed) => Box::pin(self.admit(owed.table, owed.keys.keys().next())).await?,
             None => None,
         };
-        self.attached.guard(&under, pin!(txn.commit(&self.gateway))).await
+        let is_under_term = self.attached.len() > 0 || !under.is_empty();
+        self.attached.guard(&under, pin!(txn.commit(&self.gateway, is_under_term))).await
     }
 
     /// [`Session::commit`] for a statement outside a transaction block. It skips the last check of a
@@ -288,7 +289,7 @@ impl Session {
             holder.end().await;
         }
         if !releases.is_empty() {
-            Box::pin(self.release_each(releases)).await;
+            Box::pin(self.release_now_or_later(releases)).await;
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lg_types::{KeyRange, Result, Span, TableId, Timestamp, Token};
+use lg_value::Row;
 use smallvec::SmallVec;
 use tokio::time::timeout;
 
@@ -107,12 +108,14 @@ impl Session {
     }
 
     /// Fails if `snapshot` has hidden a write among `reads` to a key that the statement was granted after its first
-    /// `count`. It looks as an outsider, since an abandoned try must not become a lease's user.
+    /// `count`, unless that left a row which `looks_alike`. It looks as an outsider, since an abandoned try must not
+    /// become a lease's user.
     pub async fn check_grants_after(
         &self,
         count: usize,
         reads: &[(Table, KeyRange)],
         snapshot: &Snapshot,
+        looks_alike: impl Fn(TableId, &Row, &Row) -> Result<bool>,
     ) -> Result<()> {
         let mut read = BTreeMap::<_, Vec<_>>::new();
         for asked in self.statement.asked[count..].iter().filter(|asked| !asked.declined) {
@@ -121,8 +124,9 @@ impl Session {
                 .or_default()
                 .extend(ranges.filter_map(|(_, range)| asked.span.clip(range)));
         }
+        let outsider = self.gateway.session(&self.role);
         for (table, spans) in read {
-            self.gateway.session(&self.role).check_unchanged(Table::system(table), spans, snapshot).await?;
+            outsider.check_alike(table, spans, snapshot, |old, new| looks_alike(table, old, new)).await?;
         }
         Ok(())
     }
@@ -184,7 +188,7 @@ impl Session {
         if !granted.is_empty() {
             let apart = self.gateway.session(&self.role);
             let releases =
-                self.gateway.runtime.spawn(async move { apart.release_despite_outages(granted).await });
+                self.gateway.runtime.spawn(async move { apart.release_despite_outages(granted, None).await });
             let _ = timeout(GIVING_BACK, releases).await;
         }
     }

@@ -9,11 +9,12 @@
 //! - At any level, its own rows and entries fit the saved index only while nobody else has written those rows.
 
 use futures::future::try_join_all;
-use lg_tablet::protocol::Vouch;
-use lg_types::{Error, Result, Timestamp};
+use lg_tablet::protocol::{Hold, Op, Vouch};
+use lg_types::{Error, KeyRange, Result, Span, TableId, Timestamp, TxnId};
 
-use crate::route::Route;
-use crate::{Session, Table};
+use crate::footprint::{Footprint, normalize};
+use crate::route::{Leg, Route};
+use crate::{Gateway, Session, Table};
 
 /// The classes of error that rows can cause: cardinality, values, constraints, limits and internal ones.
 const ABOUT_DATA: [&str; 5] = ["21", "22", "23", "54", "XX"];
@@ -42,15 +43,42 @@ impl Session {
 
     async fn vouch(&mut self) -> Result<()> {
         let (txn, asked) = (self.txn.holder(&self.gateway).id, self.gateway.host.clock.now());
-        let gateway = &self.gateway;
-        let checks = self.txn.tables.iter().map(|(&table, footprint)| async move {
-            let (route, extent) = (Route::reading(Table::system(table)), footprint.extent());
-            let asks =
-                gateway.each(route, &extent, |leg| Vouch { txn, holds: footprint.holds_in(&leg.covers) });
-            asks.await.map(drop)
-        });
+        let checks =
+            self.txn.tables.iter().map(|(&table, own)| own.vouch(&self.gateway, table, txn, |vouch| vouch));
         try_join_all(checks).await?;
         self.txn.whole_at = asked;
         Ok(())
+    }
+}
+
+impl Footprint {
+    /// Has every tablet check its leases there. That takes no longer for many row leases than for few.
+    pub(crate) async fn vouch<O: Op>(
+        &self,
+        gateway: &Gateway,
+        table: TableId,
+        txn: TxnId,
+        request: impl Fn(Vouch) -> O,
+    ) -> Result<()> {
+        let (map, all) = (gateway.control.map(), KeyRange::default());
+        let mut parts = Vec::from_iter(map.tablets_in(table, &all).map(|tablet| &tablet.range));
+        // A table that the map lacks is looked for, and found to be dropped.
+        parts.extend(parts.is_empty().then_some(&all));
+        let own = parts.into_iter().filter(|part| self.reaches(part)).cloned().map(Span::Range);
+        let extent = normalize(own.chain(self.explicit.values().map(|hold| hold.span.clone())).collect());
+        let vouch = |leg: &Leg<Span>| {
+            let holds =
+                self.remember_oldest(&leg.tablet.range).into_iter().chain(self.explicit_in(&leg.covers));
+            request(Vouch { txn, holds: holds.collect() })
+        };
+        gateway.each(Route::reading(Table::system(table)), &extent, vouch).await.map(drop)
+    }
+
+    fn remember_oldest(&self, tablet: &KeyRange) -> Option<Hold> {
+        let mut known = self.oldest.lock();
+        if !known.contains_key(tablet) {
+            known.insert(tablet.clone(), self.oldest_in(tablet)?);
+        }
+        known.get(tablet).cloned()
     }
 }

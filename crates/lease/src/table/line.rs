@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lg_types::{Key, KeyRange, Mode, Span};
+use lg_types::{Key, KeyRange, Mode, Span, Token};
 use smallvec::SmallVec;
 
 use super::{Claim, LockTable, Waiting};
@@ -78,6 +78,17 @@ impl LockTable {
             holding.held.retain(|held| *held != id);
             holding.waiting.push(id);
             self.enter_line(id);
+        }
+    }
+
+    /// Turns a holder's claim on just `span` into a reservation, if it was granted after `time`.
+    pub fn loosen(&mut self, holder: Holder, span: &Span, time: Token) {
+        let holding = self.live[&holder];
+        if let Some(id) =
+            self.find_held(holding, span, |claim| claim.span == *span && claim.token > Some(time))
+        {
+            (self.claims[id].is_reserved, self.claims[id].token) = (true, None);
+            (self.holdings[holding].has_reserved, self.line.has_reserved) = (true, true);
         }
     }
 

@@ -294,6 +294,11 @@ impl LockTable {
         self.held.conflicting(span, Mode::Exclusive).map(|claim| self.holding_of(claim).holder)
     }
 
+    /// Whether someone has an exclusive claim on just `span`, and not merely a wider one.
+    pub fn is_held_exactly(&self, span: &Span) -> bool {
+        self.held.conflicting(span, Mode::Shared).any(|claim| self.claims[claim].span == *span)
+    }
+
     /// The pinned holders that may have written in `span`: each with its time, and whether it is prepared.
     pub fn pinned_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = (Holder, Timestamp, bool)> {
         self.pinned_against(span, Mode::Shared)

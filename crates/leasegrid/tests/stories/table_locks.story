@@ -96,3 +96,43 @@ a resumes
 = id
 b> SELECT pg_xact_status({id})
 committed
+
+# A write waits for an ACCESS EXCLUSIVE lock on a table that it only reads, and keeps nothing there.
+a> CREATE TABLE source (id int PRIMARY KEY, n int); INSERT INTO source VALUES (1, 0)
+a> CREATE TABLE target (id int PRIMARY KEY, n int); INSERT INTO target VALUES (1, 0), (2, 0)
+a> CREATE VIEW seen AS SELECT * FROM source
+a> BEGIN; LOCK TABLE source
+b> BEGIN; INSERT INTO target SELECT 3, n FROM seen RETURNING n
+WAITS
+c> UPDATE target SET n = (SELECT n FROM source WHERE id = 1) WHERE id = 1 RETURNING n
+WAITS
+d> DELETE FROM target USING source WHERE target.id = 2 AND source.n = 0
+WAITS
+e> CREATE TABLE copied AS SELECT n FROM source
+WAITS
+a> UPDATE source SET n = 1; COMMIT
+b resumes
+1
+c resumes
+1
+d resumes
+AFFECTS 0
+e resumes
+a> SELECT n FROM copied
+1
+a> BEGIN; LOCK TABLE source NOWAIT; ROLLBACK
+b> COMMIT
+
+# Weaker locks and leases of all rows let it read.
+a> BEGIN; LOCK TABLE source IN EXCLUSIVE MODE; UPDATE source SET n = 2
+b> INSERT INTO target SELECT 4, n FROM source RETURNING n
+1
+a> ROLLBACK
+
+# Its wait has the usual limit.
+a> BEGIN; LOCK TABLE source IN ACCESS EXCLUSIVE MODE
+b> SET lock_timeout = 100
+b> INSERT INTO target SELECT 5, n FROM source
+ERROR 55P03
+b> RESET lock_timeout
+a> INSERT INTO target SELECT 5, n FROM source; COMMIT

@@ -242,8 +242,9 @@ impl Session {
                     "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
                 ));
             }
+            Box::pin(self.txn.announce_table_locks()).await?;
             // A second try would take back values that others have been given since the first.
-            (self.progress.acted, self.transaction.has_set_sequence) = (true, true);
+            self.progress.acted = true;
             if self.set_counter(&sequence, Position { value, is_given: called }).await?.is_some() {
                 self.sequences.forget(&sequence);
                 self.sequences.spare.clear();

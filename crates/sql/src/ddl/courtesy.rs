@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lg_syntax::ast::Define;
-use lg_txn::{Locking, Wait};
-use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
+use lg_txn::Wait;
+use lg_types::{Mode, Result, SqlState, TableId, error};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Editor;
@@ -25,11 +25,9 @@ pub(super) struct Courtesy {
 impl Editor<'_> {
     /// Whether it has every lease on the table within `wait`.
     pub(super) async fn try_whole(&mut self, id: TableId, wait: Wait) -> Result<bool> {
-        let locking = Locking { wait, ..Locking::without_rows(Mode::Exclusive) };
-        let everything = vec![Span::Range(KeyRange::default())];
-        match self.session.txn.lock(lg_txn::Table::system(id), everything, locking).await {
+        match self.session.txn.lock_whole(lg_txn::Table::system(id), Mode::Exclusive, wait).await {
             Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => Ok(false),
-            leased => leased.map(|_| true),
+            leased => leased.map(|()| true),
         }
     }
 

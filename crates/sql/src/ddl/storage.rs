@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_catalog::{Index, Table};
-use lg_txn::{Locking, Reading, Wait};
+use lg_txn::{Reading, Wait};
 use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId};
 use lg_value::{Expr, Layout};
 
@@ -108,8 +108,8 @@ impl Session {
 
 impl Editor<'_> {
     async fn lease_whole(&mut self, id: TableId) -> Result<()> {
-        let locking = Locking { wait: self.session.patience(), ..Locking::without_rows(Mode::Exclusive) };
-        self.session.txn.lock(lg_txn::Table::system(id), everything(), locking).await.map(drop)
+        let wait = self.session.patience();
+        self.session.txn.lock_whole(lg_txn::Table::system(id), Mode::Exclusive, wait).await
     }
 
     /// Waits for every lease on the table, and returns its definition to change.

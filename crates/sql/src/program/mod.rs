@@ -29,6 +29,7 @@ pub use divide::changes_anything;
 pub use lg_query::Columns;
 pub use point::Point;
 use release::Releasing;
+pub use shown::Shown;
 
 use crate::call;
 
@@ -48,7 +49,9 @@ pub struct Program {
     /// It writes, and makes no call that a second try could not take back.
     pub may_owe_leases: bool,
     /// For each body up to the last that acquires, the tables read so far whose values the statement returns or saves.
-    pub shown: Vec<Vec<TableId>>,
+    pub shown: Vec<Vec<Arc<Shown>>>,
+    /// The tables that it reads and does not write.
+    pub sources: Vec<lg_txn::Table>,
 }
 
 pub struct Stage {
@@ -186,6 +189,8 @@ impl Program {
         // The engine needs to know only the columns of what the session gives it.
         let take = |(index, result): (usize, _)| (shared[index].take(), result);
         let staged: Vec<_> = staged.into_iter().map(take).collect();
+        let mut sources =
+            Vec::from_iter(tables.iter().map(|table| lg_txn::Table::new(table.id, table.version)));
         let common = Arc::new(Common { shared, tables, names });
         let layer = lay::Layer { common, params: params.len() + firsts.len(), unreadable_indexes };
         let stage = |(rooted, result)| Ok(Stage { body: layer.body(rooted, true)?, result });
@@ -196,7 +201,9 @@ impl Program {
         }
         let mut program = Program::of(stages, body, firsts.len());
         program.shown = shown::read_before_grants(&shown, &Vec::from_iter(program.bodies()));
-        Ok(program)
+        let written = || program.bodies().filter_map(Body::writing);
+        sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
+        Ok(Program { sources, ..program })
     }
 
     fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
@@ -219,6 +226,7 @@ impl Program {
             may_be_slow,
             may_owe_leases,
             shown: Vec::new(),
+            sources: Vec::new(),
         }
     }
 
@@ -228,7 +236,11 @@ impl Program {
             return Err(lg_types::Error::internal("a write has no rows to give"));
         };
         let body = Body::Insert(Box::new(Insert { source, ..insert }));
-        Ok(Program { shown: self.shown, ..Program::of(self.stages, body, self.added_params) })
+        Ok(Program {
+            shown: self.shown,
+            sources: self.sources,
+            ..Program::of(self.stages, body, self.added_params)
+        })
     }
 
     /// Whether it reads tables, and writes and acquires nothing until its rows are asked for.

@@ -3,16 +3,39 @@
 //! It follows each result back to the scans that it came from. A primary key is the same before and after a grant, and
 //! what only picks the keys and terms of an acquire is not shown, so neither counts.
 
+use std::sync::Arc;
+
 use lg_query::Bound;
 use lg_query::plan::{self, Action, Column, Id, Ids, JoinKind, Op, Plan, expr};
-use lg_types::{HashMap, HashSet, TableId};
-use lg_value::{Expr, Kind};
+use lg_types::{HashMap, HashSet, Result, TableId};
+use lg_value::{Expr, Kind, Layout, Row};
 
 use super::write::exprs_of;
 use super::{Body, Pipeline, Source};
 use crate::call::Call;
 
 type Tables = HashSet<TableId>;
+
+/// One of those tables.
+pub struct Shown {
+    pub table: TableId,
+    layout: Layout,
+    /// The positions of all that the statement reads of it, for whatever purpose.
+    columns: Vec<usize>,
+}
+
+impl Shown {
+    /// Whether the statement would have done the same with either version of a row.
+    pub fn looks_alike(&self, old: &Row, new: &Row) -> Result<bool> {
+        let read = |row| {
+            let values = self.layout.decode(row)?;
+            Ok::<_, lg_types::Error>(Row::encode(&Vec::from_iter(
+                self.columns.iter().map(|&at| values[at].clone()),
+            )))
+        };
+        Ok(read(old)? == read(new)?)
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Input {
@@ -82,10 +105,10 @@ fn conflict_exprs(op: &Op) -> Vec<&Expr> {
     on_conflict.update.iter().flat_map(exprs_of).collect()
 }
 
-pub(super) fn shown_tables(bound: &Bound) -> Tables {
+pub(super) fn shown_tables(bound: &Bound) -> Vec<Arc<Shown>> {
     let ops = || bound.shared.iter().chain([&bound.root]).flat_map(|rooted| rooted.plan.ops());
     if !ops().any(|op| op.exprs().into_iter().chain(conflict_exprs(op)).any(has_acquire)) {
-        return Tables::default();
+        return Vec::new();
     }
     let mut lineage = Lineage {
         bound,
@@ -106,11 +129,27 @@ pub(super) fn shown_tables(bound: &Bound) -> Tables {
         lineage.origins.entry(param).or_default().inputs.extend(columns);
         lineage.tells_rows(param, &beneath);
     }
-    lineage.shown()
+    let mut read = expr::ids(ops().flat_map(Op::exprs));
+    read.extend(
+        bound.shared.iter().chain([&bound.root]).flat_map(|own| &own.columns).map(|column| column.id),
+    );
+    let mut shown = HashMap::default();
+    let tables = lineage.shown();
+    for op in ops() {
+        if let Op::Scan(scan) = op
+            && let table = &bound.tables[scan.table]
+            && tables.contains(&table.id)
+        {
+            let new = || Shown { table: table.id, layout: table.layout(), columns: Vec::new() };
+            let columns = scan.columns.iter().filter(|(column, _)| read.contains(&column.id));
+            shown.entry(table.id).or_insert_with(new).columns.extend(columns.map(|(_, position)| position));
+        }
+    }
+    shown.into_values().map(Arc::new).collect()
 }
 
 /// For each of a program's bodies, those of `shown` that it or an earlier one has read, while an acquire is to come.
-pub(super) fn read_before_grants(shown: &Tables, bodies: &[&Body]) -> Vec<Vec<TableId>> {
+pub(super) fn read_before_grants(shown: &[Arc<Shown>], bodies: &[&Body]) -> Vec<Vec<Arc<Shown>>> {
     if shown.is_empty() {
         return Vec::new();
     }
@@ -118,7 +157,7 @@ pub(super) fn read_before_grants(shown: &Tables, bodies: &[&Body]) -> Vec<Vec<Ta
     let mut read = Tables::default();
     let so_far = |body: &&Body| {
         read.extend(scanned_by(body.source()));
-        read.intersection(shown).copied().collect()
+        shown.iter().filter(|shown| read.contains(&shown.table)).cloned().collect()
     };
     bodies[..last.map_or(0, |last| last + 1)].iter().map(so_far).collect()
 }

@@ -24,13 +24,16 @@ impl Session {
         Ok(())
     }
 
-    /// Fails if its view hides a write to a row that it shows, and was granted after its first `count` acquires.
+    /// Fails if its view hides a change to what it shows of a row that it was granted after its first `count` acquires.
     pub(super) async fn check_shown(&mut self, count: usize, execution: &Execution) -> Result<()> {
         let Some(seen) = execution.seen.as_ref().filter(|_| !execution.shown.is_empty()) else {
             return Ok(());
         };
         let mut reads = seen.reads.clone();
-        reads.retain(|(table, _)| execution.shown.contains(&table.id));
-        Box::pin(self.txn.check_grants_after(count, &reads, &seen.snapshot)).await
+        let shown = |table| execution.shown.iter().find(|shown| shown.table == table);
+        reads.retain(|(table, _)| shown(table.id).is_some());
+        let looks_alike =
+            |table, old: &_, new: &_| shown(table).map_or(Ok(true), |own| own.looks_alike(old, new));
+        Box::pin(self.txn.check_grants_after(count, &reads, &seen.snapshot, looks_alike)).await
     }
 }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use lg_query::{Effect, Results, Yields};
 use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, table_was_locked};
-use lg_types::{Result, TableId, Timestamp};
+use lg_types::{Result, Timestamp};
 use lg_value::Value;
 
 use super::lock::row_may_have_moved;
 use super::query::Seen;
 use super::{ALL, Arguments, Output};
 use crate::call;
-use crate::program::{Body, Program, Stage, StageResult};
+use crate::program::{Body, Program, Shown, Stage, StageResult};
 use crate::session::Session;
 
 /// One run of a program.
@@ -25,8 +25,8 @@ pub(super) struct Execution {
     pub results: Results,
     /// What it sees, if several of its bodies read.
     pub seen: Option<Arc<Seen>>,
-    /// The tables in which `seen` must hide no write to a row that the running body is granted.
-    pub shown: Vec<TableId>,
+    /// The tables in which `seen` must hide no change to what it reads of a row that the running body is granted.
+    pub shown: Vec<Arc<Shown>>,
 }
 
 impl Session {
@@ -55,6 +55,9 @@ impl Session {
         self.txn.note_further_reads();
         let bookmark = self.bookmark();
         loop {
+            if !program.sources.is_empty() && program.writes_rows() {
+                Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
+            }
             let mut execution = self.execution(arguments);
             self.rely_from(execution.began);
             let mut result = if program.stages.is_empty() && program.shown.is_empty() {

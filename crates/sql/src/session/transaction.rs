@@ -39,8 +39,6 @@ pub struct Transaction {
     pub has_run: bool,
     /// It ran `LOCK TABLE`, which takes no snapshot.
     pub holds_tables: bool,
-    /// It has called `setval`, which a rollback does not undo.
-    pub has_set_sequence: bool,
     /// From `pg_current_xact_id`.
     pub id: Option<i64>,
     /// Roughly, the work that its commit will be.
@@ -409,11 +407,7 @@ impl Session {
 
     async fn discard_work(&mut self) {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
-        if self.transaction.has_set_sequence {
-            Box::pin(self.txn.rollback_as_holder()).await;
-        } else {
-            self.txn.rollback().await;
-        }
+        self.txn.rollback().await;
         if let Some(draft) = self.transaction.draft.take() {
             self.sequences.forget_missing(&draft.base);
             draft.abandon(&self.node);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lg_catalog::Privilege;
 use lg_syntax::ast;
-use lg_txn::{Locking, Wait};
-use lg_types::{Error, KeyRange, Mode, Result, Span, error};
+use lg_txn::Wait;
+use lg_types::{Error, Mode, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Value};
 
@@ -65,8 +65,8 @@ impl Session {
             Command::DiscardAll => {
                 return Err(error!(ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block"));
             }
-            Command::Lock { tables, mode, nowait } => {
-                self.lock_tables(tables, *mode, *nowait).await.map(|()| "LOCK TABLE")?
+            Command::Lock { tables, mode, bars_readers, nowait } => {
+                self.lock_tables(tables, *mode, *bars_readers, *nowait).await.map(|()| "LOCK TABLE")?
             }
             Command::Hint { tag, tables } => {
                 self.in_catalog(|catalog| tables.iter().try_for_each(|name| catalog.table(name).map(drop)))
@@ -140,7 +140,13 @@ impl Session {
         Ok(Output::rows("SHOW", Count::None, rows))
     }
 
-    async fn lock_tables(&mut self, tables: &[String], mode: Mode, nowait: bool) -> Result<()> {
+    async fn lock_tables(
+        &mut self,
+        tables: &[String],
+        mode: Mode,
+        bars_readers: bool,
+        nowait: bool,
+    ) -> Result<()> {
         if self.progress.alone {
             self.check_in_block("LOCK TABLE")?;
         }
@@ -152,9 +158,8 @@ impl Session {
         for name in tables {
             let stored = Stored::new(self.system().namespace().table_to_write(name)?);
             self.catalog().check_privilege(&self.role, name, Privilege::Update)?;
-            let locking = Locking { wait, ..Locking::without_rows(mode) };
-            self.lease(stored.storage(), vec![Span::Range(KeyRange::default())], locking).await?;
-            self.txn.note_table_lock(stored.table.id);
+            self.txn.lock_whole(stored.storage(), mode, wait).await?;
+            self.txn.note_table_lock(stored.table.id, bars_readers).await?;
         }
         self.transaction.holds_tables = true;
         Ok(())

@@ -62,6 +62,8 @@ pub enum Command {
     Lock {
         tables: Vec<String>,
         mode: Mode,
+        /// `ACCESS EXCLUSIVE`, the default.
+        bars_readers: bool,
         nowait: bool,
     },
     Define(Box<Define>),

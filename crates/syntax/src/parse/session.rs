@@ -251,7 +251,8 @@ impl Parser<'_> {
             )?;
             parser.expect_any(&["share mode", "exclusive mode", "access exclusive mode"])
         })?;
+        let bars_readers = matches!(mode, None | Some("access exclusive mode"));
         let mode = if mode == Some("share mode") { Mode::Shared } else { Mode::Exclusive };
-        Ok(Command::Lock { tables, mode, nowait: self.eat("nowait") })
+        Ok(Command::Lock { tables, mode, bars_readers, nowait: self.eat("nowait") })
     }
 }

@@ -105,6 +105,7 @@ pub fn command(node: &mut Node) -> Read<Command> {
                 7 | 8 => Mode::Exclusive,
                 _ => return node.unknown(),
             },
+            bars_readers: node.number("mode") == 8,
             nowait: node.flag("nowait"),
         },
         "DiscardStmt" if node.is("target", "DISCARD_ALL") => Command::DiscardAll,

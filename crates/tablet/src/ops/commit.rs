@@ -89,7 +89,7 @@ impl Tablet {
         let is_large = slice.len() < writes.rows.len();
         if is_large {
             if progress.cursor == 0 {
-                progress.is_under_term = writes.holds.iter().any(|hold| hold.user.is_some());
+                progress.is_under_term = writes.is_under_term;
                 progress.encoded.expect(SLICE_BYTES + writes.rows.iter().map(bytes_of).sum::<usize>());
                 progress.fences.reserve(writes.rows.len());
             }

@@ -337,6 +337,7 @@ impl Serve for Release {
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
         let mut live = tablet.own_leases(&self.leases, &self.role)?;
+        live.retain(|(token, _)| self.due_since.is_none_or(|due| tablet.ledger.leases[token].user.0 < due));
         live.sort_unstable_by_key(|(token, _)| *token);
         live.dedup_by_key(|(token, _)| *token);
         live.iter().for_each(|(token, _)| tablet.end_lease(*token));

@@ -4,6 +4,7 @@ use lg_lease::{ClaimView, Holder, Term, Turn};
 use lg_types::{Key, Span, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
+use super::table_lock::bar;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
@@ -201,6 +202,10 @@ impl Serve for ListLeases {
             };
             Some(LeaseInfo { span: span.clone(), mode, token, holder, expires_in })
         };
-        Ok((tablet.locks.claims().filter_map(describe).collect(), After::Settled))
+        let bar = bar();
+        Ok((
+            tablet.locks.claims().filter(|claim| *claim.span != bar).filter_map(describe).collect(),
+            After::Settled,
+        ))
     }
 }

@@ -9,6 +9,7 @@ mod lock;
 mod named;
 mod read;
 mod skip;
+mod table_lock;
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use lg_types::{Error, Mode, Span, Timestamp, Token, TxnId, error};
 
 use crate::guests;
 use crate::job::{Need, Progress, Step};
-use crate::ledger::Lease;
+use crate::ledger::{Lease, Prepared};
 use crate::protocol::{Hold, Wait};
 use crate::tablet::Tablet;
 
@@ -90,12 +91,26 @@ impl Tablet {
         }
         let (arrived, now) = (*progress.arrived.get_or_insert(want.fresh), self.uptime.instant());
         let mut pinned = self.locks.pinned_against(span, want.mode);
-        match pinned.find(|&(_, at, prepared)| prepared && at <= arrived) {
-            Some((holder, ..)) if now < *progress.deadline.get_or_insert(now + DECISION_PATIENCE) => {
-                Err(Need::Holder(holder).into())
+        let Some((holder, ..)) = pinned.find(|&(_, at, prepared)| prepared && at <= arrived) else {
+            return Ok(());
+        };
+        let since = *progress.undecided_since.get_or_insert(self.uptime.now());
+        if now >= *progress.deadline.get_or_insert(now + DECISION_PATIENCE) {
+            // What the gateway had sent before it answered its client may still have been on its way.
+            if !self.ends_by_itself(holder, since + DECISION_PATIENCE / 2) {
+                return Ok(());
             }
-            _ => Ok(()),
+            progress.deadline = Some(now + DECISION_PATIENCE / 5);
         }
+        Err(Need::Holder(holder).into())
+    }
+
+    /// Whether a prepared transaction is decided, or its participants will soon decide it as its gateway has been quiet `since`.
+    fn ends_by_itself(&self, holder: Holder, since: Duration) -> bool {
+        let prepared = self.ledger.prepared.values().find(|prepared| Holder::Txn(prepared.txn) == holder);
+        prepared.is_none_or(|&Prepared { resolve_at, .. }| {
+            resolve_at < since + GATEWAY_PATIENCE && self.uptime.now() < resolve_at + DECISION_PATIENCE
+        })
     }
 
     /// Takes a transaction lease. `false` means that it is taken, and `wait` says to skip it.

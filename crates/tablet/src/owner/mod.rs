@@ -86,7 +86,7 @@ impl Node {
         serve!(FindLeases Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
         serve!(Count AcquireRow FindNamed LockNamed AreLive);
         serve!(WaitsAmong Untangle Reserve Glance LockFirst);
-        serve!(FreshRead Changed);
+        serve!(FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);
         let node = Arc::downgrade(self);
         self.control.on_wish(Box::new(move |wish| {
             let ids = match &wish {

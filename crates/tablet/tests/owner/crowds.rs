@@ -94,7 +94,9 @@ async fn a_hub_remembers_its_commit_until_all_have_heard_and_they_until_it_has()
             c.ask(TABLE, id, decide.clone()).await.unwrap();
             // The gateway moves on.
             let once = Once { settled_below: c.once().id, ..c.once() };
-            c.ask(TABLE, id, Release { once, leases: Vec::new(), role: String::new() }).await.unwrap();
+            c.ask(TABLE, id, Release { once, leases: Vec::new(), role: String::new(), due_since: None })
+                .await
+                .unwrap();
         }
         for _ in 0..10 {
             c.ask(TABLE, untold, KeepAlive { txns: vec![txn] }).await.unwrap();

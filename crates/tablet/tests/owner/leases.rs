@@ -77,6 +77,28 @@ async fn only_the_latest_user_and_the_right_role_may_act_under_a_lease() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_release_spares_a_lease_that_has_a_new_user() {
+    let c = Cluster::start().await;
+    for (id, is_taken_up) in [(1, false), (2, true)] {
+        let token = c.acquire(id).await.unwrap().token;
+        let (lease, due_since) = (LeaseRef { key: key(id), token }, Some(c.now()));
+        if is_taken_up {
+            c.ask(TABLE, id, Use { once: c.once(), lease: lease.clone(), role: "test".into() })
+                .await
+                .unwrap();
+        }
+        let late = lg_tablet::protocol::Release {
+            once: c.once(),
+            leases: vec![lease],
+            role: "test".into(),
+            due_since,
+        };
+        c.ask(TABLE, id, late).await.unwrap();
+        assert_eq!(c.renew(id, token).await, is_taken_up);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_use_that_arrives_late_leaves_the_lease_to_its_later_user() {
     let c = Cluster::start().await;
     let first = c.acquire(1).await.unwrap();

@@ -79,7 +79,9 @@ impl Noise {
                     (self.rng.bool().then(|| self.hold()), Change::add(self.rng.usize(..4), 1));
                 ok(c, Apply { once, key: lease.key, under, wait, change, relies_since: None }).await.is_some()
             }
-            8 => ok(c, Release { once, leases: vec![lease.clone(), lease], role }).await.is_some(),
+            8 => ok(c, Release { once, leases: vec![lease.clone(), lease], role, due_since: None })
+                .await
+                .is_some(),
             9 => ok(c, FindLeases { span: self.span() }).await.is_some(),
             _ => {
                 let brought = (self.rng.u8(..3) == 0).then_some(Token(time.0));

@@ -56,7 +56,11 @@ async fn a_request_that_does_not_queue_waits_a_little_for_a_decision() {
             1 => c.ask(TABLE, 1, Lock { wait: Wait::Skip, ..lock(txn, 1) }).await.unwrap().skipped.is_empty(),
             _ => c.ask(TABLE, 1, Acquire { wait: at_once, ..c.acquiring(at(1)) }).await.is_ok(),
         };
-        assert!(!is_granted().await, "it gives up before the participants ask each other");
+        let (is_granted_early, _) = tokio::join!(is_granted(), async {
+            sleep(SECOND * 2 / 5).await;
+            c.ask(TABLE, 1, KeepAlive { txns: vec![first.txn] }).await
+        });
+        assert!(!is_granted_early, "it gives up while the gateway is still at work");
         // The client has been told by now, and the decision is on its way.
         let (is_granted, _) = tokio::join!(is_granted(), async {
             sleep(SECOND / 10).await;
@@ -65,6 +69,15 @@ async fn a_request_that_does_not_queue_waits_a_little_for_a_decision() {
         assert!(is_granted, "way {way}");
         c.ask(TABLE, 1, Unlock { txn, keep_leases: false }).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_does_not_queue_outwaits_a_silent_gateway() {
+    let c = Cluster::start().await;
+    let [first, second] = begin(&c).await;
+    tokio::join!(vote(&c, TABLE, &first), vote(&c, OTHER, &second));
+    let at_once = Lock { wait: Wait::For(Default::default()), ..lock(c.txn(), 1) };
+    assert_eq!(c.ask(TABLE, 1, at_once).await.unwrap().page.rows.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

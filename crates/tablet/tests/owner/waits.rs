@@ -297,7 +297,9 @@ async fn waiters_keep_their_order_through_a_failover() {
         c.kill(c.owner());
         sleep(5 * SECOND).await;
         let leases = vec![LeaseRef { key: key(1), token }];
-        c.ask(TABLE, 1, Release { once: c.once(), leases, role: "test".into() }).await.unwrap();
+        c.ask(TABLE, 1, Release { once: c.once(), leases, role: "test".into(), due_since: None })
+            .await
+            .unwrap();
     };
     tokio::join!(join_all(waiters), fail_over);
     assert_eq!(served.into_inner(), Vec::from_iter(0..21));

@@ -1,6 +1,5 @@
-"""An insert waits behind LOCK TABLE, whose holder calls `setval(max)`. If the holder's node then dies, no owner hears of
-that, so the insert keeps the serial value that it drew before the wait, and the next insert repeats it. In the control
-the holder rolls back, which does not undo a `setval` either, and the insert draws anew."""
+"""An insert waits behind LOCK TABLE, whose holder calls `setval(max)`. It must draw its serial value anew even if the
+holder's node then dies. In the control the holder rolls back, which does not undo a `setval` either."""
 
 import asyncio
 import os

@@ -1,5 +1,5 @@
-"""INSERT .. SELECT does not wait for a LOCK TABLE on its source, so it copies the rows from before the holder's change.
-PostgreSQL 18 waits, and copies the new ones. The control's SELECT has FOR SHARE."""
+"""INSERT .. SELECT waits for a LOCK TABLE on its source, and copies the rows as the holder left them, as PostgreSQL 18
+does. The control's SELECT has FOR SHARE."""
 
 import asyncio
 import os

@@ -1,5 +1,5 @@
-"""A node freezes just after it has answered a `COMMIT` of several tablets. `NOWAIT` finds the committed rows held until
-their owners have settled the transaction among themselves. In the control another node commits."""
+"""A node freezes just after it has answered a `COMMIT` of several tablets. `NOWAIT` must find the committed rows free,
+though their owners have to settle the transaction among themselves. In the control another node commits."""
 
 import asyncio
 import os

@@ -1,6 +1,5 @@
 """A transaction's write releases a lease in another table, which takes effect at COMMIT. By then three stores of the
-lease's tablet are paused, for 50 s. The node gives up after 20 s, COMMIT succeeds, and the key stays taken for the
-lease's whole term. The control pauses the stores for 5 s."""
+lease's tablet are paused, for 50 s. The key must be free once they are back. The control pauses them for 5 s."""
 
 import asyncio
 import itertools

@@ -1,6 +1,5 @@
-"""A write of over 1,024 rows under an explicit lease still waits up to 7 s for memory at its index's tablet, which has
-no explicit lease. The write is saved, but the default 3 s lease ends meanwhile, so the holder's next call fails with
-55L01, with no fault and no rival. The control has no index."""
+"""A write of over 1,024 rows under an explicit lease does not wait for memory at its index's tablet either, so the
+default 3 s lease outlasts it. The control has no index."""
 
 import asyncio
 import os

@@ -1,5 +1,5 @@
-"""Each read by index in a transaction takes time in proportion to the row leases that it holds, so a loop of reads and
-writes takes quadratic time. In the control the transaction holds one."""
+"""A read by index in a transaction takes about as long with 50,000 row leases held as with one, which is all that the
+control holds."""
 
 import asyncio
 import os
