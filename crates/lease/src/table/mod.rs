@@ -269,6 +269,14 @@ impl LockTable {
         Some((&claim.span, claim.token?))
     }
 
+    /// Whether `holder` has a claim by `token` on any key of `span`.
+    pub fn holds_by(&self, holder: Holder, span: &Span, token: Token) -> bool {
+        let holding = self.live.get(&holder);
+        holding
+            .and_then(|&holding| self.find_held(holding, span, |claim| claim.token == Some(token)))
+            .is_some()
+    }
+
     /// Stops the node unless all who hold a key of `span` do so by `token`, as an explicit lease and its users do.
     pub fn check_sole_writer(&self, holder: Holder, span: &Span, token: Token) {
         let rival = self.rivals(holder, span, Mode::Exclusive).find(|(_, theirs)| *theirs != Some(token));

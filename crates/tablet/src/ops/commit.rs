@@ -163,7 +163,10 @@ impl Tablet {
         let (holder, mode) = (Holder::Txn(txn), self.check_hold(hold)?);
         let Some(span) = hold.span.clip(&self.range) else { return Ok(()) };
         self.await_writes(&span, |_, _| true)?;
-        if self.locks.claim_on(holder, &span, mode).is_none() {
+        // The lease's next user tells by the token whose commit it must wait for.
+        if self.locks.claim_on(holder, &span, mode).is_none()
+            || !self.locks.holds_by(holder, &span, hold.token)
+        {
             self.locks.restore(holder, Grant { span, mode, token: hold.token });
         }
         Ok(())

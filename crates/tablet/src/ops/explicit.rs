@@ -11,7 +11,7 @@ use lg_value::Row;
 use super::read::ready;
 use super::{FEW_SPANS, Want, check_count, lost_lease, lost_txn_lease};
 use crate::guests;
-use crate::job::{After, Progress, Serve, Step};
+use crate::job::{After, Need, Progress, Serve, Step};
 use crate::ledger::{LEASE_BYTES, Lease, Outcome};
 use crate::protocol::{
     Acquire, AcquireRow, AreLive, FindLeases, FindNamed, LeaseRef, MAX_ACQUIRE, Once, Release, Renew, Revoke,
@@ -369,6 +369,14 @@ impl Serve for Use {
         // Its client may have given up on it long ago. If not, its gateway asks again, with a later identity.
         if self.once.id < user {
             return Err(error!(CONTENDED, "lease {token} has a later user").into());
+        }
+        // An admitted commit can no longer be refused, and its parts for other tablets may still be on their way.
+        let is_earlier_user = |&(holder, ..): &(Holder, _, _)| {
+            mode == Mode::Exclusive || tablet.locks.holds_by(holder, &span, token)
+        };
+        if let Some((holder, ..)) = tablet.locks.pinned_against(&span, Mode::Exclusive).find(is_earlier_user)
+        {
+            return Err(Need::Holder(holder).into());
         }
         tablet.log(Entry::Use(token, self.once.id));
         tablet.log(Entry::Outcome(self.once.id, Outcome::Used(span.clone(), mode)));

@@ -81,6 +81,27 @@ async fn a_request_that_does_not_queue_outwaits_a_silent_gateway() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_takeover_waits_for_the_earlier_users_prepare() {
+    use lg_tablet::protocol::{LeaseRef, Use};
+    let c = Cluster::start().await;
+    for (id, mode) in [(5, lg_types::Mode::Exclusive), (6, lg_types::Mode::Shared)] {
+        let acquire = Acquire { mode, ..c.acquiring(at(id)) };
+        let user = Some(acquire.once.id);
+        let token = c.ask(TABLE, id, acquire).await.unwrap()[0];
+        let [mut first, second] = begin(&c).await;
+        first.writes.holds.push(lg_tablet::protocol::Hold { span: at(id), token, user });
+        let voted = vote(&c, TABLE, &first).await;
+        let take = Use { once: c.once(), lease: LeaseRef { key: key(id), token }, role: "test".into() };
+        assert!(waits(SECOND / 2, c.ask(TABLE, id, take.clone())).await, "{mode:?}");
+        let commit = Some(voted.max(vote(&c, OTHER, &second).await));
+        for table in [TABLE, OTHER] {
+            c.ask(table, 1, Decide { id: first.once.id, txn: first.txn, commit }).await.unwrap();
+        }
+        c.ask(TABLE, id, take).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn with_a_vote_missing_it_aborts_and_the_late_prepare_is_refused() {
     let c = Cluster::start().await;
     let [first, late] = begin(&c).await;
