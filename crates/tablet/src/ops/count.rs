@@ -98,6 +98,8 @@ impl Serve for Count {
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Option<i64>, After)> {
         let span = Span::Key(self.key.clone());
         tablet.check_inside(std::iter::once(&span))?;
+        // A prepared `setval` may have been acknowledged.
+        tablet.await_writes(&span, |_, prepared| prepared)?;
         let version = ready(tablet.rows.get(&self.key, None, progress.fetched.as_ref())?)?;
         let mut known =
             tablet.counters.get_mut(&self.key).filter(|counter| counter.written == version.newest);
