@@ -67,6 +67,9 @@ impl Ring {
         self.extend(&mut roomy, GROUP_SIZE, |node, state| {
             state == NodeState::Up && !self.full.contains(&node)
         });
+        self.extend(&mut roomy, MIN_NODES + usize::from(self.full.contains(&owner)), |node, state| {
+            state.is_live() && !self.full.contains(&node)
+        });
         if self.has_room(&roomy) { self.filled(roomy) } else { usual }
     }
 

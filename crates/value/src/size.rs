@@ -61,7 +61,10 @@ impl Value {
                 fields.iter().zip(types).fold(1, sum).saturating_mul(2)
             }
             (Value::Array(items), _) => {
-                items.iter().map(|item| (item, ty.element().unwrap_or(ty))).fold(0, sum)
+                let element = ty.element().unwrap_or(ty);
+                // Quoting a row escapes its escapes, so that each level of nesting doubles them.
+                let growth = if matches!(element, Type::Record(_) | Type::Array(_)) { 2 } else { 1 };
+                items.iter().map(|item| (item, element)).fold(0, sum).saturating_mul(growth)
             }
             _ => size_of::<Value>(),
         }
