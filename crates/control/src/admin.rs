@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use lg_mux::Lane;
 use lg_shard::coding::PARITY;
-use lg_types::NodeId;
 use lg_types::cluster::{
     ClusterMap, Control, ControlUnavailable, Loss, LossKind, NodePlan, NodeState, TabletInfo, TabletReport,
     Wish,
 };
+use lg_types::{NodeId, list};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::plane::ASK_TIMEOUT;
@@ -154,6 +154,20 @@ impl Plane {
                 }
                 _ => sleep(LOOK_AGAIN).await,
             }
+        }
+    }
+
+    /// Whether the map that control would go on from without its lost voters is sure to name all that was written.
+    /// Fails if only nodes that are away can settle that.
+    pub async fn has_sure_copy(&self) -> Result<bool, AdminError> {
+        let found = self.voter.find_copy(self.voter.copy.latest()).await;
+        match found.awaited() {
+            [] => Ok(found.is_sure()),
+            away => Err(AdminError::Refused(format!(
+                "nodes {} are away, and may have the only copies of the cluster's latest map. \
+                 Start them, with an empty directory if the disk is gone",
+                list(away)
+            ))),
         }
     }
 

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use lg_types::cluster::{ClusterMap, Era, NodeInfo, TabletInfo};
-use lg_types::{ClusterId, Key, NodeId, TableId};
+use lg_types::{ClusterId, Epoch, Key, NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::history::History;
+use crate::history::{History, LEAP};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Delta {
@@ -28,9 +28,22 @@ pub enum Edit {
     DropTable(TableId),
     Voters(Vec<NodeId>),
     Cluster(ClusterId),
+    /// Replaces everything, the history too. Its delta has no other edit, and begins an era.
+    Map(Arc<ClusterMap>),
 }
 
 impl Delta {
+    /// Goes on from `copy` in place of version `base`. Stores may hold logs of the epochs that came next in the history
+    /// that is given up, and their shards must not mix with new ones. So epochs leap as versions do.
+    pub fn going_on_from(copy: &ClusterMap, base: u64, era: Era) -> Delta {
+        let mut map = copy.clone();
+        for tablet in copy.tablets() {
+            let epoch = Epoch(tablet.epoch.0 + LEAP);
+            Edit::Tablet(Arc::new(TabletInfo { epoch, move_to: None, ..TabletInfo::clone(tablet) })).apply(&mut map);
+        }
+        Delta { base, edits: vec![Edit::Map(Arc::new(map))], era: Some(era) }
+    }
+
     /// The version that it leads to.
     pub fn version(&self) -> u64 {
         self.era.map_or(self.base + u64::from(!self.edits.is_empty()), |era| era.after + 1)
@@ -39,21 +52,28 @@ impl Delta {
     /// What [`Delta::apply`] does to a map's history.
     pub fn extend(&self, history: &mut History) {
         if history.version == self.base {
+            if let [Edit::Map(map)] = &self.edits[..] {
+                *history = History::of(map);
+            }
             self.era.into_iter().for_each(|era| history.begin(era));
             history.version = self.version();
         }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Arc<NodeInfo>> {
-        self.edits.iter().filter_map(|edit| if let Edit::Node(node) = edit { Some(node) } else { None })
+        self.edits.iter().flat_map(|edit| match edit {
+            Edit::Node(node) => vec![node],
+            Edit::Map(map) => map.nodes.values().collect(),
+            _ => Vec::new(),
+        })
     }
 
     /// Returns whether `map` changed.
     pub fn apply(&self, map: &mut ClusterMap) -> bool {
         let applies = map.version == self.base && self.version() > self.base;
         if applies {
-            self.edits.iter().for_each(|edit| edit.apply(map));
             let mut history = History::of(map);
+            self.edits.iter().for_each(|edit| edit.apply(map));
             self.extend(&mut history);
             (map.version, map.eras) = (history.version, history.eras);
         }
@@ -87,6 +107,7 @@ impl Edit {
             }
             Edit::Voters(voters) => map.voters.clone_from(voters),
             Edit::Cluster(cluster) => map.cluster = Some(*cluster),
+            Edit::Map(whole) => map.clone_from(whole),
         }
     }
 }

@@ -108,6 +108,14 @@ impl Feed {
         self.map.borrow().version
     }
 
+    /// The cached map, and the deltas that led to it from `version`, if they are all still kept.
+    pub fn since(&self, version: u64) -> (Arc<ClusterMap>, Option<Vec<Arc<Delta>>>) {
+        let (recent, map) = (self.recent.lock(), self.map());
+        let deltas: Vec<_> = recent.deltas.iter().filter(|delta| delta.base >= version).cloned().collect();
+        let are_all = deltas.first().map_or(map.version <= version, |first| first.base == version);
+        (map, are_all.then_some(deltas))
+    }
+
     pub fn seen(&self) -> Mark {
         *self.seen.lock()
     }
@@ -258,9 +266,7 @@ impl Feed {
         if !History::of(&self.map()).includes(have) {
             return Update::Deltas(Vec::new());
         }
-        let have = have.version;
-        let missing: Vec<_> = self.recent.lock().deltas.iter().filter(|d| d.base >= have).cloned().collect();
-        if missing.first().map_or(self.version() <= have, |first| first.base == have) {
+        if let (_, Some(missing)) = self.since(have.version) {
             return Update::Deltas(missing);
         }
         let mut encoded = self.encoded.lock().await;

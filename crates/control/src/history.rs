@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// A node that was away for more cold starts than this is not checked.
 const ERAS_KEPT: usize = 64;
 /// Once an operator has given up some changes, versions go on from a multiple of this.
-const LEAP: u64 = 1 << 32;
+pub const LEAP: u64 = 1 << 32;
 
 /// Names one map, of all that any history may have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_mux::Net;
 use lg_shard::Disk;
+use lg_shard::disk::read_if_present;
 use lg_types::cluster::ClusterMap;
 use lg_types::{BootId, ClusterId, TableId, TabletId};
 use serde::{Deserialize, Serialize};
@@ -76,15 +77,6 @@ impl Identity {
         tracing::info!("this node belongs to cluster {cluster}");
         self.net.set_cluster(cluster);
         self.cluster.get_or_init(|| cluster);
-    }
-}
-
-/// A file with a bad sector counts as missing too. What could be read of it would pass for an older file.
-pub async fn read_if_present(disk: &dyn Disk, file: &str) -> io::Result<Bytes> {
-    match lg_shard::disk::salvage(disk, file).await {
-        Ok(found) if found.unreadable.is_empty() => Ok(found.data),
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => Ok(Bytes::new()),
     }
 }
 
@@ -151,6 +143,7 @@ impl Marks {
                 Edit::Cluster(cluster) => self.add(Some(*cluster), None, None),
                 Edit::Node(node) => self.add(None, Some(node.boot), None),
                 Edit::Tablet(tablet) => self.add(None, None, Some(tablet.table)),
+                Edit::Map(map) => self.0.extend(Marks::of(map).0),
                 Edit::DropTable(_) | Edit::Voters(_) => {}
             }
         }

@@ -10,6 +10,7 @@
 //! | `identity`, `join` | every node | Which cluster its disk belongs to, and joining that one |
 //! | `admin` | every node | Draining and removing nodes, and giving up what is lost |
 //! | `feed` | every node | The cached map, and passing changes on |
+//! | `copy` | every node | Its saved copy of the map, and finding the latest of all |
 //! | `history` | every node | Whether a map descends from the last one that it saw |
 //! | `witness`, `lateness` | every node | Watching three neighbours |
 //! | `report` | every node | Telling the leader of its tablets |
@@ -20,6 +21,7 @@
 //! | `planner`, `placement` | the leader | The rules of the map |
 
 mod admin;
+mod copy;
 mod delta;
 mod feed;
 mod history;

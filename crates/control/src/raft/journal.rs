@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use lg_shard::disk::frames::{frame, unframe};
+use lg_shard::disk::read_if_present;
 use lg_shard::{Disk, SCRUB_REST};
 use lg_types::Meters;
 use openraft::type_config::alias::{EntryOf, SnapshotMetaOf};
@@ -23,7 +25,6 @@ use super::{Addresses, LogId, Types, Vote};
 use crate::Exit;
 use crate::delta::encode;
 use crate::history::Mark;
-use crate::identity::read_if_present;
 
 const FILE: &str = "control/journal";
 const COPY: &str = "control/journal.copy";
@@ -342,26 +343,11 @@ pub fn replays(records: &[&[u8]], tail: &[u8]) -> bool {
     Saved::parse(&[&file, tail].concat()).is_ok()
 }
 
-fn frame(file: &mut Vec<u8>, payload: &[u8]) {
-    file.extend((payload.len() as u32).to_le_bytes());
-    file.extend(crc32fast::hash(payload).to_le_bytes());
-    file.extend(payload);
-}
-
 /// How far a file can be read.
 fn sound_bytes(file: &[u8]) -> usize {
     let mut rest = file;
     while unframe(&mut rest).is_some() {}
     file.len() - rest.len()
-}
-
-fn unframe<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let (len, rest) = file.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-    // A run of zeros would otherwise pass as an empty record.
-    let intact = !payload.is_empty() && crc32fast::hash(payload) == u32::from_le_bytes(*checksum);
-    intact.then(|| *file = rest).map(|()| payload)
 }
 
 #[cfg(test)]

@@ -33,6 +33,7 @@ pub use self::cold_start::lost_voters_obstacle;
 pub use self::journal::replays;
 use self::journal::{Journal, Record};
 pub use self::storage::Machine;
+use crate::copy::MapCopy;
 use crate::delta::Delta;
 use crate::feed::Feed;
 use crate::history::Mark;
@@ -69,6 +70,7 @@ pub struct Voter {
     feed: Arc<Feed>,
     journal: Journal,
     pub machine: Machine,
+    pub copy: Arc<MapCopy>,
     pub shards: OnceLock<Shards>,
     seeds: Addresses,
     address: String,
@@ -88,8 +90,10 @@ impl Voter {
         config: &Config,
         fatal: watch::Sender<Option<Exit>>,
     ) -> io::Result<Arc<Voter>> {
+        let copy = MapCopy::open(host.clone(), net.clone(), feed.clone(), disk.clone()).await?;
         let journal = Journal::open(disk, fatal).await?;
-        feed.recall(journal.read(|saved| saved.seen));
+        let (seen, copied) = (journal.read(|saved| saved.seen), Mark::of(&copy.latest()));
+        feed.recall(if copied.version > seen.version { copied } else { seen });
         let machine = Machine::open(host.clone(), journal.clone(), feed.clone())?;
         let voter = Arc::new(Voter {
             host,
@@ -97,6 +101,7 @@ impl Voter {
             feed,
             journal,
             machine,
+            copy,
             shards: OnceLock::new(),
             seeds: config.seeds.clone(),
             address: config.peer_addr.clone(),
@@ -115,7 +120,13 @@ impl Voter {
     }
 
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(biased; self.remember_maps(), self.campaign_when_due(), self.journal.scrub_forever(&self.host.meters));
+        tokio::join!(
+            biased;
+            self.copy.keep_current(),
+            self.remember_maps(),
+            self.campaign_when_due(),
+            self.journal.scrub_forever(&self.host.meters)
+        );
     }
 
     pub fn shutdown(&self) {

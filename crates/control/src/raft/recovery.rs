@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lg_mux::Lane;
+use lg_types::cluster::ClusterMap;
 use lg_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::account::Account;
 use super::cold_start::{self, Accounts, Decision, lost_voters_obstacle};
 use super::{Floor, Voter, members};
+use crate::copy::Found;
 use crate::identity::Marks;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -60,6 +62,8 @@ pub struct Progress {
     obstacle: Option<String>,
     refusal: Option<String>,
     lost_voters: Vec<NodeId>,
+    /// The voters, if this node has been elected and has then found a later map than theirs.
+    outdated: Vec<NodeId>,
     /// The highest version known of a history that an operator has given up.
     abandoned: Option<u64>,
 }
@@ -83,6 +87,17 @@ impl Voter {
         self.recovery.lock().abandoned
     }
 
+    pub fn note_outdated(&self, voters: Vec<NodeId>) {
+        self.recovery.lock().outdated = voters;
+    }
+
+    /// The latest map that descends from `own`, among the copies of all nodes.
+    pub async fn find_copy(&self, own: Arc<ClusterMap>) -> Found {
+        let mut found = self.copy.search(own, self.contacts()).await;
+        found.give_up_on(&self.recovery.lock().verdicts.given_up);
+        found
+    }
+
     /// Once a leader answers, the map says who is lost.
     pub fn end_recovery(&self) {
         *self.recovery.lock() = Progress::default();
@@ -97,14 +112,14 @@ impl Voter {
     }
 
     pub(super) fn lost_voters(&self, LostVoters { accept }: LostVoters) -> Vec<NodeId> {
-        let mut progress = self.recovery.lock();
-        // A voter that has kept running waits for nothing, and may yet be the one to lead.
-        progress.abandoned = progress.abandoned.max(accept.then(|| self.feed.seen().version));
-        if accept && !progress.lost_voters.is_empty() {
-            progress.verdicts.accepts_loss = true;
-            progress.lost_voters.clear();
+        let (known, mut progress) = (self.feed.seen().version.max(self.machine.map().version), self.recovery.lock());
+        if accept {
+            // A voter that has kept running waits for nothing, and may yet be the one to lead.
+            progress.abandoned = progress.abandoned.max(Some(known));
+            progress.verdicts.accepts_loss |= !progress.lost_voters.is_empty();
+            (progress.lost_voters, progress.outdated) = Default::default();
         }
-        progress.lost_voters.clone()
+        [&progress.lost_voters[..], &progress.outdated].concat()
     }
 
     pub(super) fn answer_poll(&self, from: NodeId, Poll { address, cluster, given_up }: Poll) -> Account {

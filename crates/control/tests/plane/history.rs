@@ -1,9 +1,11 @@
 //! Nothing that an earlier run saw or drew is forgotten by a later one.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use lg_shard::Disk;
 use lg_shard::disk::Image;
-use lg_types::cluster::{Control, NodeState};
-use lg_types::{NodeId, TableId};
+use lg_types::cluster::{Command, Control, LogRef, NodeState, TabletInfo};
+use lg_types::{Key, NodeId, TableId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ids, ms};
@@ -54,7 +56,7 @@ async fn former_voters_do_not_revive_the_map_of_their_time() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_an_operator_goes_back_behind_a_map_that_a_node_has_seen() {
+async fn voters_with_old_disks_wait_for_an_operator_and_then_go_on_from_the_latest_copy() {
     let mut cluster = roll_back_the_voters().await;
     for node in (1..=8).rev() {
         cluster.boot(node).await;
@@ -64,9 +66,70 @@ async fn only_an_operator_goes_back_behind_a_map_that_a_node_has_seen() {
     assert_eq!(cluster.plane(8).lost_voters().await, ids(&[1, 2, 3, 4, 5]));
     cluster.plane(8).resume_without_lost_voters().await;
     cluster.settle().await;
-    assert!(!cluster.map().tables.contains_key(&TABLE));
+    assert!(cluster.map().tables.contains_key(&TABLE));
     cluster.restart_all(|_| ()).await;
     cluster.settle().await;
+}
+
+/// The power fails the moment that a tablet has opened its log. Returns that log, once `old` have their earlier disks back.
+async fn open_and_roll_back(cluster: &mut Cluster, old: impl Iterator<Item = u16>) -> LogRef {
+    sleep(ms(1000)).await;
+    let images: Vec<_> = old.map(|node| (node, cluster.disks[&node].image())).collect();
+    cluster.owners_are_stuck.store(true, Relaxed);
+    cluster.plane(1).propose(Command::CreateTable { table: TABLE, seen: u64::MAX }).await.unwrap();
+    // Every node has just saved the map, and would not again for a while.
+    sleep(ms(50)).await;
+    let map = cluster.map();
+    let TabletInfo { id: tablet, epoch, .. } = **map.tablet_at(TABLE, &Key::default()).unwrap();
+    let members = map.nodes.values().rev().take(8).map(|node| node.member()).collect();
+    let log = LogRef { epoch, members };
+    cluster.plane(1).propose(Command::Open { table: TABLE, tablet, log: log.clone() }).await.unwrap();
+    cluster.nodes().into_iter().for_each(|node| cluster.kill(node));
+    images.into_iter().for_each(|(node, image)| cluster.disks[&node].restore(image));
+    log
+}
+
+async fn expect_to_go_on_from(cluster: &Cluster, log: LogRef) {
+    cluster.until("a map", |map| map.version > 0).await;
+    let tablet = cluster.map().tablet_at(TABLE, &Key::default()).cloned().expect("the table");
+    assert!(tablet.epoch.0 > log.epoch.0 + 1000, "the lost history may have used epoch {}", tablet.epoch);
+    assert_eq!(tablet.log, Some(log));
+    cluster.owners_are_stuck.store(false, Relaxed);
+    cluster.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_has_opened_is_found_although_no_voter_or_seed_knows_of_it() {
+    let mut cluster = Cluster::start(14).await;
+    let log = open_and_roll_back(&mut cluster, 1..=6).await;
+    for node in 1..=14 {
+        cluster.boot(node).await;
+    }
+    sleep(ms(20_000)).await;
+    assert_eq!(cluster.map().version, 0);
+    assert_eq!(cluster.plane(1).lost_voters().await, ids(&[1, 2, 3, 4, 5]));
+    cluster.plane(1).resume_without_lost_voters().await;
+    expect_to_go_on_from(&cluster, log).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_map_is_given_up_while_the_nodes_that_may_have_a_later_one_are_away() {
+    let mut cluster = Cluster::start(14).await;
+    let log = open_and_roll_back(&mut cluster, 1..=6).await;
+    (1..=3).for_each(|node| cluster.wipe(node));
+    for node in 1..=6 {
+        cluster.boot(node).await;
+    }
+    sleep(ms(20_000)).await;
+    let refusal = format!("{:?}", cluster.plane(1).has_sure_copy().await);
+    assert!(refusal.contains("nodes 7, 8, 9, 10, 11, 12, 13, 14 are away"), "{refusal}");
+    cluster.plane(1).resume_without_lost_voters().await;
+    sleep(ms(20_000)).await;
+    assert_eq!(cluster.map().version, 0);
+    for node in 7..=14 {
+        cluster.boot(node).await;
+    }
+    expect_to_go_on_from(&cluster, log).await;
 }
 
 #[tokio::test(start_paused = true)]

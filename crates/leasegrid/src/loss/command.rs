@@ -96,11 +96,16 @@ impl Assessment {
         if self.lost_voters.is_empty() {
             say(format!("These cannot be read:\n  - {}", self.lines.join("\n  - ")))?;
         } else {
+            let others = match self.is_map_doubtful {
+                false => "The latest copy that other nodes have can take their place, which loses no write.",
+                true => {
+                    "Six or more nodes have no copy, so the latest that is left may lack the map's last changes.\n\
+                     Any table can then lose its latest writes, and may not be named. A backup is safer."
+                }
+            };
             say(format!(
-                "Voters {} have lost their copies of the cluster's map, and the other copies may lack its last changes.\n\
-                 Any table that was created, truncated or rewritten in those changes then loses all its rows.\n\
-                 Other tables can lose their latest writes, and are not named. A backup is safer.\n\
-                 Once control goes on from those, this command can say which rows are lost.",
+                "Voters {} have lost their copies of the cluster's map.\n{others}\n\
+                 Once control goes on, this command can say whether rows were lost with those disks.",
                 list(&self.lost_voters)
             ))?;
         }

@@ -30,6 +30,8 @@ const MAX_LINES_AT_RISK: usize = 20;
 pub struct Assessment {
     /// Control waits, because more than two of its voters have lost their copies of the map.
     pub lost_voters: Vec<NodeId>,
+    /// The other nodes' copies of the map are too few to be sure that it names all that was written.
+    pub is_map_doubtful: bool,
     /// Nodes that are away, and whose disks may have what is missing.
     pub awaited: Vec<NodeId>,
     /// One for each range of keys, in words.
@@ -77,8 +79,10 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         if found.losses.is_empty() {
             found.add_missing(site).await?;
         }
+    } else {
+        found.is_map_doubtful = !plane.has_sure_copy().await?;
     }
-    let shown = format!("{:?}", (&found.lost_voters, &found.awaited, &found.lines));
+    let shown = format!("{:?}", (&found.lost_voters, found.is_map_doubtful, &found.awaited, &found.lines));
     found.code = hex::encode(&ring::digest::digest(&ring::digest::SHA256, shown.as_bytes()).as_ref()[..4]);
     Ok(found)
 }

@@ -6,6 +6,8 @@
 //! Bytes that the device cannot read give `InvalidData`, and a disk that is full, also by a quota, `StorageFull`.
 //! A want of file descriptors says nothing about the disk, so the asynchronous methods wait for it to end.
 
+mod chronicle;
+pub mod frames;
 mod memory;
 mod real;
 mod salvage;
@@ -15,9 +17,10 @@ use std::ops::Range;
 use std::pin::Pin;
 
 use bytes::Bytes;
+pub use chronicle::Chronicle;
 pub use memory::{Image, MemoryDisk};
 pub use real::RealDisk;
-pub use salvage::{Salvaged, salvage};
+pub use salvage::{Salvaged, read_if_present, salvage};
 use tokio::time::{Instant, sleep_until};
 
 /// The unit of [`Disk::overwrite`].

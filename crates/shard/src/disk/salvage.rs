@@ -61,3 +61,12 @@ async fn probe(disk: &dyn Disk) -> io::Result<()> {
     disk.remove(PROBE).await?;
     read.map(drop)
 }
+
+/// A file with a bad sector counts as missing too. What could be read of it would pass for an older file.
+pub async fn read_if_present(disk: &dyn Disk, file: &str) -> io::Result<Bytes> {
+    match salvage(disk, file).await {
+        Ok(found) if found.unreadable.is_empty() => Ok(found.data),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(Bytes::new()),
+    }
+}

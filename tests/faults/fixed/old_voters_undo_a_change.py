@@ -1,8 +1,7 @@
-"""Three voters come back with old disks, and no other node had saved the map's last change. The cluster goes on
-without it: the table that it made has no rows and fails every statement, while `status` is healthy. `accept-loss` names it.
+"""Control's files on every node go back to before a table was made, just after that was acknowledged. The cluster must not
+go on without the table: `status` asks for `accept-loss`, which brings it back with its row.
 
-Nodes save a change within moments, so every node's copy is put back here, as if all had lost power before.
-In the control none is."""
+In the control nothing is put back."""
 
 import asyncio
 import os
@@ -10,6 +9,7 @@ import shutil
 import sys
 
 from lib import ask, cluster, verdict
+from loss import accept_loss, is_asked_for
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -26,8 +26,10 @@ async def main():
             if not CONTROL:
                 shutil.copytree(f"{c.root}/old-{i}", f"{c.dir(i)}/control", dirs_exist_ok=True)
             c.start(i)
-        problems, got = c.wait_healthy(30), await ask(c, 1, "TABLE late", 10)
-        return verdict("the row, or a problem in status", (got, problems), got == [["1"]] or problems)
+        if await is_asked_for(c, 1):
+            print(accept_loss(c, 1))
+        got = c.wait_healthy(60), await ask(c, 1, "TABLE late")
+        return verdict("no problem in status, and the row", got, got == (None, [["1"]]))
 
 
 sys.exit(asyncio.run(main()))

@@ -1,31 +1,17 @@
 """Two voters go down, rows are added to tables that exist already, and the other three voters then lose their copies of
-the map. `accept-loss` goes on from the two old copies and says that nothing is lost, and `status` is healthy. But
-tablets whose logs were reopened meanwhile are back at their old logs, and their acknowledged rows are gone.
+the map. Tablets have reopened their logs meanwhile, which the two old copies do not show. `accept-loss` must keep every row.
 
 In the control the two voters stay up, so their maps are not old."""
 
 import asyncio
 import os
-import re
 import shutil
 import sys
 
-from cluster import cli
 from lib import ask, cluster, verdict
+from loss import accept_loss
 
 TABLES = [f"t{n}" for n in range(16)]
-
-
-def accept_loss(c):
-    """All that it says, when each of its questions is answered with yes."""
-    said, confirm = "", []
-    for _ in range(5):
-        status, out = cli("accept-loss", "--dir", c.dir(16), *confirm, timeout=40)
-        said += out
-        if status == 0:
-            break
-        confirm = [word for code in re.findall(r"--confirm (\w+)", out) for word in ("--confirm", code)]
-    return said
 
 
 def voters(c):
@@ -54,12 +40,11 @@ async def main():
             if "accept-loss" in str(c.status(16)["problems"]):
                 break
             await asyncio.sleep(0.5)
-        print(said := accept_loss(c))
-        unnamed = [name for name in TABLES if f'"{name}"' not in said]
-        got = await asyncio.gather(*(ask(c, 16, f"SELECT count(*) FROM {name}", 15) for name in unnamed))
-        short = {name: rows for name, rows in zip(unnamed, got, strict=True) if rows != [["2"]]}
+        print(accept_loss(c, 16))
+        got = await asyncio.gather(*(ask(c, 16, f"SELECT count(*) FROM {name}", 15) for name in TABLES))
+        short = {name: rows for name, rows in zip(TABLES, got, strict=True) if rows != [["2"]]}
         print("problems:", c.status(16)["problems"])
-        return verdict("2 rows in each table that was not named", short, not short)
+        return verdict("2 rows in each table", short, not short)
 
 
 sys.exit(asyncio.run(main()))

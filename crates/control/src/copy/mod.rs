@@ -1,0 +1,185 @@
+//! Every node's saved copy of the map, which outlives the loss of more voters than Raft allows for.
+//!
+//! Only the map says which log holds a tablet's state. So no log is used until six nodes have saved a map that
+//! names it, and the latest copy leads to every acknowledged write, unless six are missing. `search` finds that copy.
+
+mod search;
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lg_mux::{Lane, Net};
+use lg_shard::Disk;
+use lg_shard::disk::Chronicle;
+use lg_types::cluster::{ClusterMap, Command, LogRef};
+use lg_types::{Host, NodeId, Patience};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+pub use self::search::Found;
+use crate::delta::{Delta, encode};
+use crate::feed::Feed;
+use crate::history::{History, Mark};
+use crate::protocol::calls;
+use crate::{GROUP_SIZE, MIN_NODES};
+
+/// Described in `docs/formats/control.md`.
+const FILE: Chronicle = Chronicle::new("copies/map", 1);
+/// A busy map would otherwise cost every node an fsync for each change.
+const SAVE_EVERY: Duration = Duration::from_millis(200);
+const AFTER_FAILURE: Duration = Duration::from_secs(1);
+const ASK_AGAIN: Duration = Duration::from_millis(20);
+/// A node that has not got the map by then is asked again.
+const LONGEST_SAVE: Duration = Duration::from_secs(30);
+
+calls! {
+    0x250 Save => Saving,
+}
+
+/// Asks a node to save this map, or a later one, at once.
+#[derive(Serialize, Deserialize)]
+pub struct Save(Mark);
+
+#[derive(Serialize, Deserialize)]
+pub enum Saving {
+    Done,
+    DiskFull,
+}
+
+struct State {
+    map: Arc<ClusterMap>,
+    is_disk_full: bool,
+}
+
+pub struct MapCopy {
+    host: Arc<Host>,
+    net: Net,
+    feed: Arc<Feed>,
+    disk: Arc<dyn Disk>,
+    saved: watch::Sender<State>,
+    is_wanted: Notify,
+    patience: Patience<1000>,
+}
+
+impl MapCopy {
+    pub async fn open(
+        host: Arc<Host>,
+        net: Net,
+        feed: Arc<Feed>,
+        disk: Arc<dyn Disk>,
+    ) -> io::Result<Arc<MapCopy>> {
+        let frames = FILE.read(&*disk).await?;
+        let map = Arc::new(host.blocking(move || replay(&frames)).await.map_err(io::Error::other)?);
+        let (saved, (is_wanted, patience)) =
+            (watch::Sender::new(State { map, is_disk_full: false }), Default::default());
+        let copy = Arc::new(MapCopy { host, net, feed, disk, saved, is_wanted, patience });
+        let this = copy.clone();
+        copy.net.serve(move |from, Save(mark), responder| {
+            let this = this.clone();
+            tokio::spawn(timeout(LONGEST_SAVE, async move { responder.reply(&this.save(from, mark).await) }));
+        });
+        copy.serve_searches();
+        Ok(copy)
+    }
+
+    /// The latest map that this node has had, in this run or an earlier one.
+    pub fn latest(&self) -> Arc<ClusterMap> {
+        Some(self.feed.map()).filter(|map| map.version > 0).unwrap_or_else(|| self.saved.borrow().map.clone())
+    }
+
+    pub async fn keep_current(&self) {
+        let (mut maps, mut file) = (self.feed.watch(), FILE);
+        while maps.wait_for(|map| map.version > 0).await.is_ok() {
+            match self.write(&mut file).await {
+                Ok(map) => {
+                    let version = map.version;
+                    self.saved.send_replace(State { map, is_disk_full: false });
+                    let _ = timeout(SAVE_EVERY, self.is_wanted.notified()).await;
+                    let _ = maps.wait_for(|map| map.version > version).await;
+                }
+                // Any other failure is left to the journals.
+                Err(error) => {
+                    self.saved.send_modify(|state| state.is_disk_full = error.kind() == ErrorKind::StorageFull);
+                    sleep(AFTER_FAILURE).await;
+                }
+            }
+        }
+    }
+
+    async fn write(&self, file: &mut Chronicle) -> io::Result<Arc<ClusterMap>> {
+        let version = self.saved.borrow().map.version;
+        let (map, deltas) = self.feed.since(version);
+        if let Some(deltas) = deltas.filter(|_| file.takes_changes()) {
+            file.append(&*self.disk, &Vec::from_iter(deltas.iter().map(encode))).await?;
+        } else {
+            let whole = map.clone();
+            file.replace(&*self.disk, &self.host.blocking(move || encode(&*whole)).await).await?;
+        }
+        Ok(map)
+    }
+
+    async fn save(&self, asker: NodeId, mark: Mark) -> Saving {
+        self.feed.reach([asker; 2], mark.version).await;
+        let mut saved = self.saved.subscribe();
+        loop {
+            match &*saved.borrow_and_update() {
+                state if History::of(&state.map).includes(mark) => return Saving::Done,
+                state if state.is_disk_full => return Saving::DiskFull,
+                _ => self.is_wanted.notify_one(),
+            }
+            let _ = saved.changed().await;
+        }
+    }
+
+    /// Returns once six nodes have saved what came of `command`, if it puts logs in the map and they are still to be used.
+    pub async fn secure(&self, command: &Command) {
+        let (table, logs) = match command {
+            Command::Open { table, tablet, log } => (table, vec![(*tablet, log)]),
+            Command::Recut { table, new, .. } => (table, new.iter().map(|heir| (heir.id, &heir.log)).collect()),
+            _ => return,
+        };
+        let (map, Some((_, log))) = (self.feed.map(), logs.first()) else { return };
+        while !self.is_saved_around(log, &map).await {
+            let now = self.feed.map();
+            let mut tablets = now.tables.get(table).into_iter().flat_map(|tablets| tablets.values());
+            if !tablets.any(|info| logs.iter().any(|(id, log)| (info.id, info.epoch) == (*id, log.epoch))) {
+                return;
+            }
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    /// The log's own stores come first, since their copies are lost only with the log.
+    async fn is_saved_around(&self, log: &LogRef, map: &ClusterMap) -> bool {
+        let (now, members) = (self.feed.map(), Vec::from_iter(log.members.iter().map(|member| member.node)));
+        let others = now.nodes.keys().filter(|node| !members.contains(node));
+        let nodes = members.iter().chain(others).filter(|node| now.state(**node).is_live()).take(GROUP_SIZE);
+        let ask = |node: &NodeId| self.net.call(*node, Lane::Commit, &Save(Mark::of(map)));
+        let (mut answers, mut done, mut full) = (FuturesUnordered::from_iter(nodes.map(ask)), 0, 0);
+        let count = async {
+            while done < MIN_NODES
+                && let Some(answer) = answers.next().await
+            {
+                done += usize::from(matches!(answer, Ok(Saving::Done)));
+                full += usize::from(matches!(answer, Ok(Saving::DiskFull)));
+            }
+        };
+        self.patience.wait(count).await;
+        // Only an open tablet can be dropped, which is what makes room.
+        done + full >= MIN_NODES
+    }
+}
+
+fn replay(frames: &[Bytes]) -> postcard::Result<ClusterMap> {
+    let Some((whole, deltas)) = frames.split_first() else { return Ok(ClusterMap::default()) };
+    let mut map = postcard::from_bytes(whole)?;
+    for delta in deltas {
+        postcard::from_bytes::<Delta>(delta)?.apply(&mut map);
+    }
+    Ok(map)
+}

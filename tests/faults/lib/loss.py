@@ -1,0 +1,27 @@
+"""Running `accept-loss` as an operator would."""
+
+import asyncio
+import re
+
+from cluster import Cluster, cli
+
+
+def accept_loss(c: Cluster, node: int) -> str:
+    """All that it says, when each of its questions is answered with yes."""
+    said, confirm = "", []
+    for _ in range(8):
+        status, out = cli("accept-loss", "--dir", c.dir(node), *confirm)
+        said += out
+        if status == 0:
+            break
+        confirm = [word for code in re.findall(r"--confirm (\w+)", out) for word in ("--confirm", code)]
+    return said
+
+
+async def is_asked_for(c: Cluster, node: int) -> bool:
+    """Whether `status` comes to name `accept-loss` before it is healthy."""
+    while not (status := c.status(node))["healthy"]:
+        if "accept-loss" in str(status["problems"]):
+            return True
+        await asyncio.sleep(0.5)
+    return False
