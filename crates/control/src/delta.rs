@@ -39,7 +39,8 @@ impl Delta {
         let mut map = copy.clone();
         for tablet in copy.tablets() {
             let epoch = Epoch(tablet.epoch.0 + LEAP);
-            Edit::Tablet(Arc::new(TabletInfo { epoch, move_to: None, ..TabletInfo::clone(tablet) })).apply(&mut map);
+            Edit::Tablet(Arc::new(TabletInfo { epoch, move_to: None, ..TabletInfo::clone(tablet) }))
+                .apply(&mut map);
         }
         Delta { base, edits: vec![Edit::Map(Arc::new(map))], era: Some(era) }
     }

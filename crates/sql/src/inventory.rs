@@ -1,12 +1,20 @@
-//! Storage that the catalog names and the map lacks, as happens when control goes on from an old map.
+//! What `accept-loss` needs of the catalog: storage that it names and the map lacks, and writing a lost one anew.
 
 use std::sync::Arc;
 
-use lg_catalog::Catalog;
+use lg_catalog::{Catalog, Sequence};
+use lg_txn::{Locking, Reading, Table};
 use lg_types::cluster::ControlUnavailable;
-use lg_types::{Result, TableId, error};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
+use lg_value::Row;
 
+use crate::ADMIN;
 use crate::server::Node;
+use crate::spare::{self, Definitions};
+use crate::store::{self, Section};
+
+/// Takes the catalog past the versions, and so the oids, of any changes that its spare copy has missed.
+const VERSION_LEAP: u64 = 1 << 16;
 
 pub struct Inventory(pub(crate) Arc<Node>);
 
@@ -16,7 +24,75 @@ pub struct Storage {
     pub is_index: bool,
 }
 
+/// The latest spare copy of the catalog's definitions.
+pub struct SpareCatalog {
+    rows: Definitions,
+    catalog: Catalog,
+}
+
+impl SpareCatalog {
+    pub fn storage(&self) -> Vec<Storage> {
+        storage(&self.catalog)
+    }
+}
+
 impl Inventory {
+    pub async fn spare_catalog(&self) -> Result<Option<SpareCatalog>> {
+        let Some(rows) = self.0.spare.latest().await? else { return Ok(None) };
+        let decode =
+            move || Ok(SpareCatalog { catalog: store::decode(&Vec::from_iter(rows.clone()))?, rows });
+        self.0.host.blocking(decode).await.map(Some)
+    }
+
+    /// Writes a catalog that has given up rows anew. Returns what is left for an operator to do.
+    pub async fn restore_catalog(
+        &self,
+        SpareCatalog { mut rows, catalog }: SpareCatalog,
+    ) -> Result<Vec<String>> {
+        let (mut txn, mut tasks) = (self.0.gateway.session(ADMIN), Vec::new());
+        let everything = vec![Span::Range(KeyRange::default())];
+        txn.lock(store::TABLE, everything, Locking::without_rows(Mode::Exclusive)).await?;
+        if txn.confirm_layout(store::INTACT).await.is_ok() {
+            return Ok(tasks);
+        }
+        let mut left = txn.scan(store::TABLE, store::below(Section::Commits), Reading::default()).await?;
+        let left = Definitions::from_iter(left.all().await?);
+        for sequence in catalog.sequences.values() {
+            let spent = spent_counter(sequence);
+            if left.contains_key(&spent[0].0) {
+                rows.extend(
+                    spent.into_iter().filter_map(|(key, _)| left.get(&key).map(|row| (key, row.clone()))),
+                );
+            } else {
+                rows.extend(spent);
+                tasks.push(format!(
+                    "sequence {:?} has lost its position, and gives no value until `setval`",
+                    sequence.name
+                ));
+            }
+        }
+        for table in catalog.tables.values() {
+            let confirmed = txn.confirm_layout(Table::new(table.id, table.version)).await;
+            if confirmed.is_err_and(|error| error.state == SqlState::STALE_PLAN) {
+                tasks.push(format!(
+                    "table {:?} was being changed just then, and can only be dropped",
+                    table.name
+                ));
+            }
+        }
+        let version = catalog.version.max(store::version_of(&left)?) + VERSION_LEAP;
+        rows.extend([
+            store::header("version", version as i64),
+            store::restore_row(self.0.host.clock.now().0 as i64),
+        ]);
+        spare::changes(&left, rows)
+            .into_iter()
+            .try_for_each(|(key, row)| txn.write(store::TABLE.id, key, row))?;
+        txn.set_layout(store::TABLE.id, store::layout());
+        txn.commit().await?;
+        Ok(tasks)
+    }
+
     pub async fn missing(&self) -> Result<Vec<Storage>> {
         let Node { store, control, .. } = &*self.0;
         let mut missing = storage(&*store.refresh().await?);
@@ -32,6 +108,16 @@ impl Inventory {
         }
         Ok(missing)
     }
+}
+
+/// The rows of a counter that has given out its last value. From any other place it might give one again.
+fn spent_counter(sequence: &Sequence) -> [(Key, Row); 2] {
+    let last = if sequence.increment > 0 { sequence.max } else { sequence.min };
+    let next = last.checked_add(sequence.increment).unwrap_or(last);
+    [
+        store::numbered_row(Section::Counters, sequence.counter, next),
+        store::setting_row(sequence.counter, last, true),
+    ]
 }
 
 fn storage(catalog: &Catalog) -> Vec<Storage> {

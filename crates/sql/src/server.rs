@@ -8,6 +8,7 @@ use std::time::Duration;
 use lg_catalog::DATABASE;
 use lg_mux::Net;
 use lg_query::Engine;
+use lg_shard::Disk;
 use lg_threads::crowd::Home;
 use lg_txn::Gateway;
 use lg_types::cluster::Control;
@@ -27,6 +28,7 @@ use crate::inventory::Inventory;
 use crate::last_run::LastRun;
 use crate::session::Session;
 use crate::settings::Settings;
+use crate::spare::Spare;
 use crate::store::Store;
 
 /// Sessions on one node. A superuser may use the spare ones beyond that.
@@ -53,6 +55,7 @@ pub struct Config {
     pub control: Arc<dyn Control>,
     pub gateway: Arc<Gateway>,
     pub engine: Arc<Engine>,
+    pub disk: Arc<dyn Disk>,
     pub listener: TcpListener,
     pub home: Home,
     /// The password of [`ADMIN`], which can log in even while the catalog cannot be read.
@@ -68,6 +71,7 @@ pub struct Node {
     pub gateway: Arc<Gateway>,
     pub engine: Arc<Engine>,
     pub store: Arc<Store>,
+    pub spare: Arc<Spare>,
     pub sessions: Sessions,
     /// For sessions and logins together.
     max_sockets: usize,
@@ -86,8 +90,9 @@ pub struct Server {
 
 /// Serves SQL on the current runtime.
 pub fn start(config: Config) -> Server {
-    let Config { host, net, control, gateway, engine, listener, home, admin_password, tls } = config;
+    let Config { host, net, control, gateway, engine, disk, listener, home, admin_password, tls } = config;
     let (store, (sessions, admin_verifier, logins)) = (Store::start(gateway.clone()), Default::default());
+    let spare = Spare::start(gateway.clone(), control.clone(), net.clone(), disk);
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile)
         .current
         .map_or(usize::MAX, |limit| limit as usize);
@@ -99,6 +104,7 @@ pub fn start(config: Config) -> Server {
         gateway,
         engine,
         store,
+        spare,
         sessions,
         max_sockets,
         last_run: LastRun::just_ended(),

@@ -24,10 +24,14 @@ use tokio::time::Instant;
 use crate::ADMIN;
 use crate::resolve::{Format1, upgrade_format_2};
 use crate::run::Hints;
+use crate::spare::Definitions;
 use crate::statement::Plans;
 use crate::trust::Trust;
 
 pub const TABLE: lg_txn::Table = lg_txn::Table { id: TableId::CATALOG, version: None };
+
+/// The same, for reads that must fail once `accept-loss` has given up some of its rows, until it is written anew.
+pub const INTACT: lg_txn::Table = lg_txn::Table { version: Some(1), ..TABLE };
 
 const FORMAT: i64 = 3;
 const RECHECK: Duration = Duration::from_secs(1);
@@ -55,7 +59,7 @@ pub enum Section {
 pub const DEFINITION: usize = 2;
 pub const NUMBER: usize = 3;
 
-fn layout() -> Layout {
+pub fn layout() -> Layout {
     let columns =
         [Type::Int2, Type::Text, Type::Bytea, Type::Int8].map(|ty| Column { ty, missing: Value::Null });
     Layout { version: 1, columns: columns.into(), key: vec![0, 1], require_lease: false }
@@ -82,7 +86,7 @@ pub fn restore_row(time: i64) -> (Key, Row) {
     row(Section::Commits, "restored", Value::Null, Value::Int(time))
 }
 
-fn header(name: &str, number: i64) -> (Key, Row) {
+pub fn header(name: &str, number: i64) -> (Key, Row) {
     row(Section::Header, name, Value::Null, Value::Int(number))
 }
 
@@ -92,6 +96,38 @@ pub fn number_in(row: Option<&Row>) -> Result<Option<i64>> {
 
 fn version_in(row: Option<&Row>) -> Result<u64> {
     Ok(number_in(row)?.unwrap_or(0) as u64)
+}
+
+pub fn version_of(rows: &Definitions) -> Result<u64> {
+    version_in(rows.get(&header("version", 0).0))
+}
+
+/// The keys of the sections before this one.
+pub fn below(section: Section) -> Vec<Span> {
+    let end = Some(key::encode([&Value::Int(section as i64)]));
+    vec![Span::Range(KeyRange { start: Key::default(), end })]
+}
+
+/// Zero in a new cluster. A lost catalog must not pass for that, or its first change would delete every table's rows.
+pub async fn read_version(txn: &mut lg_txn::Session) -> Result<u64> {
+    let (key, _) = header("version", 0);
+    if let Some(row) = txn.get(TABLE, key.clone()).await? {
+        return version_in(Some(&row));
+    }
+    match txn.get(lg_txn::Table::new(TABLE.id, Layout::FORFEITED), key.clone()).await {
+        // It may have been written anew since the first read.
+        Err(error) if error.state == lg_types::SqlState::STALE_PLAN => {
+            version_in(txn.get(TABLE, key).await?.as_ref())
+        }
+        Err(error) => Err(error),
+        Ok(_) => {
+            Err(error!(SYSTEM_ERROR, "the catalog was lost, and `leasegrid accept-loss` has yet to finish"))
+        }
+    }
+}
+
+pub async fn read_definitions(txn: &mut lg_txn::Session) -> Result<Vec<(Key, Row)>> {
+    txn.scan(INTACT, below(Section::Counters), Reading::default()).await?.all().await
 }
 
 /// One version of the catalog, and the plans made from it.
@@ -157,15 +193,8 @@ impl Store {
         let mut checked = self.checked.lock().await;
         if checked.is_none_or(|began| began <= asked) {
             let (began, moment, mut txn) = (Instant::now(), self.trust.now(), self.gateway.session(ADMIN));
-            if version_in(txn.get(TABLE, header("version", 0).0).await?.as_ref())?
-                != self.known().catalog.version
-            {
-                let definitions = KeyRange {
-                    start: Key::default(),
-                    end: Some(key::encode([&Value::Int(Section::Counters as i64)])),
-                };
-                let rows =
-                    txn.scan(TABLE, vec![Span::Range(definitions)], Reading::default()).await?.all().await?;
+            if read_version(&mut txn).await? != self.known().catalog.version {
+                let rows = read_definitions(&mut txn).await?;
                 let catalog = Arc::new(self.gateway.host.blocking(move || decode(&rows)).await?);
                 self.known.store(Arc::new(Known { catalog, plans: Plans::default() }));
             }
@@ -307,7 +336,7 @@ fn empty() -> Catalog {
     Catalog { roles: [(ADMIN.into(), Arc::new(admin))].into(), ..Catalog::default() }
 }
 
-fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
+pub fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
     fn add<T: DeserializeOwned>(all: &mut BTreeMap<String, Arc<T>>, name: &str, bytes: &[u8]) -> Result<()> {
         let definition = postcard::from_bytes(bytes)
             .map_err(|_| error!(DATA_CORRUPTED, "the definition of \"{name}\" is damaged"))?;

@@ -104,7 +104,8 @@ impl MapCopy {
                 }
                 // Any other failure is left to the journals.
                 Err(error) => {
-                    self.saved.send_modify(|state| state.is_disk_full = error.kind() == ErrorKind::StorageFull);
+                    self.saved
+                        .send_modify(|state| state.is_disk_full = error.kind() == ErrorKind::StorageFull);
                     sleep(AFTER_FAILURE).await;
                 }
             }
@@ -140,7 +141,9 @@ impl MapCopy {
     pub async fn secure(&self, command: &Command) {
         let (table, logs) = match command {
             Command::Open { table, tablet, log } => (table, vec![(*tablet, log)]),
-            Command::Recut { table, new, .. } => (table, new.iter().map(|heir| (heir.id, &heir.log)).collect()),
+            Command::Recut { table, new, .. } => {
+                (table, new.iter().map(|heir| (heir.id, &heir.log)).collect())
+            }
             _ => return,
         };
         let (map, Some((_, log))) = (self.feed.map(), logs.first()) else { return };

@@ -80,7 +80,8 @@ impl MapCopy {
             for node in map.nodes.values().filter(|node| !node.state.is_written_off()) {
                 // A later map may have it at another address.
                 if answers.get(&node.id).is_none_or(Option::is_none) && unasked.insert(node.id) {
-                    let is_known = contacts.contains(&node.id) || self.feed.map().nodes.contains_key(&node.id);
+                    let is_known =
+                        contacts.contains(&node.id) || self.feed.map().nodes.contains_key(&node.id);
                     if !is_known {
                         self.net.set_address(node.id, &node.peer_addr);
                     }
@@ -89,7 +90,8 @@ impl MapCopy {
             let asking = std::mem::take(&mut unasked).into_iter().map(|node| self.history_of(node));
             answers.extend(futures::stream::iter(asking).buffered(ASKED_AT_ONCE).collect::<Vec<_>>().await);
             let copies = answers.iter().filter_map(|(node, history)| Some((*node, history.as_ref()?)));
-            let later = copies.filter(|(_, copy)| copy.version > map.version && copy.includes(Mark::of(&own)));
+            let later =
+                copies.filter(|(_, copy)| copy.version > map.version && copy.includes(Mark::of(&own)));
             let Some((node, _)) = later.max_by_key(|(_, copy)| copy.version) else { break };
             match self.copy_of(node).await.filter(|copy| copy.version > map.version) {
                 Some(copy) => map = Arc::new(copy),
@@ -99,7 +101,8 @@ impl MapCopy {
         }
         let live = || map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
         let away = live().filter(|node| answers[node].is_none()).collect();
-        let blank = live().filter(|node| answers[node].as_ref().is_some_and(|copy| copy.version == 0)).count();
+        let blank =
+            live().filter(|node| answers[node].as_ref().is_some_and(|copy| copy.version == 0)).count();
         Found { map, away, blank }
     }
 

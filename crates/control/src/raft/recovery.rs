@@ -112,7 +112,8 @@ impl Voter {
     }
 
     pub(super) fn lost_voters(&self, LostVoters { accept }: LostVoters) -> Vec<NodeId> {
-        let (known, mut progress) = (self.feed.seen().version.max(self.machine.map().version), self.recovery.lock());
+        let (known, mut progress) =
+            (self.feed.seen().version.max(self.machine.map().version), self.recovery.lock());
         if accept {
             // A voter that has kept running waits for nothing, and may yet be the one to lead.
             progress.abandoned = progress.abandoned.max(Some(known));

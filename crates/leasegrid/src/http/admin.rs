@@ -50,15 +50,15 @@ async fn accept(
     _: Admin,
     deadline: Extension<Deadline>,
     Path((action, code)): Path<(String, String)>,
-) -> Result<(), Refusal> {
+) -> Result<Json<Vec<String>>, Refusal> {
     // Rewriting what is left may take hours, and ends by itself once nothing moves.
     deadline.lift();
     let result = match action.as_str() {
-        "write-off" => loss::write_off(&site, &code).await,
+        "write-off" => loss::write_off(&site, &code).await.map(|()| Vec::new()),
         "forfeit" => loss::forfeit(&site, &code).await,
         _ => return Err(no_such_action()),
     };
-    explain(&site, result).await
+    explain(&site, result.map(Json)).await
 }
 
 fn no_such_action() -> Refusal {

@@ -54,8 +54,10 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
         }
         found = now;
     }
-    act("forfeit", &found)?;
+    // A node of an earlier release answers with nothing.
+    let tasks: Vec<String> = serde_json::from_str(&act("forfeit", &found)?).unwrap_or_default();
     say(format!("Given up:\n  - {}", found.lines.join("\n  - ")))?;
+    tasks.iter().try_for_each(|task| say(format!("Note: {task}.")))?;
     crate::block_on(async {
         let mut client = Client::connect_to_cluster(&contact.sql_url()?).await?;
         for (name, quoted) in tables_of(&mut client, &found.relations).await? {
@@ -117,7 +119,7 @@ impl Assessment {
             ))?;
         } else if self.is_catalog_lost {
             say(
-                "No table can be read without the catalog. Bring back one of the disks, or restore a backup into a new cluster.",
+                "No table can be read without the catalog, and no node has a spare copy. Bring back one of the disks, or restore a backup into a new cluster.",
             )?;
             return Ok(ExitCode::FAILURE);
         }

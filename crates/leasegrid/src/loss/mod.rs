@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lg_control::{AdminError, MIN_NODES};
+use lg_sql::SpareCatalog;
 use lg_types::cluster::{Command, Control, ControlUnavailable, Loss, LossKind, NodeState};
 use lg_types::{NodeId, TableId, list};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,7 @@ pub struct Assessment {
     pub lines: Vec<String>,
     /// Tables and indexes that have a loss, or have had one and are not yet in use again.
     pub relations: BTreeSet<String>,
+    /// It has lost rows, and no node that is up has a spare copy.
     pub is_catalog_lost: bool,
     /// Stands for all of this.
     pub code: String,
@@ -49,6 +51,9 @@ pub struct Assessment {
     /// Storage that was made after the map that control has gone on from.
     #[serde(skip)]
     missing: Vec<TableId>,
+    /// What the catalog is to be written anew from.
+    #[serde(skip)]
+    spare: Option<SpareCatalog>,
 }
 
 pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
@@ -56,20 +61,24 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
     found.lost_voters = plane.lost_voters().await;
     if found.lost_voters.is_empty() {
         found.losses = plane.losses().await?;
-        found.is_catalog_lost =
-            found.losses.iter().any(|loss| loss.table == TableId::CATALOG && !loss.ranges.is_empty());
-        let names = match found.is_catalog_lost {
-            true => Names::default(),
-            false => Names::read(site).await.map_err(|error| AdminError::Refused(format!("{error:#}")))?,
+        let has_lost_rows = |loss: &&Loss| loss.kind == LossKind::Forfeited || !loss.ranges.is_empty();
+        let names = if found.losses.iter().filter(has_lost_rows).any(|loss| loss.table == TableId::CATALOG) {
+            found.spare = site.inventory.spare_catalog().await.map_err(refused)?;
+            found.is_catalog_lost = found.spare.is_none();
+            Names::from_storage(found.spare.iter().flat_map(SpareCatalog::storage).collect())
+        } else {
+            Names::read(site).await.map_err(refused)?
         };
         let map = plane.map();
         found.awaited = BTreeSet::from_iter(found.losses.iter().flat_map(|loss| loss.awaited(&map)))
             .into_iter()
             .collect();
         found.lines = names.describe(&found.losses);
-        let changed =
-            found.losses.iter().filter(|loss| loss.kind == LossKind::Forfeited || !loss.ranges.is_empty());
-        for table in changed.map(|loss| loss.table) {
+        if found.spare.is_some() {
+            found.lines.extend(names.describe_spare(&map));
+        }
+        let changed = found.losses.iter().filter(has_lost_rows).map(|loss| loss.table);
+        for table in changed.filter(|table| *table != TableId::CATALOG) {
             match names.of(table) {
                 Some(name) => found.relations.insert(name.into()),
                 None => found.unnamed.insert(table),
@@ -85,6 +94,10 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
     let shown = format!("{:?}", (&found.lost_voters, found.is_map_doubtful, &found.awaited, &found.lines));
     found.code = hex::encode(&ring::digest::digest(&ring::digest::SHA256, shown.as_bytes()).as_ref()[..4]);
     Ok(found)
+}
+
+fn refused(error: impl std::fmt::Display) -> AdminError {
+    AdminError::Refused(format!("{error:#}"))
 }
 
 impl Assessment {
@@ -122,8 +135,8 @@ pub async fn write_off(site: &Site, code: &str) -> Result<(), AdminError> {
     plane.write_off(found.awaited).await
 }
 
-/// Returns once every tablet has given up what the assessment showed.
-pub async fn forfeit(site: &Site, code: &str) -> Result<(), AdminError> {
+/// Returns once every tablet has given up what the assessment showed, with what is left for the operator to do.
+pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError> {
     let (plane, found) = (&site.node.plane, assess_as_agreed(site, code).await?);
     if found.is_catalog_lost {
         return Err(AdminError::Refused(
@@ -153,6 +166,10 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<(), AdminError> {
             progressed = Instant::now();
         }
     }
+    let tasks = match found.spare {
+        Some(spare) => site.inventory.restore_catalog(spare).await.map_err(refused)?,
+        None => Vec::new(),
+    };
     // It has no layout, so statements fail until the command has rebuilt the table's indexes.
     for table in found.missing {
         let create = Command::CreateTable { table, seen: plane.map().version };
@@ -162,7 +179,7 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<(), AdminError> {
         let failed = |error| AdminError::Refused(format!("storage that no table uses is left: {error:#}"));
         sweep(site, &found.unnamed).await.map_err(failed)?;
     }
-    Ok(())
+    Ok(tasks)
 }
 
 /// Only a change to the catalog can tell abandoned storage from that of a transaction under way, and each deletes it.

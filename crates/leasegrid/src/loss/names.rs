@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lg_types::cluster::{Control, Loss, LossKind};
+use lg_types::cluster::{ClusterMap, Control, Loss, LossKind};
 use lg_types::{Key, KeyRange, TableId};
 use lg_value::key::{decode, display};
 
@@ -41,6 +41,11 @@ impl Names {
             .context("the names of the tables cannot be read")
     }
 
+    pub fn from_storage(all: Vec<lg_sql::Storage>) -> Names {
+        let entry = |own: lg_sql::Storage| (own.id, (if own.is_index { "index" } else { "table" }, own.name));
+        Names(all.into_iter().map(entry).collect())
+    }
+
     pub fn of(&self, table: TableId) -> Option<&str> {
         self.0.get(&table).filter(|_| table != TableId::CATALOG).map(|(_, name)| name.as_str())
     }
@@ -67,6 +72,15 @@ impl Names {
             }
         }
         lines
+    }
+
+    /// What it costs to go on from the spare copy of the catalog that these names are from.
+    pub fn describe_spare(&self, map: &ClusterMap) -> impl Iterator<Item = String> {
+        let restored = "the catalog's definitions and roles come back from a spare copy, \
+            but not the positions of its sequences or the fates of transaction ids";
+        let unnamed = map.tables.keys().filter(|id| **id != TableId::CATALOG && !self.0.contains_key(id));
+        let unnamed = unnamed.map(|id| format!("storage {id}: all keys, since no table of that copy has it"));
+        [restored.to_owned()].into_iter().chain(unnamed)
     }
 }
 

@@ -80,7 +80,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
     tracing::info!("node {} starts: Leasegrid {}, boot {}", host.node, env!("CARGO_PKG_VERSION"), host.boot);
     let net = Net::listen_with(config.id, peer_listener, &credentials, config.quick_retransmits);
     let disk = RealDisk::open(&config.dir)?;
-    let node = Arc::new(lg_node::Node::start(host, net, disk, config.services).await?);
+    let node = Arc::new(lg_node::Node::start(host, net, disk.clone(), config.services).await?);
     let plane = &node.plane;
     let control: Arc<dyn Control> = plane.clone();
     let queries =
@@ -94,6 +94,7 @@ async fn serve(config: Config, host: Arc<Host>, home: Home) -> Result<ExitCode> 
         control,
         gateway: node.gateway.clone(),
         engine: engine.clone(),
+        disk,
         listener: sql_listener,
         home,
         admin_password: secrets.password.clone(),

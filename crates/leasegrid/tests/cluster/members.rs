@@ -337,7 +337,7 @@ fn lose_shards(cluster: &Cluster, of_catalog: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_reopened_table_keeps_its_definition_and_a_lost_catalog_is_never_given_up() {
+async fn a_reopened_table_keeps_its_definition_and_a_lost_catalog_is_given_up_only_for_a_spare_copy() {
     let cluster = Cluster::start();
     let script = r#"CREATE TABLE "Gate ""A""" (id int PRIMARY KEY); INSERT INTO "Gate ""A""" VALUES (7);
         ALTER TABLE "Gate ""A""" SET (require_lease = true)"#;
@@ -351,6 +351,10 @@ async fn a_reopened_table_keeps_its_definition_and_a_lost_catalog_is_never_given
     let unleased = client.batch_execute(r#"INSERT INTO "Gate ""A""" VALUES (7)"#).await.unwrap_err();
     assert!(unleased.as_db_error().unwrap().message().contains("lease"), "{unleased:?}");
 
+    cluster.kill_all();
+    let spare = |node| cluster.node_dir(node).join("copies/catalog");
+    let aside = |node| cluster.node_dir(node).join("aside");
+    members(&cluster).for_each(|node| std::fs::rename(spare(node), aside(node)).unwrap());
     lose_shards(&cluster, true);
     let refusal = cluster.run("accept-loss", &[]);
     let shown = said(&refusal);
@@ -358,6 +362,11 @@ async fn a_reopened_table_keeps_its_definition_and_a_lost_catalog_is_never_given
         !refusal.status.success() && shown.contains("- the catalog: ") && !shown.contains("--confirm"),
         "{shown}"
     );
+
+    std::fs::rename(aside(3), spare(3)).unwrap();
+    assert!(accept_loss(&cluster).contains("spare copy"));
+    let client = cluster.connect(1).await;
+    assert_eq!(count(&client, r#"SELECT count(*) FROM "Gate ""A""""#).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -30,7 +30,9 @@ impl Chronicle {
         let Some(found) = unframe(&mut rest) else { return Ok(Vec::new()) };
         let found: u32 = postcard::from_bytes(found).map_err(io::Error::other)?;
         if found != *version {
-            return Err(io::Error::other(format!("{name} has format version {found}; this build reads {version}")));
+            return Err(io::Error::other(format!(
+                "{name} has format version {found}; this build reads {version}"
+            )));
         }
         Ok(std::iter::from_fn(|| unframe(&mut rest)).map(|payload| file.slice_ref(payload)).collect())
     }

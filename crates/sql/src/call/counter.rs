@@ -89,7 +89,7 @@ async fn lease_rows(apart: &mut lg_txn::Session, sequence: &Sequence) -> Result<
     let (keys, exclusive) =
         ([row(sequence, 0).0, setting_key(sequence)], Locking::new(Mode::Exclusive, Wait::Forever));
     let found =
-        apart.lock(store::TABLE, keys.iter().cloned().map(Span::Key).collect(), exclusive).await?.rows;
+        apart.lock(store::INTACT, keys.iter().cloned().map(Span::Key).collect(), exclusive).await?.rows;
     Ok(keys.map(|key| found.iter().find(|(own, _)| *own == key).map(|(_, row)| row.clone())))
 }
 

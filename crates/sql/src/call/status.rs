@@ -66,6 +66,11 @@ impl Session {
                 Err(error) => return Err(error),
             }
         };
+        if status == "aborted" {
+            // Its row may have been lost with the catalog.
+            self.node.store.initialize().await?;
+            self.node.gateway.session(&self.role).get(store::INTACT, key(given.0)).await?;
+        }
         // A backup has no records of commits.
         let restore =
             self.node.gateway.session(&self.role).get(store::TABLE, store::restore_row(0).0).await?;

@@ -75,10 +75,13 @@ fn with_rights_of(pinned: &Catalog, latest: &Catalog) -> Catalog {
 
 impl Node {
     pub fn serve_announcements(&self) {
-        let store = self.store.clone();
+        let (store, spare) = (self.store.clone(), self.spare.clone());
         self.net.serve(move |_, Changed, responder| {
-            let store = store.clone();
-            tokio::spawn(async move { store.refresh_if_loaded().await.map(|()| responder.reply(&())) });
+            let (store, spare) = (store.clone(), spare.clone());
+            tokio::spawn(async move {
+                let (refreshed, ()) = tokio::join!(store.refresh_if_loaded(), spare.note_change());
+                refreshed.map(|()| responder.reply(&()))
+            });
         });
     }
 
@@ -92,9 +95,10 @@ impl Node {
         // An eighth more allows for clocks that run at different rates.
         let deadline = began + if must_reach_all { TRUST + TRUST / 8 } else { ANNOUNCE_TIMEOUT };
         let calls = join_all(others.map(|node| self.net.call(node.id, Lane::Commit, &Changed)));
-        let (answers, own) = tokio::join!(
+        let (answers, own, ()) = tokio::join!(
             timeout_at(deadline, calls),
-            timeout_at(began + CHECK_TIMEOUT, self.store.refresh())
+            timeout_at(began + CHECK_TIMEOUT, self.store.refresh()),
+            self.spare.note_change()
         );
         if must_reach_all
             && !(matches!(own, Ok(Ok(_))) && answers.is_ok_and(|all| all.iter().all(Result::is_ok)))
