@@ -334,7 +334,8 @@ impl Control for Plane {
     }
 
     async fn propose(&self, command: Command) -> Result<(), ControlUnavailable> {
-        self.ask(Request::Command(command)).await.map(drop)
+        self.ask(Request::Command(command.clone())).await?;
+        self.voter.copy.secure(&command).await
     }
 
     fn report(&self, tablets: Reports) {

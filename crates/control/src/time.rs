@@ -2,10 +2,11 @@
 //!
 //! It starts at the date when the cluster is founded, and from then on counts only the time that the cluster
 //! runs. No date is read again. A node takes it along with its first map, carries it on by its monotonic clock
-//! for a moment, and then compares it with its neighbours'. Voters save it for a cold start.
+//! for a moment, and then compares it with its neighbours'. Every node saves it for a cold start.
 //!
 //! Tokens and versions are ordered by tablets' ceilings, whatever happens here.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,7 +78,7 @@ pub struct Timekeeper {
 
 impl Timekeeper {
     pub async fn start(host: Arc<Host>, net: Net, disk: Arc<dyn Disk>) -> Arc<Timekeeper> {
-        // Other voters have it too, so a file that is missing or damaged costs nothing.
+        // Other nodes have it too, so a file that is missing or damaged costs nothing.
         let saved = disk.read(FILE, 0, usize::MAX).await.ok().and_then(|file| decode(&file));
         let keeper = Arc::new(Timekeeper { host, net, disk, saved: Mutex::new(saved) });
         let this = keeper.clone();
@@ -96,10 +97,10 @@ impl Timekeeper {
         self.has_time()
     }
 
-    /// Returns once a new leader has the time. At a cold start nobody has it, and the voters' disks decide.
-    pub async fn recall(&self, voters: impl Fn() -> Vec<NodeId>) {
+    /// Returns once a new leader has the time. At a cold start nobody has it, and the disks of `nodes` decide.
+    pub async fn recall(&self, nodes: impl Fn() -> BTreeSet<NodeId>) {
         while !self.has_time() {
-            let samples = self.ask(voters(), 2 * PATIENCE).await;
+            let samples = self.ask(nodes(), 2 * PATIENCE).await;
             let readings = || samples.iter().map(|sample| &sample.reading);
             self.adopt(&samples);
             match vouched(readings().map(|reading| reading.date)) {
@@ -122,7 +123,7 @@ impl Timekeeper {
 
     pub async fn run(self: Arc<Self>, feed: Arc<Feed>) {
         let _ = feed.watch().wait_for(|map| map.version > 0).await;
-        tokio::join!(biased; self.keep_pace(&feed), self.keep_saved(&feed));
+        tokio::join!(biased; self.keep_pace(&feed), self.keep_saved());
     }
 
     fn has_time(&self) -> bool {
@@ -162,11 +163,10 @@ impl Timekeeper {
         }
     }
 
-    async fn keep_saved(&self, feed: &Feed) {
+    async fn keep_saved(&self) {
         loop {
             let now = self.host.clock.now();
-            let is_due = *self.saved.lock() < Some(now.plus(SAVED_LEAD / 2));
-            if is_due && feed.map().voters.contains(&self.host.node) {
+            if *self.saved.lock() < Some(now.plus(SAVED_LEAD / 2)) {
                 // A disk that is full or has failed is reported by the journals.
                 let _ = self.save(now.plus(SAVED_LEAD)).await;
             }

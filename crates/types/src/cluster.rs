@@ -245,7 +245,7 @@ pub trait Control: Send + Sync + 'static {
     async fn refresh(&self) -> Result<(), ControlUnavailable>;
 
     /// Returns once the cached map shows what came of `command`, so the caller reads its fate there.
-    /// Sending a command twice is harmless.
+    /// Sending a command twice is harmless. No log that it names may be used before this has succeeded.
     async fn propose(&self, command: Command) -> Result<(), ControlUnavailable>;
 
     /// Replaces this node's account of the tablets it owns. Called a few times a second.

@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use lg_mux::{Lane, Net};
 use lg_shard::Disk;
 use lg_shard::disk::Chronicle;
-use lg_types::cluster::{ClusterMap, Command, LogRef};
+use lg_types::cluster::{ClusterMap, Command, ControlUnavailable, LogRef};
 use lg_types::{Host, NodeId, Patience};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -33,7 +33,6 @@ const FILE: Chronicle = Chronicle::new("copies/map", 1);
 /// A busy map would otherwise cost every node an fsync for each change.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
-const ASK_AGAIN: Duration = Duration::from_millis(20);
 /// A node that has not got the map by then is asked again.
 const LONGEST_SAVE: Duration = Duration::from_secs(30);
 
@@ -137,32 +136,33 @@ impl MapCopy {
         }
     }
 
-    /// Returns once six nodes have saved what came of `command`, if it puts logs in the map and they are still to be used.
-    pub async fn secure(&self, command: &Command) {
+    /// If `command` has put logs in the cached map, succeeds once six nodes have saved that, or none is to be used.
+    pub async fn secure(&self, command: &Command) -> Result<(), ControlUnavailable> {
         let (table, logs) = match command {
             Command::Open { table, tablet, log } => (table, vec![(*tablet, log)]),
             Command::Recut { table, new, .. } => {
                 (table, new.iter().map(|heir| (heir.id, &heir.log)).collect())
             }
-            _ => return,
+            _ => return Ok(()),
         };
-        let (map, Some((_, log))) = (self.feed.map(), logs.first()) else { return };
-        while !self.is_saved_around(log, &map).await {
-            let now = self.feed.map();
-            let mut tablets = now.tables.get(table).into_iter().flat_map(|tablets| tablets.values());
-            if !tablets.any(|info| logs.iter().any(|(id, log)| (info.id, info.epoch) == (*id, log.epoch))) {
-                return;
-            }
-            sleep(ASK_AGAIN).await;
+        let Some((_, log)) = logs.first() else { return Ok(()) };
+        if self.is_saved_around(log).await {
+            return Ok(());
+        }
+        let map = self.feed.map();
+        let mut tablets = map.tables.get(table).into_iter().flat_map(|tablets| tablets.values());
+        match tablets.any(|info| logs.iter().any(|(id, log)| (info.id, info.epoch) == (*id, log.epoch))) {
+            true => Err(ControlUnavailable),
+            false => Ok(()),
         }
     }
 
     /// The log's own stores come first, since their copies are lost only with the log.
-    async fn is_saved_around(&self, log: &LogRef, map: &ClusterMap) -> bool {
-        let (now, members) = (self.feed.map(), Vec::from_iter(log.members.iter().map(|member| member.node)));
-        let others = now.nodes.keys().filter(|node| !members.contains(node));
-        let nodes = members.iter().chain(others).filter(|node| now.state(**node).is_live()).take(GROUP_SIZE);
-        let ask = |node: &NodeId| self.net.call(*node, Lane::Commit, &Save(Mark::of(map)));
+    async fn is_saved_around(&self, log: &LogRef) -> bool {
+        let (map, members) = (self.feed.map(), Vec::from_iter(log.members.iter().map(|member| member.node)));
+        let others = map.nodes.keys().filter(|node| !members.contains(node));
+        let nodes = members.iter().chain(others).filter(|node| map.state(**node).is_live()).take(GROUP_SIZE);
+        let ask = |node: &NodeId| self.net.call(*node, Lane::Commit, &Save(Mark::of(&map)));
         let (mut answers, mut done, mut full) = (FuturesUnordered::from_iter(nodes.map(ask)), 0, 0);
         let count = async {
             while done < MIN_NODES

@@ -7,6 +7,7 @@ mod balance;
 mod census;
 mod court;
 mod departure;
+mod era;
 mod health;
 #[cfg(test)]
 mod scale;
@@ -18,7 +19,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_mux::{Lane, Net, Responder};
-use lg_types::cluster::{ClusterMap, Era, Member, NodeInfo};
+use lg_types::cluster::{ClusterMap, Member, NodeInfo};
 use lg_types::{ClusterId, Host, NodeId};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -27,7 +28,6 @@ use tokio::sync::{Notify, mpsc};
 use crate::Config;
 use crate::delta::{Delta, Edit};
 use crate::feed::Feed;
-use crate::history;
 use crate::protocol::{Accuse, Answer, Ask, Outcome, Reign};
 use crate::raft::{Raft, Vote, Voter};
 
@@ -136,7 +136,11 @@ impl Leader {
         self.confirm().await;
         self.identify_cluster().await;
         let map = self.map_of_this_era().await;
-        self.feed.time.recall(|| self.raft.voter_ids().collect()).await;
+        // Voters that have lost the map have lost the time with it.
+        let others =
+            map.nodes.values().filter(|node| node.state.is_live() && self.voter.abandoned().is_some());
+        let others = Vec::from_iter(others.map(|node| node.id));
+        self.feed.time.recall(|| self.raft.voter_ids().chain(others.clone()).collect()).await;
         self.feed.install(&map);
         self.feed.learn(self.reign());
         self.feed.spread(self.reign(), Arc::new(Delta { base: map.version, ..Delta::default() }));
@@ -171,23 +175,6 @@ impl Leader {
             }
             let cluster = self.feed.identity.get().unwrap_or_else(|| ClusterId(self.host.random()));
             let delta = Delta { base: map.version, edits: vec![Edit::Cluster(cluster)], era: None };
-            if self.raft.client_write(Arc::new(delta)).await.is_err() {
-                tokio::time::sleep(term::RETRY).await;
-            }
-        }
-    }
-
-    /// Begins an era if this is a cold start, or an operator has given up the map's last changes.
-    async fn map_of_this_era(&self) -> ClusterMap {
-        let id = self.host.random();
-        loop {
-            let map = self.voter.machine.map();
-            let after = self.voter.abandoned().map_or(0, history::past).max(map.version);
-            let has_begun = map.eras.last().is_some_and(|era| era.id == id);
-            if has_begun || after == map.version && self.has_joined(&map) {
-                return map;
-            }
-            let delta = Delta { base: map.version, edits: Vec::new(), era: Some(Era { id, after }) };
             if self.raft.client_write(Arc::new(delta)).await.is_err() {
                 tokio::time::sleep(term::RETRY).await;
             }

@@ -43,8 +43,10 @@ impl Voter {
         self.is_complete(self.journal.read(|saved| saved.last())) && self.journal.stall() < STALLED_DISK
     }
 
+    /// A new leader falls silent while it saves its vote, so its first word does not cut short the time for that.
     pub(super) fn hear_leader(&self) {
-        *self.news.lock() = News::Heard(Instant::now());
+        let (mut news, now) = (self.news.lock(), Instant::now());
+        *news = News::Heard(if let News::Heard(until) = *news { until.max(now) } else { now });
     }
 
     /// An election takes three writes in a row, and another candidate must not start one meanwhile.
@@ -79,11 +81,11 @@ impl Voter {
                 .filter(|_| !raft.is_leader() && self.may_campaign());
             // A candidate saves its vote before it tells anybody.
             let one_turn = TURN + self.journal.slow_write().min(SLOWEST_RETRY / 4);
+            // A leader sends no beat while Raft waits for its disk, which is likely as slow as this one.
+            let silence = SILENCE + self.feed.allowance() + self.journal.slow_write().min(STALLED_DISK);
             let due = match (turn, *self.news.lock()) {
                 (None, _) => now + SILENCE,
-                (Some(turn), News::Heard(at)) => {
-                    at + SILENCE + self.feed.allowance() + one_turn * turn as u32
-                }
+                (Some(turn), News::Heard(at)) => at + silence + one_turn * turn as u32,
                 (Some(turn), News::Refused(at)) => at + AFTER_REFUSAL + one_turn * turn as u32,
             };
             if now < due {
