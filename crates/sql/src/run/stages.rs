@@ -54,6 +54,15 @@ impl Session {
     ) -> Result<Output> {
         self.txn.note_further_reads();
         let bookmark = self.bookmark();
+        if self.progress.was_outrun {
+            // Others may go on to lease all rows, and only a lone statement can run again if two such deadlock.
+            let is_alone = self.progress.alone;
+            for body in
+                Vec::from_iter(program.bodies().filter(|body| is_alone || matches!(body, Body::Insert(_))))
+            {
+                Box::pin(self.meet_table_locks(body)).await?;
+            }
+        }
         loop {
             if !program.sources.is_empty() && program.writes_rows() {
                 Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;

@@ -32,7 +32,7 @@ use crate::statement::{Bound, Kind, Planning, Purpose, Reliance, Statement};
 use crate::syntax::{Command, TransactionControl};
 use crate::watch::Watch;
 
-/// Each try follows a change to the catalog or the loss of an owner, so this many mean that something is wrong.
+/// Each try follows a conflict or the loss of an owner, so this many mean that something is wrong.
 pub const MAX_TRIES: usize = 10;
 
 /// Of named statements, and of portals and cursors.
@@ -76,6 +76,8 @@ pub struct Progress {
     /// Which of its rows broke a constraint, from 0.
     pub failed_row: Option<u64>,
     pub later: Later,
+    /// A change of definition has cost it its last try, so it keeps the next one out from the start.
+    pub was_outrun: bool,
     /// How many more runs of it follow in a pipeline, for which it takes values from sequences too.
     pub repeats: usize,
     /// How values were printed when it committed, which may have undone a `SET LOCAL`. Its rows may still be unsent.
@@ -387,9 +389,15 @@ impl Session {
             }
             (self.progress.wrote, self.progress.later) = (false, Later::Nothing);
             self.return_to(&bookmark);
+            self.progress.was_outrun = stale;
             if stale {
                 self.draw_afresh_for(&bound.statement);
                 watch.over(Box::pin(self.node.store.refresh())).await?;
+                // Waiting behind one change after another is no sign of trouble.
+                if matches!(&bound.statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog))
+                {
+                    tries -= 1;
+                }
             }
         }
     }
