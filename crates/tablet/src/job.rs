@@ -107,6 +107,8 @@ pub trait Serve: Send + 'static {
     type Answer: Send;
     /// Whether a failure ends its transaction's leases here.
     const ENDS_TXN: bool = false;
+    /// Whether it is its transaction's last request, which no notice about an earlier wait concerns.
+    const COMMITS: bool = false;
     /// Whether it can share the record of the same kind of job ahead of it in line.
     const RIDES: bool = false;
     /// Whether it keeps leases alive, and so goes ahead of a backlog.
@@ -153,6 +155,7 @@ pub struct Traits<'a> {
     pub txn: Option<TxnId>,
     pub key: Option<&'a Key>,
     pub saves: bool,
+    pub commits: bool,
     pub rides: bool,
     pub renews: bool,
 }
@@ -252,6 +255,7 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
             txn: self.op.txn(),
             key: self.op.key(),
             saves: self.op.once().is_some(),
+            commits: O::COMMITS,
             rides: O::RIDES,
             renews: O::RENEWS,
         }
@@ -305,8 +309,12 @@ impl Parked {
 
     /// Fails the jobs of `txn`, whatever they wait for. One that has yet to get in line would otherwise start it anew.
     pub fn fail(&mut self, txn: TxnId, error: impl Fn() -> Error) {
+        self.fail_unless(txn, |_| false, error);
+    }
+
+    pub fn fail_unless(&mut self, txn: TxnId, is_spared: impl Fn(Traits) -> bool, error: impl Fn() -> Error) {
         for (_, id) in self.of_txn.range((txn, 0)..=(txn, JobId::MAX)) {
-            if let Some(job) = self.jobs.get_mut(id) {
+            if let Some(job) = self.jobs.get_mut(id).filter(|job| !is_spared(job.op())) {
                 job.progress().failure = Some(error());
                 self.woken.push_back(*id);
             }

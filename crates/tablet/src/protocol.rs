@@ -324,7 +324,7 @@ pub struct LockFirst {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Unlock {
     pub txn: TxnId,
-    /// Only fail the queued requests.
+    /// Only fail the queued requests, other than a commit.
     pub keep_leases: bool,
 }
 
@@ -565,7 +565,7 @@ pub struct Release {
     pub due_since: Option<Timestamp>,
 }
 
-/// Makes `once.id` the lease's user. Its reads and writes then wait for the earlier user's admitted writes.
+/// Makes `once.id` the lease's user, once the earlier user's admitted commits are decided and visible here.
 /// It fails with `CONTENDED` if the present user's id is later.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Use {

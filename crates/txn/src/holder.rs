@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lg_mux::Lane;
-use lg_tablet::protocol::{KeepAlive, Reserve, TRANSACTION_TERM, Unlock, Wait};
+use lg_tablet::protocol::{KeepAlive, Request, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
 use tokio::task::JoinHandle;
@@ -157,15 +157,13 @@ impl Holder {
             return (!is_first).then_some(began);
         };
         let rest = leg.rest(range, false)?;
-        for tablet in self.gateway.control.map().tablets_in(leg.tablet.table, &rest) {
+        let (gateway, reserve) = (&self.gateway, Reserve { txn: self.id, range: rest.clone(), mode, began });
+        for tablet in gateway.control.map().tablets_in(leg.tablet.table, &rest) {
             self.visit(tablet);
+            // A notification would wait for others' large writes, and could then arrive after the transaction's end.
+            let request = Request::to(tablet, gateway.host.clock.now(), reserve.clone());
+            gateway.net.call_then(tablet.owner.node, Lane::Commit, &request, drop);
         }
-        self.gateway.tell(
-            leg.tablet.table,
-            &rest,
-            Lane::Commit,
-            &Reserve { txn: self.id, range: rest.clone(), mode, began },
-        );
         Some(began)
     }
 

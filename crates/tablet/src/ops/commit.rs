@@ -259,6 +259,7 @@ impl Outcome {
 impl Serve for Commit {
     type Answer = Timestamp;
     const ENDS_TXN: bool = true;
+    const COMMITS: bool = true;
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Timestamp, After)> {
         let only_confirms = self.writes.is_empty();
@@ -295,6 +296,7 @@ impl Serve for Commit {
 impl Serve for Prepare {
     type Answer = Vote;
     const ENDS_TXN: bool = true;
+    const COMMITS: bool = true;
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Vote, After)> {
         if tablet.ledger.retired {

@@ -91,7 +91,8 @@ impl Serve for Unlock {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
-        tablet.parked.fail(self.txn, || error!(QUERY_CANCELED, "the wait for a lease was cancelled"));
+        let cancelled = || error!(QUERY_CANCELED, "the wait for a lease was cancelled");
+        tablet.parked.fail_unless(self.txn, |op| self.keep_leases && op.commits, cancelled);
         if self.keep_leases {
             tablet.stop_waiting(self.txn);
         } else {

@@ -102,6 +102,22 @@ async fn a_takeover_waits_for_the_earlier_users_prepare() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_end_of_waits_spares_the_commit() {
+    let c = Cluster::start().await;
+    let (hold, txn) = (c.acquire(5).await.unwrap(), c.txn());
+    // The commit waits for this prepare, which is under the same lease.
+    let [mut first, _] = begin(&c).await;
+    first.writes.holds.push(hold.clone());
+    vote(&c, TABLE, &first).await;
+    let (saved, ()) = tokio::join!(c.ask(TABLE, 5, c.commit(txn, &hold, 5, 7)), async {
+        sleep(SECOND / 10).await;
+        c.ask(TABLE, 5, Unlock { txn, keep_leases: true }).await.unwrap();
+        c.ask(TABLE, 1, Decide { id: first.once.id, txn: first.txn, commit: None }).await.unwrap();
+    });
+    saved.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn with_a_vote_missing_it_aborts_and_the_late_prepare_is_refused() {
     let c = Cluster::start().await;
     let [first, late] = begin(&c).await;
