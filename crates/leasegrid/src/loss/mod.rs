@@ -25,6 +25,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(300);
 const PATIENCE: Duration = Duration::from_secs(300);
 const SWEEP_PATIENCE: Duration = Duration::from_secs(10);
 const CATALOG_PATIENCE: Duration = Duration::from_secs(30);
+const OWNER_PATIENCE: Duration = Duration::from_secs(20);
 const MAX_LINES_AT_RISK: usize = 20;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,6 +75,11 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
             .into_iter()
             .collect();
         found.lines = names.describe(&found.losses);
+        let undecided = timeout(OWNER_PATIENCE, site.node.tablets.rolled_back_with(&found.losses)).await;
+        let undecided = undecided.map_err(|_| refused("some tablets do not answer; see `status`"))?;
+        found.lines.extend(names.describe_undecided(&undecided));
+        // Such a transaction may be applied to an index and not to its table.
+        found.relations.extend(undecided.iter().filter_map(|(table, _)| Some(names.of(*table)?.into())));
         if found.spare.is_some() {
             found.lines.extend(names.describe_spare(&map));
         }

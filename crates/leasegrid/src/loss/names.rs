@@ -50,16 +50,36 @@ impl Names {
         self.0.get(&table).filter(|_| table != TableId::CATALOG).map(|(_, name)| name.as_str())
     }
 
+    /// Its kind, and what a line calls it.
+    fn title(&self, table: TableId) -> (&'static str, String) {
+        match self.0.get(&table) {
+            _ if table == TableId::CATALOG => ("catalog", "the catalog".into()),
+            Some((kind, name)) => (*kind, format!("{kind} {name:?}")),
+            None => ("storage", format!("storage {table}")),
+        }
+    }
+
+    pub fn describe_undecided(&self, writes: &[(TableId, KeyRange)]) -> Vec<String> {
+        let mut by_table = BTreeMap::<TableId, Vec<KeyRange>>::new();
+        writes.iter().for_each(|(table, range)| by_table.entry(*table).or_default().push(range.clone()));
+        let mut lines = Vec::new();
+        for (table, ranges) in by_table {
+            match self.title(table) {
+                ("index", name) => lines.push(format!("{name}: {ENTRIES}")),
+                (_, name) => lines.extend(KeyRange::union(ranges).iter().map(|range| {
+                    format!("{name}: a commit that was under way in a lost tablet too, at {}", keys(range))
+                })),
+            }
+        }
+        lines
+    }
+
     pub fn describe(&self, losses: &[Loss]) -> Vec<String> {
         let mut by_table = BTreeMap::<TableId, Vec<&Loss>>::new();
         losses.iter().for_each(|loss| by_table.entry(loss.table).or_default().push(loss));
         let mut lines = Vec::new();
         for (table, losses) in by_table {
-            let (kind, name) = match self.0.get(&table) {
-                _ if table == TableId::CATALOG => ("catalog", "the catalog".into()),
-                Some((kind, name)) => (*kind, format!("{kind} {name:?}")),
-                None => ("storage", format!("storage {table}")),
-            };
+            let (kind, name) = self.title(table);
             let ranges = KeyRange::union(losses.iter().flat_map(|loss| loss.ranges.clone()).collect());
             if ranges.is_empty() && losses.iter().any(|loss| loss.kind == LossKind::Forfeited) {
                 lines.push(format!("{name}: no further rows; an earlier `accept-loss` has yet to finish"));

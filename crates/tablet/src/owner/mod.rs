@@ -6,6 +6,7 @@ mod lifecycle;
 mod recut;
 mod resolve;
 mod slot;
+mod undecided;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -96,6 +97,10 @@ impl Node {
             };
             ids.iter().filter_map(|&id| node.upgrade()?.slot(id)).for_each(|slot| slot.hear(wish.clone()));
         }));
+        let node = Arc::downgrade(self);
+        self.net.serve(move |_, undecided::AllPrepares, responder| {
+            responder.reply(&node.upgrade().map(|node| node.all_prepares()).unwrap_or_default());
+        });
         let node = Arc::downgrade(self);
         self.net.serve::<InUse>(move |store, question, responder| {
             let slot = node.upgrade().and_then(|node| node.slot(question.tablet));

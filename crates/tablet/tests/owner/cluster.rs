@@ -150,6 +150,11 @@ impl Cluster {
         self.running.lock()[&node].1.clone()
     }
 
+    /// The node owns its tablets for as long as this is held.
+    pub fn take_tablets(&self, node: NodeId) -> Tablets {
+        self.running.lock().remove(&node).unwrap().0
+    }
+
     pub fn kill(&self, node: NodeId) {
         self.network.crash(node);
         self.running.lock().remove(&node);

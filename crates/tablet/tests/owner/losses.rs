@@ -1,5 +1,6 @@
 //! Logs that more than two nodes have lost.
 
+use lg_tablet::protocol::Prepare;
 use lg_txn::Table;
 use lg_types::cluster::{Loss, LossKind, NodeState, Wish};
 use lg_types::{KeyRange, NodeId, SqlState};
@@ -48,4 +49,20 @@ async fn a_lost_log_is_given_up_only_as_agreed_and_tokens_still_rise() {
     assert_eq!(c.gateway.session("test").get(planned, key(1)).await.unwrap(), None);
     assert!(c.write_under(&hold, 1, 11).await.is_err());
     assert!(c.acquire(1).await.unwrap().token > hold.token);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepare_is_named_only_with_the_loss_of_a_tablet_that_it_waits_for() {
+    let c = Cluster::start().await;
+    let (txn, once) = (c.txn(), c.once());
+    let writes = c.commit(txn, &c.lock(OTHER, txn, 1).await.unwrap().0, 1, 5).writes;
+    let hub = KeyRange { start: key(3), end: Some(key(3)) };
+    let participants = vec![(OTHER, KeyRange::default()), (TABLE, hub)];
+    c.ask(OTHER, 1, Prepare { once, txn, writes, participants }).await.unwrap();
+
+    let tablets = c.take_tablets(c.owner());
+    let lost = Loss::of_log(&c.tablet(TABLE, 3), Vec::new());
+    assert_eq!(tablets.rolled_back_with(std::slice::from_ref(&lost)).await, [(OTHER, at(1).to_range())]);
+    let elsewhere = Loss { ranges: vec![between(4, 9).to_range()], ..lost };
+    assert_eq!(tablets.rolled_back_with(&[elsewhere]).await, []);
 }
