@@ -309,6 +309,8 @@ def test_odd_schemas_are_restored(clusters, tmp_path):
         CREATE VIEW second AS TABLE first;
         CREATE OR REPLACE VIEW first AS SELECT 'second'::regclass::text AS name;
         INSERT INTO nothing DEFAULT VALUES;
+        CREATE TABLE loose AS SELECT c::bpchar, ARRAY[c::bpchar] AS cs, pg_typeof(c)
+            FROM unnest('{"a ", NULL}'::text[]) c;
         INSERT INTO y (codes) VALUES ('{long, longer}')"""
     )
     script = "SELECT leasegrid_definitions()::jsonb - 'roles'"

@@ -159,6 +159,8 @@ async fn copy_table(
     let column = |((name, ty), (_, stored)): (&(String, Type), (_, Type))| match quote_identifier(name) {
         name if ty.holds(&Type::Reference) => references::select(&name, ty),
         name if *ty == stored => name,
+        // A cast would drop its trailing spaces.
+        name if *ty == Type::Padded => format!("CASE WHEN {name} IS NOT NULL THEN concat({name}) END"),
         name => name + "::text",
     };
     let columns: Vec<_> = table.columns.iter().zip(stored_columns(table)).map(column).collect();

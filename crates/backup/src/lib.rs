@@ -29,7 +29,10 @@ fn stored_columns(table: &TableColumns) -> Vec<(String, Type)> {
     // As text, JSON is not parsed on its way, and `char(n)` is not padded.
     let is_text = |ty: &Type| {
         lg_columns::is_packed(ty)
-            || matches!(ty, Type::Uuid | Type::Json | Type::Jsonb | Type::Char(_) | Type::Reference)
+            || matches!(
+                ty,
+                Type::Uuid | Type::Json | Type::Jsonb | Type::Char(_) | Type::Reference | Type::Regtype
+            )
     };
     let stored = |ty: &Type| if is_text(ty) { Type::Text } else { ty.clone() };
     table.columns.iter().map(|(name, ty)| (name.clone(), stored(ty))).collect()

@@ -62,8 +62,9 @@ async fn prepare(url: &Url, manifest: &Manifest, tokens: Tokens) -> Result<Clien
 
 /// Through another node, if the one in use is what failed.
 async fn drop_relations(source: &mut Source, manifest: &Manifest) -> Result<()> {
-    let drop =
-        |(kind, name): &(String, String)| format!("DROP {kind} IF EXISTS {} CASCADE", quote_identifier(name));
+    let drop = |(kind, name): &(String, String)| {
+        format!("DROP {kind} IF EXISTS public.{} CASCADE", quote_identifier(name))
+    };
     let drops: Vec<_> = manifest.script.relations.iter().rev().map(drop).collect();
     let mut client = source.connect().await?;
     client.patience = None;

@@ -11,7 +11,8 @@ const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
 
 /// Only the binder's own formulas call these.
-const INTERNAL: [&str; 5] = ["comparable", "mean", "null_fields", "spread", "subscript"];
+const INTERNAL: [&str; 7] =
+    ["comparable", "mean", "null_fields", "pinned_zones", "rethrow", "spread", "subscript"];
 
 /// A function's name, with its schema unless that is `pg_catalog`.
 pub fn function_name(call: &ast::Call) -> String {
@@ -30,7 +31,12 @@ impl Binder<'_> {
         check_names(&call.args)?;
         let (mut args, mut ends) = (Vec::new(), Vec::new());
         for arg in &call.args {
-            args.push(Argument { name: arg.name.clone(), value: self.bind(&arg.value)? });
+            let value = if name == "coalesce" && !args.is_empty() {
+                self.branch(&arg.value)
+            } else {
+                self.bind(&arg.value)
+            };
+            args.push(Argument { name: arg.name.clone(), value: value? });
             ends.push(self.scope.prelude_length());
         }
         // `COALESCE` stops at its first value.
@@ -68,7 +74,7 @@ impl Binder<'_> {
         }
         let mut args: Vec<_> = args.into_iter().map(|arg| arg.value).collect();
         if let ("timezone", [zone, _]) | ("date_trunc", [_, _, zone]) = (name, &mut args[..]) {
-            typer.pin_zone(zone);
+            typer.pin_zones(zone)?;
         }
         match (name, args.len()) {
             ("row", _) => Ok(Expr::row(args)),

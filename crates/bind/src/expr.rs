@@ -46,7 +46,7 @@ fn qualified_interval(text: &str, to: &ast::TypeName) -> Result<Option<Interval>
     Interval::qualified(text, &fields.to_lowercase(), precision).map(Some)
 }
 
-/// A cast to `bpchar` keeps the spaces that a column of that type drops.
+/// A cast to `bpchar` keeps trailing spaces.
 pub(crate) fn cast_target(ty: Type) -> Type {
     if ty.holds(&Type::Char(None)) { ty.unlimited() } else { ty }
 }
@@ -74,6 +74,14 @@ impl Binder<'_> {
         let around = std::mem::replace(&mut self.typer().as_before, true);
         let bound = self.bind(expr);
         self.typer().as_before = around;
+        bound
+    }
+
+    /// Binds what may never be reached.
+    pub(crate) fn branch(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        let around = self.scope.set_in_branch(true);
+        let bound = self.bind(expr);
+        self.scope.set_in_branch(around);
         bound
     }
 
@@ -275,14 +283,14 @@ impl Binder<'_> {
         });
         let (mut tests, mut results, mut ends) = (Vec::new(), Vec::new(), Vec::new());
         for (when, then) in branches {
-            let when = self.bind(when)?;
+            let when = if tests.is_empty() { self.bind(when) } else { self.branch(when) }?;
             let test = match &operand {
                 _ if is_switch => when,
                 Some(operand) => self.typer().compare(Comparison::Eq, operand.copy()?, when)?,
                 None => self.typer().condition(when, "CASE/WHEN")?,
             };
             let start = self.scope.prelude_length();
-            results.push(self.bind(then)?);
+            results.push(self.branch(then)?);
             if !is_switch {
                 self.scope.guard_prelude(start, &|| test.clone());
                 ends.push(self.scope.prelude_length());
@@ -290,7 +298,7 @@ impl Binder<'_> {
             tests.push(test);
         }
         // The ELSE has the first say in the result's type.
-        results.insert(0, otherwise.map_or(Ok(untyped(Value::Null)), |otherwise| self.bind(otherwise))?);
+        results.insert(0, otherwise.map_or(Ok(untyped(Value::Null)), |otherwise| self.branch(otherwise))?);
         for (&end, taken) in ends.iter().zip(&tests).rev() {
             self.scope.guard_prelude(end, &|| {
                 test(Kind::Distinct, vec![taken.clone(), Expr::constant(true, Type::Bool)])

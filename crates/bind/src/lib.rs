@@ -42,8 +42,10 @@ pub trait Scope {
         Ok(None)
     }
 
-    /// Is shown each result of [`bind`].
-    fn inspect(&mut self, _whole: &Expr) {}
+    /// Tells whether what is bound next may never be reached, in a `CASE` or `COALESCE`. Returns what it was told before.
+    fn set_in_branch(&mut self, _in_branch: bool) -> bool {
+        false
+    }
 
     /// How much work it has put before the expression so far, for subqueries.
     fn prelude_length(&mut self) -> usize {
@@ -69,7 +71,5 @@ pub struct Argument {
 
 /// The result may be untyped yet: pass it to the [`Typer`]'s `assign`, `condition`, `coerce` or `settle`.
 pub fn bind(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Expr> {
-    let bound = expr::Binder { scope, depth: 0 }.bind(expr)?;
-    scope.inspect(&bound);
-    Ok(bound)
+    expr::Binder { scope, depth: 0 }.bind(expr)
 }

@@ -180,7 +180,7 @@ pub fn name_list(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
 /// A type as a cast or a column must spell it. A bare `character` would have the length 1.
 pub fn type_sql(ty: &Type) -> String {
     match ty {
-        Type::Char(None) => "bpchar".into(),
+        Type::Char(None) | Type::Padded => "bpchar".into(),
         Type::Array(element) => type_sql(element) + "[]",
         _ => ty.to_string(),
     }

@@ -9,7 +9,7 @@ use lg_value::{Expr, Kind, Type, Value};
 /// The system catalogs and session functions of one connection. Only the gateway ever calls it.
 #[async_trait::async_trait]
 pub trait System: Send + Sync + 'static {
-    /// Finds a table such as `leasegrid.nodes`. Asked without a schema only if no stored table has the name.
+    /// Finds a table such as `leasegrid.nodes`. Without a schema, only `pg_catalog` is searched.
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable>;
 
     /// Asked once in each query, with the schema and name of a [`SystemTable`].
@@ -26,6 +26,12 @@ pub trait System: Send + Sync + 'static {
 
     /// The statement has a constant expression that fails. It can be prepared or define a view, but not run.
     fn note_failing_constant(&self, _error: Error) {}
+
+    /// If `expr` reads what was last drawn from a sequence: the numbers of two calls that let it do so later. The first
+    /// notes the draws so far. The second, given that note and its row's place from 1, makes them the latest again.
+    fn calls_to_recall_draws(&self, _expr: &Expr) -> Option<[usize; 2]> {
+        None
+    }
 
     /// The key of a new row in a table that has no primary key.
     fn row_id(&self) -> Expr;

@@ -67,13 +67,11 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     }),
     ("pg_has_role", "text text", Type::Bool, |c| Ok(c.catalog.acts_as(c.role, c.text(0)).into())),
     ("pg_tablespace_location", "oid", Type::Text, |_| Ok("".into())),
+    ("pg_table_is_visible", "oid", Type::Bool, |c| Ok((!c.is_hidden(c.oid())).into())),
     // There is one schema for users, and it is always on the path.
-    (
-        "pg_table_is_visible pg_type_is_visible pg_function_is_visible pg_collation_is_visible",
-        "oid",
-        Type::Bool,
-        |_| Ok(true.into()),
-    ),
+    ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", "oid", Type::Bool, |_| {
+        Ok(true.into())
+    }),
     ("current_schemas", "bool", Type::Unknown, |c| {
         let implicit = (c.args[0] == true.into()).then_some(crate::PG_CATALOG);
         Ok(Value::Array(implicit.into_iter().chain([SCHEMA]).map(Value::from).collect()))
@@ -185,15 +183,28 @@ impl Call<'_> {
             .objects(kind)
             .into_iter()
             .find(|own| own.2 == name && schema.as_ref().is_none_or(|schema| schema == own.1));
-        found.map(|(oid, _, name)| Value::reference(oid, &quote_identifier(name)))
+        found.map(|(oid, _, name)| self.reference(kind, oid, name))
+    }
+
+    /// Whether it is a user's relation, with the name of one in `pg_catalog`.
+    fn is_hidden(&self, oid: Oid) -> bool {
+        system_relations().any(|(_, name)| self.catalog.oid(name) == Some(oid))
+    }
+
+    fn reference(&self, kind: &str, oid: Oid, name: &str) -> Value {
+        match quote_identifier(name) {
+            name if kind == "regclass" && self.is_hidden(oid) => {
+                Value::reference(oid, &format!("{SCHEMA}.{name}"))
+            }
+            name => Value::reference(oid, &name),
+        }
     }
 
     fn by_number(&self, kind: &str, oid: Oid) -> Option<Value> {
-        let name = match kind {
-            "regtype" => Type::from_oid(oid)?.to_string(),
-            _ => quote_identifier(self.objects(kind).into_iter().find(|own| own.0 == oid)?.2),
-        };
-        Some(Value::reference(oid, &name))
+        Some(match kind {
+            "regtype" => Value::reference(oid, &Type::from_oid(oid)?.to_string()),
+            _ => self.reference(kind, oid, self.objects(kind).into_iter().find(|own| own.0 == oid)?.2),
+        })
     }
 }
 

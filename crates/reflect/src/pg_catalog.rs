@@ -284,7 +284,12 @@ fn classes(catalog: &Catalog) -> Rows {
             Kind::View(_) => ("v", 0, 0, false),
             Kind::Sequence => ("S", 0, 0, false),
         };
-        let (owner, columns) = (role_oid(catalog, relation.owner), relation.attributes().len() as i64);
+        let owner = role_oid(catalog, relation.owner);
+        let columns = match relation.kind {
+            // Dropped ones count.
+            Kind::Table(table) => table.column_number(table.columns.len() - 1),
+            _ => relation.attributes().len() as i64,
+        };
         row![
             relation.oid,
             relation.name,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lg_catalog::{
     Access, Catalog, Column, Identity, PUBLIC, Role, SCHEMA, Sequence, Table, View, name_list, type_sql,
 };
-use lg_value::{quote_identifier as quoted, quote_literal};
+use lg_value::{Type, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
 
 use crate::objects::{indexes, keys, sequence_of};
@@ -30,7 +30,7 @@ pub struct Script {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableColumns {
     pub name: String,
-    pub columns: Vec<(String, lg_value::Type)>,
+    pub columns: Vec<(String, Type)>,
 }
 
 impl Script {
@@ -120,7 +120,7 @@ impl Script {
             format!(
                 "{} {}{}{not_null}",
                 quoted(&column.name),
-                type_sql(&column.ty),
+                column_type(&column.ty),
                 identity.unwrap_or_default()
             )
         });
@@ -145,6 +145,15 @@ impl Script {
             inner.for_each(|inner| self.view(catalog, inner, done));
             self.relation("VIEW", &view.name, view_body(catalog, view), &view.access);
         }
+    }
+}
+
+/// A `bpchar` of 0.1.0 or 0.2.0 drops trailing spaces, and has a name that only a restore knows.
+fn column_type(ty: &Type) -> String {
+    if ty.holds(&Type::Char(None)) {
+        type_sql(ty).replace("bpchar", lg_bind::AS_BEFORE)
+    } else {
+        type_sql(ty)
     }
 }
 

@@ -22,6 +22,7 @@ use crate::run::{Arguments, count_calls};
 use crate::session::Session;
 use crate::settings;
 use crate::syntax::{self, Command, CopyOption};
+use crate::system::Vocabulary;
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// A plan takes at least this many times as much as its text.
@@ -196,6 +197,15 @@ fn check_readable(catalog: &Catalog, role: &str, relation: &str) -> Result<()> {
     catalog.check_privilege(role, relation, Privilege::Select)?;
     let Some(view) = catalog.views.get(relation) else { return Ok(()) };
     view.reads(catalog).iter().try_for_each(|inner| check_readable(catalog, &view.access.owner, inner))
+}
+
+fn check_copyable(catalog: &Catalog, written: &ast::Name) -> Result<()> {
+    let is_no_table = |name: String| catalog.has_relation(&name) && !catalog.tables.contains_key(&name);
+    if written.relation().is_ok_and(is_no_table) && !Vocabulary::beside(catalog).is_system_table(written) {
+        return Err(error!(WRONG_OBJECT_TYPE, "cannot copy from \"{written}\", which is not a table")
+            .with_detail("Use COPY (SELECT ..) TO."));
+    }
+    Ok(())
 }
 
 /// Whether a client that was told of the one would read the other rightly.
@@ -396,7 +406,6 @@ impl Session {
         let system = self.system();
         let mut bound = system.namespace().query(query)?;
         self.check_privileges(&bound, system.namespace().catalog)?;
-        bound.make_storable();
         bound.read_literals(|| self.context()).map(|_| bound)
     }
 
@@ -409,11 +418,11 @@ impl Session {
     }
 
     /// The insert that `COPY FROM` amounts to, and the columns that its data must have.
-    pub fn copy_from(&self, table: &str, columns: &[String]) -> Result<(Insert, Columns)> {
+    pub fn copy_from(&self, table: &ast::Name, columns: &[String]) -> Result<(Insert, Columns)> {
         let system = self.system();
         let (namespace, catalog) = (system.namespace(), system.namespace().catalog);
         let stored = namespace.table_to_write(table)?;
-        catalog.check_privilege(&self.role, table, Privilege::Insert)?;
+        catalog.check_privilege(&self.role, &stored.name, Privilege::Insert)?;
         Insert::of_given(namespace, stored, columns)
     }
 
@@ -428,8 +437,15 @@ impl Session {
         let (data, purpose): (Box<Data>, _) = match command {
             Command::Data(data) => (data, Purpose::Send),
             Command::Explain { analyze, data } => (data, Purpose::Explain { analyze }),
-            Command::Declare { name, binary, hold, data } => (data, Purpose::Declare { name, binary, hold }),
-            Command::CopyTo { data, options } => (data, Purpose::Copy(options)),
+            Command::Declare { name, binary, hold, data } => {
+                let locks = matches!(&*data, Data::Query(query) if !query.locks.is_empty());
+                syntax::refuse([(hold && locks, "a cursor WITH HOLD that has FOR UPDATE or FOR SHARE")])?;
+                (data, Purpose::Declare { name, binary, hold })
+            }
+            Command::CopyTo { table, data, options } => {
+                table.iter().try_for_each(|table| check_copyable(catalog, table))?;
+                (data, Purpose::Copy(options))
+            }
             utility => {
                 let columns = match &utility {
                     Command::Show(Some(name)) => Some(vec![text_column(settings::heading(name))]),

@@ -21,7 +21,7 @@ const OWNER_WEIGHT: usize = 1 << 20;
 /// Calls whose time and result are at most proportional to their arguments, besides those on types of fixed size.
 const PROPORTIONAL: &str = "+ - || ^@ abs array_append array_length cardinality ceil ceiling char_length \
     character_length concat date_part date_trunc extract floor greatest least leasegrid_unusable left length \
-    lower md5 null_fields nullif num_nonnulls num_nulls octet_length right round sign starts_with subscript \
+    lower md5 null_fields nullif num_nonnulls num_nulls octet_length pinned_zones rethrow right round sign starts_with subscript \
     substr substring timezone trunc upper";
 
 impl Type {
@@ -62,7 +62,7 @@ impl Expr {
     fn step_is_proportional(&self) -> bool {
         let mut types = self.args.iter().map(|arg| &arg.ty).chain([&self.ty]);
         match &self.kind {
-            // Padding can be far longer than its text. Nor may an owner log such a value.
+            // Padding can be far longer than its text.
             _ if self.ty.holds(&Type::Padded) => false,
             Kind::Call(_) if self.longest_text().is_some_and(|length| length <= SHORT_TEXT) => true,
             Kind::Call(_) if types.clone().all(Type::is_fixed) => true,

@@ -265,10 +265,7 @@ impl Expr {
                     value
                 }
             }
-            (Kind::Attempt, [arg]) => match arg.eval(env) {
-                Err(error) if matches!(&error.state.as_str()[..2], "21" | "22") => Value::Null,
-                value => value?,
-            },
+            (Kind::Attempt, [arg]) => arg.eval(env).or_else(|error| catch(error).map(|_| Value::Null))?,
             (Kind::Coalesce, args) => {
                 let mut values = args.iter().map(|arg| arg.eval(env));
                 values.find(|value| !matches!(value, Ok(Value::Null))).transpose()?.into()
@@ -290,6 +287,19 @@ impl Expr {
         }
         value.checked()
     }
+}
+
+/// Makes a text of an error about values, for the function `rethrow`. Any other error stands.
+pub fn catch(error: Error) -> Result<Value> {
+    match error.state.as_str() {
+        state if matches!(&state[..2], "21" | "22") => Ok(format!("{state}{}", error.message).into()),
+        _ => Err(error),
+    }
+}
+
+pub(crate) fn thrown(caught: &str) -> Error {
+    let state = caught.as_bytes().first_chunk().copied().filter(|state: &[u8; 5]| state.is_ascii());
+    Error::new(SqlState(state.unwrap_or(*b"22000")), caught.get(5..).unwrap_or_default())
 }
 
 /// Three-valued `OR` if `decisive` is true, else `AND`. It stops at the first decisive answer.

@@ -32,7 +32,7 @@ pub use change::{
     Action, Change, ChangePlan, Conflict, Constraint, Encoded, Outcome, Update, Write, duplicate_key,
 };
 pub use cost::Allowance;
-pub use expr::{Comparison, Env, Expr, Inputs, Kind};
+pub use expr::{Comparison, Env, Expr, Inputs, Kind, catch};
 pub use function::{Function, quote_identifier, quote_literal};
 pub use layout::{Column, Layout};
 pub use row::{Field, Row, RowWriter};

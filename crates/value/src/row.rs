@@ -23,7 +23,6 @@ const LONG_TEXT: u8 = 6;
 const BYTES: u8 = 7;
 const NUMERIC: u8 = 8;
 const ARRAY: u8 = 9;
-/// Only in a running query's columns, so no part of the stored format.
 const PADDED: u8 = 10;
 // The low four bits of these count the bytes that follow.
 const INT: u8 = 0x10;

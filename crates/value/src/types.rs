@@ -43,9 +43,9 @@ pub enum Type {
     Reference,
     /// The catalog's `int2vector`, held as an array. It counts from 0, and shows with spaces between.
     Vector,
-    /// A `char` of no length, as merging several lengths gives. Each value keeps its own spaces. No table has it.
+    /// A `char` of no length, as merging several lengths gives. Each value keeps its own spaces.
     Padded,
-    /// `regtype`, held as a `Reference` is. No table has it.
+    /// `regtype`, held as a `Reference` is.
     Regtype,
 }
 
@@ -199,12 +199,12 @@ impl Type {
         }
     }
 
-    /// What a table's or a view's column of this type is recorded as.
-    pub fn storable(&self) -> Type {
+    /// What 0.1.0 and 0.2.0 had in its place.
+    pub fn as_before(&self) -> Type {
         match self {
             Type::Padded => Type::Char(None),
             Type::Regtype => Type::Text,
-            Type::Array(element) => element.storable().array(),
+            Type::Array(element) => element.as_before().array(),
             other => other.clone(),
         }
     }

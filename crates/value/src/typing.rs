@@ -5,7 +5,8 @@ use lg_types::{Error, Result, SqlState, error};
 
 use crate::cast::{self, rank};
 use crate::{
-    Arithmetic, Coercion, Comparison, Context, DateOrder, Expr, Kind, Type, Value, function, missing, numeric,
+    Arithmetic, Coercion, Comparison, Context, DateOrder, Expr, Interval, Kind, Type, Value, function,
+    missing, numeric,
 };
 
 /// The protocol counts parameters in 16 bits.
@@ -96,23 +97,39 @@ impl Typer {
         }
     }
 
-    /// Values of 0.1.0 and 0.2.0 had only the types that a table can have.
+    /// Gives a value the type that it had in 0.1.0 and 0.2.0.
     pub fn narrow(&mut self, expr: Expr) -> Result<Expr> {
-        if !self.as_before || expr.ty.storable() == expr.ty {
+        if !self.as_before || expr.ty.as_before() == expr.ty {
             return Ok(expr);
         }
-        self.has_narrowed = true;
-        let to = expr.ty.storable();
+        // Only trailing spaces could tell the two apart.
+        self.has_narrowed |=
+            !matches!(&expr.kind, Kind::Const(value) if expr.ty.holds(&Type::Padded) && !has_spaces(value));
+        let to = expr.ty.as_before();
         self.coerce(expr, &to, Coercion::Assignment)
     }
 
-    /// Nor did they look for an abbreviation in the session's zone.
-    pub fn pin_zone(&mut self, zone: &mut Expr) {
-        if let (Kind::Const(Value::Text(name)), true) = (&mut zone.kind, self.as_before)
-            && let Some(pinned) = crate::Zone::pinned(name)
-        {
-            (*name, self.has_narrowed) = (pinned, true);
+    /// Nor did they look for an abbreviation in the session's zone. `text` is a zone's name, or a time.
+    pub fn pin_zones(&mut self, text: &mut Expr) -> Result<()> {
+        match &mut text.kind {
+            _ if !self.as_before => {}
+            Kind::Const(Value::Text(written)) => {
+                let pinned = crate::Zone::pinned(written);
+                self.has_narrowed |= pinned != *written;
+                *written = pinned;
+            }
+            _ if text.ty.is_string() && self.keeps_old_rule() => {
+                *text = self.resolved("pinned_zones", vec![text.clone()])?
+            }
+            _ => {}
         }
+        Ok(())
+    }
+
+    /// Call where 0.1.0 or 0.2.0 would have done otherwise. Says whether to do as they did.
+    pub fn keeps_old_rule(&mut self) -> bool {
+        self.has_narrowed |= self.as_before;
+        self.as_before
     }
 
     /// `$1` is 0.
@@ -154,6 +171,8 @@ impl Typer {
         self.note_literal(&mut expr, to);
         if !how.allows(&expr.ty, to) {
             return Err(missing::cast(&expr.ty, to));
+        } else if expr.ty.is_string() && to.holds(&Type::TimestampTz) {
+            self.pin_zones(&mut expr)?;
         }
         let item_types: Option<Box<dyn Iterator<Item = &Type>>> = match (&expr.kind, to) {
             (Kind::List, Type::Array(element)) => Some(Box::new(std::iter::repeat(&**element))),
@@ -178,6 +197,13 @@ impl Typer {
                 _ if is_dated && DateOrder::ALL[1..].iter().any(differs) => {}
                 Ok(converted) if !cast::needs_context(value, &expr.ty, to) => {
                     return Ok(Expr::constant(converted, to.clone()));
+                }
+                Err(_)
+                    if let (Value::Text(text), Type::Interval) = (value, to)
+                        && let Ok(sum) = Interval::with_repeated_units(text)
+                        && self.keeps_old_rule() =>
+                {
+                    return Ok(Expr::constant(sum, Type::Interval));
                 }
                 // A bad literal is an error even where it is never evaluated; a failing cast is not.
                 Err(error) if expr.ty == Type::Unknown && !is_dated => return Err(error),
@@ -484,6 +510,11 @@ impl Typer {
             (items, element) => Ok(Expr::new(Kind::List, element.array(), items)),
         }
     }
+}
+
+fn has_spaces(value: &Value) -> bool {
+    value.as_str().is_some_and(|text| text.ends_with(' '))
+        || value.as_array().is_some_and(|items| items.iter().any(has_spaces))
 }
 
 /// A date compares with a timestamp even if it cannot become one.

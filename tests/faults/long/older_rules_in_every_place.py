@@ -24,16 +24,23 @@ VIEWS = [
     "max(a) FROM v10 WHERE pg_typeof(a) IN ('none', 'text')",
     "DISTINCT pg_typeof(id), pg_typeof(code) c FROM t ORDER BY pg_typeof(id)",
     "timestamptz '2027-01-01 12:00Z' AT TIME ZONE 'CST' a",
+    "timestamptz '2027-01-01 12:00Z' AT TIME ZONE zone a, ('2027-01-01 12:00' || zone)::timestamptz b FROM upper('cst') zone",
+    "CASE WHEN id > 0 THEN 1 ELSE 1 / 0 END a FROM t",
+    "* FROM (WITH RECURSIVE r (s) AS (SELECT 'a'::varchar(2) UNION SELECT 'abc'::varchar(5) FROM r) SELECT s FROM r) r",
+    "xmax, octet_length(loose) a FROM pg_class",
     "id FROM t ORDER BY 1",
 ]
 MADE = [
     """CREATE TABLE t (id int PRIMARY KEY CHECK (pg_typeof(id) IN ('integer', 'none')), wide char(7),
         code char(5) CHECK (coalesce(code, 'A') ~ '^[A-Z]+$'), tag text DEFAULT concat(coalesce('a'::char(3), 'b'), '|'))""",
     "INSERT INTO t VALUES (1, 'XB', 'AB'), (2, 'AB', NULL), (3, NULL, 'C')",
+    "CREATE TABLE pg_class (xmax serial, loose bpchar CHECK (loose LIKE '%a'))",
+    "INSERT INTO pg_class (loose) VALUES ('a  ')",
     *(f"CREATE VIEW v{n} AS SELECT {view}" for n, view in enumerate(VIEWS)),
 ]
 ASKED = [f"SET TIME ZONE 'Asia/Shanghai'; SELECT * FROM v{n}" for n in range(len(VIEWS))]
 ASKED += ["UPDATE t SET tag = DEFAULT WHERE id = 1 RETURNING tag", "SELECT count(*) FROM t"]
+ASKED += ["UPDATE public.pg_class SET loose = 'a ' RETURNING xmax, octet_length(loose)"]
 
 
 async def main():
@@ -60,7 +67,7 @@ async def main():
         await compare("saved")
         assert harness.cli("backup", f"{c.root}/newer", "--url", c.url(1))[0] == 0
         for backup in ("older", "newer"):
-            await ask(c, 1, "DROP TABLE t CASCADE; DROP VIEW v8, v13")
+            await ask(c, 1, "DROP TABLE t, public.pg_class CASCADE; DROP VIEW v8, v13, v14, v16")
             assert (said := harness.cli("restore", f"{c.root}/{backup}", "--url", c.url(1)))[0] == 0, said
             await compare(backup)
         return verdict([], changed, not changed)

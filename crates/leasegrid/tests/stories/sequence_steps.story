@@ -102,3 +102,19 @@ a> CREATE SEQUENCE fresh; SELECT nextval('fresh')
 1
 a> BEGIN; DROP SEQUENCE fresh; SAVEPOINT s; ROLLBACK TO s; ROLLBACK; SELECT currval('fresh'), lastval()
 1|1
+
+# A call that needs a subquery's value still reads its own row's draw, and what earlier rows have drawn in RETURNING.
+a> CREATE TABLE late (id serial, v int); CREATE SEQUENCE beside; SELECT nextval('beside')
+1
+a> INSERT INTO late (v) VALUES (1), (2) RETURNING coalesce((SELECT id FROM twins WHERE id = v), lastval()), currval('beside'), nextval('beside')
+1|1|2
+2|2|3
+a> UPDATE late SET id = nextval('late_id_seq') RETURNING id - coalesce((SELECT id FROM twins WHERE id = v), currval('late_id_seq'))
+0
+0
+
+# An insert's query reads what its earlier rows drew.
+a> INSERT INTO late (v) SELECT lastval() FROM generate_series(1, 3) RETURNING id, v
+5|4
+6|5
+7|6

@@ -54,7 +54,8 @@ a> SET server_version = 1
 ERROR 55P02
 a> SET statement_timeout = 20; SELECT pg_sleep(30)
 ERROR 57014
-a> VACUUM (ANALYZE) t; ANALYZE; SET jit = off; CLOSE ALL; UNLISTEN *; DEALLOCATE ALL
+a> VACUUM (ANALYZE) t
+a> ANALYZE; SET jit = off; CLOSE ALL; UNLISTEN *; DEALLOCATE ALL
 
 # A cursor keeps its snapshot, against other sessions' writes and its own.
 a> DELETE FROM t; INSERT INTO t SELECT n, n FROM generate_series(1, 5000) n

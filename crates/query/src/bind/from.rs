@@ -207,7 +207,11 @@ impl Binder<'_> {
     fn subquery_as_before(&mut self, query: &ast::Query) -> Result<Item> {
         let around = std::mem::replace(&mut self.typer.as_before, true);
         let item = self.seeing(Vec::new(), |binder| {
-            let mut item = Item::new(None, binder.settled_query(query)?);
+            let (headings, rooted) = binder.settled_query(query)?;
+            if binder.failing_constant(&rooted)?.is_some() {
+                binder.spares_constants = binder.typer.keeps_old_rule();
+            }
+            let mut item = Item::new(None, (headings, rooted));
             for field in &mut item.fields {
                 field.expr = binder.typer.narrow(field.expr.clone())?;
             }
@@ -226,7 +230,11 @@ impl Binder<'_> {
             return Ok(item(cte));
         }
         let catalog = self.catalog;
-        if schema.as_deref().is_none_or(|schema| schema == SCHEMA) {
+        let is_hidden = catalog.has_relation(&name) && self.namespace().is_system_table(written);
+        // In 0.1.0 and 0.2.0 the user's came first.
+        if schema.as_deref().is_none_or(|schema| schema == SCHEMA)
+            && (!is_hidden || self.typer.keeps_old_rule())
+        {
             if catalog.has_relation(&name) && !self.in_view && !self.relations.contains(&name) {
                 self.relations.push(name.clone());
             }

@@ -50,7 +50,7 @@ const MAX_COLUMNS: usize = 200_000;
 /// The protocol counts them in 16 bits.
 const MAX_PARAMS: usize = u16::MAX as usize;
 /// PostgreSQL gives every table these.
-const SYSTEM_COLUMNS: [&str; 6] = ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
+pub const SYSTEM_COLUMNS: [&str; 6] = ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
 
 struct Binder<'a> {
     catalog: &'a Catalog,
@@ -71,11 +71,9 @@ struct Binder<'a> {
     relation_count: usize,
     /// The columns of stored tables.
     stored: Ids,
-    /// Those of set-returning functions, and of `VALUES` with several rows.
-    generated: Ids,
     in_view: bool,
-    /// See [`Binder::in_parts`].
-    may_be_dropped: bool,
+    /// It reads a view of 0.1.0 or 0.2.0 with a constant that fails, which there did so only if a row reached it.
+    spares_constants: bool,
     /// Names the clause, while it is one whose columns are positions in a row. It allows no subquery.
     over_one_row: Option<&'static str>,
     /// The enclosing `SELECT`s, outermost first.
@@ -98,6 +96,8 @@ struct Level {
     /// Each table's primary key, and the columns that it determines.
     keys: Vec<(Vec<Id>, Vec<Column>)>,
     clause: Clause,
+    /// See [`Scope::set_in_branch`].
+    in_branch: bool,
     /// Subqueries to join and columns to compute, before the expressions that asked for them.
     steps: Vec<Op>,
     /// Those inside aggregates' arguments, which must run before grouping.
@@ -181,14 +181,17 @@ impl<'a> Binder<'a> {
             effort: Effort::Full,
             relation_count: 0,
             stored: Ids::default(),
-            generated: Ids::default(),
             in_view: false,
-            may_be_dropped: false,
+            spares_constants: false,
             over_one_row: None,
             levels: Vec::new(),
             ctes: Vec::new(),
             notes: None,
         }
+    }
+
+    fn namespace(&self) -> Namespace<'a> {
+        Namespace { catalog: self.catalog, system: self.system }
     }
 
     fn level(&mut self) -> &mut Level {
@@ -204,8 +207,9 @@ impl<'a> Binder<'a> {
 
     fn in_clause<T>(&mut self, clause: Clause, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let outer = std::mem::replace(&mut self.level().clause, clause);
+        let in_branch = self.set_in_branch(false);
         let result = work(self);
-        self.level().clause = outer;
+        (self.level().clause, self.level().in_branch) = (outer, in_branch);
         result
     }
 
@@ -361,21 +365,19 @@ impl Scope for Binder<'_> {
         if let Some((_, key)) = self.level().grouped.iter().find(|(written, _)| written == expr) {
             return Ok(Some(key.clone()));
         }
-        self.in_parts(|binder| {
-            if let Some(bound) = binder.subquery(expr)? {
-                return Ok(Some(bound));
-            }
-            if let ast::Expr::Call(call) = expr
-                && let Some(bound) = binder.aggregate_or_window(call)?
-            {
-                return Ok(Some(bound));
-            }
-            binder.system.intercept(binder, expr)
-        })
+        if let Some(bound) = self.subquery(expr)? {
+            return Ok(Some(bound));
+        }
+        if let ast::Expr::Call(call) = expr
+            && let Some(bound) = self.aggregate_or_window(call)?
+        {
+            return Ok(Some(bound));
+        }
+        self.system.intercept(self, expr)
     }
 
-    fn inspect(&mut self, whole: &Expr) {
-        self.check_constants(whole)
+    fn set_in_branch(&mut self, in_branch: bool) -> bool {
+        std::mem::replace(&mut self.level().in_branch, in_branch)
     }
 
     fn prelude_length(&mut self) -> usize {

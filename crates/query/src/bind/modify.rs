@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lg_catalog::{Identity, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, SqlState, error};
-use lg_value::{Expr, Kind};
+use lg_value::{Expr, Kind, Type};
 
 use super::select::{Output, Source};
 use super::{Binder, Clause, Namespace, Relation, steps};
@@ -13,17 +13,22 @@ use crate::Effect;
 use crate::plan::{Action, Column, Ids, Locked, Op, Plan, RowLock, SortKey, Write, expr};
 
 impl<'a> Namespace<'a> {
-    pub fn table_to_write(self, name: &str) -> Result<&'a Arc<Table>> {
-        let Namespace { catalog, system } = self;
+    /// `pg_catalog` is searched first, so a user's relation with such a name needs its schema.
+    pub fn is_system_table(self, name: &ast::Name) -> bool {
+        name.bare().is_some_and(|name| self.system.table(None, name).is_some())
+    }
+
+    pub fn table_to_write(self, written: &ast::Name) -> Result<&'a Arc<Table>> {
+        let (catalog, name) = (self.catalog, &written.relation()?);
         match catalog.table(name) {
+            _ if self.is_system_table(written) => {
+                Err(Error::unsupported("writing or locking a system table"))
+            }
             Err(_) if catalog.views.contains_key(name) => {
                 Err(Error::unsupported("writing or locking through a view"))
             }
             Err(_) if catalog.has_relation(name) => {
                 Err(error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"))
-            }
-            Err(_) if system.table(None, name).is_some() => {
-                Err(Error::unsupported("writing or locking a system table"))
             }
             found => found,
         }
@@ -77,8 +82,7 @@ impl Binder<'_> {
 
     /// The stored table that a statement writes or locks. A `WITH` query of the same name does not hide it.
     pub(super) fn target_table(&mut self, name: &ast::Name, privilege: Privilege) -> Result<Arc<Table>> {
-        let table =
-            Namespace { catalog: self.catalog, system: self.system }.table_to_write(&name.relation()?)?;
+        let table = self.namespace().table_to_write(name)?;
         self.privileges.push((table.name.clone(), privilege));
         Ok(table.clone())
     }
@@ -147,16 +151,28 @@ impl Binder<'_> {
             return self.attach_subqueries(write);
         }
         let (later, mut calls) = (steps::adds(&self.level().steps), Vec::new());
-        let mut rest = outputs.to_vec();
+        let (mut rest, mut recall) = (outputs.to_vec(), None);
         // A row's calls must keep their order, so either all of them move or none does.
         if rest.iter_mut().all(|(_, output)| self.take_calls(output, &later, &mut calls)) {
             outputs.swap_with_slice(&mut rest);
         } else {
             calls.clear();
+            // Later rows will have drawn from sequences by then.
+            if let Some([note, again]) =
+                outputs.iter().find_map(|(_, expr)| self.system.calls_to_recall_draws(expr))
+            {
+                let draws = self.names.column("draws", Type::Int8.array());
+                calls.push((draws.clone(), Expr::new(Kind::External(note), draws.ty.clone(), Vec::new())));
+                recall = Some((again, draws));
+            }
         }
         let (numbered, place) = self.number_rows(write.compute(calls), Vec::new(), Vec::new());
         let keys = vec![SortKey { expr: place.expr(), descending: false, nulls_first: false }];
-        self.attach_subqueries(numbered).then(Op::Sort { keys, keep: None })
+        let recalled = recall.map(|(again, draws)| {
+            let call = Expr::new(Kind::External(again), Type::Bool, vec![draws.expr(), place.expr()]);
+            (self.names.column("recalled", Type::Bool), call)
+        });
+        self.attach_subqueries(numbered).then(Op::Sort { keys, keep: None }).compute(Vec::from_iter(recalled))
     }
 
     /// Moves to `calls` the parts that call the session, so that each follows its own row's write. Says whether it

@@ -55,8 +55,7 @@ pub fn take_notes(
     let (headings, root) = binder.settled_query(query)?;
     let declared = declared_columns(&root.plan, &binder.shared);
     let declared = root.columns.iter().map(|column| declared.contains(&column.id)).collect();
-    let columns =
-        headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty.storable())).collect();
+    let columns = headings.into_iter().zip(root.columns.into_iter().map(|column| column.ty)).collect();
     let (literals, has_narrowed) = (binder.typer.literals.unwrap_or_default(), binder.typer.has_narrowed);
     Ok((columns, Notes { literals, has_narrowed, declared, ..binder.notes.unwrap_or_default() }))
 }

@@ -7,6 +7,7 @@ use lg_value::{Coercion, Comparison, Expr, Type};
 
 use super::recursion::{self, mentions};
 use super::select::check_equality;
+use super::types::declared_columns;
 use super::{Binder, Clause, Relation, refuse};
 use crate::plan::{Call, Column, Op, Plan, Recursive, Reduce, Rooted, SetCall, Source, expr};
 
@@ -52,7 +53,7 @@ impl Binder<'_> {
             if with.recursive {
                 recursion::check_order(cte, &with.queries[index + 1..])?;
             }
-            let cte = self.in_parts(|binder| binder.cte(cte, with.recursive, within))?;
+            let cte = self.cte(cte, with.recursive, within)?;
             if self.ctes[outer..].iter().any(|earlier| earlier.name == cte.name) {
                 return Err(error!(
                     DUPLICATE_ALIAS,
@@ -77,7 +78,6 @@ impl Binder<'_> {
             rows.push(Relation { plan: self.attach_subqueries(Plan::unit()), outputs: outputs.collect() });
         }
         let (headings, mut union) = self.union(rows, "VALUES")?;
-        self.generated.extend(union.columns.iter().map(|column| column.id).filter(|_| values.len() > 1));
         if let Op::Union { columns, sources } = &mut union.plan.op
             && union.plan.inputs.iter().all(Plan::is_unit)
         {
@@ -217,21 +217,26 @@ impl Binder<'_> {
         // A literal's length or scale must not bind the later rounds.
         let types: Vec<Type> = first.columns.iter().map(|column| column.ty.unlimited()).collect();
         let table = self.names.count();
-        let working = self.held(Source::Working(table), &headings, types.iter().cloned());
-        self.ctes.push(Cte { name: name.into(), headings: headings.clone(), rooted: working });
-        let step = self.query(right)?;
-        self.ctes.pop();
-        if step.outputs.len() != types.len() {
-            return Err(error!(SYNTAX_ERROR, "each UNION query must have the same number of columns"));
+        // One that a table or a cast has declared does, and they must keep it.
+        let declared = declared_columns(&first.plan, &self.shared);
+        let seen = first.columns.iter().zip(&types).map(|(own, ty)| {
+            if declared.contains(&own.id) && own.ty.modifier() != -1 { &own.ty } else { ty }
+        });
+        let seen: Vec<_> = seen.cloned().collect();
+        let mut step = self.recursive_term(name, &headings, table, &seen, right)?;
+        let mut pairs = seen.iter().zip(&step.outputs);
+        if let Some((ty, (heading, next))) =
+            pairs.find(|(ty, (_, next))| ty.modifier() != -1 && next.ty != **ty)
+        {
+            if !self.typer.keeps_old_rule() {
+                return Err(changes_type(name, heading, ty, &next.ty));
+            }
+            step = self.recursive_term(name, &headings, table, &types, right)?;
         }
         let mut sources = [Vec::new(), Vec::new()];
         for ((ty, start), (heading, next)) in types.iter().zip(&first.columns).zip(step.outputs) {
             if common_type([ty, &next.ty], "UNION")?.unlimited() != *ty {
-                return Err(error!(
-                    DATATYPE_MISMATCH,
-                    "recursive query \"{name}\" column \"{heading}\" has type {ty} in its first term but {} later",
-                    next.ty
-                ));
+                return Err(changes_type(name, &heading, ty, &next.ty));
             }
             sources[0].push(expr::cast(start.expr(), ty));
             sources[1].push(self.typer.coerce(next, ty, Coercion::Implicit)?);
@@ -243,6 +248,28 @@ impl Binder<'_> {
         let recursive =
             Recursive { table, columns: columns.clone(), sources, step: Box::new(step.plan), distinct };
         Ok((headings, Rooted { plan: first.plan.then(Op::Recursive(recursive)), columns }))
+    }
+
+    /// It sees the rows of the round before, in the working `table`, with the types `seen`.
+    fn recursive_term(
+        &mut self,
+        name: &str,
+        headings: &[String],
+        table: usize,
+        seen: &[Type],
+        term: &ast::Query,
+    ) -> Result<Relation> {
+        let Rooted { plan, columns } =
+            self.held(Source::Working(table), headings, seen.iter().map(Type::unlimited));
+        let values = columns.iter().zip(seen).map(|(column, ty)| expr::cast(column.expr(), ty));
+        let rooted = self.materialize(plan, headings.iter().map(String::as_str).zip(values));
+        self.ctes.push(Cte { name: name.into(), headings: headings.into(), rooted });
+        let step = self.query(term)?;
+        self.ctes.pop();
+        if step.outputs.len() != seen.len() {
+            return Err(error!(SYNTAX_ERROR, "each UNION query must have the same number of columns"));
+        }
+        Ok(step)
     }
 
     pub(super) fn held(
@@ -272,6 +299,13 @@ impl Binder<'_> {
         self.count_relation(copy.plan.ops().len() / 4)?;
         Ok(Some((headings, copy)))
     }
+}
+
+fn changes_type(query: &str, column: &str, first: &Type, later: &Type) -> Error {
+    error!(
+        DATATYPE_MISMATCH,
+        "recursive query \"{query}\" column \"{column}\" has type {first} in its first term but {later} later"
+    )
 }
 
 /// Group keys that keep their columns' numbers.

@@ -7,7 +7,7 @@ use lg_syntax::ast;
 use lg_types::{Result, error};
 use lg_value::{Comparison, Expr, Kind, Type};
 
-use super::{Binder, Clause, Field, Reach, Relation, query, refuse, steps};
+use super::{Binder, Clause, Field, Reach, Relation, constants, query, refuse, steps};
 use crate::plan::{Column, Ids, Op, Plan, Rooted, SortKey, Window, WindowCall, WindowFunction, expr};
 
 /// PostgreSQL's limit.
@@ -80,9 +80,16 @@ impl Binder<'_> {
             .collect::<Result<Vec<_>>>()?;
 
         let level = self.level();
+        let mut reductions = steps::adds(&level.windows);
+        reductions.extend(level.aggregates.iter().map(|(column, _)| column.id));
         if sets.is_some() || having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty() {
             let later = targets.all.iter_mut().map(|(_, expr)| expr).chain(&mut having);
             plan = self.group(plan, sets.unwrap_or_else(|| vec![Vec::new()]), later.collect())?;
+        }
+        for expr in
+            targets.all.iter_mut().map(|(_, expr)| expr).chain(&mut having).filter(|_| !reductions.is_empty())
+        {
+            constants::drop_from_dead_branches(expr, &reductions);
         }
         plan = self.level().steps.drain(..having_steps).fold(plan, Plan::then).filter(Vec::from_iter(having));
         plan = self.attach_windows(plan);

@@ -50,7 +50,6 @@ impl Binder<'_> {
             SetCall::Unnest(array) => array.ty.element().cloned().unwrap_or(Type::Text),
         };
         let column = self.names.column(name, ty);
-        self.generated.insert(column.id);
         match &mut self.level().expand {
             Some(Op::Expand { calls, .. }) => {
                 if let Some((known, _)) =

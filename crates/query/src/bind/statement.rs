@@ -84,6 +84,9 @@ impl<'a> Namespace<'a> {
 impl Binder<'_> {
     fn finish(mut self, relation: Relation, returns: bool) -> Result<Bound> {
         let (headings, mut root) = self.settle(relation)?;
+        if let Some(error) = self.failing_constant(&root)?.filter(|_| !self.spares_constants) {
+            self.system.note_failing_constant(error);
+        }
         let origins = root.columns.iter().map(|column| self.origins.get(&column.id).copied()).collect();
         let Binder { mut typer, names, tables, mut shared, firsts, relations, privileges, .. } = self;
         let (doubtful, params) = (std::mem::take(&mut typer.doubtful), typer.finish());

@@ -11,12 +11,6 @@ use crate::plan::{Call, Column, JoinKind, Op, Plan, Reduce, Rooted, expr};
 impl Binder<'_> {
     /// The conjuncts of a clause that passes a row only if it is true.
     pub(super) fn conditions(&mut self, written: &ast::Expr, clause: Clause) -> Result<Vec<Expr>> {
-        let all = expr::test(Kind::And, self.in_parts(|binder| binder.conjuncts(written, clause))?);
-        self.check_constants(&all);
-        Ok(all.args)
-    }
-
-    fn conjuncts(&mut self, written: &ast::Expr, clause: Clause) -> Result<Vec<Expr>> {
         let (mut waiting, mut conditions) = (vec![written], Vec::new());
         self.in_clause(clause, |binder| {
             while let Some(next) = waiting.pop() {
@@ -52,7 +46,7 @@ impl Binder<'_> {
                     plan = self
                         .run_once(plan.then(Op::Limit { offset: expr::int(0), count: expr::int(1) }), &[]);
                 }
-                self.exists(plan)
+                self.failing_if_reached(plan, &[], |binder, plan| Ok(binder.exists(plan)))?
             }
             ast::Expr::Quantified { left, symbol, all, right: Candidates::Query(query) } => {
                 self.any(left, comparison(symbol, *all)?, query)?.negated_if(*all)
@@ -81,13 +75,12 @@ impl Binder<'_> {
                     return Ok(Some(array));
                 }
                 let ty = super::aggregate::array_of(&item.ty)?;
-                let [array] =
-                    self.summarize(plan, [(Call::new(Reduce::Array, vec![item.expr()]), ty.clone())]);
-                Expr::new(
-                    Kind::Coalesce,
-                    ty.clone(),
-                    vec![array, Expr::constant(Value::Array(Vec::new()), ty)],
-                )
+                self.failing_if_reached(plan, std::slice::from_ref(&item), |binder, plan| {
+                    let [array] =
+                        binder.summarize(plan, [(Call::new(Reduce::Array, vec![item.expr()]), ty.clone())]);
+                    let empty = Expr::constant(Value::Array(Vec::new()), ty.clone());
+                    Ok(Expr::new(Kind::Coalesce, ty, vec![array, empty]))
+                })?
             }
             _ => return Ok(None),
         }))
@@ -126,16 +119,23 @@ impl Binder<'_> {
         let (plan, column) = self.one_column(query)?;
         if let Some(value) = self.first(&plan, &column, Yields::Value) {
             return Ok(value);
-        } else if plan.has_one_row() {
-            self.join_row(plan, std::slice::from_ref(&column));
-            return Ok(column.expr());
+        }
+        self.failing_if_reached(plan, std::slice::from_ref(&column), |binder, plan| {
+            Ok(binder.only_value(plan, &column))
+        })
+    }
+
+    fn only_value(&mut self, plan: Plan, column: &Column) -> Expr {
+        if plan.has_one_row() {
+            self.join_row(plan, std::slice::from_ref(column));
+            return column.expr();
         }
         let value = Call::new(Reduce::Any, vec![column.expr()]);
         let both = self.summarize(
             plan,
             [(Call::new(Reduce::Count, Vec::new()), Type::Int8), (value, column.ty.clone())],
         );
-        Ok(Expr::new(Kind::External(expr::ONLY_ROW), column.ty, both.into()))
+        Expr::new(Kind::External(expr::ONLY_ROW), column.ty.clone(), both.into())
     }
 
     /// The subquery's rows, the values on the left, and the test of those against one row.
@@ -179,6 +179,10 @@ impl Binder<'_> {
             return Ok(found);
         }
         let Rooted { plan, columns } = rows;
+        self.failing_if_reached(plan, &columns, |binder, plan| binder.any_row(plan, &columns, values, test))
+    }
+
+    fn any_row(&mut self, plan: Plan, columns: &[Column], values: Vec<Expr>, test: Expr) -> Result<Expr> {
         if plan.any_expr(Expr::is_volatile) {
             // The copies below would not see the same rows.
             let count =
@@ -189,7 +193,7 @@ impl Binder<'_> {
         }
         self.count_relation(plan.ops().len() / 4 * values.len().min(2))?;
         let found = self.exists(plan.clone().filter(vec![test.clone()]));
-        let unknown = if let ([value], [column]) = (&values[..], &columns[..]) {
+        let unknown = if let ([value], [column]) = (&values[..], columns) {
             // Counting answers this without comparing every pair.
             let count = |args| (Call::new(Reduce::Count, args), Type::Int8);
             let [rows, known] = self.summarize(plan, [count(Vec::new()), count(vec![column.expr()])]);

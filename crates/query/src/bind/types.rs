@@ -8,7 +8,7 @@ use lg_types::{Error, Result};
 use lg_value::{Coercion, Expr, Kind, Type};
 
 use super::Bound;
-use crate::plan::expr::{self, ONLY_ROW};
+use crate::plan::expr::ONLY_ROW;
 use crate::plan::{Aggregate, Column, Held, Id, Ids, Op, Plan, Reduce, Rooted, Source};
 
 /// As [`lg_bind::data_type`]. In PostgreSQL each table and view also names a type, which is refused here.
@@ -74,26 +74,13 @@ fn is_declared(value: &Expr, columns: &Ids) -> bool {
 }
 
 impl Bound {
-    /// Converts the outputs whose types no table can have.
-    pub fn make_storable(&mut self) {
-        let mut converted = Vec::new();
-        for (column, (name, ty)) in self.root.columns.iter_mut().zip(self.columns.iter_mut().flatten()) {
-            if ty.storable() != *ty {
-                *ty = ty.storable();
-                let own = std::mem::replace(column, self.names.column(name, ty.clone()));
-                converted.push((column.clone(), expr::cast(own.expr(), ty)));
-            }
-        }
-        self.root.plan = std::mem::replace(&mut self.root.plan, Plan::unit()).compute(converted);
-    }
-
     /// The columns of a table that is made to hold the result. A precision that nobody declared would round later writes.
     pub fn table_columns(&self) -> Vec<(String, Type)> {
         let declared = declared_columns(&self.root.plan, &self.shared);
         // A `char(n)` needs its length, since it is held without its padding.
         let keeps = |column: &Column| {
             declared.contains(&column.id)
-                || matches!(column.ty.element().unwrap_or(&column.ty), Type::Char(_))
+                || matches!(column.ty.element().unwrap_or(&column.ty), Type::Char(_) | Type::Padded)
         };
         (self.columns.iter().flatten().zip(&self.root.columns))
             .map(|((name, ty), column)| (name.clone(), if keeps(column) { ty.clone() } else { ty.base() }))

@@ -39,6 +39,10 @@ pub fn simplify(
     plan.each_expr(&mut |expr| expr.rewrite(&mut |expr| fold(expr, params, eval)));
     plan = push(decorrelate::decorrelate(plan, names), Vec::new());
     plan.each_node(&mut |node| {
+        // Workers would begin on the input, and report its errors.
+        if rows_read(&node.op) == Some(0) {
+            *node = Plan::new(Op::Values { columns: node.columns(), rows: Vec::new() }, Vec::new());
+        }
         if let Op::Scan(scan) = &mut node.op {
             scan.ranges =
                 scan.by_key(&tables[scan.table]).ranges(&Inputs { row: &[], params, context: &eval.context });

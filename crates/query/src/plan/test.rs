@@ -124,7 +124,11 @@ impl Scan {
         let is_cast = |tested: &Expr| matches!(tested.kind, Kind::Cast(_)) && is_column(&tested.args[0]);
         let is_tested = |tested: &Expr| {
             is_column(tested)
-                || is_cast(tested) && matches!((&column.ty, &tested.ty), (Type::Varchar(_), Type::Text))
+                || is_cast(tested)
+                    && matches!(
+                        (&column.ty, &tested.ty),
+                        (Type::Varchar(_) | Type::Padded, Type::Text) | (Type::Padded, Type::Char(None))
+                    )
         };
         let is_widened = |tested: &Expr| {
             let types = (&column.ty, &tested.ty);

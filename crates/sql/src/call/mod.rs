@@ -19,7 +19,7 @@ use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
 pub use facts::Facts;
 pub use sequence::{SequenceMark, Sequences};
-pub use signature::{bind, intercept, row_id};
+pub use signature::{bind, calls_to_recall_draws, intercept, row_id};
 
 use crate::session::Session;
 
@@ -37,6 +37,8 @@ pub enum Call {
     NextValue,
     CurrentValue,
     LastValue,
+    NoteDraws,
+    RecallDraws,
     SetValue,
     SequenceEnd,
     SequenceNext,
@@ -92,9 +94,9 @@ pub fn needs_transaction(expr: &Expr) -> bool {
     )
 }
 
-/// Whether `expr` calls `currval` or `lastval`.
+/// Whether `expr` depends on the latest draws, as `currval` and `lastval` do.
 pub fn reads_sequence(expr: &Expr) -> bool {
-    let reads = |call| matches!(call, Call::CurrentValue | Call::LastValue);
+    let reads = |call| matches!(call, Call::CurrentValue | Call::LastValue | Call::NoteDraws);
     expr.any(&mut |part| matches!(part.kind, Kind::External(id) if signature::call_numbered(id).is_some_and(reads)))
 }
 
@@ -120,6 +122,8 @@ impl Session {
     pub async fn call(&mut self, request: Request, rows_left: usize) -> Result<Value> {
         match request.call {
             Call::RowId => Ok(Value::Int(self.node.host.clock.now().0 as i64)),
+            Call::NoteDraws => Ok(self.sequences.note_draws()),
+            Call::RecallDraws => Ok(self.sequences.recall_draws(&request.args)),
             Call::NextValue if let Some(value) = self.next_reserved(&request.args) => Ok(value),
             Call::Acquire | Call::AcquireRange | Call::TryAcquire | Call::TryAcquireRange => {
                 Box::pin(self.acquire_one(&request)).await

@@ -23,6 +23,8 @@ pub struct Sequences {
     drawn: Vec<Reserved>,
     /// Those of a try that failed. Nobody has seen their values, so the next try gives them out again.
     spare: VecDeque<Reserved>,
+    /// What [`Sequences::recall_draws`] was last given.
+    recalled: Vec<Value>,
     /// None of the present request's reservations is older.
     pub drawn_since: Option<Timestamp>,
 }
@@ -81,6 +83,28 @@ impl Sequences {
     pub fn draw_afresh(&mut self) {
         (self.spare, self.drawn_since) = Default::default();
         self.forget_surplus();
+    }
+
+    /// Each sequence with its current value, and last the one that `lastval` reads, as pairs in one array.
+    pub(super) fn note_draws(&self) -> Value {
+        let mut current = self.taken.current.clone();
+        current.sort_by_key(|(oid, _)| Some(*oid) == self.taken.last);
+        Value::Array(current.into_iter().flat_map(|(oid, value)| [oid.into(), Value::Int(value)]).collect())
+    }
+
+    /// Given such a note and its row's place, makes current again what was drawn between the row before and that one.
+    pub(super) fn recall_draws(&mut self, args: &[Value]) -> Value {
+        let [Value::Array(noted), place] = args else { return Value::Null };
+        let before = std::mem::replace(&mut self.recalled, noted.clone());
+        for pair @ [oid, value] in noted.as_chunks().0 {
+            if let (Some(oid), Some(value)) = (oid.as_int(), value.as_int())
+                && (*place == Value::Int(1) || !before.as_chunks().0.contains(pair))
+            {
+                self.taken.set(oid as Oid, value);
+                self.taken.last = Some(oid as Oid);
+            }
+        }
+        Value::Null
     }
 
     pub fn mark(&self) -> SequenceMark {

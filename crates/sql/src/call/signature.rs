@@ -67,8 +67,10 @@ const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
 
 /// A function's position here is its number in a plan.
-static FUNCTIONS: [Signature; 41] = [
+static FUNCTIONS: [Signature; 43] = [
     function("", Call::RowId, &[], Type::Int8),
+    function("", Call::NoteDraws, &[], Type::Unknown),
+    function("", Call::RecallDraws, &[], Type::Bool),
     acquiring("lease_acquire", Call::Acquire, with_terms!("key")),
     acquiring("lease_try_acquire", Call::TryAcquire, with_terms!("key")),
     acquiring("lease_acquire_range", Call::AcquireRange, with_terms!("low", "high")),
@@ -129,6 +131,11 @@ impl Call {
 /// The key of a new row in a table that has no primary key.
 pub fn row_id() -> Expr {
     Expr::new(Kind::External(0), Type::Int8, Vec::new())
+}
+
+/// As [`lg_query::System::calls_to_recall_draws`].
+pub fn calls_to_recall_draws(expr: &Expr) -> Option<[usize; 2]> {
+    super::reads_sequence(expr).then_some([1, 2])
 }
 
 /// Lets a call name a relation as `'name'::regclass`, as PostgreSQL prints defaults. The name is looked up when the

@@ -1,6 +1,7 @@
 //! `COPY` to and from the client. Rows that come in are inserted like any others, or else fill new storage.
 
 use lg_copy::{Direction, Format, Options};
+use lg_syntax::ast::Name;
 use lg_types::{Result, SqlState, error};
 use lg_value::Value;
 use lg_wire::{Frame, Message, framed};
@@ -26,7 +27,7 @@ const LOAD_ROWS: usize = 100_000;
 impl Connection {
     pub(super) async fn copy_in(
         &mut self,
-        table: &str,
+        table: &Name,
         columns: &[String],
         options: &[CopyOption],
     ) -> Result<Output> {
@@ -43,7 +44,7 @@ impl Connection {
         self.flush().await?;
         self.session.venue.heavy().await;
         let (mut reader, arguments) =
-            (lg_copy::Reader::new(options, table, context), Arguments::new(Vec::new(), context));
+            (lg_copy::Reader::new(options, &table.name, context), Arguments::new(Vec::new(), context));
         if self.session.is_restoring()? {
             reader.accept_any_stored_row();
         }
@@ -55,7 +56,7 @@ impl Connection {
         })
     }
 
-    fn plan_copy(&mut self, table: &str, columns: &[String]) -> Result<(Insert, Columns)> {
+    fn plan_copy(&mut self, table: &Name, columns: &[String]) -> Result<(Insert, Columns)> {
         let catalog = self.session.catalog();
         self.session.follow_catalog(&catalog)?;
         self.session.copy_from(table, columns)
@@ -131,7 +132,8 @@ impl Connection {
             watch!(self).over(self.session.node.store.refresh()).await?;
             let (old, names) =
                 (&insert.writing.stored.table, Vec::from_iter(columns.iter().map(|(name, _)| name.clone())));
-            let (new, new_columns) = self.plan_copy(&old.name, &names)?;
+            let table = Name { qualifier: vec![lg_catalog::SCHEMA.into()], ..Name::new(&old.name) };
+            let (new, new_columns) = self.plan_copy(&table, &names)?;
             if new_columns != *columns || new.writing.stored.table == *old {
                 return Err(stale);
             }

@@ -2,6 +2,7 @@
 
 mod acquires;
 mod copy;
+mod fetch;
 mod pipeline;
 mod portal;
 mod results;
@@ -24,7 +25,8 @@ use tokio::time::{Instant, Sleep};
 pub use self::untold::Untold;
 use crate::activity::{self, Activity, is_fatal, shown};
 use crate::heavy::LIGHT_BYTES;
-use crate::session::{Block, Session, State};
+use crate::run::{Count, Output};
+use crate::session::{Block, Promise, Session, State};
 use crate::settings::{Isolation, REPORTED, Settings};
 use crate::statement::{Bound, Kind, Statement, same_result};
 use crate::syntax::Command;
@@ -361,7 +363,10 @@ impl Connection {
             Message::Close(target) => {
                 match target {
                     Target::Statement(name) => drop(self.session.statements.remove(name)),
-                    Target::Portal(name) => drop(self.session.portals.take(name)),
+                    Target::Portal(name) => {
+                        Box::pin(self.before_closing(name)).await?;
+                        drop(self.session.portals.take(name))
+                    }
                 }
                 self.writer.close_complete();
             }
@@ -485,19 +490,27 @@ impl Connection {
                 {
                     return Err(error!(DATATYPE_MISMATCH, "portal \"{name}\" was bound with other columns"));
                 }
-                let output = self.run(bound, &portal.formats, limit, last).await?;
-                portal.columns = bound.statement.columns.clone().or(portal.columns);
-                portal.state = State::Running(output);
+                if let (Kind::Utility(Command::Fetch { name, count: Some(rows), skip: false }), Some(limit)) =
+                    (&bound.statement.kind, limit)
+                    && *rows > limit
+                    && self.promise(name, Promise { to: portal.number, rows: *rows }).await?
+                {
+                    portal.state = State::Running(Output::rows("FETCH", Count::Returned, Vec::new()));
+                    self.resume(&mut portal, Some(limit), last).await?;
+                } else {
+                    let output = self.run(bound, &portal.formats, limit, last).await?;
+                    portal.columns = bound.statement.columns.clone().or(portal.columns);
+                    portal.state = State::Running(output);
+                }
             }
             State::Running(output) if output.command.is_empty() => self.writer.empty_query(),
             State::Running(_) if portal.columns.is_none() => {
                 return Err(error!(NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" cannot be run"));
             }
-            State::Running(output) => {
+            State::Running(_) => {
                 self.session.transaction.check_not_failed()?;
                 self.start_statement(self.activity.statement());
-                Box::pin(self.finish(output, portal.columns.as_deref(), &portal.formats, limit, last))
-                    .await?;
+                Box::pin(self.resume(&mut portal, limit, last)).await?;
             }
         }
         self.session.portals.put_back(name, portal);

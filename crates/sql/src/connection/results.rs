@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use lg_syntax::ast::TransactionControl;
-use lg_types::{Error, Result, error};
+use lg_types::Result;
 use lg_value::{Context, Value};
 use lg_wire::{Field, Formats, Writer};
 
 use super::{Client, Connection, Untold, watch};
 use crate::heading::Heading;
-use crate::run::{ALL, Count, Held, Output};
+use crate::run::{ALL, Count, Output};
 use crate::session::State;
 use crate::statement::{Bound, Kind, Purpose};
 use crate::syntax::Command;
@@ -39,7 +39,13 @@ pub(super) fn describe_bound(
     *untold = untold.take().and_then(|untold| untold.described(start, writer));
 }
 
-fn data_row(out: &mut Vec<u8>, row: &[Value], columns: &Heading, formats: &Formats, context: &Context) {
+pub(super) fn data_row(
+    out: &mut Vec<u8>,
+    row: &[Value],
+    columns: &Heading,
+    formats: &Formats,
+    context: &Context,
+) {
     let values = row.iter().map(|value| (!value.is_null()).then_some(value));
     lg_wire::data_row(out, values, |position, value, out| match &columns[position] {
         (_, ty) if formats.is_binary(position) => value.write_binary(ty, out),
@@ -66,7 +72,9 @@ impl Connection {
                 self.writer.empty_query();
                 return Ok(Output::done(""));
             }
-            Kind::Utility(Command::Fetch { name, count, skip: false }) if limit.is_some() => {
+            Kind::Utility(Command::Fetch { name, count, skip: false })
+                if limit.is_some_and(|limit| count.is_none_or(|count| count > limit)) =>
+            {
                 let (mut output, columns) = Box::pin(self.fetch_to_keep(name, *count)).await?;
                 self.finish(&mut output, Some(&columns), formats, limit, last).await?;
                 return Ok(output);
@@ -86,7 +94,7 @@ impl Connection {
                 self.execute_apart(&mut named, last).await?
             }
             Kind::Planned(planning) if let Purpose::Declare { name, binary, hold } = &planning.purpose => {
-                if !hold && last {
+                if !hold && last && !self.session.in_script {
                     self.session.check_in_block("DECLARE CURSOR")?;
                 }
                 bound.arguments.wanted = (!hold).then_some(0);
@@ -106,6 +114,8 @@ impl Connection {
             kind => {
                 if let Kind::Utility(Command::Transaction(TransactionControl::Commit { .. })) = kind {
                     self.read_held_cursors().await?;
+                } else if let Kind::Utility(Command::Close(Some(name))) = kind {
+                    Box::pin(self.before_closing(name)).await?;
                 }
                 bound.arguments.wanted = limit.map(|rows| rows as usize);
                 bound.untold.take_if(|untold| !untold.holds(&self.writer));
@@ -140,13 +150,34 @@ impl Connection {
         limit: Option<u64>,
         last: bool,
     ) -> Result<()> {
-        let (context, mut sent) = (self.session.output_context(), 0);
-        if let Some(columns) = columns {
-            sent = self
-                .send(output, columns, limit, |out, row| data_row(out, row, columns, formats, &context))
-                .await?;
-        }
-        if Some(sent) == limit && (!output.rows.is_empty() || output.more.is_some()) {
+        let sent = match columns {
+            Some(columns) => self.send_rows(output, columns, formats, limit).await?,
+            None => 0,
+        };
+        let has_more = Some(sent) == limit && output.may_have_rows();
+        self.conclude(output, sent, has_more, last).await
+    }
+
+    pub(super) async fn send_rows(
+        &mut self,
+        output: &mut Output,
+        columns: &Heading,
+        formats: &Formats,
+        limit: Option<u64>,
+    ) -> Result<u64> {
+        let context = self.session.output_context();
+        self.send(output, columns, limit, |out, row| data_row(out, row, columns, formats, &context)).await
+    }
+
+    /// What follows the `sent` rows.
+    pub(super) async fn conclude(
+        &mut self,
+        output: &mut Output,
+        sent: u64,
+        has_more: bool,
+        last: bool,
+    ) -> Result<()> {
+        if has_more {
             self.session.txn.statement_succeeded();
             self.writer.portal_suspended();
             return Ok(());
@@ -194,7 +225,7 @@ impl Connection {
         Ok(sent)
     }
 
-    async fn refill(&mut self, output: &mut Output, wanted: usize) -> Result<()> {
+    pub(super) async fn refill(&mut self, output: &mut Output, wanted: usize) -> Result<()> {
         let Some(stream) = &mut output.more else { return Ok(()) };
         self.session.venue.pause().await;
         watch!(self).check()?;
@@ -210,66 +241,4 @@ impl Connection {
         watch!(self).check()?;
         self.wait_until(Client::Reads, true).await
     }
-
-    /// `FETCH` or `MOVE`. Without `formats` it uses the cursor's own, and describes the rows first.
-    async fn fetch(
-        &mut self,
-        name: &str,
-        count: Option<u64>,
-        skip: bool,
-        formats: Option<&Formats>,
-    ) -> Result<Output> {
-        self.session.transaction.check_not_failed()?;
-        let mut cursor = self.session.portals.take(name)?;
-        self.start_cursor(&mut cursor.state).await?;
-        let (State::Running(output), Some(columns)) = (&mut cursor.state, &cursor.columns) else {
-            return Err(no_rows(name));
-        };
-        if !skip && formats.is_none() {
-            describe(&mut self.writer, Some(columns), &cursor.formats);
-        }
-        let (formats, context) = (formats.unwrap_or(&cursor.formats), self.session.output_context());
-        let encode = |out: &mut Vec<u8>, row: &[Value]| {
-            if !skip {
-                data_row(out, row, columns, formats, &context);
-            }
-        };
-        let moved = self.send(output, columns, count, encode).await?;
-        self.session.portals.put_back(name, cursor);
-        Ok(Output::rows(if skip { "MOVE" } else { "FETCH" }, Count::Affected(moved), Vec::new()))
-    }
-
-    /// A `FETCH` whose own portal is read a few rows at a time. The cursor moves past all of them at once.
-    async fn fetch_to_keep(&mut self, name: &str, count: Option<u64>) -> Result<(Output, Arc<Heading>)> {
-        self.session.transaction.check_not_failed()?;
-        let mut cursor = self.session.portals.take(name)?;
-        self.start_cursor(&mut cursor.state).await?;
-        let (State::Running(output), Some(columns)) = (&mut cursor.state, cursor.columns.clone()) else {
-            return Err(no_rows(name));
-        };
-        let (mut rows, mut held, count) =
-            (Vec::new(), Held::default(), count.map_or(ALL, |count| count as usize));
-        // All that is left need not be read yet, since the cursor has no more use for it.
-        let more = output.more.take_if(|_| count == ALL);
-        while rows.len() < count && (!output.rows.is_empty() || output.more.is_some()) {
-            match output.rows.pop_front() {
-                Some(row) => held.add_values(&row).map(|()| rows.push(row))?,
-                None => self.refill(output, count - rows.len()).await?,
-            }
-        }
-        self.session.portals.put_back(name, cursor);
-        Ok((Output { more, ..Output::rows("FETCH", Count::Returned, rows) }, columns))
-    }
-
-    async fn start_cursor(&mut self, state: &mut State) -> Result<()> {
-        if let State::Bound(bound) = state {
-            bound.arguments.wanted = Some(0);
-            *state = State::Running(self.execute_apart(bound, false).await?);
-        }
-        Ok(())
-    }
-}
-
-fn no_rows(portal: &str) -> Error {
-    error!(NOT_IN_PREREQUISITE_STATE, "portal \"{portal}\" has no rows to fetch")
 }

@@ -14,6 +14,7 @@ impl Connection {
     pub(super) async fn simple_query(&mut self, script: &str) -> Result<()> {
         let mut done = 0;
         let result = self.run_until_it_stands(script, &mut done).await;
+        self.session.in_script = false;
         result.inspect_err(|_| {
             syntax::statements(script).skip(done).for_each(|text| self.note_unfinished(text))
         })
@@ -30,6 +31,7 @@ impl Connection {
             }
             1 => {}
             _ => {
+                self.session.in_script = true;
                 for text in syntax::statements(script) {
                     Box::pin(self.session.check_syntax(text))
                         .await

@@ -63,7 +63,7 @@ impl Session {
     }
 }
 
-fn changed_by(statement: &Define) -> &[Name] {
+pub(super) fn changed_by(statement: &Define) -> &[Name] {
     match statement {
         Define::CreateIndex(create) => std::slice::from_ref(&create.table),
         Define::AlterTable { name, .. }

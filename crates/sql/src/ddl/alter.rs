@@ -7,7 +7,7 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Kind, Value};
 
 use super::Editor;
-use super::column::{check_column_name, check_storable, hide_column};
+use super::column::{check_storable, hide_column};
 use super::constraint::Declared;
 use super::table::set_options;
 use crate::run::Arguments;
@@ -76,7 +76,11 @@ impl Editor<'_> {
                 Ok(position) => self.drop_column(table, position).await?,
                 Err(error) => self.missing(error, *if_exists)?,
             },
-            Change::RenameColumn { name, to } => rename_column(table, name, to)?,
+            Change::RenameColumn { name, to } => {
+                let position = table.position(name)?;
+                self.check_column_name(table, to)?;
+                table.columns[position].name.clone_from(to);
+            }
             Change::AlterColumn { name, change } => {
                 self.alter_column(table, table.position(name)?, change).await?
             }
@@ -184,7 +188,7 @@ impl Editor<'_> {
         written: &ast::TypeName,
         using: Option<&ast::Expr>,
     ) -> Result<()> {
-        let ty = lg_query::data_type(written, &self.catalog)?;
+        let ty = self.column_type(written)?;
         let (old, mut typer) = (table.clone(), Typer::default());
         check_storable(&ty)?;
         self.check_unused_by_views(table, position)?;
@@ -219,13 +223,6 @@ fn is_cast_of(value: &Expr, column: usize) -> bool {
         (Kind::Cast(_), [inner]) => is_cast_of(inner, column),
         (kind, _) => *kind == Kind::Column(column),
     }
-}
-
-fn rename_column(table: &mut Table, old: &str, new: &str) -> Result<()> {
-    let position = table.position(old)?;
-    check_column_name(table, new)?;
-    table.columns[position].name = new.into();
-    Ok(())
 }
 
 /// PostgreSQL makes one statement's changes in this order, whatever order they are written in.

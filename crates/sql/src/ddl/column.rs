@@ -2,7 +2,7 @@
 
 use lg_catalog::{Column, Definition, Identity, Object, ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnOption, SequenceOption};
-use lg_types::{Error, Result, error};
+use lg_types::{Error, HashSet, Result, error};
 use lg_value::{Expr, Type, Value};
 
 use super::{Editor, check_name, free_name};
@@ -10,17 +10,6 @@ use crate::system::Vocabulary;
 
 /// PostgreSQL's limit. Dropped columns count.
 const MAX_COLUMNS: usize = 1600;
-
-pub(super) fn check_column_name(table: &Table, name: &str) -> Result<()> {
-    check_name(name)?;
-    if name == ROW_ID || table.position(name).is_ok() {
-        return Err(error!(
-            DUPLICATE_COLUMN,
-            "column \"{name}\" of relation \"{}\" already exists", table.name
-        ));
-    }
-    Ok(())
-}
 
 pub(super) fn check_storable(ty: &Type) -> Result<()> {
     match ty.element().unwrap_or(ty) {
@@ -33,16 +22,6 @@ pub(super) fn check_storable(ty: &Type) -> Result<()> {
 
 fn blank(name: String, ty: Type) -> Column {
     Column { name, ty, not_null: false, default: None, identity: None, missing: Value::Null, hidden: false }
-}
-
-pub(super) fn plain_column(table: &mut Table, name: String, ty: Type) -> Result<()> {
-    check_column_name(table, &name)?;
-    check_storable(&ty)?;
-    if table.columns.len() >= MAX_COLUMNS {
-        return Err(error!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns"));
-    }
-    table.columns.push(blank(name, ty));
-    Ok(())
 }
 
 /// Keys the table by a new hidden column.
@@ -70,21 +49,62 @@ fn serial(ty: &ast::TypeName) -> Option<Type> {
     }
 }
 
+/// Within one statement, since the name of a `NOT NULL` is not kept.
+pub(super) fn check_not_null_names(create: &ast::CreateTable) -> Result<()> {
+    let mut taken = HashSet::from_iter(create.constraints.iter().filter_map(|own| own.name.as_ref()));
+    match create.columns.iter().flat_map(|own| &own.not_null_name).find(|name| !taken.insert(name)) {
+        Some(name) => Err(error!(
+            DUPLICATE_OBJECT,
+            "constraint \"{name}\" for relation \"{}\" already exists", create.name.name
+        )),
+        None => Ok(()),
+    }
+}
+
 impl Editor<'_> {
+    pub(super) fn check_column_name(&self, table: &Table, name: &str) -> Result<()> {
+        check_name(name)?;
+        // Versions 0.1.0 and 0.2.0 allowed these.
+        if lg_query::SYSTEM_COLUMNS.contains(&name) && !self.session.is_restoring()? {
+            return Err(error!(DUPLICATE_COLUMN, "column name \"{name}\" is that of a system column"));
+        } else if name == ROW_ID || table.position(name).is_ok() {
+            return Err(error!(
+                DUPLICATE_COLUMN,
+                "column \"{name}\" of relation \"{}\" already exists", table.name
+            ));
+        }
+        Ok(())
+    }
+
+    pub(super) fn plain_column(&self, table: &mut Table, name: String, ty: Type) -> Result<()> {
+        self.check_column_name(table, &name)?;
+        check_storable(&ty)?;
+        if table.columns.len() >= MAX_COLUMNS {
+            return Err(error!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns"));
+        }
+        table.columns.push(blank(name, ty));
+        Ok(())
+    }
+
+    pub(super) fn column_type(&self, written: &ast::TypeName) -> Result<Type> {
+        let shaped = |ty: Type| if written.array { ty.array() } else { ty };
+        Ok(match written.name.builtin() {
+            // Only `CREATE TABLE AS` makes such a column, and a restore must make it again.
+            Some("regclass") if self.session.is_restoring()? => shaped(Type::Reference),
+            Some("regtype") if self.session.is_restoring()? => shaped(Type::Regtype),
+            Some(lg_bind::AS_BEFORE) if self.session.is_restoring()? => shaped(Type::Char(None)),
+            _ => match lg_query::data_type(written, &self.catalog)? {
+                // Such a column of 0.1.0 or 0.2.0 drops trailing spaces, and its checks may count on that.
+                ty if ty.holds(&Type::Char(None)) && !self.session.settings.restoring_older => ty.unlimited(),
+                ty => ty,
+            },
+        })
+    }
+
     pub(super) fn define_column(&mut self, table: &mut Table, column: &ast::ColumnDefinition) -> Result<()> {
         let (serial, position) = (serial(&column.ty), table.columns.len());
-        let ty = match column.ty.name.builtin() {
-            // Only `CREATE TABLE AS` makes such a column, and a restore must make it again.
-            Some("regclass") if self.session.is_restoring()? => {
-                if column.ty.array {
-                    Type::Reference.array()
-                } else {
-                    Type::Reference
-                }
-            }
-            _ => serial.clone().map_or_else(|| lg_query::data_type(&column.ty, &self.catalog), Ok)?,
-        };
-        plain_column(table, column.name.clone(), ty)?;
+        let ty = serial.clone().map_or_else(|| self.column_type(&column.ty), Ok)?;
+        self.plain_column(table, column.name.clone(), ty)?;
         if serial.is_some() {
             self.number_from_sequence(table, position, &[])?;
         }

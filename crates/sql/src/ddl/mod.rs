@@ -40,6 +40,7 @@ use crate::session::Session;
 use crate::settings::Isolation;
 use crate::store;
 use crate::syntax::{Admin, Grant, refuse};
+use crate::system::Vocabulary;
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -318,6 +319,7 @@ impl Editor<'_> {
     }
 
     async fn apply(&mut self, statement: &Define) -> Result<Output> {
+        ahead::changed_by(statement).iter().try_for_each(|name| self.check_not_system(name))?;
         let tag = match statement {
             Define::CreateTable(create) => return self.create_table(create).await,
             Define::Concurrently(_) => return Err(Error::internal("CONCURRENTLY is nested")),
@@ -373,19 +375,22 @@ impl Editor<'_> {
         if_exists: bool,
         absent: impl Fn(&str) -> Error,
     ) -> Result<Option<String>> {
+        self.check_not_system(name)?;
         let missing = match name.relation() {
             Ok(name) if self.catalog.has_relation(&name) => return Ok(Some(name)),
-            Ok(own) if name.qualifier.is_empty() && lg_reflect::table(None, &own).is_some() => {
-                return Err(error!(
-                    INSUFFICIENT_PRIVILEGE,
-                    "permission denied: \"{own}\" is a system catalog"
-                ));
-            }
             Ok(name) => absent(&name),
             Err(error) if error.state == SqlState::INVALID_SCHEMA_NAME => error,
             Err(error) => return Err(error),
         };
         self.missing(missing, if_exists).map(|()| None)
+    }
+
+    /// A backup names its relations without their schema.
+    fn check_not_system(&self, name: &ast::Name) -> Result<()> {
+        if Vocabulary::beside(&self.catalog).is_system_table(name) && !self.session.is_restoring()? {
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{name}\" is a system catalog"));
+        }
+        Ok(())
     }
 
     fn resolver(&mut self) -> Result<Resolver<'_>> {

@@ -5,7 +5,7 @@ use lg_syntax::ast;
 use lg_types::{Error, Result, TableId, error};
 
 use super::Editor;
-use super::column::{plain_column, row_id_column};
+use super::column::{check_not_null_names, row_id_column};
 use super::constraint::Declared;
 use crate::program::{Insert, Program};
 use crate::run::{Arguments, Count, Output};
@@ -66,6 +66,7 @@ impl Editor<'_> {
         self.catalog.tables.insert(table.name.clone(), table.clone().into());
         set_options(&mut table, &create.options)?;
         create.columns.iter().try_for_each(|column| self.define_column(&mut table, column))?;
+        check_not_null_names(create)?;
         if let Some(query) = &create.query {
             return self.create_table_as(table, query, create.if_not_exists).await;
         }
@@ -93,7 +94,7 @@ impl Editor<'_> {
         let bound = self.session.bound_query(query).await?;
         refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
         for (name, ty) in bound.table_columns() {
-            plain_column(&mut table, name, ty)?;
+            self.plain_column(&mut table, name, ty)?;
         }
         row_id_column(&mut table);
         // Its first rows are part of its creation.

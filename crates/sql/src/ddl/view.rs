@@ -76,7 +76,8 @@ impl Editor<'_> {
         let is_computed = |at| declared.iter().all(|outputs| outputs.get(at) != Some(&true));
         old.columns.iter().enumerate().all(|(at, (name, ty))| match (columns.get(at), ty) {
             (Some((new_name, Type::Numeric(_))), Type::Numeric(_)) if is_computed(at) => new_name == name,
-            (new, _) => new == old.columns.get(at),
+            (Some((new_name, new)), _) => new_name == name && (new == ty || new.as_before() == *ty),
+            (None, _) => false,
         })
     }
 

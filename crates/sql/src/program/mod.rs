@@ -296,16 +296,23 @@ impl Body {
 
     /// All that the session computes for it, rechecks apart.
     pub fn exprs(&self) -> Vec<&Expr> {
-        let mut all = self.source().exprs();
-        all.extend(self.writing().into_iter().flat_map(Writing::exprs));
         match self {
-            Body::Select(_) => {}
-            Body::Insert(insert) => {
-                let update = insert.on_conflict.iter().flat_map(|own| &own.update);
-                all.extend(insert.rows.iter().flatten().chain(update.flat_map(write::exprs_of)));
+            Body::Select(pipeline) => pipeline.exprs(),
+            Body::Insert(insert) => insert.exprs(),
+            Body::Modify(modify) => {
+                let set = modify.set.iter().flatten().map(|(_, value)| value);
+                modify.source.exprs().into_iter().chain(modify.writing.exprs()).chain(set).collect()
             }
-            Body::Modify(modify) => all.extend(modify.set.iter().flatten().map(|(_, value)| value)),
         }
+    }
+}
+
+impl Insert {
+    pub fn exprs(&self) -> Vec<&Expr> {
+        let (mut all, update) = (self.source.exprs(), self.on_conflict.iter().flat_map(|own| &own.update));
+        all.extend(
+            self.writing.exprs().chain(self.rows.iter().flatten()).chain(update.flat_map(write::exprs_of)),
+        );
         all
     }
 }

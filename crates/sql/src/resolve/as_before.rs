@@ -1,6 +1,6 @@
-//! Definitions of 0.1.0 and 0.2.0, where merged `char(n)` values lost their spaces and `pg_typeof` gave text.
+//! Definitions of 0.1.0 and 0.2.0, which had some other rules: docs/formats/catalog.md lists them.
 //!
-//! One that has such a value is wrapped in [`AS_BEFORE`], under which the binder keeps those rules. Since that is
+//! One that depends on any is wrapped in [`AS_BEFORE`], under which the binder keeps those rules. Since that is
 //! part of its text, backups have it too.
 
 use std::sync::Arc;
@@ -75,5 +75,36 @@ impl Resolver<'_> {
     fn as_meant(self, sql: &str, wrapping: impl FnOnce() -> Option<Wrapping>) -> String {
         let wrapping = matches!(self.origin, Origin::Older).then(wrapping).flatten();
         wrapping.map_or(sql.into(), |wrapping| wrapped(&wrapping, sql))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_would_change_is_wrapped() {
+        let wraps = |sql: &&str| around_scalar(&Catalog::default(), sql, None).is_some();
+        let same = [
+            "'N'::bpchar",
+            "'N' = ANY (ARRAY['Y'::bpchar, NULL::bpchar])",
+            "'now'::text::timestamptz",
+            "interval '1 day'",
+        ];
+        assert_eq!(same.into_iter().find(wraps), None);
+        let changed = [
+            "octet_length('N '::bpchar)",
+            "now() AT TIME ZONE upper('cst')",
+            "upper('today cst')::timestamptz",
+            "interval '1 day 1 day'",
+        ];
+        assert_eq!(changed.into_iter().find(|sql| !wraps(sql)), None);
+        for query in [
+            "SELECT (SELECT max(a)) FROM generate_series(1, 2) a",
+            "SELECT CASE WHEN a > 0 THEN 1 ELSE 1 / 0 END FROM generate_series(1, 2) a",
+            "WITH RECURSIVE r (s) AS (SELECT 'a'::varchar(2) UNION SELECT s::varchar(5) FROM r) TABLE r",
+        ] {
+            assert!(around_query(&Catalog::default(), query).is_some(), "{query}");
+        }
     }
 }

@@ -160,6 +160,14 @@ impl Resolver<'_> {
         };
         let name = match literal.text.parse() {
             Ok(oid) => self.catalog.name_of(oid).map(Into::into),
+            // The catalog's table hides a user's, as it did not in 0.1.0 and 0.2.0.
+            Err(_)
+                if cast.is_empty()
+                    && !matches!(self.origin, Origin::Older)
+                    && lg_reflect::is_system_relation(&literal.text) =>
+            {
+                None
+            }
             Err(_) => relation_in_text(&literal.text).ok(),
         };
         match name.and_then(|name| Some(Object { oid: self.catalog.oid(&name)?, name: name.into() })) {

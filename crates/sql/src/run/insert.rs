@@ -33,8 +33,7 @@ impl Session {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
         let arguments = &execution.arguments;
         // `currval` must see its own row's value, and so no later row may have drawn one.
-        let reads_sequence =
-            insert.writing.returning.iter().chain(&insert.rows).flatten().any(call::reads_sequence);
+        let reads_sequence = insert.exprs().into_iter().any(call::reads_sequence);
         let at_once = if reads_sequence { 1 } else { ALL };
         let mut source = match insert.source.is_unit() {
             true => Output::rows("SELECT", Count::Returned, vec![Vec::new()]),
@@ -190,6 +189,8 @@ impl Session {
                     (Some(_), None) => continue,
                     (Some(key), Some(update)) => {
                         if touched.contains(&key) {
+                            // An earlier row may have a duplicate, which comes first.
+                            self.txn.take_owed(self.patience()).await?;
                             return Err(error!(
                                 CARDINALITY_VIOLATION,
                                 "ON CONFLICT DO UPDATE command cannot affect row a second time"

@@ -88,6 +88,10 @@ impl Output {
     pub fn rows(command: &'static str, count: Count, rows: Vec<Values>) -> Output {
         Output { command, count, rows: rows.into(), more: None }
     }
+
+    pub fn may_have_rows(&self) -> bool {
+        !self.rows.is_empty() || self.more.is_some()
+    }
 }
 
 /// Counts the memory that a statement's collected rows take.

@@ -127,6 +127,12 @@ impl Session {
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
             let rows = match body {
+                Body::Select(pipeline) if let StageResult::Param(_, Yields::Failure) = result => {
+                    match self.first_rows(pipeline, execution, ALL).await {
+                        Ok(_) => Vec::new(),
+                        Err(error) => vec![vec![lg_value::catch(error)?]],
+                    }
+                }
                 Body::Select(pipeline) => {
                     // A second row is enough to tell that there are too many.
                     let wanted = if let StageResult::Param(_, Yields::Value) = result { 2 } else { ALL };
@@ -152,7 +158,7 @@ impl Session {
                 StageResult::Param(number, Yields::Array) => {
                     execution.arguments.params[number] = Value::Array(rows.concat())
                 }
-                StageResult::Param(number, Yields::Value) => {
+                StageResult::Param(number, Yields::Value | Yields::Failure) => {
                     let counted = [Value::Int(rows.len() as i64), rows.concat().pop().unwrap_or_default()];
                     execution.arguments.params[number] = lg_query::plan::expr::only_row(&counted)?;
                 }

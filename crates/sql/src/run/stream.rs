@@ -92,6 +92,10 @@ impl Progress {
 }
 
 impl Stream {
+    pub fn has_effects(&self) -> bool {
+        self.pipeline.has_effects()
+    }
+
     /// Whether its later rows would show what this transaction writes meanwhile.
     pub fn sees_later_writes(&self) -> bool {
         matches!(&self.progress.origin, Origin::Lookup(cursor) if cursor.sees_later_writes())

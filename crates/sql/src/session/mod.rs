@@ -18,7 +18,7 @@ use lg_value::Context;
 use lg_wire::Severity;
 
 pub use leased::needs_lease;
-pub use portal::{Portals, State};
+pub use portal::{Portal, Portals, Promise, State};
 pub use transaction::{Block, Transaction, micros_since_1970};
 
 use crate::activity::Activity;
@@ -47,6 +47,8 @@ pub struct Session {
     pub txn: lg_txn::Session,
     pub transaction: Transaction,
     pub progress: Progress,
+    /// The running statement is one of several in a message, which PostgreSQL puts in a block.
+    pub in_script: bool,
     pub settings: Arc<Settings>,
     /// What `RESET` goes back to.
     initial: Arc<Settings>,
@@ -113,6 +115,7 @@ impl Session {
             activity,
             transaction: Transaction::default(),
             progress: Progress::default(),
+            in_script: false,
             initial: settings.clone(),
             settings,
             sequences: Sequences::default(),

@@ -19,6 +19,15 @@ pub struct Portal {
     pub hold: bool,
     /// Its place among all that the session has opened, from 1.
     pub number: u64,
+    pub promise: Option<Promise>,
+}
+
+/// A cursor's next rows belong to the portal of a `FETCH` that has yet to read them.
+#[derive(Clone, Copy)]
+pub struct Promise {
+    /// That portal's number.
+    pub to: u64,
+    pub rows: u64,
 }
 
 pub enum State {
@@ -55,7 +64,7 @@ impl Portals {
             lg_memory::reserve(0)?;
         }
         self.opened += 1;
-        self.put_back(name, Portal { state, columns, formats, hold, number: self.opened });
+        self.put_back(name, Portal { state, columns, formats, hold, number: self.opened, promise: None });
         Ok(())
     }
 
@@ -83,6 +92,13 @@ impl Portals {
         }
     }
 
+    /// With its name.
+    pub fn take_if(&mut self, test: impl Fn(&Portal) -> bool) -> Option<(String, Portal)> {
+        let unnamed = self.unnamed.take_if(|portal| test(portal));
+        (unnamed.map(|portal| (String::new(), portal)))
+            .or_else(|| self.named.extract_if(.., |_, portal| test(portal)).next())
+    }
+
     pub fn close_unnamed(&mut self) {
         self.unnamed = None;
     }
@@ -93,18 +109,13 @@ impl Portals {
 
     pub fn close_since(&mut self, opened: u64) {
         self.named.retain(|_, portal| portal.number <= opened);
+        self.unnamed.take_if(|portal| portal.number > opened);
     }
 
     pub(super) fn end_transaction(&mut self, committed: bool) {
         let before = std::mem::replace(&mut self.before_transaction, self.opened);
         self.named.retain(|_, portal| portal.hold && (committed || portal.number <= before));
         self.close_unnamed();
-    }
-
-    fn take_unsettled(&mut self, committing: bool) -> Option<(String, Portal)> {
-        let unnamed = self.unnamed.take_if(|portal| portal.must_settle(committing));
-        (unnamed.map(|portal| (String::new(), portal)))
-            .or_else(|| self.named.extract_if(.., |_, portal| portal.must_settle(committing)).next())
     }
 
     pub fn any_to_hold(&self) -> bool {
@@ -130,7 +141,7 @@ impl Portal {
 impl Session {
     /// Reads ahead to the end of the cursors that a commit, or else a write, would disturb.
     pub async fn settle_portals(&mut self, committing: bool) -> Result<()> {
-        while let Some((name, mut portal)) = self.portals.take_unsettled(committing) {
+        while let Some((name, mut portal)) = self.portals.take_if(|portal| portal.must_settle(committing)) {
             match &mut portal.state {
                 State::Running(output) if committing => self.drain(output).await?,
                 State::Running(Output { more: Some(stream), .. }) => self.hide_later_writes(stream).await?,

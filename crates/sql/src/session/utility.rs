@@ -21,7 +21,7 @@ impl Session {
     pub(super) async fn utility(&mut self, command: &Command) -> Result<Output> {
         let tag = match command {
             Command::Set { name, value, local } => {
-                if *local && self.progress.alone {
+                if *local && self.is_outside_block() {
                     self.warn(error!(
                         NO_ACTIVE_TRANSACTION,
                         "SET LOCAL can only be used in transaction blocks"
@@ -55,7 +55,7 @@ impl Session {
                 self.portals.close_since(0);
                 "CLOSE CURSOR ALL"
             }
-            Command::DiscardAll if self.transaction.is_idle() => {
+            Command::DiscardAll if self.transaction.is_idle() && !self.in_script => {
                 self.txn.detach_all();
                 self.portals.close_since(0);
                 self.statements.remove_named();
@@ -68,6 +68,9 @@ impl Session {
             Command::Lock { tables, mode, bars_readers, nowait } => {
                 self.lock_tables(tables, *mode, *bars_readers, *nowait).await.map(|()| "LOCK TABLE")?
             }
+            Command::Hint { tag: "VACUUM", .. } if self.in_script || !self.transaction.is_idle() => {
+                return Err(error!(ACTIVE_TRANSACTION, "VACUUM cannot run inside a transaction block"));
+            }
             Command::Hint { tag, tables } => {
                 self.in_catalog(|catalog| tables.iter().try_for_each(|name| catalog.table(name).map(drop)))
                     .await?;
@@ -78,6 +81,10 @@ impl Session {
             _ => return Err(Error::internal("this command belongs to the connection")),
         };
         Ok(Output::done(tag))
+    }
+
+    fn is_outside_block(&self) -> bool {
+        self.progress.alone && !self.in_script
     }
 
     /// A value of `None` resets.
@@ -113,7 +120,7 @@ impl Session {
 
     fn set_transaction(&mut self, modes: Modes, session: bool) -> Result<()> {
         if !session {
-            if self.progress.alone {
+            if self.is_outside_block() {
                 self.warn(error!(
                     NO_ACTIVE_TRANSACTION,
                     "SET TRANSACTION can only be used in transaction blocks"
@@ -142,12 +149,12 @@ impl Session {
 
     async fn lock_tables(
         &mut self,
-        tables: &[String],
+        tables: &[ast::Name],
         mode: Mode,
         bars_readers: bool,
         nowait: bool,
     ) -> Result<()> {
-        if self.progress.alone {
+        if self.is_outside_block() {
             self.check_in_block("LOCK TABLE")?;
         }
         self.check_writable("LOCK TABLE")?;
@@ -157,7 +164,7 @@ impl Session {
         let wait = if nowait { Wait::For(Duration::ZERO) } else { self.patience() };
         for name in tables {
             let stored = Stored::new(self.system().namespace().table_to_write(name)?);
-            self.catalog().check_privilege(&self.role, name, Privilege::Update)?;
+            self.catalog().check_privilege(&self.role, &name.name, Privilege::Update)?;
             self.txn.lock_whole(stored.storage(), mode, wait).await?;
             self.txn.note_table_lock(stored.table.id, bars_readers).await?;
         }

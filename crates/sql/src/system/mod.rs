@@ -160,6 +160,10 @@ impl System for Viewer {
         }
     }
 
+    fn calls_to_recall_draws(&self, expr: &Expr) -> Option<[usize; 2]> {
+        call::calls_to_recall_draws(expr)
+    }
+
     fn row_id(&self) -> Expr {
         call::row_id()
     }

@@ -2,7 +2,7 @@
 
 use lg_types::Mode;
 
-use super::{Admin, Data, Define, Expr, TypeName};
+use super::{Admin, Data, Define, Expr, Name, TypeName};
 
 #[derive(Debug, PartialEq)]
 pub enum Command {
@@ -51,16 +51,18 @@ pub enum Command {
         skip: bool,
     },
     CopyFrom {
-        table: String,
+        table: Name,
         columns: Vec<String>,
         options: Vec<CopyOption>,
     },
     CopyTo {
+        /// What `data` reads, if the statement has no query of its own.
+        table: Option<Name>,
         data: Box<Data>,
         options: Vec<CopyOption>,
     },
     Lock {
-        tables: Vec<String>,
+        tables: Vec<Name>,
         mode: Mode,
         /// `ACCESS EXCLUSIVE`, the default.
         bars_readers: bool,

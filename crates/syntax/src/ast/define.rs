@@ -93,6 +93,7 @@ pub struct ColumnDefinition {
     /// May be `serial` or its kin.
     pub ty: TypeName,
     pub options: Vec<ColumnOption>,
+    pub not_null_name: Option<String>,
 }
 
 /// What follows a column's type, but for a key or a check, which is a [`Constraint`].

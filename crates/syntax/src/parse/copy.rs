@@ -9,14 +9,14 @@ use crate::ast::{Command, CopyOption, Data, Expr, Name, Output, Span};
 impl Parser<'_> {
     pub(super) fn copy(&mut self) -> Result<Command> {
         self.refuse("binary", "BINARY before the table's name")?;
-        let data = if self.sees("(") {
-            self.bracketed(Self::data)?
+        let (table, data) = if self.sees("(") {
+            (None, self.bracketed(Self::data)?)
         } else {
             let (table, columns) = (self.qualified_name()?, self.optional_list(Self::name)?);
             if self.eat("from") {
                 return Ok(Command::CopyFrom {
                     options: self.copy_options()?,
-                    table: table.relation()?,
+                    table: table.relation().map(|_| table)?,
                     columns,
                 });
             }
@@ -25,10 +25,10 @@ impl Parser<'_> {
                 true => vec![Output::Star { table: None, span: Span::default() }],
                 false => columns.into_iter().map(column).collect(),
             };
-            Box::new(Data::Query(select_from(outputs, table)))
+            (Some(table.clone()), Box::new(Data::Query(select_from(outputs, table))))
         };
         self.expect("to")?;
-        Ok(Command::CopyTo { data, options: self.copy_options()? })
+        Ok(Command::CopyTo { table, data, options: self.copy_options()? })
     }
 
     fn copy_options(&mut self) -> Result<Vec<CopyOption>> {

@@ -237,7 +237,7 @@ impl Parser<'_> {
 
     pub(super) fn lock(&mut self) -> Result<Command> {
         self.eat("table");
-        let tables = self.list(|parser| parser.relation()?.relation())?;
+        let tables = self.list(|parser| parser.relation().and_then(|name| name.relation().map(|_| name)))?;
         let mode = self.after("in", |parser| {
             parser.refuse_any(
                 "a table lock in",

@@ -23,6 +23,7 @@ impl Parser<'_> {
     ) -> Result<ColumnDefinition> {
         let (column, ty, mut options) = (self.name()?, self.type_name()?, Vec::new());
         self.refuse_any("a column with", &["storage", "compression", "options"])?;
+        let mut not_null_name = None;
         loop {
             let name = self.after("constraint", Self::name)?;
             self.refuse("references", "a foreign key")?;
@@ -33,7 +34,10 @@ impl Parser<'_> {
             let collated =
                 self.sees("collate") && options.iter().any(|own| matches!(own, ColumnOption::Collate(_)));
             options.push(match self.eat_any(&["not null", "null", "default", "generated"]) {
-                Some("not null") => self.refuse_any("", &["no inherit"]).map(|()| ColumnOption::NotNull)?,
+                Some("not null") => {
+                    not_null_name = not_null_name.or(name);
+                    self.refuse_any("", &["no inherit"]).map(|()| ColumnOption::NotNull)?
+                }
                 Some("null") => ColumnOption::Null,
                 Some("default") => ColumnOption::Default(self.written(Self::restricted_expr)?),
                 Some(_) => ColumnOption::Identity(self.identity()?),
@@ -42,7 +46,7 @@ impl Parser<'_> {
                 None if let Some(word) = self.eat_any(ATTRIBUTES) => {
                     return Err(self.mistake(format_args!("misplaced {} clause", word.to_uppercase())));
                 }
-                None => return Ok(ColumnDefinition { name: column, ty, options }),
+                None => return Ok(ColumnDefinition { name: column, ty, options, not_null_name }),
             });
         }
     }

@@ -99,7 +99,7 @@ pub fn command(node: &mut Node) -> Read<Command> {
         "ClosePortalStmt" => Command::Close(node.optional_text("portalname")),
         "CopyStmt" => copy(node)?,
         "LockStmt" => Command::Lock {
-            tables: node.all("relations", table)?,
+            tables: node.all("relations", relation)?,
             mode: match node.number("mode") {
                 5 => Mode::Shared,
                 7 | 8 => Mode::Exclusive,
@@ -169,17 +169,17 @@ fn copy(node: &mut Node) -> Read<Command> {
     };
     let (columns, options) = (node.texts("attlist")?, node.all("options", flag)?);
     if node.flag("is_from") {
-        return Ok(Command::CopyFrom { table: node.one("relation", table)?, columns, options });
+        return Ok(Command::CopyFrom { table: node.one("relation", relation)?, columns, options });
     }
     let Some(name) = node.optional("relation", relation)? else {
-        return Ok(Command::CopyTo { data: node.one("query", data)?, options });
+        return Ok(Command::CopyTo { table: None, data: node.one("query", data)?, options });
     };
     let column = |name: &String| Output::Expr { expr: Expr::Column(Name::new(name)), alias: None };
     let star = columns.is_empty().then_some(Output::Star { table: None, span: Span::default() });
-    let from = vec![FromItem { source: Source::Relation(name), alias: None, span: Span::default() }];
+    let from = vec![FromItem { source: Source::Relation(name.clone()), alias: None, span: Span::default() }];
     let select =
         Select { outputs: columns.iter().map(column).chain(star).collect(), from, ..Select::default() };
-    Ok(Command::CopyTo { data: Box::new(Data::Query(select.into())), options })
+    Ok(Command::CopyTo { table: Some(name), data: Box::new(Data::Query(select.into())), options })
 }
 
 fn role_options(node: &mut Node) -> Read<Vec<RoleOption>> {

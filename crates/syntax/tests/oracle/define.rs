@@ -177,12 +177,14 @@ fn storage_option(node: &mut Node) -> Read<StorageOption> {
 
 fn column(node: &mut Node, constraints: &mut Vec<Constraint>) -> Read<ColumnDefinition> {
     node.flag("is_local");
-    let (column, mut options) = (node.text("colname"), Vec::new());
+    let (column, mut options, mut not_null_name) = (node.text("colname"), Vec::new(), None);
     node.all("constraints", |node| {
         if node.is("contype", "CONSTR_NULL") {
             options.push(ColumnOption::Null);
         } else if node.is("contype", "CONSTR_NOTNULL") {
             options.push(ColumnOption::NotNull);
+            let name = node.text("conname");
+            not_null_name = not_null_name.take().or((!name.is_empty()).then_some(name));
         } else if node.is("contype", "CONSTR_DEFAULT") {
             options.push(ColumnOption::Default(node.one("raw_expr", written)?));
         } else if node.is("contype", "CONSTR_IDENTITY") {
@@ -199,7 +201,7 @@ fn column(node: &mut Node, constraints: &mut Vec<Constraint>) -> Read<ColumnDefi
     options.extend(
         node.optional("collClause", |node| Ok(ColumnOption::Collate(name(node.texts("collname")?))))?,
     );
-    Ok(ColumnDefinition { name: column, ty: node.one("typeName", type_name)?, options })
+    Ok(ColumnDefinition { name: column, ty: node.one("typeName", type_name)?, options, not_null_name })
 }
 
 fn constraint(node: &mut Node, column: Option<&str>) -> Read<Constraint> {

@@ -162,6 +162,8 @@ pub const TABLE: Table = &[
         let message = format!("a stored definition must be replaced: {}", c.text(0)?);
         Err(lg_types::Error::new(lg_types::SqlState(*b"42P17"), message))
     }),
+    ("pinned_zones(text) text", |c| Ok(crate::Zone::pinned(c.text(0)?).into())),
+    ("rethrow(text) bool", |c| Err(crate::expr::thrown(c.text(0)?))),
     ("gen_random_uuid() uuid volatile; uuidv4() uuid volatile", |_| {
         let mut bytes = [0; 16];
         SystemRandom::new().fill(&mut bytes).map_err(Error::internal)?;

@@ -26,6 +26,12 @@ impl Interval {
         let rounded = (micros + micros.signum() * (step / 2)) / step * step;
         Interval::new(interval.months.into(), interval.days.into(), rounded)
     }
+
+    /// As 0.1.0 read `1 day 1 day`.
+    pub(crate) fn with_repeated_units(text: &str) -> Result<Interval, Flaw> {
+        let mut sum = Sum { allows_repeats: true, ..Sum::default() };
+        sum.read_words(text, "second", false).and_then(|()| sum.finish())
+    }
 }
 
 /// An interval's fields while they are summed, wide enough not to overflow.
@@ -37,11 +43,12 @@ struct Sum {
     micros: i128,
     /// Each unit may be given once.
     used: smallvec::SmallVec<[&'static str; 8]>,
+    allows_repeats: bool,
 }
 
 impl Sum {
     fn claim(&mut self, units: &[&'static str]) -> Result<(), Flaw> {
-        if units.iter().any(|unit| self.used.contains(unit)) {
+        if !self.allows_repeats && units.iter().any(|unit| self.used.contains(unit)) {
             return Err(Flaw::Syntax);
         }
         self.used.extend_from_slice(units);
@@ -116,7 +123,8 @@ impl Sum {
             } else if text.contains(':') {
                 self.claim(&["hour", "minute", "second", "millisecond", "microsecond"])?;
                 // As in PostgreSQL, this replaces what a later fraction of a day has added.
-                self.micros = sign * clock(text, short_is_seconds)?;
+                self.micros *= i128::from(self.allows_repeats);
+                self.micros += sign * clock(text, short_is_seconds)?;
                 next_unit = Some("day");
             } else if let Some((years, months)) = text.split_once('-') {
                 let months = Some(whole::<u32>(months)?).filter(|&months| months < 12).ok_or(Flaw::Range)?;

@@ -75,10 +75,22 @@ impl Zone {
         Zone::named(name).map_or_else(|| Zone::posix(name), Ok)
     }
 
-    /// An abbreviation's usual meaning, in a spelling that no session reads otherwise. Those of UTC need none.
-    pub(crate) fn pinned(name: &str) -> Option<String> {
-        let (_, hours) = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name))?;
-        (*hours != 0).then(|| format!("UTC{:+}", -hours))
+    /// Gives each abbreviation in `text` its usual meaning, in a spelling that no session reads otherwise. Those of UTC need none.
+    pub(crate) fn pinned(mut text: &str) -> String {
+        let mut pinned = String::new();
+        while let Some(start) = text.find(|c: char| c.is_ascii_alphabetic()) {
+            let (before, rest) = text.split_at(start);
+            let end = rest.find(|c: char| !c.is_ascii_alphanumeric() && !"/_+-".contains(c));
+            let (word, after) = rest.split_at(end.unwrap_or(rest.len()));
+            pinned += before;
+            match ABBREVIATIONS.iter().find(|(known, hours)| known.eq_ignore_ascii_case(word) && *hours != 0)
+            {
+                Some((_, hours)) => pinned += &format!("UTC{:+}", -hours),
+                None => pinned += word,
+            }
+            text = after;
+        }
+        pinned + text
     }
 
     /// `UTC+3` or `<+03>-3`, which count westwards.

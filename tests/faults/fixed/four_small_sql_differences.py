@@ -1,6 +1,6 @@
-"""Four small differences from PostgreSQL 18. `lastval()` in an insert's SELECT misses that insert's earlier rows. LOCK TABLE
-is refused at the end of a message that begins with SET. An aggregate in a CASE branch that a constant rules out is still
-computed. `relnatts` leaves out dropped columns. The control sends a statement beside each, which has the same answer."""
+"""As in PostgreSQL 18: `lastval()` in an insert's SELECT sees that insert's earlier rows, LOCK TABLE may end a message
+that begins with SET, an aggregate that a constant rules out is not computed, and `relnatts` counts dropped columns. The
+control sends a statement beside each, which has the same answer."""
 
 import asyncio
 import os
@@ -15,8 +15,8 @@ MADE = """CREATE TABLE drawn (n serial, seen bigint); CREATE TABLE wide (a int, 
 CASES = [  # the statement, one beside it for the control, and PostgreSQL's answer to both
     (
         "SELECT nextval('drawn_n_seq'); INSERT INTO drawn (seen) SELECT lastval() FROM generate_series(1, 3) RETURNING seen",
-        "SELECT nextval('drawn_n_seq'); INSERT INTO drawn (seen) VALUES (1), (1), (2) RETURNING seen",
-        [["1"], ["1"], ["1"], ["2"]],
+        "SELECT nextval('drawn_n_seq'); INSERT INTO drawn (seen) VALUES (1), (2), (3) RETURNING seen",
+        [["1"], ["1"], ["2"], ["3"]],
     ),
     ("SET lock_timeout = '5s'; LOCK TABLE wide", "LOCK TABLE wide; SET lock_timeout = '5s'", []),
     ("SELECT CASE WHEN 0 > 0 THEN sum(1 / 0) END", "SELECT CASE WHEN 0 > 0 THEN 1 / 0 END", [[None]]),

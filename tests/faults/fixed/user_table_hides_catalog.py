@@ -1,4 +1,4 @@
-"""PostgreSQL looks in `pg_catalog` before `public`. Here a user's table named `pg_class` hides the catalog's."""
+"""`pg_catalog` is searched before `public`, so a user's table named `pg_class` must not hide the catalog's."""
 
 import asyncio
 import os

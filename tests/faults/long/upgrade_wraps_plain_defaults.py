@@ -1,6 +1,5 @@
-"""`DEFAULT 'N'::bpchar`, as pg_dump writes a char column's default, means the same under both rules. Yet an upgrade
-makes it `leasegrid_as_before('N'::bpchar)`, so tools that read the catalog see a changed default that is no constant.
-In the control it is written without the cast."""
+"""`DEFAULT 'N'::bpchar`, as pg_dump writes a char column's default, means the same under both rules. So an upgrade must
+leave its text alone. In the control it is written without the cast."""
 
 import asyncio
 import os

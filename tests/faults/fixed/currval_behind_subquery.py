@@ -1,5 +1,5 @@
-"""If a call in RETURNING needs the value of a subquery, all its calls run once every row is written. `currval` then gives
-each row the value that the last row's default drew."""
+"""`currval` in RETURNING gives each row the value that its own default drew, also where the call needs the value of a
+subquery. The control has no subquery."""
 
 import asyncio
 import os

@@ -1,5 +1,5 @@
-"""A FETCH with a count, under an Execute's row limit, keeps all its rows in memory, and fails with `53200` if they are
-very many. Drivers set that limit when they have a fetch size. The control has none, and the same rows are streamed."""
+"""A FETCH with a count, under an Execute's row limit, must stream its rows, however many they are. Drivers set that
+limit when they have a fetch size. The control has none."""
 
 import asyncio
 import os

@@ -1,5 +1,6 @@
-"""0.1.0 took some queries that PostgreSQL refuses. Its views of those fail after the upgrade, until they are replaced.
-The control has only a plain view. (Needs `LEASEGRID_OLD`, a build of 0.1.0.)"""
+"""A view of 0.1.0 or 0.2.0 that takes a zone's abbreviation from a column, a CASE or a text must answer alike after the
+upgrade, in a session whose zone has another `CST`. The control's session is in UTC.
+(Needs `LEASEGRID_OLD`, a build of 0.1.0 or 0.2.0.)"""
 
 import asyncio
 import os
@@ -10,13 +11,11 @@ import cluster as harness
 from lib import ask, cluster, verdict
 
 OLD, NEW = os.environ["LEASEGRID_OLD"], harness.BIN
-VALUES = [
-    "a + 1",
-    "interval '1 day 1 day'",
-    "(SELECT max((SELECT t.a)) FROM t other)",
-    "(SELECT count(*) FILTER (WHERE t.a > 0) FROM t other)",
-]
-VALUES = VALUES[: 1 if os.environ.get("CONTROL") == "1" else None]
+ZONE = "UTC" if os.environ.get("CONTROL") == "1" else "Asia/Shanghai"
+MADE = """CREATE TABLE t (at timestamptz, zone text); INSERT INTO t VALUES ('2027-01-01 12:00Z', 'CST');
+    CREATE VIEW v AS SELECT at AT TIME ZONE 'CST' a, at AT TIME ZONE zone b,
+        at AT TIME ZONE coalesce(zone, 'CST') c, ('2027-01-01 12:00 ' || zone)::timestamptz d FROM t"""
+ASKED = f"SET TIME ZONE '{ZONE}'; SELECT * FROM v"
 
 
 def start(self, i):
@@ -28,23 +27,17 @@ def start(self, i):
     self.procs[i] = subprocess.Popen([harness.BIN, "node", *flags.split(), *addresses.split()], stderr=log)
 
 
-async def answers(c):
-    return [await ask(c, 1, f"SELECT * FROM v{n}") for n in range(len(VALUES))]
-
-
 async def main():
     harness.Cluster.start, harness.BIN = start, OLD
     with cluster(nodes=6) as c:
-        made = ["CREATE TABLE t (a int)", "INSERT INTO t VALUES (3)"]
-        made += [f"CREATE VIEW v{n} AS SELECT {value} AS v FROM t" for n, value in enumerate(VALUES)]
-        assert (said := await ask(c, 1, "; ".join(made))) == [], said
-        before = await answers(c)
+        assert await ask(c, 1, MADE) == []
+        before = await ask(c, 1, ASKED)
         c.stop()
         harness.BIN = NEW
         for i in c.members:
             c.start(i)
         assert not (problems := c.wait_healthy(60)), problems
-        after = await answers(c)
+        after = await ask(c, 1, ASKED)
         return verdict(before, after, before == after)
 
 

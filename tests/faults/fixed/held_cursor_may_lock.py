@@ -1,4 +1,4 @@
-"""A cursor `WITH HOLD` outlives its transaction's locks, so PostgreSQL refuses one that has `FOR UPDATE`."""
+"""A cursor `WITH HOLD` outlives its transaction's locks, so one that has `FOR UPDATE` must be refused."""
 
 import asyncio
 import os

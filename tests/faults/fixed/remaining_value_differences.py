@@ -1,5 +1,5 @@
-"""The cases that docs/types.md lists under "These give another answer", where PostgreSQL 18 has one definite answer.
-The control asks a query beside each, which has the same answer."""
+"""A `bpchar` column keeps trailing spaces, a constant fails inside a subquery too, and a subquery fails only if its
+branch is reached. The control asks a query beside each, which has the same answer."""
 
 import asyncio
 import os
