@@ -85,7 +85,7 @@ impl Budget {
 
     /// This budget, for an operator that cannot work in less than `bytes`.
     pub fn assuring(self: &Arc<Self>, bytes: usize) -> Arc<dyn MemoryPool> {
-        Arc::new(Assured { budget: self.clone(), bytes, used: 0.into() })
+        Arc::new(Assured { budget: self.clone(), bytes, used: 0.into(), most_granted: 0.into() })
     }
 }
 
@@ -139,6 +139,15 @@ struct Assured {
     budget: Arc<Budget>,
     bytes: usize,
     used: AtomicUsize,
+    /// The most that the budget has granted to a part that can spill.
+    most_granted: AtomicUsize,
+}
+
+impl Assured {
+    /// A sort spills by merging what it holds, which copies the keys. That must not fail for being full.
+    fn bytes_for(&self, consumer: &MemoryConsumer) -> usize {
+        self.bytes + if consumer.can_spill() { 0 } else { self.most_granted.load(Relaxed) * 3 / 2 }
+    }
 }
 
 impl MemoryPool for Assured {
@@ -158,8 +167,15 @@ impl MemoryPool for Assured {
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<(), DataFusionError> {
         match self.budget.try_grow(reservation, bytes) {
-            Ok(()) => drop(self.used.fetch_add(bytes, Relaxed)),
-            Err(_) if self.reserved() + bytes <= self.bytes => self.grow(reservation, bytes),
+            Ok(()) => {
+                let used = self.used.fetch_add(bytes, Relaxed) + bytes;
+                if reservation.consumer().can_spill() {
+                    self.most_granted.fetch_max(used, Relaxed);
+                }
+            }
+            Err(_) if self.reserved() + bytes <= self.bytes_for(reservation.consumer()) => {
+                self.grow(reservation, bytes)
+            }
             Err(error) => return Err(error),
         }
         Ok(())

@@ -3,8 +3,11 @@
 //! Scans start spread over the workers, and rows stay there for as long as they can. They come to the
 //! gateway for a final order or limit, a total, or anything that calls the session.
 
+mod distinct;
+
 use lg_value::{Expr, Type};
 
+use self::distinct::Deduplication;
 use super::Estimator;
 use crate::plan::{Aggregate, Call, Column, Hot, JoinKind, Names, Op, Plan, Route, expr};
 
@@ -18,6 +21,8 @@ const TABLE_BYTES: f64 = 24.0;
 const HOT_BUILD_PENALTY: f64 = 8.0;
 /// The gateway sorts fewer rows sooner than every worker could open a stream to it.
 const MIN_SPREAD_SORT: f64 = 20_000.0;
+/// A sort that keeps only its first rows holds them in a heap, which cannot spill.
+const MAX_HEAP_BYTES: f64 = 8e6;
 /// A shorter series stays at the gateway, and so in order.
 const MIN_SPREAD_SERIES: u64 = 100_000;
 
@@ -123,6 +128,10 @@ impl Distributor<'_> {
             }
             _ => {}
         }
+        if let Op::Sort { keep, .. } = &mut plan.op {
+            let row_bytes = self.estimator.bytes(&plan.inputs[0]) / plan.inputs[0].rows.max(1.0);
+            keep.take_if(|kept| *kept as f64 * row_bytes > MAX_HEAP_BYTES);
+        }
         let mut input = self.place(plan.take_input(0));
         if at_gateway {
             input = Placed::anywhere(input.gathered());
@@ -160,9 +169,12 @@ impl Distributor<'_> {
     }
 
     /// Reduces rows where they are, and brings together only the results.
-    fn aggregate(&mut self, input: Placed, mut aggregate: Aggregate, rows: f64) -> Placed {
-        if let Some(first) = self.deduplication(&mut aggregate) {
+    fn aggregate(&mut self, mut input: Placed, mut aggregate: Aggregate, rows: f64) -> Placed {
+        if let Some(Deduplication { copying, first }) = Deduplication::of(&mut aggregate, self.names) {
             let distinct_rows = input.plan.rows;
+            if let Some(copying) = copying {
+                input = input.then(copying, distinct_rows);
+            }
             let deduplicated = self.aggregate(input, first, distinct_rows);
             return self.aggregate(deduplicated, aggregate, rows);
         }
@@ -174,28 +186,6 @@ impl Distributor<'_> {
         let partial_rows = input.plan.rows.min(rows * self.width.workers.max(1) as f64);
         let partial = input.then(Op::Aggregate(Aggregate { partial: true, ..aggregate }), partial_rows);
         partial.grouped(keys(&last), self.estimator).then(Op::Aggregate(last), rows)
-    }
-
-    /// If all `DISTINCT` calls have one argument: an aggregate that groups by that too, after which
-    /// `aggregate`, as changed here, needs no `DISTINCT`.
-    fn deduplication(&mut self, aggregate: &mut Aggregate) -> Option<Aggregate> {
-        let args = aggregate.calls.iter().find(|(_, call)| call.distinct)?.1.args.clone();
-        let [arg] = &args[..] else { return None };
-        let value = self.names.column("distinct", arg.ty.clone());
-        let (mut first, mut second) = (Vec::new(), Vec::new());
-        for entry @ (column, call) in &aggregate.calls {
-            let plain = Call::new(call.reduce, args.clone());
-            if plain.merge().is_some() && *call == (Call { distinct: true, ..plain }) {
-                second.push((column.clone(), Call::new(call.reduce, vec![value.expr()])));
-            } else {
-                second.push(merging(entry)?);
-                first.push(entry.clone());
-            }
-        }
-        let mut keys = std::mem::take(&mut aggregate.keys);
-        (aggregate.keys, aggregate.calls) = (passed_on(&keys), second);
-        keys.push((value, arg.clone()));
-        Some(Aggregate { keys, calls: first, partial: false })
     }
 
     fn join(&mut self, plan: Plan, at_gateway: bool) -> Placed {
