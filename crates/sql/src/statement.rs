@@ -400,12 +400,13 @@ impl Session {
         self.check_privileges(&bound, namespace.catalog).map(|()| bound)
     }
 
-    /// Binds the query of a definition, in the present catalog.
-    pub async fn bound_query(&mut self, query: &ast::Query) -> Result<lg_query::Bound> {
+    /// Binds the query of a definition, in the present catalog. A constant that fails matters only if it `runs` now.
+    pub async fn bound_query(&mut self, query: &ast::Query, runs: bool) -> Result<lg_query::Bound> {
         self.venue.heavy().await;
         let system = self.system();
         let mut bound = system.namespace().query(query)?;
         self.check_privileges(&bound, system.namespace().catalog)?;
+        system.failing_constant().filter(|_| runs).map_or(Ok(()), |error| Err(*error))?;
         bound.read_literals(|| self.context()).map(|_| bound)
     }
 

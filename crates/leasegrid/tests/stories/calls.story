@@ -86,3 +86,15 @@ a> DECLARE worse CURSOR FOR SELECT price / 0 FROM seats ORDER BY price
 a> FETCH 1 FROM worse
 ERROR 22012
 a> ROLLBACK
+
+# A subquery in a branch is tried first, but not before the lease that it is read under.
+a> CREATE TABLE tried (id int PRIMARY KEY, v int); INSERT INTO tried VALUES (1, 1)
+a> BEGIN; UPDATE tried SET v = 2
+b> SELECT CASE WHEN token > 0 THEN (SELECT v + 0 FROM tried WHERE id = 1) END
+  FROM (SELECT lease_acquire('tried', 1, wait => '1 min', attach => false) AS token) granted
+WAITS
+a> COMMIT
+b resumes
+2
+a> INSERT INTO tried VALUES (2, 0) RETURNING coalesce(NULL, (SELECT sum(1 / v) FROM tried))
+0

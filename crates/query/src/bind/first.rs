@@ -6,6 +6,7 @@ use lg_types::Result;
 use lg_value::{Coercion, Comparison, Expr, Kind, Type};
 
 use super::Binder;
+use crate::Effect;
 use crate::plan::{Call, Column, Op, Plan, Reduce, Rooted, Source, expr};
 
 /// Such parameters are numbered from here until it is known how many the statement has of its own.
@@ -64,12 +65,14 @@ impl Binder<'_> {
         columns: &[Column],
         ask: impl FnOnce(&mut Self, Plan) -> Result<Expr>,
     ) -> Result<Expr> {
+        let system = self.system;
+        let acts = |plan: &Plan| plan.any_expr(|expr| system.effect_of(expr) != Effect::None);
         let can_be_tried = self.level().in_branch
-            && plan.any_expr(may_fail)
+            && (plan.any_expr(may_fail) || !plan.shared_reads().is_empty())
             && plan.stands_alone()
-            && plan.shared_reads().is_empty()
             && !self.leases(&plan)
-            && !plan.any_expr(|expr| self.varies(expr));
+            && !acts(&plan)
+            && (plan.shared_reads().is_empty() || !self.shared.iter().any(|rooted| acts(&rooted.plan)));
         if !can_be_tried {
             return ask(self, plan);
         }

@@ -91,7 +91,7 @@ impl Editor<'_> {
         query: &ast::Query,
         if_not_exists: bool,
     ) -> Result<Output> {
-        let bound = self.session.bound_query(query).await?;
+        let bound = self.session.bound_query(query, true).await?;
         refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
         for (name, ty) in bound.table_columns() {
             self.plain_column(&mut table, name, ty)?;

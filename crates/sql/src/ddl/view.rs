@@ -30,7 +30,7 @@ impl Editor<'_> {
         let named = create.columns.iter().map(|name| (name.clone(), Type::Text)).collect();
         let (query, columns) = self.resolver()?.view(&create.query, &named)?;
         // This checks the role's privileges, and that what is stored can be run.
-        let bound = self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?).await?;
+        let bound = self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?, false).await?;
         refuse([(changes_anything(&bound), "a view that locks rows or calls a function that acts")])?;
         let changes_precision = old.as_ref().is_some_and(|old| !columns.starts_with(&old.columns));
         let (oid, access) = match old {

@@ -194,7 +194,10 @@ impl Order<'_> {
                 false
             })
         });
-        needs.sort_by_key(|(index, _)| *index);
+        // A trial reads, and so would tie the statement to a snapshot from before the others' leases.
+        needs.sort_by_key(|(index, result)| {
+            (matches!(result, StageResult::Param(_, Yields::Failure)), *index)
+        });
         for (index, result) in needs {
             if !self.seen.contains(&index) {
                 self.seen.push(index);
