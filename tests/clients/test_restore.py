@@ -118,7 +118,10 @@ def test_blanked_rows_do_not_keep_the_others_out(shared, empty, tmp_path):
     manifest = tmp_path / "manifest.json"
     manifest.write_text(manifest.read_text().replace("hit (id integer)", "hit (id integer PRIMARY KEY)"))
     (tmp_path / "SHA256SUMS").write_text(run("sha256sum", "manifest.json", "hit/00000.parquet", cwd=tmp_path))
-    said = run(PROGRAM, "restore", "--url", shared.urls[0], tmp_path, stderr=subprocess.STDOUT)
+    command = [PROGRAM, "restore", "--url", shared.urls[0], tmp_path]
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=300)
+    said = done.stdout
+    assert done.returncode == 1, said
     assert "1 damaged rows of hit/00000.parquet are left out" in said
     assert "Restored 2 rows" in said and "and left out 1 damaged rows" in said
     assert empty.execute("SELECT id FROM hit ORDER BY 1").fetchall() == [(1,), (3,)]

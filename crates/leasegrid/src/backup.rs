@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use lg_backup::Tokens;
 use lg_client::Url;
 use lg_types::say;
@@ -53,6 +53,11 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
 
 pub async fn restore(RestoreArgs { backup, restart_tokens }: RestoreArgs) -> Result<()> {
     let tokens = if restart_tokens { Tokens::Restart } else { Tokens::Rise };
-    say(format!("Restored {}.", lg_backup::restore(&backup.url().await?, &backup.path, tokens).await?))?;
+    let summary = lg_backup::restore(&backup.url().await?, &backup.path, tokens).await?;
+    say(format!("Restored {summary}."))?;
+    ensure!(
+        summary.left_out == 0,
+        "the restore is incomplete: the damaged rows are only in the backup's files"
+    );
     Ok(())
 }

@@ -1,5 +1,5 @@
-"""A restore that leaves out damaged rows, here one with NULL in its key, exits with 0. Its summary tells, but a script
-that runs it takes it for whole. The table gets its key in the manifest. The control has no NULL."""
+"""A restore that leaves out damaged rows, here one with NULL in its key, does not exit with 0. The table gets its key
+in the manifest. The control has no NULL."""
 
 import asyncio
 import os
