@@ -119,11 +119,13 @@ impl Manifest {
 
     /// 0.1.0 spelled definitions more loosely. A later `backup` of such a cluster called them version 2.
     fn respell(&mut self) {
-        let Script { roles, before_rows, after_rows, .. } = &mut self.script;
+        let Script { roles, before_rows, after_rows, sequences, .. } = &mut self.script;
         let all = roles.iter_mut().map(|(_, create)| create).chain(before_rows).chain(after_rows);
         let all: Vec<_> = all.collect();
         if self.version == 1 || self.version == 2 && all.iter().any(|own| lg_syntax::is_surely_old(own)) {
-            all.into_iter().for_each(|statement| *statement = lg_syntax::restorable(statement));
+            for statement in all {
+                *statement = lg_syntax::restorable(&lg_syntax::with_sequence_names(statement, sequences));
+            }
         }
     }
 

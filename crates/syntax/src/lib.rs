@@ -16,7 +16,7 @@ use lg_types::{Result, error};
 
 use self::ast::{Command, Expr, Name, Query, TypeName};
 pub use self::legacy::{modern_expression, modern_query};
-pub use self::legacy_backup::{is_surely_old, restorable};
+pub use self::legacy_backup::{is_surely_old, restorable, with_sequence_names};
 pub use self::lexer::statements;
 use self::parse::Parser;
 
