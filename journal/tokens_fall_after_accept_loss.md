@@ -6,5 +6,4 @@
 - **Fix:** five minutes. Nothing exact is possible: the ceiling was in the lost log, and the survivors see the same whatever the lost nodes issued last.
 - **Cost:** each `accept-loss` uses up five minutes of tokens.
 - **Test:** `tests/faults/long/tokens_fall_after_accept_loss.py`. Before the fix it failed unless a neighbour asked in time: one run of two.
-- **What remains.** A longer leap, which takes a call of `leasegrid_clock`, still lowers tokens: `tests/faults/open/tokens_fall_after_a_long_leap.py`.
-  Ceilings sent to the stores in the clear would cure that while one of them survives. That changes every append and the journal's format, and was not tried.
+- A longer leap takes a call of `leasegrid_clock`: see [tokens_fall_after_a_long_leap](tokens_fall_after_a_long_leap.md).

@@ -117,6 +117,7 @@ pub fn start(config: Config) -> Server {
     node.net.serve(move |_, signal: Signal, responder| responder.reply(&own.sessions.signal(&signal)));
     node.serve_announcements();
     crate::system::serve(&node);
+    crate::call::serve(&node);
     Server { accepting: tokio::spawn(accept(node.clone(), listener, home)), node }
 }
 

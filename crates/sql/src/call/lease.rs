@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lg_catalog::{Catalog, Privilege, Table};
 use lg_txn::{LeaseName, Terms};
-use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, Timestamp, Token, error};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, Token, error};
 use lg_value::typing::Typer;
 use lg_value::{Coercion, Expr, Kind, Type, Value, key};
 use smallvec::SmallVec;
@@ -295,18 +295,6 @@ impl Session {
     async fn on_all_leases(&mut self) -> &mut lg_txn::Session {
         self.venue.heavy_if_rows(self.txn.attached_leases() / 4).await;
         &mut self.txn
-    }
-
-    /// Reads the clock that tokens come from, after lifting it to `floor`, as a restore must.
-    pub(super) fn raise_clock(&self, floor: i64) -> Result<i64> {
-        let (clock, floor) = (&self.node.host.clock, Timestamp(floor.max(0) as u64));
-        if !self.catalog().is_superuser(&self.role) {
-            return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may call leasegrid_clock()"));
-        } else if floor.is_near_the_end() {
-            return Err(error!(INVALID_PARAMETER_VALUE, "{floor} would leave too few tokens"));
-        }
-        clock.observe(floor);
-        Ok(clock.now().0 as i64)
     }
 
     pub(super) async fn revoke(&mut self, request: &Request) -> Result<Value> {

@@ -4,6 +4,7 @@
 //! how often they run: the session makes those itself, once for each row of a result or a write.
 
 mod backup;
+mod clock;
 mod counter;
 mod facts;
 mod lease;
@@ -17,6 +18,7 @@ use lg_query::Effect;
 use lg_types::Result;
 use lg_value::{Context, Expr, Inputs, Kind, Type, Value};
 
+pub use clock::serve;
 pub use facts::Facts;
 pub use sequence::{SequenceMark, Sequences};
 pub use signature::{bind, calls_to_recall_draws, intercept, row_id};
@@ -153,7 +155,7 @@ impl Session {
                 .map(|()| Value::Int(*value)),
             (Call::SequenceEnd, [Value::Text(name)]) => self.last_value_given(name).await,
             (Call::SequenceNext, [Value::Text(name)]) => self.value_to_come(name).await,
-            (Call::Clock, [Value::Int(floor)]) => self.raise_clock(*floor).map(Value::Int),
+            (Call::Clock, [Value::Int(floor)]) => self.raise_clock(*floor).await.map(Value::Int),
             (Call::ClusterId, _) => self.cluster_id(),
             (Call::ForgetAborts, _) => self.forget_aborts().await.map(|()| Value::Text(String::new())),
             (Call::TransactionId, _) => self.transaction_id().await.map(Value::Int),

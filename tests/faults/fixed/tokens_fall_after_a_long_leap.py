@@ -1,6 +1,6 @@
-"""`accept-loss` starts an emptied tablet's tokens five minutes above the surviving clocks. Here an owner's clock leaps by
-an hour, as a restore can make it, and the owner grants a lease and is lost with the tablet's log before a neighbour has
-asked for its time. Later tokens are then lower. In the control the leap is a minute."""
+"""`accept-loss` starts an emptied tablet's tokens five minutes above the surviving clocks. So they must still rise if an
+owner's clock leaps by an hour, as a restore can make it, and the owner then grants a lease and is at once lost with the
+tablet's log. In the control the leap is a minute."""
 
 import asyncio
 import os

@@ -1,0 +1,64 @@
+//! `leasegrid_clock`, by which a restore lifts the clock that tokens come from.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lg_mux::Lane;
+use lg_types::{NodeId, Result, Timestamp, error};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::activity::PEER_TIMEOUT;
+use crate::server::Node;
+use crate::session::Session;
+
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+struct Leap(Timestamp);
+
+impl lg_mux::Call for Leap {
+    const METHOD: u16 = 0x703;
+    type Reply = ();
+}
+
+pub fn serve(node: &Arc<Node>) {
+    let host = node.host.clone();
+    node.net.serve(move |_, Leap(floor), responder| {
+        if host.clock.hear(floor).is_ok() {
+            responder.reply(&());
+        }
+    });
+}
+
+impl Session {
+    /// Reads the clock, after lifting every live node's to `floor`. `accept-loss` goes on from the clocks that
+    /// survive, so no leap may stay with a few nodes.
+    pub(super) async fn raise_clock(&self, floor: i64) -> Result<i64> {
+        let (clock, floor) = (&self.node.host.clock, Timestamp(floor.max(0) as u64));
+        if !self.catalog().is_superuser(&self.role) {
+            return Err(error!(INSUFFICIENT_PRIVILEGE, "only a superuser may call leasegrid_clock()"));
+        } else if floor.is_near_the_end() {
+            return Err(error!(INVALID_PARAMETER_VALUE, "{floor} would leave too few tokens"));
+        }
+        if floor > Timestamp::MIN {
+            let map = self.node.control.map();
+            let telling = join_all(map.nodes.keys().map(|&peer| tell(&self.node, peer, floor)));
+            let unheard = |_| error!(SYSTEM_ERROR, "some nodes have not heard of the clock's leap");
+            timeout(PATIENCE, telling).await.map_err(unheard)?;
+        }
+        clock.observe(floor);
+        Ok(clock.now().0 as i64)
+    }
+}
+
+/// One that is down passes the others' clocks as it joins.
+async fn tell(node: &Node, peer: NodeId, floor: Timestamp) {
+    while node.control.map().state(peer).is_live()
+        && !matches!(timeout(PEER_TIMEOUT, node.net.call(peer, Lane::Lease, &Leap(floor))).await, Ok(Ok(())))
+    {
+        sleep(RETRY_AFTER).await;
+    }
+}
