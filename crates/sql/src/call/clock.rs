@@ -13,6 +13,8 @@ use crate::activity::PEER_TIMEOUT;
 use crate::server::Node;
 use crate::session::Session;
 
+/// `accept-loss` allows for a leap of this much, and as much again, that no surviving node has heard of.
+const COVERED_LEAP: Duration = Duration::from_secs(120);
 const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -34,8 +36,8 @@ pub fn serve(node: &Arc<Node>) {
 }
 
 impl Session {
-    /// Reads the clock, after lifting every live node's to `floor`. `accept-loss` goes on from the clocks that
-    /// survive, so no leap may stay with a few nodes.
+    /// Reads the clock, after lifting it to `floor`. `accept-loss` goes on from the clocks that survive, so
+    /// every live node is first told of a long leap.
     pub(super) async fn raise_clock(&self, floor: i64) -> Result<i64> {
         let (clock, floor) = (&self.node.host.clock, Timestamp(floor.max(0) as u64));
         if !self.catalog().is_superuser(&self.role) {
@@ -43,7 +45,7 @@ impl Session {
         } else if floor.is_near_the_end() {
             return Err(error!(INVALID_PARAMETER_VALUE, "{floor} would leave too few tokens"));
         }
-        if floor > Timestamp::MIN {
+        if floor > clock.pace().unwrap_or_default().plus(COVERED_LEAP) {
             let map = self.node.control.map();
             let telling = join_all(map.nodes.keys().map(|&peer| tell(&self.node, peer, floor)));
             let unheard = |_| error!(SYSTEM_ERROR, "some nodes have not heard of the clock's leap");
