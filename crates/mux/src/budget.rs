@@ -13,6 +13,7 @@ use lg_types::{HashMap, NodeId};
 use crate::Lane;
 use crate::limit::Limit;
 use crate::ration::Ration;
+use crate::reserve::Reserve;
 
 /// What a full Ethernet packet carries, less all headers.
 pub(crate) const PACKET_BYTES: u64 = 1400;
@@ -21,6 +22,8 @@ const MIN_SHARE: u64 = 2 * PACKET_BYTES - 100;
 const MAX_SHARE: u64 = 128 << 10;
 /// However much writers want, the rest may have one part in this many of the limit.
 const OTHERS_PART: u64 = 4;
+/// One flow may have one part in this many of the writers' reserve, whatever its own queue.
+const FLOWS_PART: u64 = 4;
 const PATH_MICROS_A_SHARE: u64 = 300;
 /// TCP's initial window, to which it also returns after an idle time.
 const FIRST_WINDOW: u64 = 10 * PACKET_BYTES;
@@ -71,6 +74,7 @@ struct Line {
 pub(crate) struct Budget {
     pub limit: Limit,
     ration: Ration,
+    pub reserve: Reserve,
     /// By class.
     lines: [Line; 2],
     /// When the shares given so far would have left, if the limit were spread over a round trip.
@@ -160,6 +164,9 @@ impl Budget {
             self.limit.observe(arrived, &news, now);
             flow.fit_window(arrived, news.queueing, &self.limit);
         }
+        if class == Class::Writers {
+            flow.window = flow.window.max(self.reserve.bytes(now) / FLOWS_PART);
+        }
         if arrived > 0 || news.wanted <= news.arrived {
             (flow.progress_at, flow.written_off) = (now, false);
         }
@@ -188,14 +195,14 @@ impl Budget {
         }
         self.is_early = false;
         while self.is_contended() {
-            let (limit, share) = (self.limit.bytes(), self.share());
-            let next = self.next_class(limit, share);
+            let next = self.next_class(now);
             // On a long path the limit is many times the queue, so it must not leave in one burst.
             self.is_early = next.is_some() && self.pace > now;
             let Some(class) = next.filter(|_| !self.is_early) else {
                 self.limit.was_reached();
                 break;
             };
+            let (limit, share) = self.limit_and_share(class, now);
             let line = &mut self.lines[class as usize];
             let peer = line.waiting.pop_front()?;
             let flow = line.flows.get_mut(&peer)?;
@@ -205,6 +212,9 @@ impl Budget {
                 let spacing = bytes.saturating_mul(self.limit.round_trip) / limit;
                 self.pace = self.pace.max(now.saturating_sub(CATCH_UP_MICROS)).saturating_add(spacing);
                 line.allow(peer, bytes, now);
+                if class == Class::Writers {
+                    self.reserve.draw(bytes, now);
+                }
                 return Some(Share { peer, class, bytes });
             }
         }
@@ -221,14 +231,26 @@ impl Budget {
         (bytes / shares).min(self.limit.burst()).clamp(MIN_SHARE, MAX_SHARE)
     }
 
+    fn limit_and_share(&self, class: Class, now: u64) -> (u64, u64) {
+        let reserve = self.reserve.bytes(now);
+        match self.limit.bytes() {
+            limit if class == Class::Writers && limit < reserve => {
+                (reserve, self.share().max(reserve / FLOWS_PART / 2))
+            }
+            limit => (limit, self.share()),
+        }
+    }
+
     /// The class that has a flow waiting, and room for it.
-    fn next_class(&self, limit: u64, share: u64) -> Option<Class> {
+    fn next_class(&self, now: u64) -> Option<Class> {
+        let [(writers_limit, writers_share), (limit, share)] =
+            Class::ALL.map(|class| self.limit_and_share(class, now));
         let [writers, others] = self.lines.each_ref().map(|line| line.in_flight);
         let kept = share.max(limit / OTHERS_PART);
         let is_rationed = others >= self.ration.bytes();
         let choices = [
             (Class::Others, !is_rationed && others + share <= kept),
-            (Class::Writers, writers == 0 || writers + others.min(kept) + share <= limit),
+            (Class::Writers, writers == 0 || writers + others.min(kept) + writers_share <= writers_limit),
             (Class::Others, !is_rationed && writers + others + share <= limit),
         ];
         let is_due =

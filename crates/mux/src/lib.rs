@@ -46,6 +46,7 @@ mod outbox;
 mod pacing;
 mod ration;
 mod reader;
+mod reserve;
 mod stats;
 mod stream;
 mod switches;

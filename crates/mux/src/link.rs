@@ -70,7 +70,7 @@ pub(crate) struct Link {
 #[derive(Default)]
 pub(crate) struct ConnectionState {
     pub pacing: Pacing,
-    nearby: bool,
+    pub nearby: bool,
     /// The unfinished message of each lane's lines.
     partial: [[Partial; LINES]; 4],
     frames_sent: u64,

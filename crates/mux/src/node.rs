@@ -487,6 +487,16 @@ impl Node {
         }
         dead.into_iter().for_each(|(id, error)| self.disconnect(id, error));
         self.measure_distance();
+        self.measure_small_messages();
+    }
+
+    fn measure_small_messages(&mut self) {
+        let mut sums = [[0; 2]; 2];
+        for state in self.peers.values().map(|peer| &peer.link.state) {
+            let (sum, rates) = (&mut sums[usize::from(state.nearby)], state.pacing.small_rates());
+            *sum = [sum[0] + rates[0], sum[1] + rates[1]];
+        }
+        self.shared.budgets.iter_mut().zip(sums).for_each(|(budgets, sum)| budgets.set_small_rates(sum));
     }
 
     /// The upper quartile, as a log needs three quarters of its stores.

@@ -23,6 +23,11 @@ pub(crate) struct Budgets {
 }
 
 impl Budgets {
+    /// Takes the sum of its links' [`Pacing::small_rates`].
+    pub fn set_small_rates(&mut self, [inbound, outbound]: [u64; 2]) {
+        (self.inbound.reserve.rate, self.outbound.reserve.rate) = (inbound, outbound);
+    }
+
     /// Says whether many small requests share the link.
     pub fn set_serving(&mut self, is_serving: bool) {
         (self.inbound.limit.is_serving, self.outbound.limit.is_serving) = (is_serving, is_serving);
@@ -112,6 +117,11 @@ impl Pacing {
             let before = std::mem::replace(&mut small.total, all.saturating_sub(paced));
             small.rate = (small.rate * 15 / 16).max(small.total.saturating_sub(before));
         }
+    }
+
+    /// Writers' unpaced bytes a second, inbound and outbound.
+    pub fn small_rates(&self) -> [u64; 2] {
+        self.small.each_ref().map(|small| small.rate)
     }
 
     /// Tells the budgets what has changed. `backlog` waits in this process.

@@ -246,7 +246,9 @@ impl Model {
     fn make_messages(&mut self, own: usize, now: u64) {
         let (Flood { small, large, batched_from, work, .. }, period) =
             (self.flood, self.flood.wake_every.max(1000));
-        let Node { links, due, .. } = &mut self.nodes[own];
+        let Node { budgets, links, due, .. } = &mut self.nodes[own];
+        let rate = |way: usize| links.values().map(|link| link.pacing.small_rates()[way]).sum();
+        budgets.set_small_rates([rate(0), rate(1)]);
         let bytes_a_link = self.wires.bytes_a_micro * period as f64 / links.len() as f64 / 1.07;
         for (&peer, link) in links {
             if self.rng.u64(..RENEW_EVERY) < period || now < period {

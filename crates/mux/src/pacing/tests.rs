@@ -84,3 +84,17 @@ fn small_writes_that_delay_has_gathered_into_batches_keep_their_rate() {
         Flood { is_serving: true, noise: 40_000, small: 0.04, large, batched_from, ..all_to_all() }.run();
     assert!(outcome.large_delay < 1_000_000 && outcome.paced[0] >= 0.016, "{outcome:?}");
 }
+
+#[test]
+fn a_queue_that_is_not_of_its_making_does_not_stall_a_large_write_among_small_ones() {
+    let large = (0.005, 50_000);
+    let outcome = Flood { is_serving: true, noise: 12_000, small: 0.03, large, ..all_to_all() }.run();
+    assert!(outcome.large_delay < 150_000, "{outcome:?}");
+}
+
+#[test]
+fn a_long_load_among_small_writes_keeps_no_queue_and_leaves_queries_their_part() {
+    let slow = Flood::new(Pattern::AllToAll, 100.0, 0);
+    let outcome = Flood { is_serving: true, small: 0.3, large: (2.0, 32_000), ..slow }.run();
+    assert!(outcome.delay < 10_000 && outcome.paced[1] >= 0.07, "{outcome:?}");
+}
