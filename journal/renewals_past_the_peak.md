@@ -1,0 +1,44 @@
+# Renewals past the peak
+
+**Partly fixed. The promise is still broken, and the scripts stay in `tests/faults/open`.**
+
+- **Found by** `leasegrid lab run overload --packets 16000 --size 500000 --seconds 4`.
+- **Showed:** renewal p99 of up to 2.3 s, admitted updates of up to 3.5 s, and now and then `55L01`. Those errors are counted from updates, not from the
+  long leases. We infer that an update which stalls for 3 s outlives its explicit lease. The scenario counts them as lost leases.
+- **Cause:** not the links' queues, which held 2 to 13 ms. Small messages keep that queue, so the bulk budget, which aims at 0.4 ms, fell to its floor.
+  A log's pages and first record are paced, so a move of under a second's writes took up to 1.8 s to read and 1.4 s to write. A renewal waits for every
+  moving tablet that it names.
+- **Fix:** writers have a reserve, sized by the rate of the small messages (`mux/src/reserve.rs`).
+- **Cost:** past the peak, 71 to 89% of it is kept, against 79 to 103%; some 45,000 requests are now refused where few were. The peak itself
+  is no lower. The main job at 25,000 a second beside joins stayed within the range of three runs without it.
+- **Test:** `a_queue_that_is_not_of_its_making_does_not_stall_a_large_write_among_small_ones` in `crates/mux/src/pacing/tests.rs`: 293 ms without the reserve.
+
+## What was tried
+
+Renewal p99 in ms, on an idle 32-core machine. Each row is one run, and a run has about 400 renewals a phase, so one slow move decides a cell.
+
+| | Peak | Twice | Five times | Slowest read of a log |
+|---|--:|--:|--:|--:|
+| Before | 25 | 802 | 323 | 1,831 |
+| Before, again | 28 | 85 | 2,310 | |
+| Admission aims at 5 ms | 374 | 65 | 1,482 | 2,028 |
+| Commits of up to 512 KiB unpaced, which would fill thin links | 110 | 176 | 335 | 159 |
+| Both | 61 | 105 | 193 | 46 |
+| A reserve of 20 ms, with no bound on bursts | 108 | 194 | 115 | 800 |
+| Of 50 ms | 209 | 261 | 417 | 177 |
+| Of 50 ms, and admission aims at 4 ms | 109 | 89 | 272 | 152 |
+| Of 30 ms, for bursts of 250 ms | 235 | 270 | 307 | |
+| The same | 248 | 319 | 803 | |
+| The same | 1,319 | 397 | 348 | |
+
+With no bound on bursts, a long load beside small writes left queries 2% of a link in the model, against 12%.
+
+## What is left
+
+- **A move takes about fifteen round trips** even unpaced: the handover, two changes of the map, the seal and the new log. So no budget keeps 200 ms once a round
+  trip takes 15 ms (`renewals_wait_for_a_move`). Renewals must be answered during the move. The old owner could, if control confirms afterwards that the map
+  still names its log, and if the successor gives those leases a full term. But a move must not lengthen leases that nobody renewed, so the successor must
+  learn which were. That is argued, and not built.
+- **Large batches** (`renewals_beside_large_batches`) and **thin links** (`renewals_on_thin_links`) have scripts. No fix was tried.
+- **The budget's exempt bytes feed their own queue** in the model: with small messages at 80% of 100 Mbit/s and a load beside them, renewals took 369 ms. Exempting only
+  the rate that small messages have lost halved that, but failed `small_writes_that_delay_has_gathered_into_batches_keep_their_rate`.
