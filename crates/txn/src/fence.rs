@@ -86,6 +86,7 @@ impl Session {
             return self.check_holds(table, std::slice::from_ref(hold)).await;
         }
         let (user, Used { span, mode }) = self.become_user(table, Span::Key(key), token).await?;
+        self.statement.taken_over.push((table, span.clone()));
         let borrowed = self.attached.get(token).is_none_or(|lease| lease.borrowed);
         let lease = Lease { table, span, mode, token, user, borrowed };
         self.acted_under(Table::system(table), &[lease.hold()]);
@@ -142,7 +143,7 @@ impl Session {
 
     /// Shuts out earlier writes that may still be on their way, by becoming their leases' next user. Otherwise one
     /// could land between a later read and its write, and be overwritten unseen.
-    async fn settle(&mut self, table: TableId) -> Result<()> {
+    pub(crate) async fn settle(&mut self, table: TableId) -> Result<()> {
         let unsettled = self.attached.unsettled.keys().filter_map(|&token| self.attached.get(token));
         // A transaction stays the user that it began as.
         let is_due = |lease: &&Lease| lease.table == table && self.txn.hold(table, lease.token).is_none();

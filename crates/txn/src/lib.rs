@@ -55,3 +55,4 @@ pub use read::{Reading, Scan};
 pub use route::Table;
 pub use session::{Isolation, MAX_TRANSACTION_BYTES, Savepoint, Session};
 pub use snapshot::Snapshot;
+pub use statement::GrantCount;

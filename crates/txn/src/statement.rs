@@ -24,10 +24,19 @@ pub(crate) struct Statement {
     pub relies_since: Option<Timestamp>,
     pub released: Released,
     asked: SmallVec<[Asked; 1]>,
+    /// The leases that it has taken over from their earlier users.
+    pub taken_over: Vec<(TableId, Span)>,
     /// It may have more to acquire than it has asked for so far.
     acquires_by_row: bool,
     /// How many acquires are written in it, and in what was sent to run after it. Known only once it has failed.
     unfinished: usize,
+}
+
+/// How far a statement has come with its acquires and takeovers.
+#[derive(Clone, Copy)]
+pub struct GrantCount {
+    asked: usize,
+    taken_over: usize,
 }
 
 struct Asked {
@@ -96,36 +105,40 @@ impl Session {
                 self.statement.asked.iter().filter(|asked| asked.table == table.id && !asked.declined);
             let used = self.txn.tables.get(&table.id).into_iter().flat_map(|own| own.explicit.values());
             let spans = asked.map(|asked| &asked.span).chain(used.map(|hold| &hold.span));
-            let spans = spans.filter_map(|span| span.clip(range)).collect();
+            let spans: Vec<_> = spans.filter_map(|span| span.clip(range)).collect();
+            if !spans.is_empty() {
+                self.settle(table.id).await?;
+            }
             self.check_unchanged(*table, spans, snapshot).await?;
         }
         Ok(())
     }
 
-    /// How many spans the running statement has asked for.
-    pub fn count_acquires(&self) -> usize {
-        self.statement.asked.len()
+    pub fn count_grants(&self) -> GrantCount {
+        GrantCount { asked: self.statement.asked.len(), taken_over: self.statement.taken_over.len() }
     }
 
-    /// Fails if `snapshot` has hidden a write among `reads` to a key that the statement was granted after its first
-    /// `count`, unless that left a row which `looks_alike`. It looks as an outsider, since an abandoned try must not
-    /// become a lease's user.
+    /// Fails if `snapshot` has hidden a write among `reads` to a key that the statement was granted, or took over, after
+    /// its first `count`, unless that left a row which `looks_alike`. Like any read, it shuts out a lease's earlier user.
     pub async fn check_grants_after(
-        &self,
-        count: usize,
+        &mut self,
+        count: GrantCount,
         reads: &[(Table, KeyRange)],
         snapshot: &Snapshot,
         looks_alike: impl Fn(TableId, &Row, &Row) -> Result<bool>,
     ) -> Result<()> {
         let mut read = BTreeMap::<_, Vec<_>>::new();
-        for asked in self.statement.asked[count..].iter().filter(|asked| !asked.declined) {
-            let ranges = reads.iter().filter(|(table, _)| table.id == asked.table);
-            read.entry(asked.table)
-                .or_default()
-                .extend(ranges.filter_map(|(_, range)| asked.span.clip(range)));
+        let asked = self.statement.asked[count.asked..].iter().filter(|asked| !asked.declined);
+        let taken_over =
+            self.statement.taken_over[count.taken_over..].iter().map(|(table, span)| (*table, span));
+        for (leased, span) in asked.map(|asked| (asked.table, &asked.span)).chain(taken_over) {
+            let ranges = reads.iter().filter(|(table, _)| table.id == leased);
+            read.entry(leased).or_default().extend(ranges.filter_map(|(_, range)| span.clip(range)));
         }
+        read.retain(|_, spans| !spans.is_empty());
         let outsider = self.gateway.session(&self.role);
         for (table, spans) in read {
+            self.settle(table).await?;
             outsider.check_alike(table, spans, snapshot, |old, new| looks_alike(table, old, new)).await?;
         }
         Ok(())

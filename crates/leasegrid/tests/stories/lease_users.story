@@ -159,3 +159,44 @@ f resumes
 f> SELECT lease_release(); SELECT n, lease_acquire('counts', id) > 0 FROM counts WHERE id = 1
 1
 7|t
+
+# A takeover is checked as a grant is. The gate holds the statement up between its read and its takeover.
+f> SELECT lease_release()
+1
+e> CREATE TABLE gate (id int PRIMARY KEY); CREATE TABLE seen (n int, done bool)
+e> SELECT lease_acquire('counts', 1, ttl => '1 min')
+= used
+d> BEGIN; LOCK TABLE gate
+f> BEGIN; SELECT n, lease_acquire('gate', 1, wait => '1 min'), lease_use('counts', id, {used}) FROM counts WHERE id = 1
+WAITS
+e> UPDATE counts SET n = n + 1 WHERE id = 1
+d> COMMIT
+f resumes
+ERROR 40001
+f> ROLLBACK
+c> BEGIN; SELECT n, lease_use('counts', id, {used}) FROM counts WHERE id = 1
+8|t
+d> BEGIN; LOCK TABLE gate
+f> BEGIN; INSERT INTO seen SELECT (SELECT n FROM counts WHERE id = 1),
+  lease_acquire('gate', 1, wait => '1 min') > 0 AND lease_use('counts', 1, {used})
+WAITS
+c> UPDATE counts SET n = n + 1 WHERE id = 1; COMMIT
+d> COMMIT
+f resumes
+ERROR 40001
+f> ROLLBACK
+
+# A statement that finds a lease by its name, and shows its row, takes it over.
+e> SELECT lease_acquire('counts', 2, ttl => '1 min', request_id => 'beside') > 0
+t
+f> SELECT n, lease_acquire('counts', 2, ttl => '1 min', request_id => 'beside') > 0 FROM counts WHERE id = 2
+0|t
+e> UPDATE counts SET n = 1 WHERE id = 2
+ERROR 55L01
+d> SELECT n FROM counts, (SELECT lease_acquire('counts', id, ttl => '1 min', request_id => 'beside') FROM counts WHERE id = 2) leased
+  WHERE id = 2
+0
+f> UPDATE counts SET n = 1 WHERE id = 2
+ERROR 55L01
+d> UPDATE counts SET n = 1 WHERE id = 2 RETURNING lease_release()
+1

@@ -79,8 +79,11 @@ struct Lineage<'a> {
     used: Vec<Input>,
 }
 
+/// A takeover counts as one: until then the lease's earlier user could write.
 fn is_acquire(expr: &Expr) -> bool {
-    let acquires = |call: Call| call.is_acquire() || matches!(call, Call::TryAcquire | Call::TryAcquireRange);
+    let acquires = |call: Call| {
+        call.is_acquire() || matches!(call, Call::TryAcquire | Call::TryAcquireRange | Call::Use)
+    };
     matches!(expr.kind, Kind::External(id) if Call::numbered(id).is_ok_and(acquires))
 }
 

@@ -1,5 +1,6 @@
-//! A statement that acquires leases must not return or save what their last holders have since overwritten.
+//! A statement that acquires or takes over leases must not return or save what their last holders have since overwritten.
 
+use lg_txn::GrantCount;
 use lg_types::Result;
 
 use super::Execution;
@@ -24,8 +25,8 @@ impl Session {
         Ok(())
     }
 
-    /// Fails if its view hides a change to what it shows of a row that it was granted after its first `count` acquires.
-    pub(super) async fn check_shown(&mut self, count: usize, execution: &Execution) -> Result<()> {
+    /// Fails if its view hides a change to what it shows of a row that it was granted after its first `count`.
+    pub(super) async fn check_shown(&mut self, count: GrantCount, execution: &Execution) -> Result<()> {
         let Some(seen) = execution.seen.as_ref().filter(|_| !execution.shown.is_empty()) else {
             return Ok(());
         };
