@@ -168,8 +168,16 @@ impl Plane {
 
     /// Like [`Plane::obstacle`], but also asks the voters.
     pub async fn diagnose(&self) -> String {
-        let (lost, full) = tokio::join!(biased; self.lost_voters(), self.contacts_with_full_disks());
-        let obstacle = if lost.is_empty() { self.obstacle() } else { lost_voters_obstacle(&lost) };
+        let (lost, full, theirs) = tokio::join!(
+            biased;
+            self.lost_voters(),
+            self.contacts_with_full_disks(),
+            self.voter.ask_why_voters_wait()
+        );
+        let obstacle = match lost.is_empty() {
+            true => self.voter.obstacle().or(theirs).unwrap_or_else(|| self.obstacle()),
+            false => lost_voters_obstacle(&lost),
+        };
         match full.is_empty() {
             true => obstacle,
             false => {

@@ -7,6 +7,7 @@
 //! misses one it raises the alarm, and the other two look as closely for a while.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -238,10 +239,12 @@ impl Plane {
         !(self.reaches(&group, MIN_NODES).await || self.reaches(&map.voters, VOTERS / 2 + 1).await)
     }
 
+    /// A node that has restarted answers too, but serves nothing until it has joined.
     async fn reaches(&self, nodes: &[NodeId], enough: usize) -> bool {
         let ping = |node: &NodeId| self.net.call(*node, Lane::Lease, &Ping { beats: 0 });
         let pings: FuturesUnordered<_> = nodes.iter().map(ping).collect();
-        let answers = pings.filter(|pong| std::future::ready(pong.is_ok())).take(enough).count();
+        let answers = pings.filter(|pong| ready(pong.as_ref().is_ok_and(|pong| pong.version > 0)));
+        let answers = answers.take(enough).count();
         timeout(CUT_OFF_AFTER + self.feed.allowance(), answers).await == Ok(enough)
     }
 }

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::account::Account;
 use super::election::PreVote;
 use super::journal::{Journal, SnapshotMeta};
-use super::recovery::{LostVoters, Poll};
+use super::recovery::{LostVoters, Poll, WhyWait};
 use super::{LogId, Raft, STALLED_DISK, Types, Vote, Voter};
 use crate::feed::Feed;
 use crate::protocol::{Reign, calls};
@@ -60,6 +60,7 @@ calls! {
     0x214 Poll => Account,
     0x215 PreVote => bool,
     0x216 LostVoters => Vec<NodeId>,
+    0x217 WhyWait => Option<String>,
 }
 
 pub fn serve(voter: &Arc<Voter>) {
@@ -103,6 +104,8 @@ pub fn serve(voter: &Arc<Voter>) {
     voter.net.serve::<Poll>(move |from, poll, responder| responder.reply(&this.answer_poll(from, poll)));
     let this = voter.clone();
     voter.net.serve::<LostVoters>(move |_, request, responder| responder.reply(&this.lost_voters(request)));
+    let this = voter.clone();
+    voter.net.serve::<WhyWait>(move |_, WhyWait, responder| responder.reply(&this.why_wait()));
 }
 
 /// A node that has no floor, or whose handler declines, seems unreachable.

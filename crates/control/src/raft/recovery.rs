@@ -42,6 +42,10 @@ pub struct LostVoters {
     accept: bool,
 }
 
+/// Asks a node that has restarted what keeps it from voting.
+#[derive(Serialize, Deserialize)]
+pub struct WhyWait;
+
 /// What the map cannot say until there is a leader. Nodes that wait for one learn it from each other's accounts.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Verdicts {
@@ -72,6 +76,18 @@ impl Voter {
     pub fn obstacle(&self) -> Option<String> {
         let Progress { obstacle, refusal, .. } = &*self.recovery.lock();
         obstacle.as_ref().or(refusal.as_ref()).cloned().filter(|_| self.feed.version() == 0)
+    }
+
+    pub(super) fn why_wait(&self) -> Option<String> {
+        self.recovery.lock().obstacle.clone().filter(|_| self.feed.version() == 0)
+    }
+
+    /// Only the voters that have restarted know what control waits for.
+    pub async fn ask_why_voters_wait(&self) -> Option<String> {
+        let ask = |node: &NodeId| timeout(POLL_TIMEOUT, self.net.call(*node, Lane::Lease, &WhyWait));
+        let voters = self.journal.read(|saved| Vec::from_iter(saved.contacts.keys().copied()));
+        let voters: BTreeSet<_> = voters.iter().chain(&self.feed.map().voters).copied().collect();
+        join_all(voters.iter().map(ask)).await.into_iter().find_map(|answer| answer.ok()?.ok()?)
     }
 
     /// Says why a leader that answers does not let this node in.

@@ -71,7 +71,7 @@ async fn ready(State(site): Shared) -> Result<&'static str, Refusal> {
     } else if !map.tables.contains_key(&TableId::CATALOG) {
         format!("the cluster has fewer than {} nodes", lg_control::MIN_NODES)
     } else if site.node.plane.is_cut_off().await {
-        "this node cannot reach the others".into()
+        "this node cannot reach the others, or too few of them have joined".into()
     } else {
         return Ok("ready\n");
     };
