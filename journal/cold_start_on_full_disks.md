@@ -6,4 +6,4 @@
 - **Fix.** A waiting journal counts as a full disk, and a node that finds no leader asks the voters and its peers.
 - **Cost.** None.
 - **Test.** `tests/faults/fixed/cold_start_on_full_disks.py`.
-- **What remains.** There is no leader until three voters have room, since a vote must be saved.
+- **What remains.** If their journals must be written anew, there is no leader until three voters have room.

@@ -31,6 +31,8 @@ const COPY: &str = "control/journal.copy";
 const VERSION: u32 = 3;
 /// Only a voter takes snapshots, so these too must replace the file now and then.
 const SIGHTINGS_A_FILE: u64 = 4096;
+/// Set aside past the end of a voter's files, since replacing the voters of full disks takes their votes.
+const HEADROOM: usize = 2 << 20;
 
 pub type Entry = EntryOf<Types>;
 pub type SnapshotMeta = SnapshotMetaOf<Types>;
@@ -84,6 +86,8 @@ struct Written {
     len: usize,
     checksum: u32,
     has_copy: bool,
+    /// How far the files are known to have room.
+    allocated: usize,
 }
 
 impl Written {
@@ -100,8 +104,27 @@ impl Written {
 
 struct Write {
     bytes: Vec<u8>,
-    replaces_file: bool,
+    rewrite: Rewrite,
     done: Box<dyn FnOnce() + Send>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rewrite {
+    No,
+    /// To shorten the file.
+    Wanted,
+    /// The file is damaged.
+    Needed,
+}
+
+/// The two ways to save a batch of writes, of which at least one is open.
+struct Change {
+    /// The files, if they can be added to.
+    kept: Option<Written>,
+    appended: Bytes,
+    whole: Option<Bytes>,
+    /// What new files begin as.
+    empty: Written,
 }
 
 impl Journal {
@@ -150,12 +173,11 @@ impl Journal {
         });
         let mut bytes = Vec::new();
         for record in records {
-            if !replaces_file {
-                frame(&mut bytes, &encode(&record));
-            }
+            frame(&mut bytes, &encode(&record));
             saved.apply(record);
         }
-        self.enqueue(Write { bytes, replaces_file, done: Box::new(done) });
+        let rewrite = if replaces_file { Rewrite::Wanted } else { Rewrite::No };
+        self.enqueue(Write { bytes, rewrite, done: Box::new(done) });
     }
 
     /// Never returns if the disk has failed, as the node is then stopping.
@@ -196,7 +218,7 @@ impl Journal {
                 meters.journals_damaged.add(1);
                 let (done, durable) = oneshot::channel();
                 let done = Box::new(move || done.send(()).unwrap_or_default());
-                self.enqueue(Write { bytes: Vec::new(), replaces_file: true, done });
+                self.enqueue(Write { bytes: Vec::new(), rewrite: Rewrite::Needed, done });
                 let Ok(()) = durable.await else { return };
                 tracing::warn!("{FILE} was damaged, and has been written again");
                 meters.journals_repaired.add(1);
@@ -226,32 +248,29 @@ impl Journal {
         let mut generation = 0;
         while let Some(first) = queue.recv().await {
             // The lock keeps the batch and the state that a rewrite encodes in step.
-            let (batch, bytes, kept, has_copy) = self.read(|saved| {
+            let (batch, mut change) = self.read(|saved| {
                 let batch: Vec<_> =
                     std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())).collect();
-                let (has_copy, replaces) =
-                    (saved.needs_copy(), batch.iter().any(|write| write.replaces_file));
-                let kept = self.0.written.lock().filter(|kept| !replaces && kept.has_copy == has_copy);
-                let appended = || batch.iter().flat_map(|write| &write.bytes).copied().collect();
-                let bytes = Bytes::from(if kept.is_some() { appended() } else { saved.whole_file() });
-                (batch, bytes, kept, has_copy)
+                let asks = |rewrite| batch.iter().any(|write| write.rewrite == rewrite);
+                let has_copy = saved.needs_copy();
+                let kept = *self.0.written.lock();
+                let kept = kept.filter(|kept| !asks(Rewrite::Needed) && kept.has_copy == has_copy);
+                let whole = (kept.is_none() || asks(Rewrite::Wanted)).then(|| saved.whole_file().into());
+                let appended = batch.iter().flat_map(|write| &write.bytes).copied().collect();
+                generation += u64::from(whole.is_some());
+                let empty = Written { generation, has_copy, ..Written::default() };
+                (batch, Change { kept, appended, whole, empty })
             });
-            *self.0.written.lock() = kept;
-            generation += u64::from(kept.is_none());
+            *self.0.written.lock() = change.kept.filter(|_| change.whole.is_none());
             *self.0.writing_since.lock() = Some(Instant::now());
-            let written = Written { generation, has_copy, ..kept.unwrap_or_default() }.and(&bytes);
-            let write =
-                |name: &&'static str| self.write(name, kept.map(|kept| kept.len as u64), bytes.clone());
-            // Both run to their ends, so that no write is still under way when it is tried again.
-            while let Some(error) =
-                join_all(written.files().iter().map(write)).await.into_iter().find_map(Result::err)
-            {
-                if error.kind() != io::ErrorKind::StorageFull {
-                    return self.fail(error);
+            let written = loop {
+                match self.write(&mut change).await {
+                    Ok(written) => break written,
+                    Err(error) if is_full(&error) => *self.0.waits_for_room.lock() = true,
+                    Err(error) => return self.fail(error),
                 }
-                *self.0.waits_for_room.lock() = true;
                 sleep(Duration::from_millis(500)).await;
-            }
+            };
             *self.0.waits_for_room.lock() = false;
             let took = self.0.writing_since.lock().take().map_or(Duration::ZERO, |since| since.elapsed());
             let slow_write = took.max(self.slow_write() * 3 / 4);
@@ -261,15 +280,73 @@ impl Journal {
         }
     }
 
-    async fn write(&self, name: &str, at: Option<u64>, bytes: Bytes) -> io::Result<()> {
+    /// A rewrite that finds no room is left out, if the old files can take the records instead.
+    async fn write(&self, change: &mut Change) -> io::Result<Written> {
         if self.0.writes.lock().is_none() {
             return Err(io::Error::other("the node has stopped"));
         }
-        let disk = &self.0.disk;
-        let Some(at) = at else { return disk.replace(name, bytes).await };
-        disk.write(name, at, bytes).await?;
-        disk.sync(name).await
+        if let Some(whole) = change.whole.clone() {
+            match self.replace(change, whole).await {
+                Err(error) if is_full(&error) && change.kept.is_some() => {}
+                replaced => return replaced,
+            }
+        }
+        let (disk, kept) = (&self.0.disk, change.kept.expect("there is a whole file otherwise"));
+        let append = |name| {
+            let bytes = change.appended.clone();
+            async move {
+                disk.write(name, kept.len as u64, bytes).await?;
+                disk.sync(name).await
+            }
+        };
+        each(kept.files(), append).await?;
+        let mut written = kept.and(&change.appended);
+        if written.has_copy && written.allocated < written.len + HEADROOM / 2 {
+            let len = written.len + HEADROOM;
+            if each(kept.files(), |name| disk.allocate(name, len as u64)).await.is_ok() {
+                written.allocated = len;
+            }
+        }
+        Ok(written)
     }
+
+    async fn replace(&self, change: &mut Change, whole: Bytes) -> io::Result<Written> {
+        let (disk, written) = (&self.0.disk, change.empty.and(&whole));
+        let draft = |name| format!("{name}.new");
+        // The old files' headroom is not given up for none, while they can still be added to.
+        let needs_headroom = change.kept.is_some() && !self.waits_for_room();
+        let prepare = |name| {
+            let (draft, whole) = (draft(name), whole.clone());
+            async move {
+                disk.remove(&draft).await?;
+                disk.write(&draft, 0, whole).await?;
+                if written.has_copy {
+                    let allocated = disk.allocate(&draft, (written.len + HEADROOM) as u64).await;
+                    allocated.or_else(|error| if needs_headroom { Err(error) } else { Ok(()) })?;
+                }
+                disk.sync(&draft).await
+            }
+        };
+        if let Err(error) = each(written.files(), prepare).await {
+            let _ = each(written.files(), |name| async move { disk.remove(&draft(name)).await }).await;
+            return Err(error);
+        }
+        change.kept = None;
+        each(written.files(), |name| async move { disk.rename(&draft(name), name).await }).await?;
+        Ok(written)
+    }
+}
+
+/// All run to their ends, so that no write is still under way when it is tried again.
+async fn each<F: Future<Output = io::Result<()>>>(
+    files: &[&'static str],
+    step: impl FnMut(&'static str) -> F,
+) -> io::Result<()> {
+    join_all(files.iter().copied().map(step)).await.into_iter().collect()
+}
+
+fn is_full(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::StorageFull
 }
 
 impl Saved {

@@ -334,3 +334,38 @@ async fn nodes_know_when_they_are_cut_off() {
     cluster.map().voters[..3].iter().for_each(|voter| cluster.kill(voter.0));
     assert!(!cluster.plane(6).is_cut_off().await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn voters_whose_disks_fill_together_hand_over_to_nodes_that_are_added() {
+    let mut cluster = Cluster::start(6).await;
+    let set_full = |cluster: &Cluster, full| cluster.disks.values().for_each(|disk| disk.set_full(full));
+    set_full(&cluster, true);
+    // Enough for a snapshot, which has no room for new files.
+    for table in 2..=2100 {
+        let create = Command::CreateTable { table: TableId(table), seen: u64::MAX };
+        cluster.plane(6).propose(create).await.unwrap();
+    }
+    sleep(ms(10_000)).await;
+    cluster.restart_all(|cluster| set_full(cluster, false)).await;
+    cluster.settle().await;
+    set_full(&cluster, true);
+    for node in 7..=11 {
+        cluster.boot(node).await;
+    }
+    cluster.until("new voters", |map| map.voters.iter().all(|voter| voter.0 > 6)).await;
+    assert_eq!(cluster.map().tables.len(), 2100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_kept_running_name_the_voter_that_restarted_ones_wait_for() {
+    let mut cluster = Cluster::start(8).await;
+    (3..=5).for_each(|node| cluster.kill(node));
+    cluster.boot(3).await;
+    cluster.boot(4).await;
+    sleep(ms(10_000)).await;
+    for node in [1, 3, 8] {
+        let said = cluster.plane(node).diagnose().await;
+        assert!(said.ends_with("lost for good: 5"), "{node}: {said}");
+    }
+    assert!(cluster.plane(8).is_cut_off().await);
+}

@@ -45,6 +45,7 @@ struct File {
     cached: Vec<(usize, Bytes)>,
     /// Reads that include one of these offsets fail.
     unreadable: BTreeSet<usize>,
+    allocated: usize,
 }
 
 impl MemoryDisk {
@@ -143,12 +144,12 @@ impl MemoryDisk {
         self.stalled.send_replace(stalled);
     }
 
-    /// While full, no file can grow.
+    /// While full, no file can grow past what was allocated to it.
     pub fn set_full(&self, full: bool) {
         self.state.lock().full = full;
     }
 
-    /// It then takes no segment, but still journals.
+    /// It then takes only the shards that free more, but still journals.
     pub fn set_nearly_full(&self, nearly_full: bool) {
         self.state.lock().nearly_full = nearly_full;
     }
@@ -213,6 +214,10 @@ impl File {
         ends.fold(self.durable.as_ref().map_or(0, |contents| contents.len()), usize::max)
     }
 
+    fn room(&self) -> usize {
+        self.len().max(self.allocated)
+    }
+
     fn contents(&self) -> Arc<Vec<u8>> {
         let mut contents = self.durable.clone().unwrap_or_default();
         let writes = self.cached.iter().chain(&self.unsynced);
@@ -230,6 +235,16 @@ fn put(contents: &mut Vec<u8>, offset: usize, data: &[u8]) {
 impl Disk for MemoryDisk {
     async fn is_nearly_full(&self) -> io::Result<bool> {
         Ok(self.state.lock().nearly_full)
+    }
+
+    async fn allocate(&self, name: &str, len: u64) -> io::Result<()> {
+        let mut state = self.changing()?;
+        let (is_full, file) = (state.full, state.file(name)?);
+        if is_full && len as usize > file.room() {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        file.allocated = file.allocated.max(len as usize);
+        Ok(())
     }
 
     async fn list(&self, dir: &str) -> io::Result<Vec<FileInfo>> {
@@ -265,7 +280,7 @@ impl Disk for MemoryDisk {
 
     async fn write(&self, name: &str, offset: u64, data: Bytes) -> io::Result<()> {
         let mut state = self.changing()?;
-        if state.full && offset as usize + data.len() > state.files.get(name).map_or(0, File::len) {
+        if state.full && offset as usize + data.len() > state.files.get(name).map_or(0, File::room) {
             return Err(ErrorKind::StorageFull.into());
         }
         state.files.entry(name.to_owned()).or_default().unsynced.push((offset as usize, data));

@@ -93,6 +93,16 @@ pub trait Disk: Send + Sync + 'static {
         Ok(false)
     }
 
+    /// How much a shard may take that is written to free more, even of the space that is kept for the journals.
+    async fn room_to_shrink(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
+    /// Sets aside the space for a file to grow to `len`, where the file system can. Its length stays as it is.
+    async fn allocate(&self, _name: &str, _len: u64) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Atomically and durably makes `data` the whole file. A crash may leave `<name>.new` behind.
     async fn replace(&self, name: &str, data: Bytes) -> io::Result<()> {
         let draft = format!("{name}.new");

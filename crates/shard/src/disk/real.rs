@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lg_types::directory;
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -211,9 +212,22 @@ impl Disk for RealDisk {
     }
 
     async fn is_nearly_full(&self) -> io::Result<bool> {
-        self.run("", |_, dir| {
-            let disk = rustix::fs::statvfs(dir)?;
-            Ok(disk.f_bavail * disk.f_frsize < RESERVE.min(disk.f_blocks * disk.f_frsize / 10))
+        self.run("", |_, dir| free_and_reserve(dir).map(|(free, reserve)| free < reserve)).await
+    }
+
+    /// Up to half of the reserve. Where long logs have taken that, only a sliver, for the deletions that trim them.
+    async fn room_to_shrink(&self) -> io::Result<u64> {
+        let room = |(free, reserve): (u64, u64)| free.saturating_sub(reserve / 2).max(free / 32);
+        self.run("", move |_, dir| free_and_reserve(dir).map(room)).await
+    }
+
+    async fn allocate(&self, name: &str, len: u64) -> io::Result<()> {
+        self.change(name, move |_, path| {
+            match fallocate(File::options().write(true).open(path)?, FallocateFlags::KEEP_SIZE, 0, len) {
+                Err(error @ (Errno::NOSPC | Errno::DQUOT)) => Err(error.into()),
+                // Not every file system can, and any other failure shows in the writes.
+                _ => Ok(()),
+            }
         })
         .await
     }
@@ -221,6 +235,11 @@ impl Disk for RealDisk {
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.change(name, |_, path| if_found(fs::remove_file(path)).map(drop)).await
     }
+}
+
+fn free_and_reserve(dir: &Path) -> io::Result<(u64, u64)> {
+    let disk = rustix::fs::statvfs(dir)?;
+    Ok((disk.f_bavail * disk.f_frsize, RESERVE.min(disk.f_blocks * disk.f_frsize / 10)))
 }
 
 fn read(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
