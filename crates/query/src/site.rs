@@ -54,9 +54,18 @@ pub struct Roster {
     pub workers: usize,
 }
 
+/// Each has buffers for every other.
+const MAX_WORKERS_AT_HOME: usize = 16;
+
 impl Roster {
     pub fn worker_sites(&self) -> Range<usize> {
         1..self.nodes.len()
+    }
+
+    /// With all its workers on the gateway's node, where no other's fault can stop them.
+    pub fn at_home(self) -> Roster {
+        let nodes = vec![self.nodes[0]; self.nodes.len().min(2)];
+        Roster { nodes, workers: self.workers.min(MAX_WORKERS_AT_HOME) }
     }
 
     /// The gateway's own fragments run as one worker.
@@ -295,8 +304,14 @@ pub async fn guarded<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
         .unwrap_or_else(|_| Err(Error::internal("a query operator panicked; see the node's log")))
 }
 
+const LOST: &str = "the query lost its workers";
+
 pub fn lost(node: NodeId, cause: impl Display) -> Error {
-    error!(SYSTEM_ERROR, "the query lost its workers on node {node}: {cause}")
+    error!(SYSTEM_ERROR, "{LOST} on node {node}: {cause}")
+}
+
+pub fn is_lost(error: &Error) -> bool {
+    error.message.starts_with(LOST)
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {

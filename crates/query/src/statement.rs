@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_stream::try_stream;
@@ -21,11 +21,13 @@ use crate::placement::{self, Located};
 use crate::plan::{Names, Op, Rooted, Scan, Source, expr};
 use crate::run::{Run, Staged};
 use crate::schedule::Tasks;
-use crate::{Engine, Part, Request, Snapshot, System};
+use crate::{Engine, Part, Request, Snapshot, System, site};
 
 /// Long enough for the cluster to notice a dead node and move its tablets.
 const RETRY_FOR: Duration = Duration::from_secs(20);
 const MAX_ATTEMPTS: u32 = 8;
+/// After losing running workers this often, a query takes faults to come faster than it could finish between them.
+const MAX_LOSSES: u32 = 3;
 /// A join of fewer rows takes less time than sampling them.
 const MIN_SAMPLED_ROWS: u64 = 20_000;
 
@@ -38,6 +40,7 @@ pub struct Statement {
     pub progress: Arc<Progress>,
     snapshot: Arc<dyn Snapshot>,
     names: Names,
+    stays_home: AtomicBool,
     /// The rows that the session gave. Other parts give other rows under the same numbers.
     given: Holds,
     held_memory: datafusion_execution::memory_pool::MemoryReservation,
@@ -71,6 +74,7 @@ impl Statement {
             progress,
             snapshot,
             names,
+            stays_home: false.into(),
             given,
             held_memory,
         })
@@ -84,11 +88,13 @@ impl Statement {
     pub async fn begin(self: &Arc<Self>, root: Rooted, to_end: bool) -> Result<(Run, Option<Batch>)> {
         let plans = self.part.common.with_shared(&root.plan);
         let repeatable = !plans.into_iter().any(|plan| plan.any_expr(expr::needs_gateway));
-        let (started, mut attempts) = (Instant::now(), 0);
+        let (mut started, mut attempts, mut losses) = (Instant::now(), 0, 0);
         loop {
+            let mut has_run = false;
             let attempt = async {
                 let mut run =
                     Run::launch(self, self.stage(root.clone(), self.names.clone()).await?, true).await?;
+                has_run = true;
                 loop {
                     let batch = run.next().await?;
                     if !to_end || batch.is_none() {
@@ -97,7 +103,18 @@ impl Statement {
                 }
             };
             attempts += 1;
-            match attempt.await {
+            let outcome = attempt.await;
+            if has_run && outcome.as_ref().is_err_and(site::is_lost) {
+                losses += 1;
+                if losses == MAX_LOSSES {
+                    self.stays_home.store(true, Relaxed);
+                }
+                // Only failures in a row suggest that another try is in vain.
+                if losses <= MAX_LOSSES {
+                    (started, attempts) = (Instant::now(), 1);
+                }
+            }
+            match outcome {
                 Err(error)
                     if error.state == SqlState::SYSTEM_ERROR
                         && repeatable
@@ -164,6 +181,7 @@ impl Statement {
         });
         let located = try_join_all(scans.iter().map(|scan| self.locate(scan))).await?;
         let roster = placement::roster(&self.engine, &root.plan, &located, self.request.workers);
+        let roster = if self.stays_home.load(Relaxed) { roster.at_home() } else { roster };
 
         let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
         let sampled = has_join && located.iter().map(Located::rows).sum::<u64>() >= MIN_SAMPLED_ROWS;

@@ -1,5 +1,4 @@
-"""A join starts from the beginning whenever it loses a node. While one node after another restarts, and never two at
-once, it fails with 58000 or does not finish. In the control no node restarts."""
+"""A long join finishes while one node after another restarts, and never two at once. In the control no node restarts."""
 
 import asyncio
 import itertools
