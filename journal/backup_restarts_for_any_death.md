@@ -5,7 +5,5 @@
 - **Cause:** a failed scan was taken for a lost snapshot. Nearly every node works on a scan, but the snapshot is lost only with its own
   node, or with the owner of a tablet that was written since.
 - **Fix:** the backup goes back to a savepoint, and reads only that table again.
-- **What is left:** a snapshot that is really lost. Replaced rows live in their owner's memory ([row-versions.md](row-versions.md)), and
-  segments do not say when a row was written. So neither the old rows nor the changes since can be found. That takes versions on disk.
 - **Cost:** none.
-- **Test:** `tests/faults/fixed/backup_restarts_for_any_death.py`. `tests/faults/open/backup_loses_its_snapshot.py` shows what is left.
+- **Test:** `tests/faults/fixed/backup_restarts_for_any_death.py`. A snapshot that was really lost is [another bug](backup_loses_its_snapshot.md).

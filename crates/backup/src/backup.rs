@@ -5,7 +5,6 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
@@ -15,12 +14,13 @@ use lg_client::{Client, Url};
 use lg_copy::Direction;
 use lg_reflect::TableColumns;
 use lg_types::{SqlState, directory};
-use lg_value::{Type, Value, quote_identifier};
+use lg_value::{Type, Value, quote_identifier, quote_literal};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
 use crate::manifest::{DataFile, Manifest, VERSION, create_private};
+use crate::reader::{Reader, Tries, is_fault};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
 use crate::tokens::Moment;
@@ -32,56 +32,34 @@ use crate::{
 const BATCH_BYTES: usize = 1 << 20;
 /// A file ends after this much of the stream. It is built in memory, and restored by one connection.
 const FILE_BYTES: usize = 128 << 20;
-const TRIES: usize = 100;
-/// Between tries. In all they outlast a restart of the whole cluster.
-const PAUSE: Duration = Duration::from_secs(1);
+/// After a failure a table is read in pieces, which shrink with each further one, so that some fit between faults.
+const PIECE_BYTES: std::ops::Range<u64> = 1 << 20..256 << 20;
 
 /// Writes a backup into `dir`, which must be new or empty.
 pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
     let mut source = Source::find(url).await?;
     claim_directory(dir).with_context(|| format!("cannot back up into {}", dir.display()))?;
-    let (mut tries, mut fickle) = (Tries(1), Vec::new());
+    let (mut starts, mut fickle) = (Tries::default(), Vec::new());
     loop {
-        let error = match write_snapshot(&mut source, dir, &mut fickle, &mut tries).await {
+        let mut reads = Tries::default();
+        let error = match write_snapshot(&mut source, dir, &mut fickle, &mut reads).await {
             Ok(manifest) => return manifest.save(dir).map(|()| manifest.summary()),
             Err(error) => error,
         };
         match state_of(&error) {
+            _ if reads.are_spent() => return Err(error),
             Some(SqlState::CONNECTION_FAILURE) => source.note_broken_connection(),
-            Some(state) if FAIL_A_READ.contains(&state) || END_A_SNAPSHOT.contains(&state) => {}
+            Some(state) if is_fault(&error) || END_A_SNAPSHOT.contains(&state) => {}
             _ => return Err(error),
         }
-        tries.pause("Starting again", error).await?;
+        starts.pause("Starting again", error).await?;
         // The directory was empty, so all that it holds is ours.
         fs::read_dir(dir)?.try_for_each(|table| fs::remove_dir_all(table?.path()))?;
     }
 }
 
-/// A scan does not survive a lost or overloaded node, but its snapshot may.
-const FAIL_A_READ: [SqlState; 3] =
-    [SqlState::OUT_OF_MEMORY, SqlState::INSUFFICIENT_RESOURCES, SqlState::SYSTEM_ERROR];
-/// The snapshot's own node is gone, or a table that is still unread has changed or lost its old rows.
-const END_A_SNAPSHOT: [SqlState; 4] = [
-    SqlState::SNAPSHOT_TOO_OLD,
-    SqlState::SERIALIZATION_FAILURE,
-    SqlState::ADMIN_SHUTDOWN,
-    SqlState::CANNOT_CONNECT_NOW,
-];
-
-struct Tries(usize);
-
-impl Tries {
-    /// Fails with `cause` if none is left.
-    async fn pause(&mut self, what_next: &str, cause: anyhow::Error) -> Result<()> {
-        if self.0 == TRIES {
-            return Err(cause);
-        }
-        eprintln!("{what_next}: {cause:#}");
-        self.0 += 1;
-        tokio::time::sleep(PAUSE).await;
-        Ok(())
-    }
-}
+/// A table that is still unread has lost its old rows, or has changed.
+const END_A_SNAPSHOT: [SqlState; 2] = [SqlState::SNAPSHOT_TOO_OLD, SqlState::SERIALIZATION_FAILURE];
 
 fn claim_directory(dir: &Path) -> Result<()> {
     directory::create(dir)?;
@@ -100,24 +78,30 @@ async fn write_snapshot(
     let (mut client, mut witness) = (source.connect().await?, source.connect().await?);
     let Snapshot { script, sequence_values, sequence_restarts } =
         Snapshot::open(&mut client, &mut witness).await?;
-    let numbers = references::numbers(&mut client).await?;
+    let mut reader = Reader::new(source, client).await?;
     let mut tables: Vec<_> = script.tables.iter().enumerate().collect();
     tables.sort_by_key(|(_, table)| Reverse(fickle.iter().rposition(|name| *name == table.name)));
     let (bar, mut files) = (progress_bar("Backing up", tables.len() as u64), Vec::new());
-    client.run("SAVEPOINT reading").await?;
     for (index, table) in tables {
         let written =
-            copy_with_retries(&mut client, table, || Files::new(dir, index, table, &bar), tries).await;
+            copy_with_retries(&mut reader, table, Files::new(dir, index, table, &bar)?, tries).await;
         let written = written.inspect_err(|_| fickle.push(table.name.clone()));
         files.extend(written.with_context(|| format!("cannot back up the table {}", table.name))?);
         bar.inc(1);
     }
-    client.run("COMMIT").await?;
     bar.finish_and_clear();
-    // By now the node has heard from every tablet's owner.
-    let moment = Moment::now(&mut client).await?;
-    let first = Some(moment.first(&mut client).await?);
-    let cluster = Some(source.cluster.clone());
+    let (moment, first) = loop {
+        let moments = async {
+            let client = reader.finish().await?;
+            let moment = Moment::now(client).await?;
+            Ok((moment, Some(moment.first(client).await?)))
+        };
+        match moments.await {
+            Ok(both) => break both,
+            Err(error) => reader.recover(tries, "Reading the clock again", error).await?,
+        }
+    };
+    let (numbers, cluster) = (reader.into_numbers(), Some(source.cluster.clone()));
     Ok(Manifest {
         version: VERSION,
         cluster,
@@ -131,31 +115,53 @@ async fn write_snapshot(
     })
 }
 
-async fn copy_with_retries<'a>(
-    client: &mut Client,
-    table: &TableColumns,
-    new_files: impl Fn() -> Result<Files<'a>>,
-    tries: &mut Tries,
-) -> Result<Vec<DataFile>> {
-    loop {
-        let files = new_files()?;
-        let folder = files.dir.join(&files.folder);
-        match copy_table(client, table, files).await {
-            Err(error) if state_of(&error).is_some_and(|state| FAIL_A_READ.contains(&state)) => {
-                tries.pause(&format!("Reading {} again", table.name), error).await?;
-                fs::remove_dir_all(folder)?;
-                client.run("ROLLBACK TO reading").await?;
-            }
-            done => return done,
-        }
-    }
-}
-
-async fn copy_table(
-    client: &mut Client,
+async fn copy_with_retries(
+    reader: &mut Reader<'_>,
     table: &TableColumns,
     mut files: Files<'_>,
+    tries: &mut Tries,
 ) -> Result<Vec<DataFile>> {
+    let (mut rest, mut piece_bytes) = (Some(String::new()), None);
+    while let Some(start) = &rest {
+        let whole_files = files.done.len();
+        let piece = async {
+            let client = reader.client_for(table).await?;
+            let end = match piece_bytes {
+                Some(bytes) => choose_piece(client, table, start, bytes).await?,
+                None => None,
+            };
+            copy_rows(client, table, &mut files).await.map(|()| end)
+        };
+        match piece.await {
+            Ok(end) => {
+                (rest, *tries) = (end, Tries::default());
+                piece_bytes = piece_bytes.map(|bytes| PIECE_BYTES.end.min(bytes + bytes / 2));
+            }
+            Err(error) => {
+                reader.recover(tries, &format!("Reading {} again", table.name), error).await?;
+                files.truncate(whole_files)?;
+                piece_bytes = Some(PIECE_BYTES.start.max(piece_bytes.unwrap_or(PIECE_BYTES.end) / 4));
+            }
+        }
+    }
+    files.finish()
+}
+
+/// Limits the next scan of `table` to about `bytes` from `start` on. Returns where the rest starts, if there is any.
+async fn choose_piece(
+    client: &mut Client,
+    table: &TableColumns,
+    start: &str,
+    bytes: u64,
+) -> Result<Option<String>> {
+    let [name, start] = [&table.name, start].map(quote_literal);
+    let answer = client.run(&format!("SELECT leasegrid_scan_piece({name}, {start}, {bytes})")).await?;
+    Ok(answer.only_row()?.text(0).map(Into::into))
+}
+
+/// Adds whole files.
+async fn copy_rows(client: &mut Client, table: &TableColumns, files: &mut Files<'_>) -> Result<()> {
+    let earlier = files.done.len();
     let column = |((name, ty), (_, stored)): (&(String, Type), (_, Type))| match quote_identifier(name) {
         name if ty.holds(&Type::Reference) => references::select(&name, ty),
         name if *ty == stored => name,
@@ -187,12 +193,13 @@ async fn copy_table(
     });
     let sent = copied.await?.affected();
     reader.finish(&mut rows)?;
-    if !rows.is_empty() || sent == 0 {
+    if !rows.is_empty() {
         files.write(rows, bytes)?;
     }
-    let done = files.finish()?;
-    ensure!(done.iter().map(|file| file.rows).sum::<u64>() == sent, "not all of the {sent} rows arrived");
-    Ok(done)
+    files.close()?;
+    let written: u64 = files.done[earlier..].iter().map(|file| file.rows).sum();
+    ensure!(written == sent, "not all of the {sent} rows arrived");
+    Ok(())
 }
 
 /// One table's Parquet files, in a directory of their own.
@@ -270,7 +277,21 @@ impl<'a> Files<'a> {
         Ok(())
     }
 
+    /// Deletes all but the first `count`.
+    fn truncate(&mut self, count: usize) -> Result<()> {
+        if self.open.take().is_some() {
+            fs::remove_file(self.dir.join(self.path()))?;
+        }
+        self.done.drain(count..).try_for_each(|file| fs::remove_file(self.dir.join(file.path)))?;
+        self.rows = self.done.iter().map(|file| file.rows as usize).sum();
+        Ok(())
+    }
+
+    /// An empty table gets one file.
     fn finish(mut self) -> Result<Vec<DataFile>> {
+        if self.done.is_empty() {
+            self.write(Vec::new(), 0)?;
+        }
         self.close()?;
         File::open(self.dir.join(&self.folder))?.sync_all()?;
         Ok(self.done)

@@ -1,12 +1,13 @@
 //! One consistent snapshot to Parquet files, and back (docs/formats/backup.md).
 //!
-//! Both directions are ordinary SQL clients. A backup is one read-only REPEATABLE READ transaction, so it
+//! Both directions are ordinary SQL clients. A backup reads one REPEATABLE READ snapshot, so it
 //! takes no lease and blocks no writer.
 
 mod backup;
 mod infinity;
 mod load;
 mod manifest;
+mod reader;
 mod references;
 mod restore;
 mod snapshot;

@@ -10,7 +10,7 @@ use lg_value::{quote_identifier, quote_literal};
 
 use crate::definitions;
 
-const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
+pub const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
 
 pub struct Snapshot {
     pub script: Script,

@@ -47,8 +47,9 @@ impl Source {
         first
     }
 
-    /// The node may have been only slow, so the next try waits longer.
+    /// Another node is tried first. This one may have been only slow, so the next try waits longer.
     pub fn note_broken_connection(&mut self) {
+        self.urls.rotate_left(1);
         self.patience = (2 * self.patience).min(LONGEST_PATIENCE);
     }
 

@@ -36,7 +36,13 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    Flush { layout: Arc<Layout>, memtables: Vec<Arc<Memtable>>, unflushed: u64, is_first: bool },
+    Flush {
+        layout: Arc<Layout>,
+        memtables: Vec<Arc<Memtable>>,
+        until: Timestamp,
+        unflushed: u64,
+        is_first: bool,
+    },
     Compact(Compaction),
     Audit(Audit),
     Repair(Repair),
@@ -75,8 +81,7 @@ impl Rows {
     /// A job that writes out everything put so far. `None` if there is nothing, or a flush is under way.
     pub fn flush(&mut self) -> Option<Job> {
         let layout = self.layout.clone()?;
-        let is_empty = self.memtables_from(self.current().unflushed).all(|generation| generation.writes == 0);
-        if is_empty || self.flushing.strong_count() > 0 {
+        if self.is_flushed() || self.flushing.strong_count() > 0 {
             return None;
         }
         if self.memtables.back()?.writes > 0 {
@@ -86,7 +91,7 @@ impl Rows {
             (self.memtables_after(self.current()), self.memtables.back()?.number);
         memtables.pop();
         let is_first = self.current().manifest.runs.is_empty();
-        let job = self.job(Work::Flush { layout, memtables, unflushed, is_first });
+        let job = self.job(Work::Flush { layout, memtables, until: self.until, unflushed, is_first });
         self.flushing = Arc::downgrade(&job.claim);
         Some(job)
     }
@@ -205,9 +210,9 @@ impl Job {
         let map = storage.control.map();
         let mut out = Output::new(&storage, table, &group, &claim.sent, *claim.segments[0].start());
         let change = match work {
-            Work::Flush { layout, memtables, unflushed, is_first } => {
+            Work::Flush { layout, memtables, until, unflushed, is_first } => {
                 let _turn = storage.flushes.acquire().await;
-                let versions = memtable::visible(&memtables, &range, Timestamp::MAX);
+                let versions = memtable::visible(&memtables, &range, until);
                 let newest = versions.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
                 let entries = versions.into_iter().map(|(key, _, row)| (key, row));
                 // In the first run, a deletion has nothing to hide.

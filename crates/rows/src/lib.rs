@@ -2,16 +2,19 @@
 //!
 //! Saved writes go to a memtable, which keeps every version. A flush turns memtables into a *run* of
 //! segments with one version a key, and compaction merges runs. An older snapshot reads the memtables
-//! and runs that have since been replaced, which stay until the horizon passes them.
+//! and runs that have since been replaced, which stay until the horizon passes them. One that must
+//! outlast those is *frozen*, and flushed by itself.
 //!
 //! [`Rows`] only decides: whatever needs I/O, it hands back as a [`Fetch`], a [`Job`] or a [`ScanPart`].
 
 mod cache;
 mod compaction;
 mod fetch;
+mod frozen;
 mod heads;
 mod job;
 mod load;
+mod loan;
 mod loss;
 mod manifest;
 mod memtable;
@@ -29,6 +32,7 @@ pub use fetch::{Fetch, Fetched};
 pub use job::{Edit, Job};
 pub use lg_segment::{ColumnBounds, Config as SegmentConfig, InUse, Limit, ShardRef};
 pub use load::Loaded;
+pub use loan::Loans;
 pub use manifest::Manifest;
 pub use memtable::Written;
 pub use read::{Page, Read, Version};

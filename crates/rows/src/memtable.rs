@@ -13,6 +13,8 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::loan::Loan;
+
 /// What a version costs in memory beside its row.
 const VERSION_BYTES: u64 = 128;
 
@@ -23,6 +25,7 @@ pub(crate) struct Memtable {
     /// Random, so that a scan planned before a restart finds nothing.
     pub id: u64,
     pub keys: RwLock<BTreeMap<Key, Versions>>,
+    pub loan: Mutex<Weak<Loan>>,
     bytes: AtomicU64,
     all: Arc<Memtables>,
 }
@@ -46,6 +49,10 @@ impl Versions {
 }
 
 impl Memtable {
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
     pub fn put(&self, key: Key, at: Timestamp, row: Option<Row>) {
         let bytes = VERSION_BYTES + row.as_ref().map_or(0, |row| row.0.len() as u64);
         self.bytes.fetch_add(bytes, Relaxed);
@@ -74,13 +81,17 @@ impl Memtable {
         copy
     }
 
-    fn copy(&self, range: &KeyRange, at: Timestamp, out: &mut Vec<Written>) {
+    /// Each key's versions that any of these rising `times` sees.
+    fn copy(&self, range: &KeyRange, times: &[Timestamp], out: &mut Vec<Written>) {
         let mut range = range.clone();
         loop {
             let keys = self.keys.read();
             let mut unread = keys.range(&range);
             for (key, versions) in unread.by_ref().take(KEYS_PER_LOCK) {
-                out.extend(versions.at(at).map(|(written, row)| (key.clone(), *written, row.clone())));
+                let mut last = None;
+                let seen = times.iter().filter_map(|&at| versions.at(at));
+                let distinct = seen.filter(|(written, _)| last.replace(*written) != Some(*written));
+                out.extend(distinct.map(|(written, row)| (key.clone(), *written, row.clone())));
             }
             match unread.next() {
                 Some((next, _)) => range.start = next.clone(),
@@ -101,10 +112,24 @@ pub type Written = (Key, Timestamp, Option<Row>);
 /// Each key's last version at or below `at`, in key order. The memtables come oldest first.
 pub(crate) fn visible(memtables: &[Arc<Memtable>], range: &KeyRange, at: Timestamp) -> Vec<Written> {
     let mut versions = Vec::new();
-    memtables.iter().rev().for_each(|memtable| memtable.copy(range, at, &mut versions));
+    memtables.iter().rev().for_each(|memtable| memtable.copy(range, &[at], &mut versions));
     // The sort is stable, and merges stretches that are already in order.
     versions.sort_by(|a, b| a.0.cmp(&b.0));
     versions.dedup_by(|a, b| a.0 == b.0);
+    versions
+}
+
+/// At least the versions that any of these rising `times` sees, in an order in which they can be put.
+pub(crate) fn visible_at_any(
+    memtables: &[Arc<Memtable>],
+    range: &KeyRange,
+    times: &[Timestamp],
+) -> Vec<Written> {
+    if let [at] = times {
+        return visible(memtables, range, *at);
+    }
+    let mut versions = Vec::new();
+    memtables.iter().for_each(|memtable| memtable.copy(range, times, &mut versions));
     versions
 }
 
@@ -137,7 +162,7 @@ impl Memtables {
         net.serve(move |_, recent: Recent, responder| {
             let by_id = served.by_id.lock();
             let found: Option<Vec<_>> = recent.memtables.iter().map(|id| by_id.get(id)?.upgrade()).collect();
-            let Some(memtables) = found else { return responder.reply(&Err(too_old())) };
+            let Some(memtables) = found else { return responder.reply(&Err(dropped())) };
             host.spawn_blocking(move || {
                 let versions = visible(&memtables, &recent.range, recent.at);
                 let entry = |(key, _, row): Written| (key, row.filter(|_| !recent.keys_only));
@@ -148,9 +173,8 @@ impl Memtables {
     }
 
     pub fn create(self: &Arc<Self>, host: &Host) -> Arc<Memtable> {
-        let memtable =
-            Memtable { id: host.random(), keys: RwLock::default(), bytes: 0.into(), all: self.clone() };
-        let memtable = Arc::new(memtable);
+        let (keys, loan, bytes) = Default::default();
+        let memtable = Arc::new(Memtable { id: host.random(), keys, loan, bytes, all: self.clone() });
         let mut by_id = self.by_id.lock();
         if by_id.len() == by_id.capacity() {
             by_id.retain(|_, memtable| memtable.strong_count() > 0);
@@ -162,6 +186,11 @@ impl Memtables {
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
     }
+}
+
+/// The snapshot itself may be safe, which a new plan would tell.
+fn dropped() -> Error {
+    error!(SYSTEM_ERROR, "the owner no longer has the latest rows that this scan was planned on")
 }
 
 pub(crate) fn too_old() -> Error {

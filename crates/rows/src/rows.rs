@@ -1,6 +1,7 @@
 //! One tablet's memtables and manifests, now and in the recent past.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub struct Rows {
     /// When it was opened, until the horizon passes that. Scans that an earlier owner planned may need
     /// segments that this one has never heard of.
     pub(crate) inherited_at: Option<Timestamp>,
+    /// The snapshot that it is frozen at, or the end of time.
+    pub(crate) until: Timestamp,
     /// When it last adopted a load, whose rows are in no memtable and in no earlier state.
     pub(crate) adopted_at: Timestamp,
     /// The loaded segments that it has been offered, which compaction may since have replaced.
@@ -69,6 +72,9 @@ pub(crate) struct Generation {
     pub writes: u64,
     pub bytes: u64,
     pub has_deletions: bool,
+    /// Bounds on the times of its writes.
+    pub oldest: Timestamp,
+    pub newest: Timestamp,
 }
 
 /// A manifest, which with the memtables from `unflushed` on gives every snapshot since its newest write.
@@ -92,6 +98,7 @@ impl Rows {
             memtables: VecDeque::new(),
             saved_revision: manifest.revision,
             inherited_at: (manifest.revision > 0).then(|| storage.host.clock.now()),
+            until: Timestamp::MAX,
             adopted_at: Timestamp::MIN,
             offered: BTreeSet::new(),
             streak: Default::default(),
@@ -124,6 +131,7 @@ impl Rows {
         active.writes += 1;
         active.bytes += (key.len() + row.as_ref().map_or(0, |row| row.0.len())) as u64;
         active.has_deletions |= row.is_none();
+        (active.oldest, active.newest) = (active.oldest.min(at), active.newest.max(at));
         self.streak = (at, if self.streak.0 == at { self.streak.1 + 1 } else { 1 });
         if self.streak.1 <= CACHED_PER_COMMIT {
             self.storage.rows.lock().put(self.lineage, &key, at, row.as_ref());
@@ -141,7 +149,8 @@ impl Rows {
 
     pub(crate) fn new_generation(&self, number: u64) -> Generation {
         let memtable = self.storage.memtables.create(&self.storage.host);
-        Generation { number, memtable, writes: 0, bytes: 0, has_deletions: false }
+        let (oldest, newest) = (Timestamp::MAX, Timestamp::MIN);
+        Generation { number, memtable, writes: 0, bytes: 0, has_deletions: false, oldest, newest }
     }
 
     pub(crate) fn active(&self) -> &Generation {
@@ -154,6 +163,11 @@ impl Rows {
 
     pub(crate) fn memtables_from(&self, number: u64) -> impl Iterator<Item = &Generation> {
         self.memtables.iter().filter(move |generation| generation.number >= number)
+    }
+
+    /// Those that the snapshot `at` needs on top of `state`.
+    pub(crate) fn memtables_at(&self, state: &State, at: Timestamp) -> impl Iterator<Item = &Generation> {
+        self.memtables_from(state.unflushed).filter(move |generation| generation.oldest <= at)
     }
 
     /// Those whose memtables are all still here.
@@ -185,15 +199,42 @@ impl Rows {
         {
             expired.extend(self.states.pop_front());
         }
-        if !expired.is_empty() {
-            let place = |segment: &Arc<Segment>| (segment.id, segment.stores);
-            let mut seen: BTreeSet<_> = self.states[0].manifest.segments().map(place).collect();
-            let all = expired.iter().flat_map(|state| state.manifest.segments());
-            self.storage.segments.release(all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref));
-        }
+        self.release_replaced(&expired, &self.states[0]);
 
         let is_overdrawn = self.storage.memtables.bytes() / 3 > self.storage.config.memtable_bytes / 2;
         self.keep_memtables_from(if is_overdrawn { self.current() } else { &self.states[0] }.unflushed);
+    }
+
+    /// Drops the states that have lost their memtables and were replaced before `before`, unless a scan at a
+    /// pinned time may have been planned from them. One old pin would otherwise keep all that was written since.
+    pub fn forget_unreadable(
+        &mut self,
+        before: Timestamp,
+        has_pin: impl Fn(RangeInclusive<Timestamp>) -> bool,
+    ) {
+        let mut nth = 0;
+        while self.states[nth].unflushed < self.kept_from
+            && self.states[nth].replaced_at < before
+            && self.states[nth + 1].manifest.revision <= self.saved_revision
+        {
+            let State { manifest, replaced_at, .. } = &self.states[nth];
+            if has_pin(manifest.newest.min(*replaced_at)..=*replaced_at) {
+                nth += 1;
+            } else {
+                let forgotten = self.states.remove(nth);
+                self.release_replaced(forgotten.as_slice(), &self.states[nth]);
+                *self.tally.get_mut() = None;
+            }
+        }
+    }
+
+    fn release_replaced(&self, expired: &[State], next: &State) {
+        if !expired.is_empty() {
+            let place = |segment: &Arc<Segment>| (segment.id, segment.stores);
+            let mut seen: BTreeSet<_> = next.manifest.segments().map(place).collect();
+            let all = expired.iter().flat_map(|state| state.manifest.segments());
+            self.storage.segments.release(all.filter(|segment| seen.insert(place(segment))).map(Arc::as_ref));
+        }
     }
 
     /// Whether the memtables of all this node's tablets hold more than they should.
@@ -215,9 +256,10 @@ impl Rows {
         }
     }
 
-    /// The latest version of each key that [`Rows::manifest`] lacks, for a new log's first record.
-    pub fn unflushed(&self) -> Vec<Written> {
-        memtable::visible(&self.memtables_after(self.current()), &self.range, Timestamp::MAX)
+    /// What [`Rows::manifest`] lacks of the latest rows and of these rising `snapshots`, for a new log's first record.
+    pub fn unflushed(&self, snapshots: &[Timestamp]) -> Vec<Written> {
+        let times = [snapshots, &[Timestamp::MAX]].concat();
+        memtable::visible_at_any(&self.memtables_after(self.current()), &self.range, &times)
     }
 
     /// What another node needs to read at `at`: a manifest to open, and the versions to put.

@@ -134,7 +134,7 @@ impl Rows {
         let plan = |Piece { range, sources }| {
             let (mut unflushed, mut memtables) =
                 (Share { node: owner, rows: 0, bytes: 0, is_shown: true }, Vec::new());
-            for generation in self.memtables_from(state.unflushed) {
+            for generation in self.memtables_at(state, at) {
                 let keys = generation.memtable.keys.read();
                 let rows = match keys.range(&range).take(COUNTED_KEYS).count() {
                     0 => continue,

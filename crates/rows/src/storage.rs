@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use lg_mux::Net;
@@ -80,6 +81,8 @@ pub struct Storage {
     pub(crate) rows: Mutex<RowCache>,
     pub(crate) filters: Cache<ShardRef, Filter>,
     pub(crate) memtables: Arc<Memtables>,
+    /// The part of the memtables that long scans have borrowed.
+    pub(crate) lent_bytes: AtomicU64,
     // Each kind of job has turns of its own, so that none waits behind a less urgent kind.
     pub(crate) flushes: Semaphore,
     pub(crate) compactions: Semaphore,
@@ -107,6 +110,7 @@ impl Storage {
             rows: Mutex::new(RowCache::new(config.row_cache_bytes as usize)),
             filters: lg_segment::cache(config.filter_cache_bytes, 1),
             memtables,
+            lent_bytes: 0.into(),
             flushes: Semaphore::new(4),
             compactions: Semaphore::new(2),
             spreads: Arc::new(Semaphore::new(2)),

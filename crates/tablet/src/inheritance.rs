@@ -50,10 +50,11 @@ impl Inheritance {
     pub fn unpack(mut self) -> Unpacked {
         self.ledger.forget_large_outcomes();
         let locks = self.restore_leases();
-        let (manifest, rows) = (self.rows.manifest(), self.rows.unflushed());
+        let (manifest, rows) = (self.rows.manifest(), self.rows.unflushed(&self.snapshots.to_bring()));
         self.snapshots.oldest_logged = rows.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
         let mut checkpoint = Record::default();
         checkpoint.push(&Entry::Checkpoint { ledger: Cow::Borrowed(&self.ledger), manifest, rows });
+        self.snapshots.entries().for_each(|entry| checkpoint.push(&entry));
         let ledger_bytes = postcard::experimental::serialized_size(&self.ledger).unwrap_or_default() as u64;
         Unpacked { from: self, locks, checkpoint, ledger_bytes }
     }

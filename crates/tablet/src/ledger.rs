@@ -137,7 +137,7 @@ impl Ledger {
     pub fn apply(&mut self, entry: Entry) -> Option<Batch> {
         match entry {
             Entry::Checkpoint { ledger, .. } => *self = ledger.into_owned(),
-            Entry::Segments { .. } | Entry::Rows(_) => {}
+            Entry::Segments { .. } | Entry::Rows(_) | Entry::Keep(..) | Entry::Forget(_) => {}
             Entry::Ceiling(ceiling) | Entry::Handover { ceiling, .. } => self.ceiling = ceiling,
             Entry::Outcome(id, outcome) => self.remember(id, outcome),
             Entry::Write(batch) => return Some(self.commit(batch)),

@@ -122,6 +122,7 @@ ops! {
     0x40d Revoke => (),
     0x40e Now => Timestamp,
     0x40f Pin => (),
+    0x41b Keep => (),
     0x410 PlanScan => Vec<ScanPart>,
     0x411 ListLeases => Vec<LeaseInfo>,
     0x412 Inquire => Option<Vote>,
@@ -602,6 +603,13 @@ pub struct Now;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pin {
     pub at: Timestamp,
+}
+
+/// A [`Pin`] for a long reader, which also outlasts the owner and its memtables. Without a term, it ends that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keep {
+    pub at: Timestamp,
+    pub term: Option<Duration>,
 }
 
 /// How long an owner keeps a replaced version, or a pinned snapshot, without being asked to.

@@ -12,7 +12,7 @@ use lg_value::Row;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
-use crate::snapshots::Carried;
+use crate::snapshots::{Carried, Kept};
 
 /// Each version has only added to the one before.
 const VERSION: u8 = 3;
@@ -31,7 +31,8 @@ pub type Terms = HashMap<Token, Duration>;
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry<'a> {
-    /// Alone in its record. The first of a log brings the latest version of each row that no segment has.
+    /// Alone in its record, but for a [`Entry::Keep`] for each kept snapshot. The first of a log brings the versions
+    /// that no segment has: the latest of each row, and those that kept snapshots see.
     Checkpoint {
         ledger: Cow<'a, Ledger>,
         manifest: Manifest,
@@ -60,6 +61,9 @@ pub enum Entry<'a> {
     Retire,
     /// Some rows of the next batch in this record. A large one is encoded a slice at a time.
     Rows(Cow<'a, [Written]>),
+    /// A snapshot that a successor must keep for this term: from these segments, or else from the tablet's rows.
+    Keep(Timestamp, Duration, Option<Manifest>),
+    Forget(Timestamp),
 }
 
 impl Entry<'_> {
@@ -122,6 +126,7 @@ pub struct Replayed {
     pub oldest_snapshot: Timestamp,
     pub txns: Vec<TxnLeases>,
     pub terms: Terms,
+    pub kept: Kept,
     pub snapshots: Vec<Carried>,
 }
 
@@ -151,6 +156,7 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
                 Entry::Rows(rows) => ahead.append(rows.to_mut()),
                 Entry::Checkpoint { manifest, rows: brought, .. } => {
                     found_checkpoint = true;
+                    state.kept.clear();
                     state.manifest = manifest.clone();
                     let times = brought.iter().map(|(_, at, _)| *at);
                     state.oldest_snapshot = times.fold(state.oldest_snapshot, Timestamp::max);
@@ -164,6 +170,8 @@ pub fn replay(payloads: Vec<(Lsn, Bytes)>) -> Result<Replayed> {
                     state.terms = std::mem::take(terms);
                     (state.txns, state.snapshots) = (std::mem::take(txns), std::mem::take(snapshots))
                 }
+                Entry::Keep(at, term, manifest) => drop(state.kept.insert(*at, (*term, manifest.take()))),
+                Entry::Forget(at) => drop(state.kept.remove(at)),
                 _ => {}
             }
             if let Some(Batch { at, rows: written, .. }) = state.ledger.apply(entry) {

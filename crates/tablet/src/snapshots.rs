@@ -1,26 +1,33 @@
-//! Which snapshots must stay readable, and how pinned ones follow a tablet to its next owner.
+//! Which snapshots must stay readable, and how they outlive memtables and owners.
 //!
-//! A log brings a successor only the versions since the last flush. For an older pinned snapshot, a planned
-//! move passes on the segment list of its time and the rows that lay above it, which then never change.
+//! A log brings a successor only the versions since the last flush. So a *kept* snapshot, which has a long reader,
+//! is named in the log. Each new log then starts with the versions that it sees, until a flush is about to pass it.
+//! Then it is *frozen*: those versions go to segments of its own, and the log gets its list of segments.
+//!
+//! For a snapshot that is only pinned, a planned move passes on that list and those versions.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use lg_rows::{Manifest, Rows};
+use lg_rows::{Edit, Job, Loans, Manifest, Rows};
 use lg_types::{KeyRange, Result, Timestamp, error};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::protocol::SNAPSHOT_TERM;
-use crate::record::Version;
+use crate::record::{Entry, Version};
 
 /// Requests wait while these are copied, so a move takes the oldest pins, until it passes either limit.
 const MAX_CARRIED: usize = 8;
 const MAX_CARRIED_BYTES: usize = 2 << 20;
 
+/// Every checkpoint lists them, so any more are only pinned until one ends.
+const MAX_KEPT: usize = 64;
+
 /// Ages are in real time, since the hybrid clock may leap.
 #[derive(Default)]
 pub struct Snapshots {
-    /// The tablet's own rows cannot answer older ones.
+    /// The tablet's own rows cannot answer older ones, unless the log brought their versions.
     oldest: Timestamp,
     /// The same, for a successor that has only this epoch's log.
     pub oldest_logged: Timestamp,
@@ -30,10 +37,22 @@ pub struct Snapshots {
 
 struct Pinned {
     until: Instant,
-    /// A scan has its parts, and from now on needs only that their segments stay.
+    /// A scan has its parts, which need their segments and memtables to stay.
     planned: bool,
-    /// From an earlier owner. The tablet's own rows keep its segments from deletion while the pin lasts.
-    inherited: Option<Rows>,
+    /// Its term, while it is kept.
+    kept_for: Option<Duration>,
+    logged: Logged,
+    frozen: Option<Rows>,
+    loans: Loans,
+}
+
+/// What the log has of a snapshot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Logged {
+    Nothing,
+    /// The tablet's own rows answer it, also at a successor, unless a flush has passed it.
+    Versions,
+    Segments,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +62,9 @@ pub struct Carried {
     rows: Vec<Version>,
 }
 
+/// The snapshots that a log names, with their terms, and the segments of those that are frozen.
+pub type Kept = BTreeMap<Timestamp, (Duration, Option<Manifest>)>;
+
 fn check_not_before(at: Timestamp, oldest: Timestamp) -> Result<()> {
     if at < oldest {
         return Err(error!(SNAPSHOT_TOO_OLD, "the snapshot is older than the last change of owner"));
@@ -50,50 +72,216 @@ fn check_not_before(at: Timestamp, oldest: Timestamp) -> Result<()> {
     Ok(())
 }
 
+impl Pinned {
+    fn new(until: Instant) -> Pinned {
+        let (logged, loans) = (Logged::Nothing, Loans::default());
+        Pinned { until, planned: false, kept_for: None, logged, frozen: None, loans }
+    }
+
+    fn is_kept(&self) -> bool {
+        self.kept_for.is_some()
+    }
+
+    /// Whether the rows that the tablet opened with had all that this sees.
+    fn was_brought(&self, at: Timestamp, oldest: Timestamp) -> bool {
+        at >= oldest || self.logged == Logged::Versions
+    }
+
+    fn is_in(&self, own: &Rows, at: Timestamp, oldest: Timestamp) -> bool {
+        self.was_brought(at, oldest) && own.oldest_snapshot() <= at
+    }
+
+    /// Whether a successor could read it from the log.
+    fn is_in_log(&self, own: &Rows, at: Timestamp, oldest_logged: Timestamp) -> bool {
+        self.logged == Logged::Segments || self.was_brought(at, oldest_logged) && own.manifest().newest <= at
+    }
+
+    fn entry(&self, at: Timestamp) -> Option<Entry<'static>> {
+        let frozen = self.frozen.as_ref().filter(|_| self.logged == Logged::Segments);
+        let term = self.kept_for.unwrap_or(SNAPSHOT_TERM);
+        (self.logged != Logged::Nothing).then(|| Entry::Keep(at, term, frozen.map(Rows::manifest)))
+    }
+}
+
 impl Snapshots {
-    pub fn inherit(oldest: Timestamp, carried: Vec<Carried>, open: impl Fn(Manifest) -> Rows) -> Snapshots {
-        let pin = |Carried { at, manifest, rows: versions }| {
-            let mut rows = open(manifest);
+    pub fn inherit(
+        oldest: Timestamp,
+        kept: Kept,
+        carried: Vec<Carried>,
+        open: impl Fn(Manifest) -> Rows,
+    ) -> Snapshots {
+        let (mut snapshots, now) = (Snapshots { oldest, ..Snapshots::default() }, Instant::now());
+        for (at, (term, manifest)) in kept {
+            let logged = if manifest.is_some() { Logged::Segments } else { Logged::Versions };
+            let frozen = manifest.map(|manifest| open(manifest).frozen_at(at));
+            snapshots
+                .pins
+                .insert(at, Pinned { kept_for: Some(term), logged, frozen, ..Pinned::new(now + term) });
+        }
+        for Carried { at, manifest, rows: versions } in carried {
+            let mut rows = open(manifest).frozen_at(at);
             versions.into_iter().for_each(|(key, at, row)| rows.put(key, at, row));
-            (at, Pinned { until: Instant::now() + SNAPSHOT_TERM, planned: false, inherited: Some(rows) })
-        };
-        Snapshots { oldest, pins: carried.into_iter().map(pin).collect(), ..Snapshots::default() }
+            snapshots.pinned(at, now).frozen = Some(rows);
+        }
+        snapshots
     }
 
     pub fn pin(&mut self, at: Timestamp, now: Instant, planned: bool) {
-        let pin = self.pins.entry(at).or_insert(Pinned { until: now, planned, inherited: None });
-        pin.until = now + SNAPSHOT_TERM;
-        pin.planned |= planned;
+        self.pinned(at, now).planned |= planned;
     }
 
-    /// The rows to read at `at`, and whether they are the tablet's own.
-    pub fn rows_at<'a>(&'a mut self, at: Timestamp, own: &'a mut Rows) -> Result<(&'a mut Rows, bool)> {
-        match self.pins.get_mut(&at).and_then(|pin| pin.inherited.as_mut()) {
-            Some(rows) => Ok((rows, false)),
-            None => check_not_before(at, self.oldest).map(|()| (own, true)),
+    fn pinned(&mut self, at: Timestamp, now: Instant) -> &mut Pinned {
+        let pin = self.pins.entry(at).or_insert_with(|| Pinned::new(now));
+        pin.until = pin.until.max(now + SNAPSHOT_TERM);
+        pin
+    }
+
+    /// Returns what to log.
+    pub fn keep(
+        &mut self,
+        at: Timestamp,
+        term: Duration,
+        now: Instant,
+        own: &Rows,
+    ) -> Option<Entry<'static>> {
+        let others = self.pins.iter().filter(|(other, pin)| **other != at && pin.is_kept()).count();
+        let oldest = self.oldest.max(self.oldest_logged);
+        let pin = self.pinned(at, now);
+        if !pin.is_kept() && others >= MAX_KEPT {
+            return None;
+        }
+        (pin.kept_for, pin.until) = (Some(term), now + term);
+        if pin.logged != Logged::Nothing || !pin.is_in_log(own, at, oldest) {
+            return None;
+        }
+        pin.logged = Logged::Versions;
+        pin.entry(at)
+    }
+
+    /// Its reader has gone. One that has taken it over has a term in which to say so.
+    pub fn stop_keeping(&mut self, at: Timestamp, now: Instant) {
+        if let Some(pin) = self.pins.get_mut(&at) {
+            (pin.kept_for, pin.until) = (None, now + SNAPSHOT_TERM);
         }
     }
 
-    /// Fails unless the tablet's own rows can answer `at`.
+    /// What follows each checkpoint.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'static>> {
+        self.pins.iter().filter_map(|(&at, pin)| pin.entry(at))
+    }
+
+    /// The snapshots whose versions a new log must start with.
+    pub fn to_bring(&self) -> Vec<Timestamp> {
+        self.pins.iter().filter(|(_, pin)| pin.logged == Logged::Versions).map(|(&at, _)| at).collect()
+    }
+
+    /// The kept snapshots that the log has lost, or would lose to a flush if one `is_flushing`. Oldest first.
+    pub fn endangered(&self, own: &Rows, is_flushing: bool) -> impl Iterator<Item = Timestamp> {
+        let unfrozen = self.pins.iter().filter(|(_, pin)| pin.is_kept() && pin.logged != Logged::Segments);
+        unfrozen.filter_map(move |(&at, pin)| {
+            let is_safe = pin.logged == Logged::Versions
+                && own.manifest().newest <= at
+                && !(is_flushing && own.has_unflushed_after(at));
+            let is_complete =
+                own.manifest().newest.max(self.oldest_logged) > at || own.has_unflushed_after(at);
+            (pin.frozen.is_some() || !is_safe && is_complete && pin.is_in(own, at, self.oldest)).then_some(at)
+        })
+    }
+
+    /// For one that is endangered. Returns the job that writes its versions, if it has any in memtables.
+    pub fn freeze(&mut self, at: Timestamp, own: &Rows) -> Option<Job> {
+        let pin = self.pins.get_mut(&at)?;
+        pin.frozen = pin.frozen.take().or_else(|| own.freeze(at).ok());
+        pin.frozen.as_mut()?.flush()
+    }
+
+    /// Takes what came of [`Snapshots::freeze`], and returns what to log.
+    pub fn install(&mut self, at: Timestamp, edit: Option<Edit>) -> Option<Entry<'static>> {
+        let pin = self.pins.get_mut(&at)?;
+        let frozen = pin.frozen.as_mut()?;
+        if let Some(edit) = edit {
+            frozen.install(edit);
+        }
+        if !frozen.is_flushed() {
+            return None;
+        }
+        if pin.planned {
+            frozen.lend(at, &mut pin.loans);
+        }
+        frozen.give_up_snapshots_before(Timestamp::MAX);
+        pin.logged = Logged::Segments;
+        pin.entry(at)
+    }
+
+    /// Frees the memtables of a snapshot that could not be written.
+    pub fn thaw(&mut self, at: Timestamp) {
+        if let Some(pin) = self.pins.get_mut(&at) {
+            pin.frozen = None;
+        }
+    }
+
+    /// Call it before `own` may drop memtables.
+    pub fn borrow_for_scans(&mut self, own: &Rows) {
+        for (&at, pin) in self.pins.iter_mut().filter(|(_, pin)| pin.is_kept() && pin.planned) {
+            own.lend(at, &mut pin.loans);
+        }
+    }
+
+    pub fn frozen(&self) -> impl Iterator<Item = &Rows> {
+        self.pins.values().filter_map(|pin| pin.frozen.as_ref())
+    }
+
+    /// The rows to look up at `at`, and whether they are the tablet's own, which alone know of later writes.
+    pub fn rows_at<'a>(&'a mut self, at: Timestamp, own: &'a mut Rows) -> Result<(&'a mut Rows, bool)> {
+        match self.pins.get_mut(&at) {
+            Some(pin) if pin.is_in(own, at, self.oldest) => Ok((own, true)),
+            Some(Pinned { frozen: Some(rows), .. }) => Ok((rows, false)),
+            _ => check_not_before(at, self.oldest).map(|()| (own, true)),
+        }
+    }
+
+    /// The rows to scan at `at`. Parts that name only segments need nothing more of this owner.
+    pub fn rows_to_scan<'a>(&'a mut self, at: Timestamp, own: &'a mut Rows) -> Result<&'a mut Rows> {
+        match self.pins.get_mut(&at) {
+            Some(Pinned { frozen: Some(rows), .. }) => Ok(rows),
+            Some(pin) if pin.was_brought(at, self.oldest) => Ok(own),
+            _ => check_not_before(at, self.oldest).map(|()| own),
+        }
+    }
+
+    /// Fails unless the tablet's own rows have every version since `at`.
     pub fn check_own(&self, at: Timestamp) -> Result<()> {
         check_not_before(at, self.oldest)
     }
 
-    /// The oldest snapshot that anyone may still read, once the tablet has been open for a whole term.
-    pub fn horizon(&mut self, now: Instant, clock: Timestamp) -> Option<Timestamp> {
-        self.pins.retain(|_, pin| pin.until > now);
+    /// Forgets the pins whose term is over, and has `own` drop what nobody may read any more. Returns what to log.
+    pub fn expire(&mut self, now: Instant, clock: Timestamp, own: &mut Rows) -> Vec<Entry<'static>> {
+        let mut ends = Vec::new();
+        for (at, pin) in self.pins.extract_if(.., |_, pin| pin.until <= now) {
+            ends.extend((pin.logged != Logged::Nothing).then_some(Entry::Forget(at)));
+            pin.frozen.into_iter().for_each(Rows::release);
+        }
         self.readings.push_back((now + SNAPSHOT_TERM, clock));
         let aged = self.readings.partition_point(|(until, _)| *until <= now);
-        let (_, horizon) = self.readings.drain(..aged).next_back()?;
-        Some(self.pins.keys().next().map_or(horizon, |&pinned| pinned.min(horizon)))
+        // There is none until the tablet has been open for a whole term.
+        let term_ago = self.readings.drain(..aged).next_back();
+        if let Some((_, term_ago)) = term_ago {
+            self.borrow_for_scans(own);
+            own.set_horizon(self.pins.keys().next().map_or(term_ago, |&pinned| pinned.min(term_ago)));
+            own.forget_unreadable(term_ago, |times| self.pins.range(times).next().is_some());
+        }
+        ends
     }
 
     /// The pinned snapshots that the log alone would lose. Nothing may commit any more below `complete`.
     pub fn carry(&self, own: &Rows, complete: Timestamp) -> Vec<Carried> {
-        let lost = self.oldest..self.oldest_logged.max(own.manifest().newest).min(complete);
         let (mut carried, mut bytes) = (Vec::new(), 0);
-        for (&at, pin) in self.pins.iter().filter(|(_, pin)| !pin.planned) {
-            let source = pin.inherited.as_ref().or(lost.contains(&at).then_some(own));
+        for (&at, pin) in self.pins.iter().filter(|(_, pin)| pin.is_kept() || !pin.planned) {
+            if pin.is_in_log(own, at, self.oldest.max(self.oldest_logged)) {
+                continue;
+            }
+            let source =
+                pin.frozen.as_ref().or((at < complete && pin.is_in(own, at, self.oldest)).then_some(own));
             let Some(Ok((manifest, rows))) = source.map(|rows| rows.snapshot(at)) else { continue };
             let size = |(key, _, row): &Version| key.len() + row.as_ref().map_or(0, |row| row.0.len());
             bytes += rows.iter().map(size).sum::<usize>();
@@ -107,24 +295,29 @@ impl Snapshots {
 
     pub fn part(&mut self, range: &KeyRange) -> Snapshots {
         let part = |(&at, pin): (_, &mut Pinned)| {
-            (at, Pinned { inherited: pin.inherited.as_mut().map(|rows| rows.part(range.clone())), ..*pin })
+            let frozen = pin.frozen.as_mut().map(|rows| rows.part(range.clone()));
+            (at, Pinned { frozen, loans: pin.loans.clone(), ..*pin })
         };
         Snapshots { pins: self.pins.iter_mut().map(part).collect(), readings: self.readings.clone(), ..*self }
     }
 
-    /// The oldest snapshot that `own` can answer and the oldest that is pinned, unless one is inherited.
+    /// The oldest snapshot that `own` can answer and the oldest that is pinned, unless one is frozen.
     pub fn bounds(&self, own: &Rows) -> Option<(Timestamp, Timestamp)> {
         let pinned = self.pins.keys().next().copied().unwrap_or(Timestamp::MAX);
-        let are_own = self.pins.values().all(|pin| pin.inherited.is_none());
-        are_own.then(|| (self.oldest.max(own.oldest_snapshot()), pinned))
+        self.frozen().next().is_none().then(|| (self.oldest.max(own.oldest_snapshot()), pinned))
     }
 
-    /// Adds a neighbour's. Neither has inherited one.
+    /// Adds a neighbour's. Neither has frozen one, and the rows of both can answer all.
     pub fn absorb(&mut self, other: Snapshots) {
         self.oldest = self.oldest.max(other.oldest);
         for (at, theirs) in other.pins {
-            let pin = self.pins.entry(at).or_insert(Pinned { inherited: None, ..theirs });
-            (pin.until, pin.planned) = (pin.until.max(theirs.until), pin.planned && theirs.planned);
+            let pin =
+                self.pins.entry(at).or_insert_with(|| Pinned { planned: true, ..Pinned::new(theirs.until) });
+            (pin.until, pin.kept_for) = (pin.until.max(theirs.until), pin.kept_for.max(theirs.kept_for));
+            // A move carries what is unplanned, and a kept snapshot borrows for what is planned.
+            pin.planned = pin.planned && theirs.planned || pin.is_kept();
+            pin.logged = pin.logged.max(theirs.logged);
+            pin.loans.absorb(theirs.loans);
         }
     }
 }

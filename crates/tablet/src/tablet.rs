@@ -250,6 +250,9 @@ impl Tablet {
         }
         if self.serving {
             self.rest_counters(now);
+            for end in self.snapshots.expire(now, self.host.clock.now(), &mut self.rows) {
+                self.log(end);
+            }
         }
         for ((gateway, role), count) in std::mem::take(&mut self.expired) {
             let whose = role.map_or("transactions".into(), |role| {
@@ -258,9 +261,6 @@ impl Tablet {
             tracing::info!("{count} {whose} from node {gateway} were not renewed in time");
         }
         self.ledger.forget_silent_gateways(self.uptime.now());
-        if let Some(horizon) = self.snapshots.horizon(now, self.host.clock.now()) {
-            self.rows.set_horizon(horizon);
-        }
         true
     }
 
@@ -328,6 +328,7 @@ impl Tablet {
         let before = self.saving.append(None);
         let (ledger, manifest) = (Cow::Borrowed(&self.ledger), self.rows.manifest());
         self.saving.push(&Entry::Checkpoint { ledger, manifest, rows: Vec::new() });
+        self.snapshots.entries().for_each(|entry| self.saving.push(&entry));
         self.append_with_floor(None);
         before
     }

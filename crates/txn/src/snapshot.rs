@@ -1,15 +1,28 @@
 //! Snapshots: a timestamp at or above the clocks of the owners that will be read, kept readable.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_mux::Lane;
-use lg_tablet::protocol::{Now, Pin, SNAPSHOT_TERM};
+use lg_tablet::protocol::{Keep, Now, Op, Pin, SNAPSHOT_TERM};
 use lg_types::{KeyRange, Result, SqlState, TableId, Timestamp, error};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Gateway, Table};
+use crate::{Gateway, Session, Table};
+
+/// At this age a snapshot is kept, before owners that are short of memory would give it up. Keeping can cost each
+/// tablet a flush, and a younger snapshot's reader loses little by starting again.
+const KEEP_AFTER: Duration = Duration::from_secs(3);
+/// How long this node may then be paused or cut off.
+const KEEP_TERM: Duration = Duration::from_secs(15);
+/// Time for a reader to give this node up, and go on through another.
+const PORTABLE_TERM: Duration = Duration::from_secs(60);
+/// The same, once its session has ended, as when this node is stopped.
+const PARTING_TERM: Duration = Duration::from_secs(20);
+
+type Ranges = Vec<(TableId, KeyRange)>;
 
 /// Includes everything acknowledged before it was taken. Owners keep it readable while a clone lives.
 #[derive(Clone)]
@@ -17,7 +30,7 @@ pub struct Snapshot(Arc<Taken>);
 
 struct Taken {
     at: Timestamp,
-    ranges: Vec<(TableId, KeyRange)>,
+    ranges: Ranges,
     is_guess: bool,
     /// It was meant for every table, but the map may have lacked some.
     is_partial: bool,
@@ -44,9 +57,17 @@ impl Snapshot {
     }
 }
 
-/// The snapshots in use, each with the time of its last pin.
 #[derive(Default)]
-pub(crate) struct Snapshots(Mutex<Vec<(Weak<Taken>, Instant)>>);
+pub(crate) struct Snapshots(Mutex<Vec<InUse>>);
+
+struct InUse {
+    taken: Weak<Taken>,
+    since: Instant,
+    pinned: Instant,
+    is_portable: bool,
+    /// What owners have been asked to keep, and must hear the end of.
+    kept: Option<Arc<(Timestamp, Ranges)>>,
+}
 
 impl Snapshots {
     pub fn is_empty(&self) -> bool {
@@ -81,10 +102,15 @@ impl Gateway {
         for clock in try_join_all(clocks).await?.into_iter().flatten() {
             self.host.clock.observe(clock);
         }
-        let taken = Arc::new(Taken { at: self.host.clock.now(), ranges, is_guess: false, is_partial });
-        self.snapshots.0.lock().push((Arc::downgrade(&taken), Instant::now()));
+        Ok(self.register(Taken { at: self.host.clock.now(), ranges, is_guess: false, is_partial }, false))
+    }
+
+    fn register(&self, taken: Taken, is_portable: bool) -> Snapshot {
+        let (snapshot, now) = (Snapshot(Arc::new(taken)), Instant::now());
+        let taken = Arc::downgrade(&snapshot.0);
+        self.snapshots.0.lock().push(InUse { taken, since: now, pinned: now, is_portable, kept: None });
         self.busy.notify_one();
-        Ok(Snapshot(taken))
+        snapshot
     }
 
     pub(crate) async fn snapshot_of_everything(&self) -> Result<Snapshot> {
@@ -93,26 +119,59 @@ impl Gateway {
         let tables = self.control.map().tables.keys().map(|&table| (table, KeyRange::default())).collect();
         let snapshot = self.take_snapshot(tables, is_partial).await?;
         // At once, since a tablet that moves takes along only the snapshots that it has heard of.
-        self.pin(&snapshot.0);
+        self.tell_all(&snapshot.0.ranges, &Pin { at: snapshot.at() });
         Ok(snapshot)
     }
 
-    fn pin(&self, taken: &Taken) {
-        let map = self.control.map();
-        for tablet in taken.ranges.iter().flat_map(|(table, range)| map.tablets_in(*table, range)) {
-            self.tell(tablet.table, &tablet.range, Lane::Lease, &Pin { at: taken.at });
-        }
+    fn tell_all<O: Op + Clone>(&self, ranges: &Ranges, op: &O) {
+        ranges.iter().for_each(|(table, range)| self.tell(*table, range, Lane::Lease, op));
     }
 
     pub(crate) fn pin_snapshots(&self) {
-        let (now, mut due) = (Instant::now(), Vec::new());
-        self.snapshots.0.lock().retain_mut(|(taken, pinned)| {
-            if now - *pinned >= SNAPSHOT_TERM / 5 {
-                *pinned = now;
-                due.extend(taken.upgrade());
+        let (now, mut pins, mut keeps) = (Instant::now(), Vec::new(), Vec::new());
+        self.snapshots.0.lock().retain_mut(|own| {
+            let Some(taken) = own.taken.upgrade() else {
+                keeps.extend(own.kept.take().map(|kept| (kept, own.is_portable.then_some(PARTING_TERM))));
+                return false;
+            };
+            let is_due = now - own.pinned >= SNAPSHOT_TERM / 5;
+            if own.is_portable && own.kept.is_none() || is_due && now - own.since >= KEEP_AFTER {
+                own.kept.get_or_insert_with(|| Arc::new((taken.at, taken.ranges.clone())));
             }
-            taken.strong_count() > 0
+            if is_due {
+                own.pinned = now;
+                match own.kept.clone() {
+                    Some(kept) => {
+                        keeps.push((kept, Some(if own.is_portable { PORTABLE_TERM } else { KEEP_TERM })))
+                    }
+                    None => pins.push(taken),
+                }
+            }
+            true
         });
-        due.iter().for_each(|taken| self.pin(taken));
+        pins.iter().for_each(|taken| self.tell_all(&taken.ranges, &Pin { at: taken.at }));
+        keeps.into_iter().for_each(|(kept, term)| self.tell_all(&kept.1, &Keep { at: kept.0, term }));
+    }
+}
+
+impl Session {
+    /// Has REPEATABLE READ's snapshot kept from now on, so that a transaction on another node could take it over.
+    /// Given the time of such an `earlier` one, it does that. Its caller must know which `tables` it can trust then:
+    /// one that was made since seems empty.
+    pub async fn portable_snapshot(
+        &mut self,
+        earlier: Option<Timestamp>,
+        tables: &[TableId],
+    ) -> Result<Timestamp> {
+        let own = self.transaction_snapshot().await?;
+        tables.iter().try_for_each(|&table| own.check_covers(table))?;
+        let at = earlier.unwrap_or(own.at());
+        if at > own.at() {
+            return Err(error!(SERIALIZATION_FAILURE, "that snapshot is later than the transaction's own"));
+        }
+        self.gateway.tell_all(&own.0.ranges, &Keep { at, term: Some(PORTABLE_TERM) });
+        self.txn.snapshot =
+            Some(self.gateway.register(Taken { at, ranges: own.0.ranges.clone(), ..*own.0 }, true));
+        Ok(at)
     }
 }

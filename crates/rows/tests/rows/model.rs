@@ -256,7 +256,7 @@ impl Run {
 
     async fn take_over(&mut self, key: &Key) {
         let range = self.cluster.ranges().into_iter().find(|range| range.contains(key)).unwrap();
-        let (manifest, unflushed) = self.cluster.with(key, |rows| (rows.manifest(), rows.unflushed()));
+        let (manifest, unflushed) = self.cluster.with(key, |rows| (rows.manifest(), rows.unflushed(&[])));
         for &at in &self.snapshots {
             let (manifest, versions) = self.cluster.with(key, |rows| rows.snapshot(at)).unwrap();
             let mut copy = self.cluster.open(range.clone(), manifest);

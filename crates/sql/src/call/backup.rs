@@ -1,8 +1,9 @@
 //! What only `leasegrid backup` and `restore` call.
 
-use lg_txn::{Locking, Wait};
-use lg_types::{Key, Mode, Result, Span, error};
-use lg_value::{Row, Value, key};
+use lg_tablet::protocol::PlanScan;
+use lg_txn::{Isolation, Locking, Wait};
+use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, Timestamp, error};
+use lg_value::{Row, Type, Value, key};
 
 use crate::session::Session;
 use crate::store;
@@ -26,6 +27,60 @@ impl Session {
         self.check_may_back_up()?;
         let id = self.node.control.map().cluster;
         Ok(id.ok_or_else(|| error!(CANNOT_CONNECT_NOW, "the cluster has no id yet"))?.to_string().into())
+    }
+
+    fn check_is_backup(&self) -> Result<()> {
+        self.check_may_back_up()?;
+        if self.transaction.isolation() != Isolation::RepeatableRead || !self.transaction.read_only {
+            return Err(error!(
+                NOT_IN_PREREQUISITE_STATE,
+                "a backup needs a read-only REPEATABLE READ transaction"
+            ));
+        }
+        Ok(())
+    }
+
+    /// See [`lg_txn::Session::portable_snapshot`].
+    pub(super) async fn keep_snapshot(&mut self, earlier: &Value) -> Result<Value> {
+        self.check_is_backup()?;
+        let earlier = if let Value::Int(at) = earlier { Some(Timestamp(*at as u64)) } else { None };
+        let tables: Vec<_> = self.catalog().tables.values().map(|table| table.id).collect();
+        Ok(Value::Int(self.txn.portable_snapshot(earlier, &tables).await?.0 as i64))
+    }
+
+    /// A text that changes whenever the table is emptied, replaced or altered.
+    pub(super) fn storage_of(&self, name: &str) -> Result<Value> {
+        self.check_may_back_up()?;
+        self.catalog().table(name).map(|table| format!("{} {}", table.id.0, table.version).into())
+    }
+
+    /// Limits the transaction's scans of a whole table to about `bytes` from the stored key `start` on, and returns
+    /// the key at which they end.
+    pub(super) async fn scan_piece(&mut self, name: &str, start: &str, bytes: i64) -> Result<Value> {
+        self.check_is_backup()?;
+        let table = self.catalog().table(name).map(|table| lg_txn::Table::new(table.id, table.version))?;
+        let start = match Value::parse(start, &Type::Bytea, &Default::default())? {
+            Value::Bytes(start) => Key::from(&start[..]),
+            _ => Key::default(),
+        };
+        let end = self.node.control.map().tablet_at(table.id, &start).and_then(|own| own.range.end.clone());
+        let (mut piece, at) = (KeyRange { start, end }, self.txn.transaction_snapshot().await?.at());
+        let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at };
+        let parts = match self.node.gateway.ask_each(table, &piece, plan).await {
+            Err(stale) if stale.state == SqlState::STALE_PLAN => {
+                return Err(error!(SERIALIZATION_FAILURE, "the table was changed after the snapshot"));
+            }
+            parts => parts?,
+        };
+        let mut left = bytes;
+        let is_last = |part: &lg_rows::ScanPart| {
+            left = left.saturating_sub_unsigned(part.bytes);
+            left <= 0
+        };
+        piece.end = parts.into_iter().flatten().find(is_last).map_or(piece.end, |last| last.range.end);
+        let end = piece.end.as_deref().map_or(Value::Null, |end| Value::Bytes(end.into()));
+        self.transaction.piece = Some((table.id, piece));
+        Ok(end)
     }
 
     /// What the first backup since the last restore noted, which is `note` if there was none. A restore gives no note.

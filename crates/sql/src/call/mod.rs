@@ -48,6 +48,9 @@ pub enum Call {
     ClusterId,
     ForgetAborts,
     FirstBackup,
+    KeepSnapshot,
+    Storage,
+    ScanPiece,
     RowId,
     TransactionId,
     TransactionIdIfAssigned,
@@ -144,6 +147,7 @@ impl Session {
                 self.facts().tell(Call::Setting, &request.args[..1])
             }
             (Call::FirstBackup, [note]) => self.first_backup(note.as_str()).await,
+            (Call::KeepSnapshot, [earlier]) => self.keep_snapshot(earlier).await,
             (_, args) if args.iter().any(Value::is_null) => Ok(Value::Null),
             (Call::NextValue, [Value::Text(name)]) => self.next_value(name, rows_left).await.map(Value::Int),
             (Call::CurrentValue | Call::LastValue, name) => {
@@ -156,6 +160,10 @@ impl Session {
             (Call::SequenceEnd, [Value::Text(name)]) => self.last_value_given(name).await,
             (Call::SequenceNext, [Value::Text(name)]) => self.value_to_come(name).await,
             (Call::Clock, [Value::Int(floor)]) => self.raise_clock(*floor).await.map(Value::Int),
+            (Call::Storage, [Value::Text(name)]) => self.storage_of(name),
+            (Call::ScanPiece, [Value::Text(name), Value::Text(start), Value::Int(bytes)]) => {
+                self.scan_piece(name, start, *bytes).await
+            }
             (Call::ClusterId, _) => self.cluster_id(),
             (Call::ForgetAborts, _) => self.forget_aborts().await.map(|()| Value::Text(String::new())),
             (Call::TransactionId, _) => self.transaction_id().await.map(Value::Int),

@@ -67,7 +67,7 @@ const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
 
 /// A function's position here is its number in a plan.
-static FUNCTIONS: [Signature; 43] = [
+static FUNCTIONS: [Signature; 46] = [
     function("", Call::RowId, &[], Type::Int8),
     function("", Call::NoteDraws, &[], Type::Unknown),
     function("", Call::RecallDraws, &[], Type::Bool),
@@ -99,6 +99,9 @@ static FUNCTIONS: [Signature; 43] = [
     function("leasegrid_clock", Call::Clock, &[INT], Type::Int8),
     function("leasegrid_cluster_id", Call::ClusterId, &[], Type::Text),
     function("leasegrid_first_backup", Call::FirstBackup, &[TEXT], Type::Text),
+    function("leasegrid_keep_snapshot", Call::KeepSnapshot, &[INT], Type::Int8),
+    function("leasegrid_storage", Call::Storage, &[TEXT], Type::Text),
+    function("leasegrid_scan_piece", Call::ScanPiece, &[TEXT, TEXT, INT], Type::Bytea),
     function("leasegrid_forget_aborts", Call::ForgetAborts, &[], Type::Void),
     function("pg_current_xact_id", Call::TransactionId, &[], Type::Int8),
     function("txid_current", Call::TransactionId, &[], Type::Int8),

@@ -23,6 +23,7 @@ pub(super) struct Seen {
     /// What it was taken for.
     pub reads: Reads,
     tables: HashMap<TableId, (lg_txn::Table, Writes)>,
+    piece: Option<(TableId, KeyRange)>,
 }
 
 pub(super) type Writes = Vec<(Key, Option<Row>)>;
@@ -33,6 +34,10 @@ type Reads = Vec<(lg_txn::Table, KeyRange)>;
 impl lg_query::Snapshot for Seen {
     async fn plan_scan(&self, table: &Table, range: &KeyRange) -> Result<Vec<ScanPart>> {
         let saved = self.tables.get(&table.id).map_or(storage(table), |(saved, _)| *saved);
+        let piece = self.piece.as_ref().filter(|(limited, _)| *limited == table.id);
+        let Some(range) = &piece.map_or(Some(range.clone()), |(_, piece)| piece.intersect(range)) else {
+            return Ok(Vec::new());
+        };
         let plan = |part: &KeyRange| PlanScan { ranges: vec![part.clone()], at: self.snapshot.at() };
         Ok(self.gateway.ask_each(saved, range, plan).await?.into_iter().flatten().collect())
     }
@@ -61,9 +66,9 @@ pub(super) enum Route {
 }
 
 impl Session {
-    /// A lookup would see this statement's own writes.
+    /// A lookup would see this statement's own writes, or more than a backup's piece.
     pub(super) fn may_bypass(&self) -> bool {
-        !self.progress.wrote && self.settings.workers.is_none()
+        !self.progress.wrote && self.settings.workers.is_none() && self.transaction.piece.is_none()
     }
 
     pub(super) fn bypass(&self, part: &Part, execution: &Execution) -> Option<Arc<Bypass>> {
@@ -221,6 +226,7 @@ impl Session {
             let writes = self.txn.unsaved_writes(table.id, &KeyRange::default());
             tables.insert(table.id, (self.txn.as_saved(storage(table))?, writes));
         }
-        Ok(Arc::new(Seen { gateway: self.node.gateway.clone(), snapshot, reads: reads.clone(), tables }))
+        let (gateway, piece) = (self.node.gateway.clone(), self.transaction.piece.clone());
+        Ok(Arc::new(Seen { gateway, snapshot, reads: reads.clone(), tables, piece }))
     }
 }

@@ -53,6 +53,8 @@ pub struct Transaction {
     /// A catalog no newer than its snapshot, in which a later index or table would seem empty. With it goes
     /// the version that its rights are from.
     pub(super) pinned: Option<(Arc<Catalog>, u64)>,
+    /// A backup is reading this table, and its scans cover only these keys.
+    pub piece: Option<(TableId, lg_types::KeyRange)>,
     savepoints: Vec<Savepoint>,
     /// Once a setting has changed: those that a rollback restores, and those that a commit leaves.
     pub(super) settings: Option<(Arc<Settings>, Arc<Settings>)>,

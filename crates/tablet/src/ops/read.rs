@@ -1,13 +1,15 @@
 //! Reads and snapshots, which take no lease.
 
+use std::collections::BTreeSet;
+
 use lg_lease::Holder;
-use lg_rows::{InUse, Limit, ScanPart};
+use lg_rows::{InUse, Limit, Rows, ScanPart};
 use lg_types::{Key, NodeId, Span, Timestamp};
 
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Changed, ChangedKeys, FreshRead, MAX_SPANS, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Window,
+    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Window,
 };
 use crate::tablet::Tablet;
 
@@ -33,7 +35,7 @@ impl Tablet {
             }
             _ => rows.read(spans, at, limit, progress.fetched.as_ref())?,
         })?;
-        // An earlier owner's rows know nothing of later writes.
+        // Frozen rows know nothing of later writes.
         let newest = if is_current { page.newest } else { self.host.clock.now() };
         Ok(Page { rows: page.rows, rest: page.rest, newest })
     }
@@ -59,6 +61,19 @@ impl Tablet {
         self.hear_time(at)?;
         self.issue()?;
         spans.iter().try_for_each(|span| self.await_writes(span, |written, _| written <= at))
+    }
+
+    /// The oldest kept snapshot that must be frozen now, and can be.
+    pub fn snapshot_to_freeze(&self, is_flushing: bool) -> Option<Timestamp> {
+        let is_decided =
+            |&at: &_| self.await_writes(&Span::Range(self.range.clone()), |written, _| written <= at).is_ok();
+        self.snapshots.endangered(&self.rows, is_flushing).find(is_decided)
+    }
+
+    /// The stores that hold shards that it needs.
+    pub fn stores(&self) -> Vec<NodeId> {
+        let all = self.snapshots.frozen().chain([&self.rows]).flat_map(Rows::stores);
+        Vec::from_iter(all.collect::<BTreeSet<_>>())
     }
 
     fn arrival(&self, progress: &mut Progress) -> Timestamp {
@@ -136,7 +151,7 @@ impl Serve for Changed {
         let spans = [Span::Range(self.range.clone())];
         tablet.check_inside(spans.iter())?;
         tablet.fix_snapshot(self.until, &spans)?;
-        // An earlier owner's rows know nothing of later writes, and this owner's nothing of those before it.
+        // Frozen rows know nothing of later writes, and this owner's nothing of those before it.
         tablet.snapshots.check_own(self.since)?;
         let (keys, next) = tablet.rows.changed_since(self.since, &self.range)?;
         Ok((ChangedKeys { keys, next }, After::Confirmed))
@@ -152,7 +167,7 @@ impl Serve for PlanScan {
         tablet.check_inside(spans.iter())?;
         tablet.snapshots.pin(self.at, tablet.uptime.instant(), false);
         tablet.fix_snapshot(self.at, &spans)?;
-        let (mut parts, (rows, _)) = (Vec::new(), tablet.snapshots.rows_at(self.at, &mut tablet.rows)?);
+        let (mut parts, rows) = (Vec::new(), tablet.snapshots.rows_to_scan(self.at, &mut tablet.rows)?);
         for range in &self.ranges {
             parts.extend(rows.plan_scan(range, self.at)?);
         }
@@ -182,11 +197,34 @@ impl Serve for Pin {
     }
 }
 
+impl Serve for Keep {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        let now = tablet.uptime.instant();
+        match self.term {
+            Some(term) => {
+                tablet.rows.close_memtable_at(self.at);
+                tablet.snapshots.keep(self.at, term, now, &tablet.rows).and_then(|entry| tablet.log(entry));
+            }
+            None => tablet.snapshots.stop_keeping(self.at, now),
+        }
+        Ok(((), After::Nothing))
+    }
+}
+
 /// A store's question. A deposed owner must not answer it, as its successor may have adopted the file.
 impl Serve for (NodeId, InUse) {
     type Answer = Vec<bool>;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<bool>, After)> {
-        Ok((tablet.rows.references(self.0, &self.1.shards), After::Settled))
+        let mut in_use = tablet.rows.references(self.0, &self.1.shards);
+        for frozen in tablet.snapshots.frozen() {
+            in_use
+                .iter_mut()
+                .zip(frozen.references(self.0, &self.1.shards))
+                .for_each(|(any, own)| *any |= own);
+        }
+        Ok((in_use, After::Settled))
     }
 }

@@ -182,7 +182,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         rows,
         txns: replayed.txns,
         terms: replayed.terms,
-        snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.snapshots, open_rows),
+        snapshots: Snapshots::inherit(replayed.oldest_snapshot, replayed.kept, replayed.snapshots, open_rows),
         requests_per_second: 0.0,
         first_floor: None,
     };

@@ -84,7 +84,7 @@ impl Node {
             ($($op:ident)*) => { $(self.serve::<protocol::$op>();)* };
         }
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
-        serve!(FindLeases Revoke Now Pin PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
+        serve!(FindLeases Revoke Now Pin Keep PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
         serve!(Count AcquireRow FindNamed LockNamed AreLive);
         serve!(WaitsAmong Untangle Reserve Glance LockFirst);
         serve!(FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);

@@ -202,7 +202,7 @@ impl Slot {
             trouble: trouble.or_else(worn).or_else(|| tablet.rows.trouble(map)),
             stalled,
             service: state.service(&self.info, map),
-            stores: tablet.rows.is_audited(map).then(|| tablet.rows.stores()),
+            stores: tablet.rows.is_audited(map).then(|| tablet.stores()),
             crowding: tablet.rows.crowding(map),
             loss: tablet.loss(self, map),
         }

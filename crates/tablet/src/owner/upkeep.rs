@@ -6,9 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use lg_log::{Health, Lsn};
-use lg_rows::Job;
+use lg_rows::{Edit, Job};
 use lg_types::cluster::{ClusterMap, Loss, NodeState, TabletInfo, Wish};
-use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId};
+use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::slot::Slot;
@@ -32,6 +32,9 @@ const LAST_GROWTH: u64 = 2 << 20;
 /// wait for the flush, and give up after twice as long.
 const SAVED_A_SECOND: u64 = 16 << 20;
 const MAX_FLUSH_DELAY: Duration = Duration::from_secs(5);
+
+/// Writers may be waiting for a flush, so it lets only so many snapshots be frozen first. Others follow it.
+const FROZEN_BEFORE_FLUSH: usize = 4;
 
 /// Bounds how many tablets load may cut a table into, for each node, and one tablet into at once.
 const MAX_LOAD_SPLITS: usize = 512;
@@ -67,16 +70,21 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             let is_due = idle || is_crowded || tablet.cannot_flush || tablet.log_growth() >= enough;
             let flush = is_due && !has_large_fresh_prepare(tablet);
             tablet.write_limit = (flush && change.is_some()).then(|| tablet.saving.appended() + LAST_GROWTH);
-            (flush, change)
+            (flush, tablet.snapshot_to_freeze(false).is_some(), change)
         };
         let look = || {
             let wish = slot.wish();
-            let (flush, change) = slot.with(|tablet| due(tablet, wish.clone()))?;
+            let (flush, freeze, change) = slot.with(|tablet| due(tablet, wish.clone()))?;
             let change = change.or_else(|| wanted_merge(node, slot, wish?));
-            (flush || change.is_some()).then_some((flush, change))
+            (flush || freeze || change.is_some()).then_some((flush, change))
         };
         let (flush_due, change) = slot.until(look).await;
-        let mut failed = false;
+        let (mut failed, mut must_rest) = (false, false);
+        // A flush freezes them itself.
+        if !flush_due && let Err(error) = freeze_snapshots(node, slot, false).await {
+            tracing::warn!("tablet {} could not save a snapshot: {error}", slot.info.id);
+            must_rest = true;
+        }
         if flush_due && let Err(error) = flush(node, slot, &mut checkpoint).await {
             tracing::warn!("tablet {} could not flush: {error}", slot.info.id);
             failed = true;
@@ -97,7 +105,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             }
             failed = true;
         }
-        if failed {
+        if failed || must_rest {
             sleep(RETRY_DELAY).await;
         }
     }
@@ -109,6 +117,7 @@ fn free_memory(tablet: &mut Tablet, flushed_at: Instant) -> bool {
     if !tablet.rows.is_short_of_memory() {
         return false;
     }
+    tablet.snapshots.borrow_for_scans(&tablet.rows);
     tablet.rows.give_up_snapshots_before(tablet.host.clock.now().minus(SNAPSHOT_TERM));
     tablet.rows.unflushed_bytes() > 0 && flushed_at.elapsed() > SNAPSHOT_TERM
 }
@@ -167,6 +176,10 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
             *checkpoint.insert(logged)
         }
     };
+    // The flush may be one that frees space.
+    freeze_snapshots(node, slot, true)
+        .await
+        .or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })?;
     let manifest_bytes = install(node, slot, slot.on(|tablet| tablet.rows.flush()).await, before).await?;
     *checkpoint = None;
     let trim = |tablet: &mut Tablet| {
@@ -181,13 +194,41 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
     Ok(())
 }
 
+async fn freeze_snapshots(node: &Node, slot: &Arc<Slot>, is_flushing: bool) -> Result<()> {
+    for _ in 0..FROZEN_BEFORE_FLUSH {
+        let start = |tablet: &mut Tablet| {
+            let at = tablet.snapshot_to_freeze(is_flushing)?;
+            Some((at, tablet.snapshots.freeze(at, &tablet.rows)))
+        };
+        let Some((at, job)) = slot.on(start).await else { break };
+        save_frozen(node, slot, at, job).await?;
+    }
+    Ok(())
+}
+
+/// A flush's own entry comes later in the log, so this one need not be awaited.
+async fn save_frozen(node: &Node, slot: &Arc<Slot>, at: Timestamp, job: Option<Job>) -> Result<()> {
+    let edit = run(node, slot, job).await;
+    let save = |tablet: &mut Tablet| {
+        // Full disks may stay so, and its memtables with them.
+        if edit.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL) {
+            tablet.snapshots.thaw(at);
+        }
+        tablet.snapshots.install(at, edit?).and_then(|entry| tablet.log(entry));
+        Ok(())
+    };
+    slot.on(save).await
+}
+
+async fn run(node: &Node, slot: &Slot, job: Option<Job>) -> Result<Option<Edit>> {
+    let Some(job) = job else { return Ok(None) };
+    job.run(stores_for(&node.control.map(), slot)).await.map(Some)
+}
+
 /// Runs a job and saves the list of segments that results, which holds all rows logged up to `flushed`.
 /// Returns how many bytes of log that took.
 async fn install(node: &Node, slot: &Arc<Slot>, job: Option<Job>, flushed: Lsn) -> Result<u64> {
-    let edit = match job {
-        Some(job) => Some(job.run(stores_for(&node.control.map(), slot)).await?),
-        None => None,
-    };
+    let edit = run(node, slot, job).await?;
     let log = |tablet: &mut Tablet| {
         let changed = edit.is_some_and(|edit| tablet.rows.install(edit));
         (changed || flushed != Lsn::default()).then(|| {

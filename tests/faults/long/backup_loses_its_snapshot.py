@@ -1,5 +1,5 @@
-"""Replaced rows live in their owner's memory. If it dies before a backup has read its table, the backup starts from the
-beginning. In the control, the table is not written."""
+"""A backup goes on if the owner of a table that it has yet to read, and that was written since, dies. In the control,
+the table is not written."""
 
 import asyncio
 import os

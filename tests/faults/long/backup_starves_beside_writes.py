@@ -1,5 +1,5 @@
-"""A backup that takes over 5 s starts again whenever clients write over half of a node's memory budget
-meanwhile. Here it is slowed, as by a slow disk or a large table. The control has more memory."""
+"""A backup finishes at its first try, though clients write over half of a node's memory budget meanwhile. Here it is
+slowed, as by a slow disk or a large table. The control has more memory."""
 
 import asyncio
 import os
