@@ -9,7 +9,7 @@ use super::eval::is_whole_row;
 use super::modify::Written;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Output, Values, index};
 use crate::call;
-use crate::program::{Insert, Source, Stored, Writing};
+use crate::program::{Insert, Lookup, Source, Stored, Writing};
 use crate::session::{Later, Session};
 
 /// The key that `row` needs in the table or a unique index, if only one row may have it.
@@ -29,18 +29,29 @@ pub(super) fn stable_values(template: &[Expr], arguments: &Arguments) -> Result<
     Ok(row)
 }
 
+impl Insert {
+    /// Its source's lock passes over a row that it has already updated, as in PostgreSQL. So the two take turns.
+    fn may_rewrite_locked_rows(&self) -> bool {
+        let mut locked = self.source.lock().into_iter().flat_map(|lock| &lock.targets);
+        self.on_conflict.as_ref().is_some_and(|own| own.update.is_some())
+            && locked.any(|target| target.stored.table.id == self.writing.stored.table.id)
+    }
+}
+
 impl Session {
     pub(super) async fn insert(&mut self, insert: &Insert, execution: &Execution) -> Result<Output> {
         let arguments = &execution.arguments;
         // `currval` must see its own row's value, and so no later row may have drawn one.
         let reads_sequence = insert.exprs().into_iter().any(call::reads_sequence);
-        let at_once = if reads_sequence { 1 } else { ALL };
+        let rewrites_source = insert.may_rewrite_locked_rows();
+        let at_once = if reads_sequence || rewrites_source { 1 } else { ALL };
         let mut source = match insert.source.is_unit() {
             true => Output::rows("SELECT", Count::Returned, vec![Vec::new()]),
             false => Box::pin(self.select(&insert.source, execution, Some(at_once))).await?,
         };
-        if let (Some(stream), Source::Lookup(lookup)) = (&mut source.more, &insert.source.source)
-            && lookup.stored.table.id == insert.writing.stored.table.id
+        let is_own = |lookup: &Lookup| lookup.stored.table.id == insert.writing.stored.table.id;
+        if let Some(stream) = &mut source.more
+            && (rewrites_source || matches!(&insert.source.source, Source::Lookup(lookup) if is_own(lookup)))
         {
             Box::pin(self.hide_later_writes(stream)).await?;
         }
