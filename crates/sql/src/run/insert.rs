@@ -135,7 +135,10 @@ impl Session {
         for (value, expr) in row.iter_mut().zip(template).filter(|(_, expr)| !expr.is_stable()) {
             *value = match expr.kind {
                 Kind::Column(position) => inputs.column(position)?,
-                _ => self.evaluate(expr, inputs, rows_left).await?,
+                _ => self
+                    .evaluate(expr, inputs, rows_left)
+                    .await
+                    .map_err(|error| self.stale_if_replaced(error))?,
             };
         }
         Ok(())

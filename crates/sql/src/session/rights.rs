@@ -11,7 +11,7 @@ use futures::future::join_all;
 use lg_catalog::{Access, Catalog, Oid};
 use lg_mux::{Call, Lane};
 use lg_types::cluster::NodeState;
-use lg_types::{HashMap, Result, error};
+use lg_types::{Error, HashMap, Result, SqlState, error};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -124,6 +124,16 @@ impl Node {
 }
 
 impl Session {
+    /// A plan calls sequences by name, so one that is missing may have gone, or been renamed, with a change of its table.
+    pub fn stale_if_replaced(&self, error: Error) -> Error {
+        match error.state == SqlState::UNDEFINED_TABLE
+            && self.followed.as_ptr() != Arc::as_ptr(&self.catalog())
+        {
+            true => error!(STALE_PLAN, "a sequence's definition has changed"),
+            false => error,
+        }
+    }
+
     /// Whether [`Session::check_for`] must come before `statement` is described or run.
     pub fn doubts(&self, statement: &Statement) -> bool {
         matches!(&statement.kind, Kind::Planned(planning) if planning.reliance != Reliance::None)
