@@ -434,6 +434,13 @@ impl Typer {
     /// The result has the type that the first argument is compared as.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
         let (a, b) = operand_types("=", &left.ty, &right.ty)?;
+        let left = match (&left.ty, &a) {
+            // Trailing spaces do not count in the comparison, but stay in the result.
+            (Type::Varchar(_) | Type::Unknown, Type::Char(_)) => {
+                self.coerce(left, &Type::Padded, Coercion::Assignment)?
+            }
+            _ => left,
+        };
         // PostgreSQL compares these with wider types as they are, and a cast there and back could change them.
         if matches!(left.ty, Type::Float4 | Type::Date | Type::Timestamp) && left.ty != a
             || left.ty.holds(&Type::Padded) && a != Type::Text
