@@ -109,7 +109,7 @@ struct Level {
     fractions: Vec<Expr>,
     /// Calls of `GROUPING()`.
     groupings: Vec<(Column, Vec<Expr>)>,
-    named_windows: Vec<(String, ast::Window)>,
+    named_windows: HashMap<String, ast::Window>,
     windows: Vec<Op>,
     /// For the set-returning functions.
     expand: Option<Op>,

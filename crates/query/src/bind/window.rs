@@ -33,20 +33,20 @@ impl Over {
 impl Binder<'_> {
     pub(super) fn name_windows(&mut self, definitions: &[(String, ast::Window)]) -> Result<()> {
         for (name, window) in definitions {
-            if self.named_window(name).is_ok() {
+            // Each may copy the whole of an earlier one.
+            lg_memory::check()?;
+            if self.level().named_windows.contains_key(name) {
                 return Err(error!(WINDOWING_ERROR, "window \"{name}\" is already defined"));
             }
             let spec = self.inherit(window)?;
-            self.level().named_windows.push((name.clone(), spec));
+            self.level().named_windows.insert(name.clone(), spec);
         }
         Ok(())
     }
 
     fn named_window(&mut self, name: &str) -> Result<ast::Window> {
-        let found = self.level().named_windows.iter().find(|(known, _)| known == name);
-        found
-            .map(|(_, spec)| spec.clone())
-            .ok_or_else(|| error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist"))
+        let found = self.level().named_windows.get(name).cloned();
+        found.ok_or_else(|| error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist"))
     }
 
     /// Completes a window from the one that it names.
