@@ -61,13 +61,24 @@ impl Binder<'_> {
             return Err(error!(STATEMENT_TOO_COMPLEX, "an expression is nested more than {MAX_DEPTH} deep"));
         }
         lg_memory::check()?;
-        if let Some(own) = self.scope.intercept(expr)? {
-            return self.typer().narrow(own);
+        let bound = match self.scope.intercept(expr)? {
+            Some(own) => own,
+            None => {
+                self.depth += 1;
+                let bound = self.form(expr);
+                self.depth -= 1;
+                bound?
+            }
+        };
+        // One query's rows can be the fields of the next, so the depth of expressions does not bound this.
+        if bound.ty.nesting() > Type::MAX_NESTING {
+            return Err(error!(
+                STATEMENT_TOO_COMPLEX,
+                "rows are nested more than {} deep",
+                Type::MAX_NESTING
+            ));
         }
-        self.depth += 1;
-        let bound = self.form(expr);
-        self.depth -= 1;
-        self.typer().narrow(bound?)
+        self.typer().narrow(bound)
     }
 
     fn as_before(&mut self, expr: &ast::Expr) -> Result<Expr> {

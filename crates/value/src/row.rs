@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Interval, Value, ValueRef};
+use crate::{Interval, Type, Value, ValueRef};
 
 const VERSION: u8 = 1;
 
@@ -33,8 +33,8 @@ const DECIMAL: u8 = 0x50;
 // The low seven bits count the bytes that follow.
 const TEXT: u8 = 0x80;
 
-/// Arrays hold scalars, and records nest no deeper than expressions do. Past this, a row is damaged.
-const MAX_NESTING: u32 = 200;
+/// Past this, a row is damaged. An operator may wrap the deepest value a few times more.
+const MAX_NESTING: u32 = Type::MAX_NESTING + 8;
 
 /// One encoded row: a value for each column that its layout had when it was written, key included.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

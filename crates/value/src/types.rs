@@ -242,6 +242,18 @@ impl Type {
         matches!(self, Type::Float8 | Type::Text | Type::TimestampTz | Type::Bool)
     }
 
+    /// The most [`Type::nesting`] that an expression may have.
+    pub const MAX_NESTING: u32 = 200;
+
+    /// How many rows and arrays lie around its innermost value.
+    pub fn nesting(&self) -> u32 {
+        match self {
+            Type::Array(element) => 1 + element.nesting(),
+            Type::Record(fields) => 1 + fields.iter().map(Type::nesting).max().unwrap_or(0),
+            _ => 0,
+        }
+    }
+
     /// It is `inner`, or has that among its elements or fields.
     pub fn holds(&self, inner: &Type) -> bool {
         match self {
