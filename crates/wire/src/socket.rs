@@ -8,16 +8,25 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use lg_types::{Error, Result};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
 
 use crate::encryption::{Encryption, Then};
 use crate::{Frame, Reader, Writer, broken};
 
 /// How far a client's pipeline is read ahead of the running statement.
 const READ_AHEAD_BYTES: usize = 64 << 10;
+
+/// The end of a stream cannot be seen behind unread bytes, but a client that has gone resets it when it is sent something.
+/// This is a ParameterStatus, which may come at any time, and it tells nothing new.
+const PROBE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
+
+/// How long a client that is not being read goes between probes.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// As much as one TLS record holds.
 const READ_BYTES: usize = 16 << 10;
@@ -30,11 +39,23 @@ pub struct Socket {
     stream: TcpStream,
     tls: Option<Box<Encryption>>,
     pub reader: Reader,
+    /// Runs while the client is not being read.
+    next_probe: Option<Pin<Box<Sleep>>>,
+    unsent_probe: &'static [u8],
+    /// What has been sent of a writer may end within a message.
+    is_sending: bool,
 }
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream, tls: Option<Box<Encryption>>) -> Socket {
-        Socket { stream, tls, reader: Reader::default() }
+        Socket {
+            stream,
+            tls,
+            reader: Reader::default(),
+            next_probe: None,
+            unsent_probe: &[],
+            is_sending: false,
+        }
     }
 
     /// Waits until the reader has a whole frame.
@@ -58,7 +79,18 @@ impl Socket {
                 return Poll::Ready(error);
             }
         }
-        Poll::Pending
+        loop {
+            if let Err(error) = ready!(self.poll_probe(context)) {
+                return Poll::Ready(error);
+            }
+            ready!(
+                self.next_probe.get_or_insert_with(|| Box::pin(sleep(PROBE_INTERVAL))).as_mut().poll(context)
+            );
+            self.next_probe = None;
+            if !self.is_sending {
+                self.unsent_probe = PROBE;
+            }
+        }
     }
 
     /// The next `count` bytes, whatever they are.
@@ -70,6 +102,7 @@ impl Socket {
     }
 
     fn poll_more(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.next_probe = None;
         // A client that is not reading may still have something to say, so this does not wait.
         let _ = self.poll_records(context)?;
         if self.tls.as_ref().is_some_and(|tls| tls.is_closed) {
@@ -98,20 +131,36 @@ impl Socket {
         tls.failure.clone().map_or(sent.map(Ok), |failure| Poll::Ready(Err(failure)))
     }
 
+    /// Sends all that must come before a writer's next bytes.
+    fn poll_probe(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        loop {
+            ready!(self.poll_records(context))?;
+            if self.unsent_probe.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            let count = ready!(self.poll_some(context, self.unsent_probe))?;
+            self.unsent_probe = &self.unsent_probe[count..];
+        }
+    }
+
+    /// Sends or encrypts the first of `bytes`, and counts them.
+    fn poll_some(&mut self, context: &mut Context, bytes: &[u8]) -> Poll<Result<usize>> {
+        let Some(tls) = &mut self.tls else { return poll_write(&mut self.stream, context, bytes) };
+        let bytes = &bytes[..bytes.len().min(ENCRYPT_BYTES)];
+        tls.advance(&mut [], &mut self.reader, Then::Send(bytes));
+        Poll::Ready(Ok(bytes.len()))
+    }
+
     /// Pending while the client is not reading.
     pub fn poll_send(&mut self, context: &mut Context, writer: &mut Writer) -> Poll<Result<()>> {
         loop {
-            ready!(self.poll_records(context))?;
-            let count = match (writer.unsent(), &mut self.tls) {
-                ([], _) => return Poll::Ready(Ok(())),
-                (bytes, None) => ready!(poll_write(&mut self.stream, context, bytes))?,
-                (bytes, Some(tls)) => {
-                    let bytes = &bytes[..bytes.len().min(ENCRYPT_BYTES)];
-                    tls.advance(&mut [], &mut self.reader, Then::Send(bytes));
-                    bytes.len()
-                }
-            };
+            ready!(self.poll_probe(context))?;
+            if writer.unsent().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            let count = ready!(self.poll_some(context, writer.unsent()))?;
             writer.advance(count);
+            (self.is_sending, self.next_probe) = (!writer.unsent().is_empty(), None);
         }
     }
 
