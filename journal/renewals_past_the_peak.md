@@ -10,7 +10,8 @@
   moving tablet that it names.
 - **Fix:** writers have a reserve, sized by the rate of the small messages (`mux/src/reserve.rs`).
 - **Cost:** past the peak, 71 to 89% of it is kept, against 79 to 103%; some 45,000 requests are now refused where few were. The peak itself
-  is no lower. The main job at 25,000 a second beside joins stayed within the range of three runs without it.
+  is no lower. The main job at 25,000 a second beside joins was about the same in three noisy runs each, with bursts of 250 ms:
+  update p99 of 101 to 340 ms against 88 to 553, and joins at 34 to 104% of their speed against 58 to 99%.
 - **Test:** `a_queue_that_is_not_of_its_making_does_not_stall_a_large_write_among_small_ones` in `crates/mux/src/pacing/tests.rs`: 293 ms without the reserve.
 
 ## What was tried
@@ -30,8 +31,12 @@ Renewal p99 in ms, on an idle 32-core machine. Each row is one run, and a run ha
 | Of 30 ms, for bursts of 250 ms | 235 | 270 | 307 | |
 | The same | 248 | 319 | 803 | |
 | The same | 1,319 | 397 | 348 | |
+| **Of 30 ms, for bursts of 2 s, as it stands** | 383 | 163 | 741 | |
+| The same | 166 | 137 | 1,196 | |
+| The same | 28 | 99 | 758 | |
 
-With no bound on bursts, a long load beside small writes left queries 2% of a link in the model, against 12%.
+As it stands, admitted updates had a p99 of 0.4 to 0.6 s, against 1.9 to 3.5, and no lease was lost. The runs are too few to show a gain for
+renewals at the peak or at five times it. With no bound on bursts, a long load beside small writes left queries 2% of a link in the model, against 12%.
 
 ## What is left
 
