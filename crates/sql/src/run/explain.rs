@@ -28,6 +28,8 @@ impl Session {
             ([], Body::Select(_), Source::Query(_))
         ) && pipeline.steps.is_empty();
         let (mut execution, mut lines) = (self.execution(arguments), Vec::new());
+        // The stages are not run, so the parameters that they add are NULL.
+        execution.arguments.params.resize(arguments.params.len() + program.added_params, Value::Null);
         for stage in &program.stages {
             lines.push("Run first".to_owned());
             lines.extend(
