@@ -228,7 +228,10 @@ impl Binder<'_> {
         if let Some((ty, (heading, next))) =
             pairs.find(|(ty, (_, next))| ty.modifier() != -1 && next.ty != **ty)
         {
-            if !self.typer.keeps_old_rule() {
+            // Another recursion's columns have lost their lengths here, so they may well agree in PostgreSQL.
+            let recurses = |plan: &Plan| plan.ops().iter().any(|op| matches!(op, Op::Recursive(_)));
+            let may_agree = recurses(&step.plan) || self.shared.iter().any(|rooted| recurses(&rooted.plan));
+            if !may_agree && !self.typer.keeps_old_rule() {
                 return Err(changes_type(name, heading, ty, &next.ty));
             }
             step = self.recursive_term(name, &headings, table, &types, right)?;
