@@ -8,7 +8,8 @@ from cluster import Cluster, cli
 
 def accept_loss(c: Cluster, node: int) -> str:
     """All that it says, when each of its questions is answered with yes."""
-    said, confirm = "", []
+    said = ""
+    confirm: list[str] = []
     for _ in range(8):
         status, out = cli("accept-loss", "--dir", c.dir(node), *confirm)
         said += out

@@ -5,33 +5,13 @@ after a timeout. (Needs root, for a private network namespace with nftables.)"""
 
 import asyncio
 import os
-import subprocess
 import sys
 
-from cluster import Cluster
-from lib import PORT, ask, cluster, connect, verdict
+from firewall import cut, install
+from lib import ask, cluster, connect, verdict
 from pg import PgError
 
-CONTROL, plain_start = os.environ.get("CONTROL"), Cluster.start
-
-
-def start(c, i):  # Each node has a group id, so that the firewall can tell which connections it dials.
-    os.setegid(5000 + i), plain_start(c, i), os.setegid(0)
-
-
-def cut(pairs):
-    """Drops what a sends to b, for each (a, b), and nothing else."""
-    marks = "".join(f"ct state new meta skgid {5000 + i} ct mark set {i}\n" for i in range(1, 9))
-    drops = "".join(
-        f"ct mark {a} tcp dport {PORT + 30 + b} drop\nct mark {b} tcp sport {PORT + 30 + a} drop\n" for a, b in pairs
-    )
-    subprocess.run(
-        ["nft", "-f", "-"],
-        check=True,
-        text=True,
-        input="flush ruleset\ntable ip t {\nchain o { type filter hook output priority 0;\n"
-        f"{marks}}}\nchain i {{ type filter hook input priority 0;\n{drops}}}\n}}\n",
-    )
+CONTROL = os.environ.get("CONTROL")
 
 
 async def outcome(conn, sql):
@@ -51,8 +31,7 @@ async def pay_once(conn, token):
     return found
 
 
-Cluster.start = start
-cut([])
+install()
 
 
 async def main():
