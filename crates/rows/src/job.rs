@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lg_mux::Lane;
-use lg_segment::{Batch, Builder, Destinations, Entry, Filter, Layer, Segment, SegmentId, ShardRef};
+use lg_segment::{Aim, Batch, Builder, Destinations, Entry, Filter, Layer, Segment, SegmentId, ShardRef};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Error, KeyRange, NodeId, Result, TableId, Timestamp};
 use lg_value::Layout;
@@ -33,6 +33,7 @@ pub struct Job {
     range: KeyRange,
     pub(crate) claim: Arc<Claim>,
     work: Work,
+    aim: Aim,
 }
 
 pub(crate) enum Work {
@@ -142,6 +143,8 @@ impl Rows {
             table: self.table,
             range: self.range.clone(),
             claim: Arc::new(Claim { segments, sent: self.storage.segments.begin_writing() }),
+            // A compaction adds no rows, and nothing else frees the space of those that were deleted.
+            aim: if matches!(work, Work::Compact(_)) { Aim::Shrink } else { Aim::Durable },
             work,
         }
     }
@@ -195,6 +198,11 @@ impl Rows {
 }
 
 impl Job {
+    /// Lets a flush use part of the disks' reserve. The tablet must then take no rows until there is room again.
+    pub fn shrinking(self) -> Job {
+        Job { aim: Aim::Shrink, ..self }
+    }
+
     /// New shards go to the live stores of `group`, or failing those to any others.
     pub async fn run(self, group: Vec<NodeId>) -> Result<Edit> {
         // An audit only asks questions, and need not start the upkeep threads.
@@ -206,9 +214,10 @@ impl Job {
     }
 
     async fn work(self, group: Vec<NodeId>) -> Result<Edit> {
-        let Job { storage, table, range, claim, work } = self;
+        let Job { storage, table, range, claim, work, aim } = self;
         let map = storage.control.map();
         let mut out = Output::new(&storage, table, &group, &claim.sent, *claim.segments[0].start());
+        out.aim = aim;
         let change = match work {
             Work::Flush { layout, memtables, until, unflushed, is_first } => {
                 let _turn = storage.flushes.acquire().await;
@@ -220,7 +229,9 @@ impl Job {
                     .await?;
                 Change::Flushed { run: out.finish().await?, unflushed, newest }
             }
-            Work::Compact(compaction) => compaction.run(&range, &mut out).await?,
+            Work::Compact(compaction) => {
+                compaction.run(&range, &mut out).await.inspect_err(|_| out.release(&claim))?
+            }
             Work::Audit(audit) => Change::Audited(audit.run(&storage).await),
             Work::Repair(repair) => Change::Repaired(repair.run(&storage, &group, &claim.sent).await?),
             Work::Spread(spreading) => Change::Repaired(spreading.run(&storage, &group, &claim.sent).await?),
@@ -237,6 +248,7 @@ pub(crate) struct Output<'a> {
     pub is_busy: bool,
     /// Writers wait for loads and flushes, so by default their segments go before queries.
     pub lane: Lane,
+    aim: Aim,
     table: TableId,
     group: &'a [NodeId],
     sent: &'a Destinations,
@@ -259,6 +271,7 @@ impl<'a> Output<'a> {
             storage,
             is_busy: true,
             lane: Lane::Commit,
+            aim: Aim::Durable,
             table,
             group,
             sent,
@@ -314,12 +327,21 @@ impl<'a> Output<'a> {
         Ok(Run(std::mem::take(&mut self.segments)))
     }
 
+    /// Has the stores soon delete what a failed job wrote.
+    fn release(&self, claim: &Claim) {
+        let written = self.segments.iter().filter(|segment| claim.covers(segment.id));
+        self.storage.segments.release(written.map(Arc::as_ref));
+    }
+
     async fn write(&mut self) -> Result<()> {
         let Some(encoded) = self.builder.take().map(Builder::finish) else { return Ok(()) };
         let id = SegmentId(self.next_id);
         self.next_id += 1;
-        let segment =
-            self.storage.segments.write(self.table, id, &encoded, self.group, self.sent, self.lane).await?;
+        let segment = self
+            .storage
+            .segments
+            .write(self.table, id, &encoded, self.aim, self.group, self.sent, self.lane)
+            .await?;
         self.filters.extend(
             encoded.filters.into_iter().enumerate().map(|(file, filter)| (segment.shard(file), filter)),
         );

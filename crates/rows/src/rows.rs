@@ -276,6 +276,10 @@ impl Rows {
         self.memtables_from(self.current().unflushed).map(|generation| generation.bytes).sum()
     }
 
+    pub fn has_unflushed_deletions(&self) -> bool {
+        self.memtables_from(self.current().unflushed).any(|generation| generation.has_deletions)
+    }
+
     pub fn manifest(&self) -> Manifest {
         self.current().manifest.clone()
     }

@@ -128,6 +128,11 @@ impl Storage {
         self.segments.writing_to()
     }
 
+    /// Whether six stores, of `group` or not, would take new rows.
+    pub async fn has_room(&self, group: &[NodeId]) -> bool {
+        self.segments.has_room(group).await
+    }
+
     /// The tables that this node's own store has shards of.
     pub fn stored_tables(&self) -> BTreeSet<TableId> {
         self.segments.stored_tables()

@@ -31,6 +31,7 @@ calls! {
     0x306 InUse => Option<Vec<bool>>,
     0x307 Damaged => (),
     0x308 Restore => Result<()>,
+    0x309 HasRoom => bool,
 }
 
 /// Streams a shard to a store, which ends its side of the stream once the file is durable.
@@ -39,7 +40,13 @@ pub struct Put {
     pub boot: BootId,
     pub table: TableId,
     pub shard: ShardRef,
+    /// Its length, if it may use part of the journals' reserve.
+    pub from_reserve: Option<u64>,
 }
+
+/// Would the store take a shard, without its reserve?
+#[derive(Serialize, Deserialize)]
+pub struct HasRoom;
 
 impl Open for Put {
     const METHOD: u16 = 0x300;

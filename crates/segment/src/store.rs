@@ -26,7 +26,7 @@ use tokio::time::timeout;
 
 use crate::descriptor::Extent;
 use crate::format::{Index, QUICK_BYTES, Search};
-use crate::protocol::{Lookup, Probe, Put, Read, Released, Suspect};
+use crate::protocol::{HasRoom, Lookup, Probe, Put, Read, Released, Suspect};
 use crate::{Cache, Config, Found, SegmentId, ShardRef};
 
 const DIR: &str = "segments";
@@ -152,6 +152,11 @@ impl Store {
             responder.reply(&(boot == store.host.boot).then(|| shards.iter().map(is_sound).collect()));
         });
         let store = self.clone();
+        net.serve(move |_, HasRoom, responder| {
+            let store = store.clone();
+            tokio::spawn(async move { responder.reply(&store.check_room(None).await.is_ok()) });
+        });
+        let store = self.clone();
         net.serve(move |_, Suspect(shard), _| store.suspect(shard));
     }
 
@@ -176,7 +181,15 @@ impl Store {
         step.await.map_err(disk_error)
     }
 
-    async fn put(&self, Put { boot, table, shard }: Put, chunks: Receiver) -> Result<()> {
+    async fn check_room(&self, from_reserve: Option<u64>) -> Result<()> {
+        let is_full = match from_reserve {
+            Some(bytes) => self.in_turn(self.disk.room_to_shrink()).await? < bytes,
+            None => self.in_turn(self.disk.is_nearly_full()).await?,
+        };
+        if is_full { Err(error!(DISK_FULL, "its disk is nearly full")) } else { Ok(()) }
+    }
+
+    async fn put(&self, Put { boot, table, shard, from_reserve }: Put, chunks: Receiver) -> Result<()> {
         if boot != self.host.boot {
             return Err(another_run());
         }
@@ -184,14 +197,12 @@ impl Store {
         if self.control.map().version == 0 {
             return Err(error!(CANNOT_CONNECT_NOW, "it has not joined"));
         }
-        if self.in_turn(self.disk.is_nearly_full()).await? {
-            return Err(error!(DISK_FULL, "its disk is nearly full"));
-        }
+        self.check_room(from_reserve).await?;
         let kind = if usize::from(shard.position) < DATA { "parquet" } else { "parity" };
         let copy = self.host.random() as u32;
         let name = format!("{DIR}/{table}-{}-{}-{copy:08x}.{kind}", shard.segment, shard.position);
         let draft = format!("{name}.new");
-        if let Err(error) = self.write(&draft, chunks).await {
+        if let Err(error) = self.write(&draft, chunks, from_reserve).await {
             let _ = self.in_turn(self.disk.remove(&draft)).await;
             return Err(error);
         }
@@ -200,7 +211,7 @@ impl Store {
         Ok(())
     }
 
-    async fn write(&self, name: &str, mut chunks: Receiver) -> Result<()> {
+    async fn write(&self, name: &str, mut chunks: Receiver, from_reserve: Option<u64>) -> Result<()> {
         let (mut written, mut synced) = (0, 0);
         while let Some(chunk) = chunks.recv().await? {
             if written - synced >= SYNC_BYTES {
@@ -208,6 +219,10 @@ impl Store {
                 synced = written;
             }
             let offset = written as u64;
+            // Other shards may have been let in to the same room.
+            if let Some(len) = from_reserve {
+                self.check_room(Some(len.saturating_sub(offset))).await?;
+            }
             written += chunk.len();
             self.in_turn(self.disk.write(name, offset, chunk)).await?;
         }

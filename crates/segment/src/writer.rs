@@ -1,11 +1,12 @@
 //! Storing a segment's shards on six distinct stores, and replacing those that are lost.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{OptionFuture, select_all};
+use futures::{FutureExt, StreamExt};
 use lg_mux::Lane;
 use lg_shard::coding::{DATA, SHARDS};
 use lg_types::{Error, NodeId, Result, SqlState, TableId, error};
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::descriptor::Extent;
 use crate::format::Label;
-use crate::protocol::{Put, Restore};
+use crate::protocol::{HasRoom, Put, Restore};
 use crate::rebuild::BULK_PATIENCE;
 use crate::{Destinations, Encoded, Segment, SegmentId, Segments, placement};
 
@@ -25,23 +26,40 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a store may take over a shard, besides the time in which that waits for the link.
 const PATIENCE_SECONDS: u32 = 60;
 const MAX_FAILURES: usize = 8;
+const ROOM_PATIENCE: Duration = Duration::from_secs(5);
+const ASKED_AT_ONCE: usize = 8;
 
 /// Which stores will do for a shard.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Aim {
     /// The best that takes it.
     Durable,
+    /// The same, for a shard that is written to free more. If no other will do, even a nearly full one.
+    Shrink,
     /// Only one on a machine that holds fewer of the other shards than its present one does.
     Spread,
 }
 
 impl Segments {
+    /// Whether six stores would take a new segment. Those of `group` are asked first.
+    pub async fn has_room(&self, group: &[NodeId]) -> bool {
+        let map = self.control.map();
+        let mut stores: Vec<_> =
+            map.nodes.values().filter(|node| map.takes_shards(node)).map(|node| node.id).collect();
+        stores.sort_by_key(|store| !group.contains(store));
+        let ask = |store| timeout(ROOM_PATIENCE, self.net.call(store, Lane::Commit, &HasRoom));
+        let answers = futures::stream::iter(stores).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        answers.filter(|answer| ready(matches!(answer, Ok(Ok(true))))).take(SHARDS).count().await == SHARDS
+    }
+
     /// Returns once all six shards are durable. `id` must already count as in use.
+    #[expect(clippy::too_many_arguments)]
     pub async fn write(
         &self,
         table: TableId,
         id: SegmentId,
         encoded: &Encoded,
+        aim: Aim,
         group: &[NodeId],
         sent: &Destinations,
         lane: Lane,
@@ -51,7 +69,7 @@ impl Segments {
         let segment = Segment { id, table, stores: [NodeId(0); SHARDS], bodies, files };
         self.host.meters.segment_bytes_written.add(segment.stored_bytes());
         let bodies = encoded.bodies.iter().cloned().map(Some).enumerate().collect();
-        self.place(segment, bodies, Aim::Durable, group, sent, lane).await
+        self.place(segment, bodies, aim, group, sent, lane).await
     }
 
     /// Copies or rebuilds the shards at `positions` onto sound stores. The segment must count as in use
@@ -92,7 +110,7 @@ impl Segments {
             Ok(body) => (body, 0),
             Err(_) => (self.read(segment.access(position, Lane::Background), &[extent]).await?, extent.len),
         };
-        self.put(segment, position, self.host.node, body, Lane::Background).await?;
+        self.put(segment, position, self.host.node, body, Lane::Background, false).await?;
         self.host.meters.segment_bytes_repaired.add(fetched.into());
         Ok(())
     }
@@ -114,7 +132,8 @@ impl Segments {
         let (mut shunned, mut failures, mut cause, mut fourth_took) = (Vec::new(), 0, String::new(), None);
         let (mut state, mut are_late) = (SqlState::INSUFFICIENT_RESOURCES, false);
         let (labelled, mut puts) = (&segment.clone(), BTreeMap::new());
-        while !bodies.is_empty() {
+        let mut uses_reserve = false;
+        'placing: while !bodies.is_empty() {
             for (&position, body) in &bodies {
                 let late = stores[position];
                 if late.is_some() && !are_late {
@@ -132,25 +151,37 @@ impl Segments {
                     let sharing = |store| placement::sharing(&map, &holders, store);
                     let best =
                         placement::choose(&map, segment.id, group, &holders, &shunned).filter(|&best| {
-                            aim == Aim::Durable || sharing(best) < sharing(labelled.stores[position])
+                            aim != Aim::Spread || sharing(best) < sharing(labelled.stores[position])
                         });
                     best.filter(|best| late.is_none_or(|late| !shunned.contains(best) || !self.is_live(late)))
                 });
                 if store.is_none() && late.is_some_and(|late| self.is_live(late)) {
                     continue;
                 }
-                let store = store.filter(|_| failures < MAX_FAILURES).ok_or_else(|| {
+                let store = store.filter(|_| failures < MAX_FAILURES);
+                if store.is_none() && aim == Aim::Shrink && state == SqlState::DISK_FULL && !uses_reserve {
+                    (uses_reserve, failures) = (true, 0);
+                    shunned.clear();
+                    continue 'placing;
+                }
+                let store = store.ok_or_else(|| {
+                    // The next try needs the room that this one has taken.
+                    if uses_reserve {
+                        self.release([&segment]);
+                    }
                     Error::new(
                         state,
                         match aim {
-                            Aim::Durable => format!("fewer than six nodes can store a segment{cause}"),
+                            Aim::Durable | Aim::Shrink => {
+                                format!("fewer than six nodes can store a segment{cause}")
+                            }
                             Aim::Spread => format!("no other machine takes a crowded shard{cause}"),
                         },
                     )
                 })?;
                 (stores[position], segment.stores[position]) = (Some(store), store);
                 let put = match body.clone() {
-                    Some(body) => self.put(labelled, position, store, body, lane).left_future(),
+                    Some(body) => self.put(labelled, position, store, body, lane, uses_reserve).left_future(),
                     None => self.have_restored(labelled, position, store).right_future(),
                 };
                 puts.insert(position, Box::pin(put.map(move |put| (position, put))));
@@ -192,8 +223,10 @@ impl Segments {
         store: NodeId,
         body: Bytes,
         lane: Lane,
+        uses_reserve: bool,
     ) -> Result<()> {
-        let put = Put { boot: self.boot_of(store)?, table: segment.table, shard: segment.shard(position) };
+        let (boot, from_reserve) = (self.boot_of(store)?, uses_reserve.then_some(body.len() as u64));
+        let put = Put { boot, table: segment.table, shard: segment.shard(position), from_reserve };
         let (mut sender, mut done) = self.net.open(store, lane, &put);
         let (label, waits_for_link) = (Bytes::from(Label::encode(segment, position)), sender.watch_link());
         let send = async {

@@ -18,6 +18,8 @@ use crate::record::{Entry, bytes_of};
 use crate::tablet::{SLICE, SLICE_BYTES, SPLIT_LEASES, Tablet};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The most such delays before a compaction that found no room is tried again.
+const FULL_DELAYS: u64 = 24;
 
 /// A quiet tablet flushes after this long, so that its rows take coded columns' space and not a log's.
 const IDLE_FLUSH: Duration = Duration::from_secs(10);
@@ -93,6 +95,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
                 slot.on(|tablet| tablet.cannot_flush = true).await;
             }
         }
+        failed |= flush_due && slot.on(|tablet| tablet.cannot_flush).await;
         if flush_due {
             flushed_at = Instant::now();
         }
@@ -159,7 +162,9 @@ pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {
             slot.until(|| slot.with(|tablet| tablet.rows.maintain(&node.control.map())).flatten()).await;
         if let Err(error) = install(node, slot, Some(job), Lsn::default()).await {
             tracing::warn!("tablet {} could not compact or repair: {error}", slot.info.id);
-            sleep(RETRY_DELAY).await;
+            // Compactions that fit the reserve only one at a time must not keep meeting.
+            let extra = if error.state == SqlState::DISK_FULL { node.host.random() % FULL_DELAYS } else { 0 };
+            sleep(RETRY_DELAY * (1 + extra as u32)).await;
         }
     }
 }
@@ -167,7 +172,18 @@ pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {
 /// Checkpoints, writes out every row logged before that, and only then trims.
 ///
 /// Nothing can be trimmed while flushes fail, so a failed one leaves its `checkpoint` to the next.
+///
+/// Until the disks have room again, only deletions are worth part of their reserve, and the tablet takes no more rows.
 async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)>) -> Result<()> {
+    let is_cramped = slot.on(|tablet| tablet.cannot_flush).await
+        && !node.storage.has_room(&stores_for(&node.control.map(), slot)).await;
+    let frees_room = |tablet: &mut Tablet| {
+        let only_trims = tablet.rows.unflushed_bytes() == 0 && tablet.log_growth() >= tablet.flush_after;
+        only_trims || tablet.rows.has_unflushed_deletions()
+    };
+    if is_cramped && !slot.on(frees_room).await {
+        return Ok(());
+    }
     let (before, bytes) = match *checkpoint {
         Some(saved) => saved,
         None => {
@@ -180,12 +196,14 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
     freeze_snapshots(node, slot, true)
         .await
         .or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })?;
-    let manifest_bytes = install(node, slot, slot.on(|tablet| tablet.rows.flush()).await, before).await?;
+    let job = slot.on(|tablet| tablet.rows.flush()).await;
+    let manifest_bytes =
+        install(node, slot, if is_cramped { job.map(Job::shrinking) } else { job }, before).await?;
     *checkpoint = None;
     let trim = |tablet: &mut Tablet| {
         tablet.saving.log().trim(before);
         // What every flush logs is no reason for another.
-        (tablet.flushed_bytes, tablet.cannot_flush) = (bytes + manifest_bytes, false);
+        (tablet.flushed_bytes, tablet.cannot_flush) = (bytes + manifest_bytes, is_cramped);
         tablet.parked.wake_on_change();
         // A split, or its segments to compact, may be due now.
         tablet.urgent = true;
