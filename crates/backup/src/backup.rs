@@ -37,7 +37,7 @@ const PIECE_BYTES: std::ops::Range<u64> = 1 << 20..256 << 20;
 
 /// Writes a backup into `dir`, which must be new or empty.
 pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
-    let mut source = Source::find(url).await?;
+    let mut source = find_source(url).await?;
     claim_directory(dir).with_context(|| format!("cannot back up into {}", dir.display()))?;
     let (mut starts, mut fickle) = (Tries::default(), Vec::new());
     loop {
@@ -55,6 +55,19 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
         starts.pause("Starting again", error).await?;
         // The directory was empty, so all that it holds is ours.
         fs::read_dir(dir)?.try_for_each(|table| fs::remove_dir_all(table?.path()))?;
+    }
+}
+
+/// Waits for a node that answers but is not ready. An address that does not answer is more likely wrong.
+async fn find_source(url: &Url) -> Result<Source> {
+    let mut tries = Tries::default();
+    loop {
+        match Source::find(url).await {
+            Err(error) if is_fault(&error) && state_of(&error) != Some(SqlState::CONNECTION_FAILURE) => {
+                tries.pause("Trying again", error).await?
+            }
+            found => return found,
+        }
     }
 }
 
