@@ -50,7 +50,9 @@ async def test(c):
         await asyncio.sleep(1)
     answers = {str(await ask(c, 1, insert(first))) for first in range(0, rows, rows // 10)}
     print(f"{rows} rows were deleted; status:", c.status(1)["problems"])
-    return verdict("the disks are nearly empty, and inserts work", f"{free} of 120 MiB free; {answers}", answers == {"[]"})
+    return verdict(
+        "the disks are nearly empty, and inserts work", f"{free} of 120 MiB free; {answers}", answers == {"[]"}
+    )
 
 
 with tempfile.TemporaryDirectory() as root:
