@@ -51,22 +51,35 @@ impl Value {
 
     /// About the length of its text form. Padding, leading zeros and the quotes of nested rows are not stored.
     fn text_bytes(&self, ty: &Type) -> usize {
-        let sum = |sum: usize, (item, ty): (&Value, &Type)| sum.saturating_add(item.text_bytes(ty));
         match (self, ty) {
             (Value::Text(text), Type::Char(Some(length))) => text.len() + *length as usize,
             (Value::Text(text) | Value::Padded(text), _) => text.len(),
             (Value::Bytes(bytes), _) => 2 * bytes.len(),
             (Value::Numeric(number), _) => 3 * self.bytes() + number.fractional_digit_count() as usize,
-            (Value::Array(fields), Type::Record(types)) => {
-                fields.iter().zip(types).fold(1, sum).saturating_mul(2)
-            }
-            (Value::Array(items), _) => {
-                let element = ty.element().unwrap_or(ty);
-                // Quoting a row escapes its escapes, so that each level of nesting doubles them.
-                let growth = if matches!(element, Type::Record(_) | Type::Array(_)) { 2 } else { 1 };
-                items.iter().map(|item| (item, element)).fold(0, sum).saturating_mul(growth)
-            }
+            (Value::Array(_), _) => self.text_and_escapes(ty).0,
             _ => size_of::<Value>(),
+        }
+    }
+
+    /// [`Value::text_bytes`], and how many of them are quotes or backslashes. Each row or array around it doubles those.
+    fn text_and_escapes(&self, ty: &Type) -> (usize, usize) {
+        let add_quoted = |(bytes, escapes): (usize, usize), (item, ty): (&Value, &Type)| {
+            let (own_bytes, own_escapes) = item.text_and_escapes(ty);
+            let added = own_escapes.saturating_add(2);
+            (
+                bytes.saturating_add(own_bytes).saturating_add(added).saturating_add(1),
+                escapes.saturating_add(own_escapes).saturating_add(added),
+            )
+        };
+        match (self, ty) {
+            (Value::Array(fields), Type::Record(types)) => fields.iter().zip(types).fold((2, 0), add_quoted),
+            (Value::Array(items), _) => {
+                items.iter().map(|item| (item, ty.element().unwrap_or(ty))).fold((2, 0), add_quoted)
+            }
+            (Value::Text(text) | Value::Padded(text), _) => {
+                (self.text_bytes(ty), text.bytes().filter(|byte| matches!(byte, b'"' | b'\\')).count())
+            }
+            _ => (self.text_bytes(ty), usize::from(matches!(self, Value::Bytes(_)))),
         }
     }
 }
