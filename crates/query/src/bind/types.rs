@@ -66,6 +66,8 @@ fn is_declared(value: &Expr, columns: &Ids) -> bool {
         (Kind::Column(id), _) => columns.contains(id),
         (Kind::External(ONLY_ROW), [_, only]) => declared(only),
         (Kind::Coalesce | Kind::List, args) => args.iter().all(declared),
+        // A subquery whose error waits for its branch.
+        (Kind::Case, [raised, _, result]) if calls(raised, &["rethrow"]) => declared(result),
         (Kind::Case, [branches @ .., otherwise]) | (Kind::Switch, [_, branches @ .., otherwise]) => {
             branches.iter().skip(1).step_by(2).chain([otherwise]).all(declared)
         }
