@@ -67,6 +67,7 @@ fn needed(from: &Type, to: &Type) -> Option<Coercion> {
         (Int2 | Int4 | Int8 | Reference | Regtype, Oid) | (Byte, Text) | (Time, Interval) => Implicit,
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) => Implicit,
         (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
+        (Reference, Regtype) => Assignment,
         (Oid | Reference | Regtype, Int4 | Int8) | (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Text | Varchar(_) | Char(_) | Padded, Byte) => Assignment,
         _ if to.is_string() => Assignment,
@@ -131,6 +132,9 @@ impl Value {
             (value, Type::Padded) => Value::Padded(value.convert(from, &Type::Text, context)?.to_string()),
             (Value::Text(text), _) if from.is_reference() => match Value::split_reference(&text) {
                 (_, name) if to.is_string() => name.into(),
+                (oid, name) if *to == Type::Regtype => {
+                    Value::regtype(&Type::from_oid(oid).ok_or_else(|| missing::data_type(name))?)
+                }
                 (oid, _) => integer(Some(oid.into()), to)?,
             },
             (Value::Text(text), _) if to.is_string() => Value::Text(text),
