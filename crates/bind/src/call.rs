@@ -11,8 +11,16 @@ const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
 
 /// Only the binder's own formulas call these.
-const INTERNAL: [&str; 7] =
-    ["comparable", "mean", "null_fields", "pinned_zones", "rethrow", "spread", "subscript"];
+const INTERNAL: [&str; 8] = [
+    "comparable",
+    "interval_with_repeats",
+    "mean",
+    "null_fields",
+    "pinned_zones",
+    "rethrow",
+    "spread",
+    "subscript",
+];
 
 /// A function's name, with its schema unless that is `pg_catalog`.
 pub fn function_name(call: &ast::Call) -> String {

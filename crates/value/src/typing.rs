@@ -215,6 +215,10 @@ impl Typer {
                 return Ok(unread);
             }
         }
+        if expr.ty.is_string() && *to == Type::Interval && self.keeps_old_rule() {
+            let text = self.coerce(expr, &Type::Text, how)?;
+            return self.resolved("interval_with_repeats", vec![text]);
+        }
         Ok(Expr::new(Kind::Cast(how), to.clone(), vec![self.settle(expr)?]))
     }
 

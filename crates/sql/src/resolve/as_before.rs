@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use lg_bind::AS_BEFORE;
 use lg_catalog::{Catalog, Definition, Table};
+use lg_value::Type;
 use lg_value::typing::Typer;
 
 use super::view::select_nulls;
@@ -22,7 +23,17 @@ fn wrapped([open, close]: &Wrapping, sql: &str) -> String {
 
 /// For a default, or a check of `table`, if it needs one.
 fn around_scalar(catalog: &Catalog, sql: &str, table: Option<&Table>) -> Option<Wrapping> {
-    let (wrapping, mut typer) = ([format!("{AS_BEFORE}("), ")".into()], Typer::default());
+    if_needed([format!("{AS_BEFORE}("), ")".into()], catalog, sql, table)
+}
+
+/// A bare literal is read only once it has its column's type.
+fn around_default(catalog: &Catalog, sql: &str, ty: &Type) -> Option<Wrapping> {
+    let typed = || if_needed([format!("{AS_BEFORE}(("), ")::interval)".into()], catalog, sql, None);
+    around_scalar(catalog, sql, None).or_else(|| (*ty == Type::Interval).then(typed)?)
+}
+
+fn if_needed(wrapping: Wrapping, catalog: &Catalog, sql: &str, table: Option<&Table>) -> Option<Wrapping> {
+    let mut typer = Typer::default();
     let tree = lg_syntax::expression(&wrapped(&wrapping, sql)).ok()?;
     Vocabulary::beside(catalog).scalar(&mut typer, table, &tree, "definitions").ok()?;
     typer.has_narrowed.then_some(wrapping)
@@ -49,8 +60,10 @@ pub fn upgrade_format_2(catalog: &mut Catalog) {
         view.query = Definition::text(select_nulls(&view.columns));
     }
     for (old, table) in outlines.tables.values().zip(catalog.tables.values_mut().map(Arc::make_mut)) {
-        for default in table.columns.iter_mut().filter_map(|column| column.default.as_mut()) {
-            wrap(default, around_scalar(&outlines, &default.sql(&outlines), None));
+        for column in &mut table.columns {
+            if let Some(default) = &mut column.default {
+                wrap(default, around_default(&outlines, &default.sql(&outlines), &column.ty));
+            }
         }
         for check in &mut table.checks {
             let wrapping = around_scalar(&outlines, &check.sql(&outlines, old), Some(old));
@@ -64,8 +77,12 @@ pub fn upgrade_format_2(catalog: &mut Catalog) {
 }
 
 impl Resolver<'_> {
-    pub(super) fn scalar_as_meant(self, sql: &str, table: Option<&Table>) -> String {
-        self.as_meant(sql, || around_scalar(self.catalog, sql, table))
+    pub(super) fn default_as_meant(self, sql: &str, ty: &Type) -> String {
+        self.as_meant(sql, || around_default(self.catalog, sql, ty))
+    }
+
+    pub(super) fn check_as_meant(self, sql: &str, table: &Table) -> String {
+        self.as_meant(sql, || around_scalar(self.catalog, sql, Some(table)))
     }
 
     pub(super) fn query_as_meant(self, sql: &str) -> String {
@@ -97,8 +114,11 @@ mod tests {
             "now() AT TIME ZONE upper('cst')",
             "upper('today cst')::timestamptz",
             "interval '1 day 1 day'",
+            "lower('1 DAY')::interval",
         ];
         assert_eq!(changed.into_iter().find(|sql| !wraps(sql)), None);
+        let wraps_default = |sql| around_default(&Catalog::default(), sql, &Type::Interval).is_some();
+        assert_eq!(["'1 day'", "NULL", "'1 day 1 day'"].map(wraps_default), [false, false, true]);
         for query in [
             "SELECT (SELECT max(a)) FROM generate_series(1, 2) a",
             "SELECT CASE WHEN a > 0 THEN 1 ELSE 1 / 0 END FROM generate_series(1, 2) a",

@@ -39,8 +39,9 @@ pub struct Resolver<'a> {
 
 impl Resolver<'_> {
     pub fn default(self, written: &str, column: &Column) -> Result<Definition> {
+        let meant = self.default_as_meant(written, &column.ty);
         let resolved =
-            self.scalar(written, None, |typer, value| typer.assign(value, &column.name, &column.ty));
+            self.scalar(&meant, None, |typer, value| typer.assign(value, &column.name, &column.ty));
         resolved.map(|(definition, _)| definition).or_else(|cause| {
             let (failure, ty) = (self.failure(written, cause)?, lg_catalog::type_sql(&column.ty));
             Ok(Definition::text(format!("CASE WHEN {failure} THEN NULL::{ty} END")))
@@ -49,7 +50,7 @@ impl Resolver<'_> {
 
     /// With the positions of the columns that it names.
     pub fn check(self, written: &str, table: &Table) -> Result<(Definition, Vec<usize>)> {
-        let resolved = self.scalar(written, Some(table), |typer, condition| {
+        let resolved = self.scalar(&self.check_as_meant(written, table), Some(table), |typer, condition| {
             let external = condition.any(&mut |part| matches!(part.kind, Kind::External(_)));
             refuse([(external, "a session's function in CHECK")])?;
             typer.condition(condition, "CHECK")
@@ -64,7 +65,6 @@ impl Resolver<'_> {
         table: Option<&Table>,
         finish: impl FnOnce(&mut Typer, Expr) -> Result<Expr>,
     ) -> Result<(Definition, Vec<usize>)> {
-        let written = &self.scalar_as_meant(written, table);
         let (tree, mut typer) = (lg_syntax::expression(written)?, Typer::noting_literals());
         refuse_parameters(&tree)?;
         let names_a_column = ast::any_expr(&tree, |part| matches!(part, ast::Expr::Column(_)));

@@ -163,6 +163,11 @@ pub const TABLE: Table = &[
         Err(lg_types::Error::new(lg_types::SqlState(*b"42P17"), message))
     }),
     ("pinned_zones(text) text", |c| Ok(crate::Zone::pinned(c.text(0)?).into())),
+    ("interval_with_repeats(text) interval", |c| {
+        let text = c.text(0)?;
+        let summed = |error| crate::Interval::with_repeated_units(text).map_err(|_| error);
+        crate::Interval::qualified(text, "", None).or_else(summed).map(Value::Interval)
+    }),
     ("rethrow(text) bool", |c| Err(crate::expr::thrown(c.text(0)?))),
     ("gen_random_uuid() uuid volatile; uuidv4() uuid volatile", |_| {
         let mut bytes = [0; 16];

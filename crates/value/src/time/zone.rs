@@ -77,7 +77,7 @@ impl Zone {
 
     /// Gives each abbreviation in `text` its usual meaning, in a spelling that no session reads otherwise. Those of UTC need none.
     pub(crate) fn pinned(mut text: &str) -> String {
-        let mut pinned = String::new();
+        let (mut pinned, whole) = (String::new(), text.trim_ascii());
         while let Some(start) = text.find(|c: char| c.is_ascii_alphabetic()) {
             let (before, rest) = text.split_at(start);
             let end = rest.find(|c: char| !c.is_ascii_alphanumeric() && !"/_+-".contains(c));
@@ -85,7 +85,9 @@ impl Zone {
             pinned += before;
             match ABBREVIATIONS.iter().find(|(known, hours)| known.eq_ignore_ascii_case(word) && *hours != 0)
             {
-                Some((_, hours)) => pinned += &format!("UTC{:+}", -hours),
+                Some((_, hours)) if word == whole => pinned += &format!("UTC{:+}", -hours),
+                // In a time, only an offset can stand wherever an abbreviation can.
+                Some((_, hours)) => pinned += &format!(" {hours:+03} "),
                 None => pinned += word,
             }
             text = after;
