@@ -82,6 +82,8 @@ pub struct Progress {
     pub deadline: Option<Instant>,
     /// The uptime at which it first waited for a prepare's decision, though it does not queue.
     pub undecided_since: Option<Duration>,
+    /// See [`Lock::passes_table_locks`](crate::protocol::Lock::passes_table_locks).
+    pub passes_table_locks: bool,
     pub throttled_since: Option<Instant>,
     /// See [`Writes::is_under_term`](crate::protocol::Writes::is_under_term).
     pub is_under_term: bool,

@@ -144,7 +144,7 @@ ops! {
     0x41c Changed => ChangedKeys,
     0x435 AwaitTurn => (),
     0x436 BarReaders => (),
-    0x437 AreReadersBarred => bool,
+    0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
 }
 
@@ -191,6 +191,12 @@ pub enum Wait {
     For(Duration),
     /// Pass over the spans that are taken.
     Skip,
+}
+
+impl Wait {
+    pub fn queues(self) -> bool {
+        !matches!(self, Wait::Skip | Wait::For(Duration::ZERO))
+    }
 }
 
 /// How much of a request's spans to return.
@@ -255,6 +261,8 @@ pub struct Lock {
     pub window: Window,
     /// It is one of several to different tablets, and takes its place in line as of the time when the first began.
     pub began: Option<Timestamp>,
+    /// It goes ahead of whoever waits for all of this tablet, since that may be waiting for its sender in another.
+    pub passes_table_locks: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -297,6 +305,13 @@ pub struct BarReaders(pub TxnId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AreReadersBarred;
 
+/// That transaction, and the token of its lock.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bar {
+    pub txn: TxnId,
+    pub token: Token,
+}
+
 /// A [`Vouch`] after which the transaction counts as one that [locked the table](Writes::locks_table), however it ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteTableLock(pub Vouch);
@@ -318,6 +333,8 @@ pub struct LockFirst {
     pub columns: Vec<usize>,
     /// In the order of preference, each with its values in `columns`.
     pub candidates: Vec<(Key, Vec<Value>)>,
+    /// See [`Lock::passes_table_locks`].
+    pub passes_table_locks: bool,
 }
 
 /// Ends a transaction's unprepared leases, and fails its queued requests with `QUERY_CANCELED`.
@@ -502,6 +519,8 @@ pub struct Acquire {
     /// and returned, with the longer of the two terms. It keeps its user, since this try may be one that its
     /// client gave up on long ago.
     pub name: Option<String>,
+    /// See [`Lock::passes_table_locks`].
+    pub passes_table_locks: bool,
 }
 
 /// An [`Acquire`] of one key, which also answers with its row or its absence, if that is at hand.
@@ -527,6 +546,8 @@ pub struct LockNamed {
     pub began: Option<Timestamp>,
     /// A token that the sender has seen. If one up to this is not in the answer, it will never be granted here.
     pub seen: Option<Token>,
+    /// See [`Lock::passes_table_locks`].
+    pub passes_table_locks: bool,
     /// The owner's answer so far.
     #[serde(skip)]
     pub found: Vec<Option<Token>>,

@@ -233,6 +233,11 @@ impl<'a> Acquiring<'a> {
         Holder::new(&self.session.gateway, TxnId(self.session.gateway.host.clock.now()))
     }
 
+    /// It waits under a name of its own, so no search for deadlocks would see that a lock waits for its transaction.
+    pub fn passes_table_locks(&self) -> bool {
+        self.session.holds_any_in(self.table.id)
+    }
+
     /// Nothing depends on an acquire whose answer was lost: at worst its lease expires.
     fn route(&self) -> Route {
         Route { saves: false, ..Route::saving(self.table) }
@@ -241,7 +246,17 @@ impl<'a> Acquiring<'a> {
     fn request(&self, txn: TxnId, spans: Vec<(Span, Option<Token>)>, wait: Wait) -> Acquire {
         let Terms { mode, ttl, name, .. } = self.terms.clone();
         let (once, role) = (self.identity.once, self.session.role.clone());
-        Acquire { once, txn, spans, mode, ttl, wait, role, name }
+        Acquire {
+            once,
+            txn,
+            spans,
+            mode,
+            ttl,
+            wait,
+            role,
+            name,
+            passes_table_locks: self.passes_table_locks(),
+        }
     }
 
     async fn in_steps(&mut self, spans: &'a [Span]) -> Result<Vec<Token>> {
@@ -307,6 +322,7 @@ impl<'a> Acquiring<'a> {
                 max_spans: u32::MAX,
                 window: NO_ROWS,
                 began: holder.line_up(leg, spans, mode, wait, holder.id.0),
+                passes_table_locks: self.passes_table_locks(),
             }
         };
         self.lock_in_order(&holder, spans, lock).await?;

@@ -179,6 +179,7 @@ impl Session {
                         max_spans: u32::MAX,
                         window,
                         began: None,
+                        passes_table_locks: false,
                     }
                 };
                 let route = Route::reading(claims.table);

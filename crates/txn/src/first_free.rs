@@ -41,6 +41,7 @@ impl Session {
         let _place = self.admit(table, Some(first)).await?;
         let table = self.as_saved(table)?;
         rows.iter().take(count).try_for_each(|(key, _)| self.txn.grow(key.len()))?;
+        let passes_table_locks = self.passes_table_locks(table.id, Wait::Skip);
         let holder = self.txn.holder(&self.gateway);
         let asked = self.gateway.ask(Route::reading(table), first, |tablet| {
             holder.visit(tablet);
@@ -51,6 +52,7 @@ impl Session {
                 count: count as u32,
                 columns: columns.to_vec(),
                 candidates: here,
+                passes_table_locks,
             }
         });
         let (_, (taken, grant)) =

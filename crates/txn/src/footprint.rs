@@ -26,8 +26,8 @@ pub(crate) struct Footprint {
     pub rekeys: bool,
     pub refills: Vec<Key>,
     pub locks_table: bool,
-    /// See [`Session::announce_table_locks`](crate::Session::announce_table_locks).
-    pub is_announced: bool,
+    /// It was leased whole for a new layout. The leases stay if a savepoint takes that back.
+    pub was_redefined: bool,
     /// The oldest lease in each tablet that has vouched. Later grants there have higher tokens, so it stays the oldest.
     pub oldest: Mutex<HashMap<KeyRange, Hold>>,
     /// The latest saved write of the keys that it has leased, as far as it has read them.

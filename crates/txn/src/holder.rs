@@ -152,8 +152,7 @@ impl Holder {
     ) -> Option<Timestamp> {
         self.visit(&leg.tablet);
         let is_first = *spans[0].start() >= leg.covers.start;
-        let queues = !matches!(wait, Wait::Skip | Wait::For(Duration::ZERO));
-        let ([Span::Range(range)], true) = (spans, is_first && queues) else {
+        let ([Span::Range(range)], true) = (spans, is_first && wait.queues()) else {
             return (!is_first).then_some(began);
         };
         let rest = leg.rest(range, false)?;

@@ -38,8 +38,10 @@ mod release;
 mod route;
 mod session;
 mod snapshot;
+mod sources;
 mod statement;
 mod table_lock;
+mod turns;
 mod vouch;
 
 pub use acquire::Terms;

@@ -104,10 +104,6 @@ impl Session {
         let table = self.as_saved(table)?;
         let wanted = self.not_yet_held(table, &spans, locking, &mut progress)?;
         if !wanted.is_empty() {
-            if locking.keeps_places {
-                Box::pin(self.await_turns(table, &wanted, locking)).await?;
-                locking.any_order = true;
-            }
             self.take_leases(table, &wanted, locking, &mut progress).await?;
         }
         if !progress.unread.is_empty() {
@@ -171,7 +167,12 @@ impl Session {
         for span in spans {
             self.txn.grow(span.start().len())?;
         }
+        if locking.keeps_places {
+            let grants = Box::pin(self.turns(table, spans, locking.mode, locking.wait).take_all()).await?;
+            return self.record_all(table, grants, locking, progress);
+        }
         let wait = if locking.wait == Wait::Forever { self.patience } else { locking.wait };
+        let passes_table_locks = self.passes_table_locks(table.id, wait);
         let (gateway, mut route) = (&self.gateway, Route::reading(table));
         if locking.descending {
             (route.reverse, route.max_items) = (true, 1);
@@ -195,6 +196,7 @@ impl Session {
                 max_spans,
                 window,
                 began,
+                passes_table_locks,
             }
         };
         let mut grants = Vec::new();
@@ -216,6 +218,16 @@ impl Session {
                 progress.locked.skipped.extend(spans.iter().filter_map(|span| span.clip(&rest)));
             }
         }
+        self.record_all(table, grants, locking, progress)
+    }
+
+    fn record_all(
+        &mut self,
+        table: Table,
+        grants: Vec<(Leg<Span>, Grant)>,
+        locking: Locking,
+        progress: &mut Progress,
+    ) -> Result<()> {
         let in_time = grants.first().map_or(Ok(()), |(_, grant)| self.check_not_overtaken(table.id, grant));
         for (leg, grant) in grants {
             self.record(table, &leg, grant, locking, progress);

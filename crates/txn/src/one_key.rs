@@ -80,6 +80,7 @@ impl Session {
         let key = span.start();
         let _place = self.admit_within(table, Some(key), &mut wait).await?;
         self.txn.grow(key.len())?;
+        let passes_table_locks = self.passes_table_locks(table.id, wait);
         let (holder, deadline) = (self.txn.holder(&self.gateway), Deadline::start(wait));
         let lock = |tablet: &_| {
             holder.visit(tablet);
@@ -92,6 +93,7 @@ impl Session {
                 max_spans: u32::MAX,
                 window: ALL_ROWS,
                 began: None,
+                passes_table_locks,
             }
         };
         let route = Route::reading(table);

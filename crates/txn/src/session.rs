@@ -61,6 +61,8 @@ pub(crate) struct Transaction {
     /// Storage that it has filled from rows that are newer than that snapshot.
     pub newer_copies: Vec<TableId>,
     pub tables: FewMap<TableId, Footprint>,
+    /// See [`Session::note_sources`].
+    pub sources: FewMap<TableId, Timestamp>,
     /// Requests that relied on a lease. A lone one vouches for itself; several need a last check.
     pub leased_requests: usize,
     /// The latest change of a row's key that a grant has told of.
@@ -185,7 +187,9 @@ impl Session {
 
     /// Buffers a new layout. The whole table must have been locked exclusively.
     pub fn set_layout(&mut self, table: TableId, layout: Layout) {
-        let before = self.txn.footprint(table).layout.replace(layout.into());
+        let footprint = self.txn.footprint(table);
+        footprint.was_redefined = true;
+        let before = footprint.layout.replace(layout.into());
         if let Some(undo) = &mut self.txn.undo {
             undo.push(Undo::Layout(table, before));
         }

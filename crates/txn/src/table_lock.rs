@@ -5,82 +5,24 @@
 //! grant in the table tells whether that was after it began. From then on its own lease keeps the lock out.
 //!
 //! A write that finds no row leases the empty key, which no row has, so that it has a grant too.
-//!
-//! Each tablet grants its part of a lock by itself. So a lock only keeps its places until its turn has come in all, and
-//! a transaction that it waits for in one tablet can still pass it in another.
-
-use std::pin::pin;
 
 use futures::future::try_join_all;
-use lg_tablet::protocol::{
-    AreReadersBarred, AwaitTurn, BarReaders, Lock, Locked as Grant, NoteTableLock, Wait, table_was_locked,
-};
-use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
+use lg_tablet::protocol::{Locked as Grant, NoteTableLock, Wait, table_was_locked};
+use lg_types::{HashSet, Key, KeyRange, Mode, Result, Span, TableId, Timestamp};
 
-use crate::deadline::Deadline;
-use crate::explicit::NO_ROWS;
 use crate::footprint::Footprint;
-use crate::route::{Leg, Route};
 use crate::{Locking, Session, Table};
 
 impl Session {
     /// Leases all of `table`.
     pub async fn lock_whole(&mut self, table: Table, mode: Mode, wait: Wait) -> Result<()> {
-        let locking = Locking {
-            wait,
-            keeps_places: wait != Wait::For(Default::default()),
-            ..Locking::without_rows(mode)
-        };
+        let locking = Locking { wait, keeps_places: wait.queues(), ..Locking::without_rows(mode) };
         self.lock(table, vec![Span::Range(KeyRange::default())], locking).await.map(drop)
     }
 
-    /// Waits until each of `spans` could be leased, in key order.
-    pub(crate) async fn await_turns(&mut self, table: Table, spans: &[Span], locking: Locking) -> Result<()> {
-        let Locking { mode, keeps_places, .. } = locking;
-        let wait = if locking.wait == Wait::Forever { self.patience } else { locking.wait };
-        let (gateway, holder) = (&self.gateway, self.txn.holder(&self.gateway));
-        let (began, mut rest) = (gateway.host.clock.now(), Some(KeyRange::default()));
-        while let Some(within) = rest {
-            let deadline = Deadline::start(wait);
-            let request = |leg: &Leg<Span>| {
-                holder.line_up(leg, spans, mode, wait, began);
-                let (txn, spans, wait, began) = (holder.id, leg.spans(), deadline.left(), Some(began));
-                let lock = Lock { txn, spans, mode, wait, max_spans: u32::MAX, window: NO_ROWS, began };
-                AwaitTurn { lock, keeps_place: keeps_places }
-            };
-            let step = pin!(gateway.step(Route::reading(table), spans, &within, request));
-            rest = holder
-                .wait(self.number, deadline, step)
-                .await??
-                .and_then(|(leg, ())| leg.rest(&within, false));
-        }
-        Ok(())
-    }
-
-    /// The transaction has leased all of `table` for `LOCK TABLE`. See [`Session::await_sources`] for `bars_readers`.
-    pub async fn note_table_lock(&mut self, table: TableId, bars_readers: bool) -> Result<()> {
+    /// The transaction has leased all of `table` for `LOCK TABLE`.
+    pub fn note_table_lock(&mut self, table: TableId) {
         self.txn.footprint(table).locks_table = true;
-        if bars_readers {
-            let (route, txn) = (Route::reading(Table::system(table)), self.txn.holder(&self.gateway).id);
-            self.gateway.ask(route, &Key::default(), |_| BarReaders(txn)).await?;
-        }
-        Ok(())
-    }
-
-    /// Call before a write reads `tables`. It waits for the locks that bar their readers, and for no other lease.
-    pub async fn await_sources(&mut self, tables: &[Table], wait: Wait) -> Result<()> {
-        let (gateway, first) = (&self.gateway, &Key::default());
-        let looks = tables.iter().filter(|table| !self.holds_any_in(table.id)).map(|&table| async move {
-            let route = Route::reading(Table::system(table.id));
-            gateway
-                .ask(route, first, |_| AreReadersBarred)
-                .await
-                .map(|(_, is_barred)| is_barred.then_some(table))
-        });
-        for table in try_join_all(looks).await?.into_iter().flatten() {
-            self.await_turns(table, &[Span::Key(Key::default())], Locking::new(Mode::Shared, wait)).await?;
-        }
-        Ok(())
     }
 
     /// The running statement relies on what it has read or drawn since `time`. Until this is `None` again, it fails
@@ -100,6 +42,12 @@ impl Session {
         self.txn.tables.get(&table).is_some_and(|own| !own.keys.is_empty() || !own.ranges.is_empty())
     }
 
+    /// Whether a request must pass the locks that wait for all of `table`, since they may wait for this transaction.
+    /// One that queues is left to the search for deadlocks, which can tell.
+    pub(crate) fn passes_table_locks(&self, table: TableId, wait: Wait) -> bool {
+        !wait.queues() && self.holds_any_in(table)
+    }
+
     /// Whether its leases keep out every lock that the running statement would wait for. A shared lease lets a
     /// `SHARE` lock in, which only a write minds.
     pub(crate) fn keeps_lock_out(&self, table: TableId) -> bool {
@@ -113,18 +61,15 @@ impl Session {
         }
     }
 
-    /// Call before doing something that lasts under the transaction's locks, such as `setval`. Owners would otherwise
-    /// hear of a lock only from its commit, which may never come.
-    pub async fn announce_table_locks(&mut self) -> Result<()> {
-        let is_due = |own: &Footprint| !own.is_announced && (own.locks_table || own.layout.is_some());
-        let due = Vec::from_iter(self.txn.tables.iter().filter(|(_, own)| is_due(own)).map(|(&id, _)| id));
-        for table in due {
-            let txn = self.txn.holder(&self.gateway).id;
-            let own = self.txn.footprint(table);
-            own.vouch(&self.gateway, table, txn, NoteTableLock).await?;
-            own.is_announced = true;
-        }
-        Ok(())
+    /// Call before doing something that lasts under the transaction's locks, such as `setval`. It fails if one is lost.
+    /// Owners would otherwise hear of a lock only from its commit, which may never come. Nobody else knows of `created`.
+    pub async fn announce_table_locks(&mut self, created: &[TableId]) -> Result<()> {
+        let (Some(holder), created) = (&self.txn.holder, HashSet::from_iter(created)) else { return Ok(()) };
+        let locked = self.txn.tables.iter().filter(|(_, own)| own.locks_table || own.was_redefined);
+        let notes = locked
+            .filter(|(table, _)| !created.contains(table))
+            .map(|(&table, own)| own.vouch(&self.gateway, table, holder.id, NoteTableLock));
+        try_join_all(notes).await.map(drop)
     }
 
     /// Call after a statement that would have leased any rows that it found in `table`.

@@ -89,7 +89,17 @@ impl LockTable {
         {
             (self.claims[id].is_reserved, self.claims[id].token) = (true, None);
             (self.holdings[holding].has_reserved, self.line.has_reserved) = (true, true);
+            // Those with an earlier place no longer need to wait for it.
+            self.advance(self.line.following(id).collect());
         }
+    }
+
+    /// Whether a claim on `span` would come after someone who waits for all of `keys`, or has a place for that.
+    pub fn is_behind_all_of(&self, span: &Span, mode: Mode, keys: &KeyRange) -> bool {
+        let wants_all = |id: usize| matches!(&self.claims[id].span, Span::Range(own) if own.covers(keys));
+        let is_place = |id: usize| self.claims[id].is_reserved && wants_all(id);
+        self.line.ranges > 0 && self.line.claims.conflicting(span, mode, Place::BACK).any(wants_all)
+            || self.line.has_reserved && self.held.conflicting(span, mode).any(is_place)
     }
 
     /// The request has come for which a claim may have been reserved.

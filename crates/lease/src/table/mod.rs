@@ -145,7 +145,7 @@ impl LockTable {
         }
         let same = |&claim: &usize| self.claims[claim].span == *span && self.claims[claim].mode == mode;
         if let Some(claim) = self.holdings[holding].waiting.iter().copied().find(same) {
-            if !turn.reserves {
+            if turn.queues && !turn.reserves {
                 self.take_up(claim);
             }
             return false;
@@ -302,9 +302,11 @@ impl LockTable {
         self.held.conflicting(span, Mode::Exclusive).map(|claim| self.holding_of(claim).holder)
     }
 
-    /// Whether someone has an exclusive claim on just `span`, and not merely a wider one.
-    pub fn is_held_exactly(&self, span: &Span) -> bool {
-        self.held.conflicting(span, Mode::Shared).any(|claim| self.claims[claim].span == *span)
+    /// Who has an exclusive claim on just `span`, and not merely a wider one, and by which token.
+    pub fn held_exactly(&self, span: &Span) -> Option<(Holder, Token)> {
+        let claim =
+            self.held.conflicting(span, Mode::Shared).find(|&claim| self.claims[claim].span == *span)?;
+        Some((self.holding_of(claim).holder, self.claims[claim].token?))
     }
 
     /// The pinned holders that may have written in `span`: each with its time, and whether it is prepared.

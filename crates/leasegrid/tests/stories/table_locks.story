@@ -136,3 +136,73 @@ b> INSERT INTO target SELECT 5, n FROM source
 ERROR 55P03
 b> RESET lock_timeout
 a> INSERT INTO target SELECT 5, n FROM source; COMMIT
+
+# So it does for a change of that table's definition, but not for a new index.
+a> BEGIN; TRUNCATE source; INSERT INTO source VALUES (1, 3)
+b> INSERT INTO target SELECT 6, n FROM source RETURNING n
+WAITS
+a> COMMIT
+b resumes
+3
+a> BEGIN; DROP TABLE source CASCADE; CREATE TABLE source (id int PRIMARY KEY, n int); INSERT INTO source VALUES (1, 4)
+b> BEGIN; INSERT INTO target VALUES (7, 0); UPDATE target SET n = (SELECT n FROM source) WHERE id = 7 RETURNING n
+WAITS
+c> CREATE TABLE later AS SELECT n FROM source
+WAITS
+a> COMMIT
+b resumes
+4
+b> COMMIT
+c resumes
+c> SELECT n FROM later
+4
+a> BEGIN; CREATE INDEX ON source (n)
+b> INSERT INTO target SELECT 8, n FROM source RETURNING n
+4
+a> ROLLBACK
+
+# A transaction that read the table before it was locked goes on. One that read it later waits.
+b> BEGIN; SELECT n FROM source; UPDATE target SET n = 0 WHERE id = 8
+4
+a> BEGIN; LOCK TABLE source, target
+WAITS
+b> INSERT INTO target SELECT 9, n FROM source; COMMIT
+a resumes
+b> BEGIN; SELECT n FROM source
+4
+b> INSERT INTO target SELECT 10, n FROM source RETURNING n
+WAITS
+a> UPDATE source SET n = 5; COMMIT
+b resumes
+5
+b> COMMIT
+
+# The holder of an explicit lease waits too, but not for a lock that is held up by that lease.
+b> SELECT lease_acquire('target', 10, ttl => '10 min') > 0
+t
+a> BEGIN; LOCK TABLE source
+b> UPDATE target SET n = (SELECT n FROM source) WHERE id = 10 RETURNING n
+WAITS
+a> UPDATE source SET n = 6; COMMIT
+b resumes
+6
+a> BEGIN; LOCK TABLE source, target
+WAITS
+b> UPDATE target SET n = (SELECT n + 1 FROM source) WHERE id = 10 RETURNING n
+7
+b> SELECT lease_release()
+1
+a resumes
+a> COMMIT
+
+# A change that a savepoint took back keeps its leases, so an insert behind it draws after its `setval`.
+a> CREATE TABLE numbered (n serial, v int); INSERT INTO numbered (v) VALUES (1), (2)
+a> BEGIN; SAVEPOINT p; ALTER TABLE numbered ADD w int; CREATE TABLE gone (n int); ROLLBACK TO p
+b> INSERT INTO numbered (v) VALUES (3)
+WAITS
+a> SELECT setval('numbered_n_seq', (SELECT max(n) FROM numbered)); COMMIT
+2
+b resumes
+AFFECTS 1
+b> INSERT INTO numbered (v) VALUES (4); SELECT count(DISTINCT n) FROM numbered
+4

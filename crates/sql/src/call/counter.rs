@@ -140,6 +140,9 @@ impl Session {
     /// `None` is as above.
     pub(super) async fn set_counter(&mut self, sequence: &Sequence, to: Position) -> Result<Option<()>> {
         let Some((mut apart, _)) = self.hold_counter(sequence).await? else { return Ok(None) };
+        // Under the counter's lease, so that whoever outlasts these locks can draw only after this write, or stops it.
+        let created = self.transaction.draft.as_ref().map_or(&[][..], |draft| &draft.created);
+        Box::pin(self.txn.announce_table_locks(created)).await?;
         write_position(&mut apart, sequence, to)?;
         apart.commit().await.map(Some)
     }

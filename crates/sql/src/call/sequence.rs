@@ -266,7 +266,6 @@ impl Session {
                     "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
                 ));
             }
-            Box::pin(self.txn.announce_table_locks()).await?;
             // A second try would take back values that others have been given since the first.
             self.progress.acted = true;
             if self.set_counter(&sequence, Position { value, is_given: called }).await?.is_some() {

@@ -44,6 +44,7 @@ impl Editor<'_> {
         changes.sort_by_key(|change| pass(change));
         refuse_chained_conversions(&changes)?;
         let mut table = self.lease_table(name).await?;
+        self.session.txn.bar_readers(table.id).await?;
         for change in changes {
             let key = table.key.clone();
             self.change_table(&mut table, change).await?;

@@ -46,6 +46,7 @@ impl Editor<'_> {
         }
         for name in tables {
             let mut table = self.lease_table(&name).await?;
+            self.session.txn.bar_readers(table.id).await?;
             for column in &mut table.columns {
                 column.default.take_if(|default| !default.is_whole(&self.catalog));
             }

@@ -56,6 +56,7 @@ impl Editor<'_> {
     async fn drop_table(&mut self, name: &str) -> Result<()> {
         self.check_owner(name)?;
         let table = self.lease_table_to_renew(name).await?;
+        self.session.txn.bar_readers(table.id).await?;
         for position in 0..table.indexes.len() {
             self.retire_index(&table, position).await?;
         }
@@ -69,6 +70,7 @@ impl Editor<'_> {
     async fn drop_named_index(&mut self, table: String, name: &str) -> Result<()> {
         self.check_owner(&table)?;
         let mut table = self.lease_table(&table).await?;
+        self.session.txn.bar_readers(table.id).await?;
         let position =
             table.indexes.iter().position(|index| index.name == name && index.kind != IndexKind::Constraint);
         self.drop_index(

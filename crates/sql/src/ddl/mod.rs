@@ -52,7 +52,7 @@ pub struct Draft {
     pub base: Arc<Catalog>,
     pub current: Arc<Catalog>,
     /// Storage that this transaction has made.
-    created: Vec<TableId>,
+    pub created: Vec<TableId>,
     /// Otherwise it has only taken rights away, and holds the catalog's version instead.
     holds_definitions: bool,
 }

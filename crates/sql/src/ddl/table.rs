@@ -120,6 +120,7 @@ impl Editor<'_> {
             let name = name.relation()?;
             self.catalog.check_privilege(&self.session.role, &name, Privilege::Truncate)?;
             let old = self.lease_table_to_renew(&name).await?;
+            self.session.txn.bar_readers(old.id).await?;
             let mut table = old.clone();
             self.replace_storage(&old, &mut table).await?;
             self.put_table(&table);

@@ -166,7 +166,10 @@ impl Session {
             let stored = Stored::new(self.system().namespace().table_to_write(name)?);
             self.catalog().check_privilege(&self.role, &name.name, Privilege::Update)?;
             self.txn.lock_whole(stored.storage(), mode, wait).await?;
-            self.txn.note_table_lock(stored.table.id, bars_readers).await?;
+            self.txn.note_table_lock(stored.table.id);
+            if bars_readers {
+                self.txn.bar_readers(stored.table.id).await?;
+            }
         }
         self.transaction.holds_tables = true;
         Ok(())

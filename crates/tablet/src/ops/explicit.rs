@@ -189,6 +189,7 @@ impl Serve for Acquire {
         }
         tablet.enter(self.txn, progress, fresh)?;
         let wait = if self.wait == Wait::Skip { Wait::For(Default::default()) } else { self.wait };
+        progress.passes_table_locks = self.passes_table_locks;
         let want = Want { txn: self.txn, mode: self.mode, wait, fresh };
         while progress.cursor < self.spans.len() {
             self.hold(tablet, progress.cursor, want, progress)?;

@@ -24,6 +24,7 @@ impl Serve for Lock {
         }
         let fresh = tablet.issue()?;
         tablet.enter(self.txn, progress, fresh)?;
+        progress.passes_table_locks = self.passes_table_locks;
         let want = Want { txn: self.txn, mode: self.mode, wait: self.wait, fresh };
         while let Some(span) = self.spans.get(progress.cursor) {
             let taken = progress.cursor - progress.skipped.len();

@@ -63,6 +63,7 @@ impl Serve for LockNamed {
         let fresh = tablet.issue()?;
         tablet.enter(self.txn, progress, fresh)?;
         tablet.locks.label(Holder::Txn(self.txn), label(&self.named.name, None));
+        progress.passes_table_locks = self.passes_table_locks;
         let want = Want { txn: self.txn, mode: self.named.mode, wait: self.wait, fresh };
         while let Some(whole) = spans.get(self.found.len()) {
             let span = whole.clip(&tablet.range);

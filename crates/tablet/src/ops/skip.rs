@@ -89,6 +89,7 @@ impl Serve for LockFirst {
         check_count(self.candidates.len(), MAX_SPANS)?;
         let fresh = tablet.issue()?;
         tablet.enter(self.txn, progress, fresh)?;
+        progress.passes_table_locks = self.passes_table_locks;
         let want = Want { txn: self.txn, mode: self.mode, wait: Wait::Skip, fresh };
         let arrived = *progress.arrived.get_or_insert(fresh);
         while progress.cursor - progress.skipped.len() < self.count as usize

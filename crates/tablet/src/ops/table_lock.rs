@@ -4,7 +4,7 @@ use lg_lease::{Grant, Holder};
 use lg_types::{Key, KeyRange, Mode, Span, Token, TxnId};
 
 use crate::job::{After, Progress, Serve, Step};
-use crate::protocol::{AreReadersBarred, AwaitTurn, BarReaders, NoteTableLock};
+use crate::protocol::{AreReadersBarred, AwaitTurn, Bar, BarReaders, NoteTableLock};
 use crate::tablet::Tablet;
 
 /// A range that no row is in. A claim on it says that readers are barred, and follows the tablet as any claim does.
@@ -19,7 +19,9 @@ impl Serve for AwaitTurn {
         let (_, after) = self.lock.step(tablet, progress)?;
         let (txn, began) = (self.lock.txn, Token(self.lock.began.unwrap_or_default().0));
         self.lock.spans.iter().for_each(|span| tablet.locks.loosen(Holder::Txn(txn), span, began));
-        if !self.keeps_place {
+        if self.keeps_place {
+            tablet.wake_granted(false);
+        } else {
             tablet.stop_waiting(txn);
         }
         Ok(((), after))
@@ -40,7 +42,7 @@ impl Serve for BarReaders {
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
         let (holder, span, mode) = (Holder::Txn(self.0), bar(), Mode::Exclusive);
         if let Some((_, token)) = tablet.locks.claim_on(holder, &span, mode)
-            && !tablet.locks.is_held_exactly(&span)
+            && tablet.locks.held_exactly(&span).is_none()
         {
             tablet.locks.restore(holder, Grant { span, mode, token });
         }
@@ -49,10 +51,13 @@ impl Serve for BarReaders {
 }
 
 impl Serve for AreReadersBarred {
-    type Answer = bool;
+    type Answer = Option<Bar>;
 
-    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(bool, After)> {
-        Ok((tablet.locks.is_held_exactly(&bar()), After::Confirmed))
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Option<Bar>, After)> {
+        let Some((Holder::Txn(txn), token)) = tablet.locks.held_exactly(&bar()) else {
+            return Ok((None, After::Confirmed));
+        };
+        Ok((Some(Bar { txn, token }), After::Confirmed))
     }
 }
 

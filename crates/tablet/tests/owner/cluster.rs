@@ -261,6 +261,7 @@ impl Cluster {
             wait: Wait::For(2 * SECOND),
             role: "test".into(),
             name: None,
+            passes_table_locks: false,
         }
     }
 
@@ -290,6 +291,7 @@ pub fn lock(txn: TxnId, id: i64) -> Lock {
         wait: Wait::Forever,
         max_spans: 1,
         began: None,
+        passes_table_locks: false,
         window: ONE_PAGE,
     }
 }

@@ -56,6 +56,13 @@ impl Gateway {
         waiting
     }
 
+    /// Whether its gateway says that `txn` is asking for a lease.
+    pub(crate) async fn is_waiting(&self, txn: TxnId) -> bool {
+        let answer =
+            self.searches.wait(self.net.call(txn.0.issuer(), Lane::Commit, &WaitingAt(vec![txn]))).await;
+        matches!(answer, Some(Ok(waits)) if !waits.is_empty())
+    }
+
     async fn break_deadlocks(self: Arc<Self>, suspects: Vec<(TxnId, Keys)>) {
         let Some(reached) = self.reach(suspects).await else { return };
         let txns = Vec::from_iter(reached.iter().map(|(txn, _)| *txn).collect::<BTreeSet<_>>());

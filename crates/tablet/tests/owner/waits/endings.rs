@@ -117,7 +117,14 @@ async fn a_worker_does_not_skip_a_row_that_a_committed_transaction_shared() {
     let prepare = Prepare { once, txn, writes, participants: vec![(TABLE, KeyRange::default())] };
     let (Vote::Prepared(time) | Vote::Committed(time)) = c.ask(TABLE, 1, prepare).await.unwrap();
     let candidates = vec![(key(1), Vec::new())];
-    let first = LockFirst { txn: c.txn(), mode: Exclusive, count: 1, columns: Vec::new(), candidates };
+    let first = LockFirst {
+        txn: c.txn(),
+        mode: Exclusive,
+        count: 1,
+        columns: Vec::new(),
+        candidates,
+        passes_table_locks: false,
+    };
     let decide = async {
         sleep(SECOND / 10).await;
         c.ask(TABLE, 1, Decide { id: once.id, txn, commit: Some(time) }).await.unwrap();

@@ -1,0 +1,100 @@
+//! Leases a whole table without holding one tablet while it waits for another.
+//!
+//! Each tablet grants its part by itself. So a lock only keeps its places until its turn has come in all, and a
+//! transaction that it waits for in one tablet can still pass it in another.
+
+use std::pin::pin;
+
+use lg_tablet::protocol::{AwaitTurn, Lock, Locked as Grant, Wait};
+use lg_types::{KeyRange, Mode, Result, Span, Timestamp};
+
+use crate::deadline::Deadline;
+use crate::explicit::NO_ROWS;
+use crate::holder::Holder;
+use crate::route::{Leg, Route};
+use crate::{Gateway, Session, Table};
+
+pub(crate) struct Turns<'a, 's> {
+    gateway: &'a Gateway,
+    holder: &'a Holder,
+    session: u32,
+    route: Route,
+    spans: &'s [Span],
+    mode: Mode,
+    /// For all tablets together.
+    deadline: Deadline,
+    began: Timestamp,
+}
+
+impl Session {
+    pub(crate) fn turns<'s>(
+        &mut self,
+        table: Table,
+        spans: &'s [Span],
+        mode: Mode,
+        wait: Wait,
+    ) -> Turns<'_, 's> {
+        Turns {
+            gateway: &self.gateway,
+            holder: self.txn.holder(&self.gateway),
+            session: self.number,
+            route: Route::reading(table),
+            spans,
+            mode,
+            deadline: Deadline::start(if wait == Wait::Forever { self.patience } else { wait }),
+            began: self.gateway.host.clock.now(),
+        }
+    }
+}
+
+impl<'s> Turns<'_, 's> {
+    /// Waits until each span could be leased, in key order.
+    pub async fn await_all(&self, keeps_place: bool) -> Result<()> {
+        let mut rest = Some(KeyRange::default());
+        while let Some(within) = rest {
+            let request = |leg: &Leg<Span>| {
+                let wait = self.deadline.left();
+                self.holder.line_up(leg, self.spans, self.mode, wait, self.began);
+                AwaitTurn { lock: self.lock(leg, wait), keeps_place }
+            };
+            let step = self.wait(self.gateway.step(self.route, self.spans, &within, request)).await?;
+            rest = step.and_then(|(leg, ())| leg.rest(&within, false));
+        }
+        Ok(())
+    }
+
+    /// Takes them all at once. If someone has passed one of its places meanwhile, it goes back to keeping places.
+    pub async fn take_all(&self) -> Result<Vec<(Leg<'s, Span>, Grant)>> {
+        let at_once = |leg: &Leg<Span>| {
+            self.holder.visit(&leg.tablet);
+            self.lock(leg, Wait::Skip)
+        };
+        loop {
+            self.await_all(true).await?;
+            let grants = self.wait(self.gateway.each(self.route, self.spans, at_once)).await?;
+            if grants.iter().all(|(_, grant)| grant.skipped.is_empty()) {
+                return Ok(grants);
+            }
+            let loosen = |leg: &Leg<Span>| AwaitTurn { lock: at_once(leg), keeps_place: true };
+            self.wait(self.gateway.each(self.route, self.spans, loosen)).await?;
+        }
+    }
+
+    fn lock(&self, leg: &Leg<Span>, wait: Wait) -> Lock {
+        Lock {
+            txn: self.holder.id,
+            spans: leg.spans(),
+            mode: self.mode,
+            wait,
+            max_spans: u32::MAX,
+            window: NO_ROWS,
+            began: Some(self.began),
+            passes_table_locks: false,
+        }
+    }
+
+    /// Owners get their time to answer even when none is left to queue.
+    async fn wait<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
+        self.holder.wait(self.session, Deadline::start(self.deadline.left()), pin!(requests)).await?
+    }
+}
