@@ -17,7 +17,8 @@ FORMS = [
     "SELECT row_number() OVER (ORDER BY id), lease_acquire('t', id) FROM t",
 ]
 UPDATE = "UPDATE t SET n = 101"
-CASES = [(sql, UPDATE, "1") for sql in FORMS] + [
+# The first of these have a holder with a row lease, and the rest one with a range.
+CASES = 2 * [(sql, UPDATE, "1") for sql in FORMS] + [
     *((sql, "DELETE FROM t", "40001") for sql in FORMS),
     ("SELECT count(*), lease_acquire('t', 1) FROM t WHERE n = 100", UPDATE, "40001"),
     ("SELECT count(*) FILTER (WHERE n = 100), lease_acquire('t', 1) FROM t", UPDATE, "40001"),
@@ -37,9 +38,10 @@ async def main():
         first, second, watcher, got = await connect(c, 1), await connect(c, 2), await connect(c, 3), []
         await first.q("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 100)")
         await first.q("CREATE TABLE jobs (id int PRIMARY KEY, n int, token bigint); INSERT INTO jobs VALUES (1)")
-        for sql, write, _ in CASES:
+        for nth, (sql, write, _) in enumerate(CASES):
             await first.q("DELETE FROM t; INSERT INTO t VALUES (1, 100)")
-            await first.q("SELECT lease_acquire_range('t', 1, 9, ttl => '1 min')")
+            lease = "lease_acquire('t', 1" if nth < len(FORMS) else "lease_acquire_range('t', 1, 9"
+            await first.q(f"SELECT {lease}, ttl => '1 min')")
             answer = asyncio.create_task(second.q(sql))
             await until_waiting(watcher, answer)
             await first.q("SELECT lease_release()" if CONTROL else f"{write} RETURNING lease_release()")

@@ -35,6 +35,7 @@ async def main():
             c.start(i)
         c.wait_healthy(10)
         print(accept_loss(c, survivor))
+        assert (count := await ask(c, survivor, "SELECT count(*) FROM t", 10)) == [["20"]], count
         answers = {
             "SELECT count(*) FROM t": [["20"]],
             "SELECT has_table_privilege('reader', 'v', 'SELECT')": [["t"]],

@@ -28,7 +28,7 @@ async def main():
             c.start(i)
         if await is_asked_for(c, 1):
             print(accept_loss(c, 1))
-        got = c.wait_healthy(60), await ask(c, 1, "TABLE late")
+        got = c.wait_healthy(30), await ask(c, 1, "TABLE late", 10)
         return verdict("no problem in status, and the row", got, got == (None, [["1"]]))
 
 

@@ -43,19 +43,27 @@ async fn with_all_votes_saved_it_commits_at_the_highest_even_if_both_owners_die(
     }
 }
 
+/// Asks for row 1 in one of the three ways that do not queue.
+async fn is_granted_unqueued(c: &Cluster, txn: lg_types::TxnId, way: usize) -> bool {
+    let at_once = Wait::For(Default::default());
+    match way {
+        0 => c
+            .ask(TABLE, 1, Lock { wait: at_once, ..lock(txn, 1) })
+            .await
+            .is_ok_and(|got| got.page.rows.len() == 1),
+        1 => c.ask(TABLE, 1, Lock { wait: Wait::Skip, ..lock(txn, 1) }).await.unwrap().skipped.is_empty(),
+        _ => c.ask(TABLE, 1, Acquire { wait: at_once, ..c.acquiring(at(1)) }).await.is_ok(),
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_request_that_does_not_queue_waits_a_little_for_a_decision() {
     let c = Cluster::start().await;
-    let at_once = Wait::For(Default::default());
     for way in 0..3 {
         let [first, second] = begin(&c).await;
         let commit = Some(vote(&c, TABLE, &first).await.max(vote(&c, OTHER, &second).await));
         let (txn, decide) = (c.txn(), Decide { id: first.once.id, txn: first.txn, commit });
-        let is_granted = async || match way {
-            0 => c.ask(TABLE, 1, Lock { wait: at_once, ..lock(txn, 1) }).await.is_ok(),
-            1 => c.ask(TABLE, 1, Lock { wait: Wait::Skip, ..lock(txn, 1) }).await.unwrap().skipped.is_empty(),
-            _ => c.ask(TABLE, 1, Acquire { wait: at_once, ..c.acquiring(at(1)) }).await.is_ok(),
-        };
+        let is_granted = async || is_granted_unqueued(&c, txn, way).await;
         let (is_granted_early, _) = tokio::join!(is_granted(), async {
             sleep(SECOND * 2 / 5).await;
             c.ask(TABLE, 1, KeepAlive { txns: vec![first.txn] }).await
@@ -73,11 +81,13 @@ async fn a_request_that_does_not_queue_waits_a_little_for_a_decision() {
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_does_not_queue_outwaits_a_silent_gateway() {
-    let c = Cluster::start().await;
-    let [first, second] = begin(&c).await;
-    tokio::join!(vote(&c, TABLE, &first), vote(&c, OTHER, &second));
-    let at_once = Lock { wait: Wait::For(Default::default()), ..lock(c.txn(), 1) };
-    assert_eq!(c.ask(TABLE, 1, at_once).await.unwrap().page.rows.len(), 1);
+    for way in 0..3 {
+        let c = Cluster::start().await;
+        let [first, second] = begin(&c).await;
+        tokio::join!(vote(&c, TABLE, &first), vote(&c, OTHER, &second));
+        let is_granted = tokio::time::timeout(3 * SECOND, is_granted_unqueued(&c, c.txn(), way)).await;
+        assert_eq!(is_granted, Ok(true), "way {way}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
