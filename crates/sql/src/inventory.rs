@@ -24,31 +24,42 @@ pub struct Storage {
     pub is_index: bool,
 }
 
-/// The latest spare copy of the catalog's definitions.
-pub struct SpareCatalog {
-    rows: Definitions,
-    catalog: Catalog,
-}
-
-impl SpareCatalog {
-    pub fn storage(&self) -> Vec<Storage> {
-        storage(&self.catalog)
-    }
-}
-
 impl Inventory {
-    pub async fn spare_catalog(&self) -> Result<Option<SpareCatalog>> {
+    /// What the latest spare copy of the catalog names, if there is one.
+    pub async fn spare_storage(&self) -> Result<Option<Vec<Storage>>> {
         let Some(rows) = self.0.spare.latest().await? else { return Ok(None) };
-        let decode =
-            move || Ok(SpareCatalog { catalog: store::decode(&Vec::from_iter(rows.clone()))?, rows });
-        self.0.host.blocking(decode).await.map(Some)
+        Ok(Some(storage(&self.decode(rows).await?)))
+    }
+
+    async fn decode(&self, rows: Definitions) -> Result<Catalog> {
+        self.0.host.blocking(move || store::decode(&Vec::from_iter(rows))).await
+    }
+
+    async fn may_be_lost(&self, key: &Key) -> Result<bool> {
+        store::is_forfeited(&mut self.0.gateway.session(ADMIN), key.clone()).await
+    }
+
+    /// The latest that can be had, given the rows that are `left`. The catalog must be locked.
+    async fn definitions(&self, left: &Definitions) -> Result<Definitions> {
+        let none = || error!(SYSTEM_ERROR, "no node has a spare copy of the catalog");
+        let spare = self.0.spare.latest().await?.ok_or_else(none)?;
+        if store::version_of(&spare)? >= store::version_of(left)? {
+            return Ok(spare);
+        }
+        // Changes go on while their own rows can be written. So what is left stands, and the copy only fills gaps.
+        let counters = store::start_of(Section::Counters);
+        let mut rows =
+            Definitions::from_iter(left.range(..counters).map(|(key, row)| (key.clone(), row.clone())));
+        for (key, row) in spare {
+            if !rows.contains_key(&key) && self.may_be_lost(&key).await? {
+                rows.insert(key, row);
+            }
+        }
+        Ok(rows)
     }
 
     /// Writes a catalog that has given up rows anew. Returns what is left for an operator to do.
-    pub async fn restore_catalog(
-        &self,
-        SpareCatalog { mut rows, catalog }: SpareCatalog,
-    ) -> Result<Vec<String>> {
+    pub async fn restore_catalog(&self) -> Result<Vec<String>> {
         let (mut txn, mut tasks) = (self.0.gateway.session(ADMIN), Vec::new());
         let everything = vec![Span::Range(KeyRange::default())];
         txn.lock(store::TABLE, everything, Locking::without_rows(Mode::Exclusive)).await?;
@@ -57,9 +68,11 @@ impl Inventory {
         }
         let mut left = txn.scan(store::TABLE, store::below(Section::Commits), Reading::default()).await?;
         let left = Definitions::from_iter(left.all().await?);
+        let mut rows = self.definitions(&left).await?;
+        let catalog = self.decode(rows.clone()).await?;
         for sequence in catalog.sequences.values() {
             let spent = spent_counter(sequence);
-            if left.contains_key(&spent[0].0) {
+            if left.contains_key(&spent[0].0) || !self.may_be_lost(&spent[0].0).await? {
                 rows.extend(
                     spent.into_iter().filter_map(|(key, _)| left.get(&key).map(|row| (key, row.clone()))),
                 );
@@ -80,7 +93,7 @@ impl Inventory {
                 ));
             }
         }
-        let version = catalog.version.max(store::version_of(&left)?) + VERSION_LEAP;
+        let version = catalog.version + VERSION_LEAP;
         rows.extend([
             store::header("version", version as i64),
             store::restore_row(self.0.host.clock.now().0 as i64),

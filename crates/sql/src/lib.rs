@@ -30,7 +30,7 @@ mod trust;
 mod watch;
 
 pub use heavy::in_connection;
-pub use inventory::{Inventory, SpareCatalog, Storage};
+pub use inventory::{Inventory, Storage};
 pub use lg_wire::Tls;
 pub use server::{Config, Server, start};
 

@@ -102,10 +102,13 @@ pub fn version_of(rows: &Definitions) -> Result<u64> {
     version_in(rows.get(&header("version", 0).0))
 }
 
+pub fn start_of(section: Section) -> Key {
+    key::encode([&Value::Int(section as i64)])
+}
+
 /// The keys of the sections before this one.
 pub fn below(section: Section) -> Vec<Span> {
-    let end = Some(key::encode([&Value::Int(section as i64)]));
-    vec![Span::Range(KeyRange { start: Key::default(), end })]
+    vec![Span::Range(KeyRange { start: Key::default(), end: Some(start_of(section)) })]
 }
 
 /// Zero in a new cluster. A lost catalog must not pass for that, or its first change would delete every table's rows.
@@ -114,15 +117,21 @@ pub async fn read_version(txn: &mut lg_txn::Session) -> Result<u64> {
     if let Some(row) = txn.get(TABLE, key.clone()).await? {
         return version_in(Some(&row));
     }
-    match txn.get(lg_txn::Table::new(TABLE.id, Layout::FORFEITED), key.clone()).await {
-        // It may have been written anew since the first read.
-        Err(error) if error.state == lg_types::SqlState::STALE_PLAN => {
-            version_in(txn.get(TABLE, key).await?.as_ref())
-        }
-        Err(error) => Err(error),
-        Ok(_) => {
-            Err(error!(SYSTEM_ERROR, "the catalog was lost, and `leasegrid accept-loss` has yet to finish"))
-        }
+    if is_forfeited(txn, key.clone()).await? {
+        return Err(error!(
+            SYSTEM_ERROR,
+            "the catalog was lost, and `leasegrid accept-loss` has yet to finish"
+        ));
+    }
+    // It may have been written anew since the first read.
+    version_in(txn.get(TABLE, key).await?.as_ref())
+}
+
+/// Whether the tablet of `key` has given up rows, and has not been written anew.
+pub async fn is_forfeited(txn: &mut lg_txn::Session, key: Key) -> Result<bool> {
+    match txn.get(lg_txn::Table::new(TABLE.id, Layout::FORFEITED), key).await {
+        Err(error) if error.state == lg_types::SqlState::STALE_PLAN => Ok(false),
+        read => read.map(|_| true),
     }
 }
 

@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lg_control::{AdminError, MIN_NODES};
-use lg_sql::SpareCatalog;
 use lg_types::cluster::{Command, Control, ControlUnavailable, Loss, LossKind, NodeState};
 use lg_types::{NodeId, TableId, list};
 use serde::{Deserialize, Serialize};
@@ -52,9 +51,9 @@ pub struct Assessment {
     /// Storage that was made after the map that control has gone on from.
     #[serde(skip)]
     missing: Vec<TableId>,
-    /// What the catalog is to be written anew from.
+    /// The catalog is to be written anew.
     #[serde(skip)]
-    spare: Option<SpareCatalog>,
+    needs_spare: bool,
 }
 
 pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
@@ -64,9 +63,9 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         found.losses = plane.losses().await?;
         let has_lost_rows = |loss: &&Loss| loss.kind == LossKind::Forfeited || !loss.ranges.is_empty();
         let names = if found.losses.iter().filter(has_lost_rows).any(|loss| loss.table == TableId::CATALOG) {
-            found.spare = site.inventory.spare_catalog().await.map_err(refused)?;
-            found.is_catalog_lost = found.spare.is_none();
-            Names::from_storage(found.spare.iter().flat_map(SpareCatalog::storage).collect())
+            let spare = site.inventory.spare_storage().await.map_err(refused)?;
+            (found.needs_spare, found.is_catalog_lost) = (spare.is_some(), spare.is_none());
+            Names::from_storage(spare.unwrap_or_default())
         } else {
             Names::read(site).await.map_err(refused)?
         };
@@ -80,7 +79,7 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         found.lines.extend(names.describe_undecided(&undecided));
         // Such a transaction may be applied to an index and not to its table.
         found.relations.extend(undecided.iter().filter_map(|(table, _)| Some(names.of(*table)?.into())));
-        if found.spare.is_some() {
+        if found.needs_spare {
             found.lines.extend(names.describe_spare(&map));
         }
         let changed = found.losses.iter().filter(has_lost_rows).map(|loss| loss.table);
@@ -172,9 +171,9 @@ pub async fn forfeit(site: &Site, code: &str) -> Result<Vec<String>, AdminError>
             progressed = Instant::now();
         }
     }
-    let tasks = match found.spare {
-        Some(spare) => site.inventory.restore_catalog(spare).await.map_err(refused)?,
-        None => Vec::new(),
+    let tasks = match found.needs_spare {
+        true => site.inventory.restore_catalog().await.map_err(refused)?,
+        false => Vec::new(),
     };
     // It has no layout, so statements fail until the command has rebuilt the table's indexes.
     for table in found.missing {
