@@ -13,19 +13,22 @@ use lg_mux::{Call, Lane, Net};
 use lg_shard::Disk;
 use lg_shard::disk::Chronicle;
 use lg_txn::Gateway;
-use lg_types::cluster::{ClusterMap, Control};
-use lg_types::{Epoch, Error, Key, NodeId, Result, TableId, TabletId, error};
+use lg_types::cluster::Control;
+use lg_types::{Error, Key, NodeId, Result, SqlState, TableId, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::{ADMIN, store};
 
 const FILE: Chronicle = Chronicle::new("copies/catalog", 1);
 /// How long a change to the catalog waits for a slow disk.
 const PATIENCE: Duration = Duration::from_millis(400);
-const TRY_AGAIN: Duration = Duration::from_secs(1);
+/// Nobody announces a change whose gateway died while it committed.
+const RECHECK: Duration = Duration::from_secs(2);
+/// Each try reads the whole catalog.
+const AFTER_FAILED_WRITE: Duration = Duration::from_secs(10);
 
 /// The catalog's rows below its counters.
 pub type Definitions = BTreeMap<Key, Row>;
@@ -53,8 +56,8 @@ pub struct Spare {
     control: Arc<dyn Control>,
     net: Net,
     disk: Arc<dyn Disk>,
-    /// With the version that this run has last written.
-    file: Mutex<(Chronicle, u64)>,
+    /// Each is dropped once its change has been saved, or cannot be for now.
+    announced: mpsc::UnboundedSender<oneshot::Sender<()>>,
 }
 
 impl Spare {
@@ -64,7 +67,8 @@ impl Spare {
         net: Net,
         disk: Arc<dyn Disk>,
     ) -> Arc<Spare> {
-        let spare = Arc::new(Spare { gateway, control, net, disk, file: Mutex::new((FILE, 0)) });
+        let (announced, announcements) = mpsc::unbounded_channel();
+        let spare = Arc::new(Spare { gateway, control, net, disk, announced });
         let this = spare.clone();
         spare.net.serve(move |_, WhichSpare, responder| {
             let this = this.clone();
@@ -77,14 +81,15 @@ impl Spare {
             let this = this.clone();
             tokio::spawn(async move { responder.reply(&this.own().await) });
         });
-        tokio::spawn(spare.clone().follow_the_group());
+        tokio::spawn(spare.clone().keep_current(announcements));
         spare
     }
 
     /// Call when the catalog has changed. The work goes on after this has stopped waiting for it.
-    pub async fn note_change(self: &Arc<Self>) {
-        if self.duty(&self.control.map()).is_some() {
-            let _ = timeout(PATIENCE, tokio::spawn(self.clone().catch_up())).await;
+    pub async fn note_change(&self) {
+        let (waiter, done) = oneshot::channel();
+        if self.is_keeper() && self.announced.send(waiter).is_ok() {
+            let _ = timeout(PATIENCE, done).await;
         }
     }
 
@@ -102,32 +107,32 @@ impl Spare {
         self.net.call(node, Lane::Commit, &SendSpare).await.map_err(|_| silent(node))?.map(Some)
     }
 
-    /// The epoch of the catalog's first tablet, if this node is in its group.
-    fn duty(&self, map: &ClusterMap) -> Option<(TabletId, Epoch)> {
-        let first = map.tablet_at(TableId::CATALOG, &Key::default())?;
-        first.group.contains(&self.gateway.host.node).then_some((first.id, first.epoch))
+    /// Whether this node is in the group of the catalog's first tablet.
+    fn is_keeper(&self) -> bool {
+        let map = self.control.map();
+        let first = map.tablet_at(TableId::CATALOG, &Key::default());
+        first.is_some_and(|first| first.group.contains(&self.gateway.host.node))
     }
 
-    /// A node that has restarted, or has come into the group, has missed changes.
-    async fn follow_the_group(self: Arc<Self>) {
-        let (mut maps, mut done) = (self.control.watch(), None);
-        while maps.wait_for(|map| self.duty(map) != done).await.is_ok() {
-            done = self.duty(&self.control.map());
-            self.clone().catch_up().await;
+    async fn keep_current(self: Arc<Self>, mut announced: mpsc::UnboundedReceiver<oneshot::Sender<()>>) {
+        let (mut file, mut written, mut waiters) = (FILE, 0, Vec::new());
+        loop {
+            let _ = timeout(RECHECK, announced.recv_many(&mut waiters, usize::MAX)).await;
+            let updated = if self.is_keeper() { self.update(&mut file, &mut written).await } else { Ok(()) };
+            waiters.clear();
+            if let Err(error) = updated {
+                tracing::debug!(%error, "the spare copy of the catalog could not be brought up to date");
+                if error.state == SqlState::IO_ERROR {
+                    let dismiss = async { while announced.recv().await.is_some() {} };
+                    let _ = timeout(AFTER_FAILED_WRITE, dismiss).await;
+                }
+            }
         }
     }
 
-    async fn catch_up(self: Arc<Self>) {
-        while self.duty(&self.control.map()).is_some()
-            && let Err(error) = self.update().await
-        {
-            tracing::debug!(%error, "the spare copy of the catalog could not be brought up to date");
-            sleep(TRY_AGAIN).await;
-        }
-    }
-
-    async fn update(&self) -> Result<()> {
-        let ((file, written), mut txn) = (&mut *self.file.lock().await, self.gateway.session(ADMIN));
+    /// `written` is the version that this run has last written.
+    async fn update(&self, file: &mut Chronicle, written: &mut u64) -> Result<()> {
+        let mut txn = self.gateway.session(ADMIN);
         if store::read_version(&mut txn).await? == *written {
             return Ok(());
         }
