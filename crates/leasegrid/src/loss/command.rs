@@ -56,7 +56,7 @@ pub fn accept_loss(AcceptLossArgs { at, confirm }: &AcceptLossArgs) -> Result<Ex
     }
     // A node of an earlier release answers with nothing.
     let tasks: Vec<String> = serde_json::from_str(&act("forfeit", &found)?).unwrap_or_default();
-    say(format!("Given up:\n  - {}", found.lines.join("\n  - ")))?;
+    say(format!("Given up:{}", found.listing()))?;
     tasks.iter().try_for_each(|task| say(format!("Note: {task}.")))?;
     crate::block_on(async {
         let mut client = Client::connect_to_cluster(&contact.sql_url()?).await?;
@@ -89,6 +89,14 @@ impl Assessment {
         self.lost_voters.is_empty() && self.lines.is_empty()
     }
 
+    fn listing(&self) -> String {
+        let items = |lines: &[String]| format!("\n  - {}", lines.join("\n  - "));
+        match self.undecided.is_empty() {
+            true => items(&self.lines),
+            false => format!("{}\nThose commits wrote:{}", items(&self.lines), items(&self.undecided)),
+        }
+    }
+
     /// Succeeds only if nothing is left to do.
     fn show(&self) -> Result<ExitCode> {
         if self.is_empty() {
@@ -96,7 +104,7 @@ impl Assessment {
             return Ok(ExitCode::SUCCESS);
         }
         if self.lost_voters.is_empty() {
-            say(format!("These cannot be read:\n  - {}", self.lines.join("\n  - ")))?;
+            say(format!("These cannot be read:{}", self.listing()))?;
         } else {
             let others = match self.is_map_doubtful {
                 false => "The latest copy that other nodes have can take their place, which loses no write.",

@@ -37,11 +37,14 @@ pub struct Assessment {
     pub awaited: Vec<NodeId>,
     /// One for each range of keys, in words.
     pub lines: Vec<String>,
+    /// The keys of the commits that `lines` names by their tables. Each write that a client tries meanwhile adds one.
+    #[serde(default)]
+    pub undecided: Vec<String>,
     /// Tables and indexes that have a loss, or have had one and are not yet in use again.
     pub relations: BTreeSet<String>,
     /// It has lost rows, and no node that is up has a spare copy.
     pub is_catalog_lost: bool,
-    /// Stands for all of this.
+    /// Stands for all of this but `undecided`.
     pub code: String,
     /// Like `relations`, but no table names it, so no `REINDEX` can end its loss.
     #[serde(skip)]
@@ -77,6 +80,7 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         let undecided = timeout(OWNER_PATIENCE, site.node.tablets.rolled_back_with(&found.losses)).await;
         let undecided = undecided.map_err(|_| refused("some tablets do not answer; see `status`"))?;
         found.lines.extend(names.describe_undecided(&undecided));
+        found.undecided = names.describe_keys(&undecided);
         // Such a transaction may be applied to an index and not to its table.
         found.relations.extend(undecided.iter().filter_map(|(table, _)| Some(names.of(*table)?.into())));
         if found.needs_spare {

@@ -1,6 +1,6 @@
 //! Lost ranges in the words that a user knows: tables, indexes and keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -60,15 +60,21 @@ impl Names {
     }
 
     pub fn describe_undecided(&self, writes: &[(TableId, KeyRange)]) -> Vec<String> {
+        let line = |table| match self.title(table) {
+            ("index", name) => format!("{name}: {ENTRIES}"),
+            (_, name) => format!("{name}: commits that were under way in a lost tablet too"),
+        };
+        BTreeSet::from_iter(writes.iter().map(|(table, _)| *table)).into_iter().map(line).collect()
+    }
+
+    pub fn describe_keys(&self, writes: &[(TableId, KeyRange)]) -> Vec<String> {
         let mut by_table = BTreeMap::<TableId, Vec<KeyRange>>::new();
         writes.iter().for_each(|(table, range)| by_table.entry(*table).or_default().push(range.clone()));
         let mut lines = Vec::new();
         for (table, ranges) in by_table {
-            match self.title(table) {
-                ("index", name) => lines.push(format!("{name}: {ENTRIES}")),
-                (_, name) => lines.extend(KeyRange::union(ranges).iter().map(|range| {
-                    format!("{name}: a commit that was under way in a lost tablet too, at {}", keys(range))
-                })),
+            let (kind, name) = self.title(table);
+            if kind != "index" {
+                lines.extend(KeyRange::union(ranges).iter().map(|range| format!("{name}: {}", keys(range))));
             }
         }
         lines
