@@ -62,18 +62,27 @@ impl Tablets {
     pub async fn rolled_back_with(&self, losses: &[Loss]) -> Participants {
         let lost = Vec::from_iter(losses.iter().filter(|loss| loss.kind == LossKind::Log));
         let mut answers = BTreeMap::from_iter(lost.iter().map(|loss| (loss.tablet, Vec::new())));
-        while !lost.is_empty() {
-            let map = self.node.control.map();
-            let unheard = map.tablets().filter(|tablet| !answers.contains_key(&tablet.id));
-            let owners = BTreeSet::from_iter(unheard.map(|tablet| tablet.owner.node));
-            if owners.is_empty() {
-                break;
-            }
+        let mut unheard =
+            Vec::from_iter(self.node.control.map().tablets().filter(|_| !lost.is_empty()).cloned());
+        loop {
+            unheard.retain(|tablet| !answers.contains_key(&tablet.id));
+            let owners = BTreeSet::from_iter(unheard.iter().map(|tablet| tablet.owner.node));
             let ask = |owner| timeout(PATIENCE, self.node.net.call(owner, Lane::Commit, &AllPrepares));
             answers.extend(
                 join_all(owners.into_iter().map(ask)).await.into_iter().flatten().flatten().flatten(),
             );
+            unheard.retain(|tablet| !answers.contains_key(&tablet.id));
+            if unheard.is_empty() {
+                break;
+            }
             sleep(ASK_AGAIN).await;
+            // They may have moved, split or merged. Any other new tablet has no prepare from before the loss.
+            let map = self.node.control.map();
+            let heirs = unheard.iter().flat_map(|old| {
+                let tablets = map.tables.get(&old.table).into_iter().flat_map(|tablets| tablets.values());
+                tablets.filter(|new| new.range.overlaps(&old.range)).map(|new| (new.id, new.clone()))
+            });
+            unheard = BTreeMap::from_iter(heirs).into_values().collect();
         }
         let is_lost =
             |peer| lost.iter().any(|loss| loss.ranges.iter().any(|range| lies_in(peer, loss.table, range)));
