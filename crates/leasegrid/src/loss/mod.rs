@@ -65,10 +65,15 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
     if found.lost_voters.is_empty() {
         found.losses = plane.losses().await?;
         let has_lost_rows = |loss: &&Loss| loss.kind == LossKind::Forfeited || !loss.ranges.is_empty();
+        let undecided = timeout(OWNER_PATIENCE, site.node.tablets.rolled_back_with(&found.losses)).await;
+        let undecided = undecided.map_err(|_| refused("some tablets do not answer; see `status`"))?;
         let names = if found.losses.iter().filter(has_lost_rows).any(|loss| loss.table == TableId::CATALOG) {
             let spare = site.inventory.spare_storage().await.map_err(refused)?;
             (found.needs_spare, found.is_catalog_lost) = (spare.is_some(), spare.is_none());
             Names::from_storage(spare.unwrap_or_default())
+        } else if undecided.iter().any(|(table, _)| *table == TableId::CATALOG) {
+            // Reads of the catalog wait for that commit, which only `forfeit` can end.
+            Names::from_storage(site.inventory.spare_storage().await.map_err(refused)?.unwrap_or_default())
         } else {
             Names::read(site).await.map_err(refused)?
         };
@@ -77,8 +82,6 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
             .into_iter()
             .collect();
         found.lines = names.describe(&found.losses);
-        let undecided = timeout(OWNER_PATIENCE, site.node.tablets.rolled_back_with(&found.losses)).await;
-        let undecided = undecided.map_err(|_| refused("some tablets do not answer; see `status`"))?;
         found.lines.extend(names.describe_undecided(&undecided));
         found.undecided = names.describe_keys(&undecided);
         // Such a transaction may be applied to an index and not to its table.
