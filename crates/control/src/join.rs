@@ -37,6 +37,7 @@ impl Plane {
             biased;
             entered = steps => entered,
             exit = self.outnumbered() => Err(exit),
+            exit = self.led_by_twin() => Err(exit),
             never = self.voter.recover() => match never {},
         }
     }
@@ -88,6 +89,20 @@ impl Plane {
                 return Exit::Foreign(format!("it is of cluster {own}, and nodes {nodes} are of {theirs}"));
             }
         }
+    }
+
+    /// Returns if another process goes on leading under this node's id.
+    async fn led_by_twin(&self) -> Exit {
+        let (id, mut seen_for) = (self.host.node, Duration::ZERO);
+        while seen_for < OUTWAIT_OLD_SELF {
+            sleep(ASK_AGAIN).await;
+            if self.voter.is_led_by_twin().await {
+                seen_for += ASK_AGAIN;
+            }
+        }
+        Exit::Failed(format!(
+            "node {id} is already up, and leads the cluster; give this one an id of its own"
+        ))
     }
 
     async fn announce(&self) -> Result<(), Exit> {

@@ -11,6 +11,7 @@ mod journal;
 mod network;
 mod recovery;
 mod storage;
+mod twin;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -78,6 +79,8 @@ pub struct Voter {
     starting: OnceCell<Raft>,
     started: watch::Sender<Option<Raft>>,
     news: Mutex<election::News>,
+    /// Who last sent entries or a beat as the leader, and when.
+    last_beat: Mutex<Option<(NodeId, Instant)>>,
     recovery: Mutex<recovery::Progress>,
 }
 
@@ -109,6 +112,7 @@ impl Voter {
             starting: OnceCell::new(),
             started: watch::Sender::default(),
             news: Mutex::new(election::News::Heard(Instant::now())),
+            last_beat: Mutex::default(),
             recovery: Mutex::default(),
         });
         let remembered = voter.journal.read(|saved| saved.contacts.clone());

@@ -69,6 +69,7 @@ pub fn serve(voter: &Arc<Voter>) {
         // Noted on arrival, as the answer may wait for the disk.
         if Some(request.vote) >= voter.journal.read(|saved| saved.vote) {
             voter.hear_leader();
+            *voter.last_beat.lock() = Some((leader.node_id, tokio::time::Instant::now()));
         }
         let result = raft.append_entries(request).await.ok()?;
         let appended = match result {
@@ -98,6 +99,7 @@ pub fn serve(voter: &Arc<Voter>) {
         voter.may_campaign().then_some(())?;
         raft.handle_transfer_leader(request).await.ok()
     });
+    voter.serve_twins();
     let this = voter.clone();
     voter.net.serve::<PreVote>(move |_, request, responder| responder.reply(&this.would_vote(request)));
     let this = voter.clone();
