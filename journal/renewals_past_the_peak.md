@@ -40,10 +40,7 @@ renewals at the peak or at five times it. With no bound on bursts, a long load b
 
 ## What is left
 
-- **A move takes about fifteen round trips** even unpaced: the handover, two changes of the map, the seal and the new log. So no budget keeps 200 ms once a round
-  trip takes 15 ms (`renewals_wait_for_a_move`). Renewals must be answered during the move. The old owner could, if control confirms afterwards that the map
-  still names its log, and if the successor gives those leases a full term. But a move must not lengthen leases that nobody renewed, so the successor must
-  learn which were. That is argued, and not built.
+- **A move** no longer holds renewals ([renewals_wait_for_a_move](renewals_wait_for_a_move.md)). The runs above are from before that.
 - **Large batches** (`renewals_beside_large_batches`) and **thin links** (`renewals_on_thin_links`) have scripts. No fix was tried.
 - **The budget's exempt bytes feed their own queue** in the model: with small messages at 80% of 100 Mbit/s and a load beside them, renewals took 369 ms. Exempting only
   the rate that small messages have lost halved that, but failed `small_writes_that_delay_has_gathered_into_batches_keep_their_rate`.

@@ -81,6 +81,8 @@ pub struct Tablet {
     /// During the flush before a move or split: the [`Saving::appended`] from which writers wait.
     pub write_limit: Option<u64>,
     pub node_is_busy: bool,
+    /// The last owner has yet to say which leases it renewed after its handover. Until then no term runs.
+    pub awaits_renewals: bool,
     /// Someone waits for a chore that would otherwise keep until a later tick.
     pub urgent: bool,
     /// Stores may refuse a new lease with a token below this.
@@ -156,6 +158,7 @@ impl Tablet {
             cannot_flush: false,
             write_limit: None,
             node_is_busy: false,
+            awaits_renewals: false,
             urgent: false,
             budget: SLICE,
             expired: BTreeMap::new(),
@@ -354,6 +357,7 @@ impl Tablet {
 
     /// A rush of waiters is just what makes a tablet split and move, so that must not renew what they wait for.
     pub fn terms(&self, ledger: &Ledger) -> Terms {
+        invariant!(!self.awaits_renewals, "terms were passed on before they were known");
         let left = |&token| match self.locks.status(Holder::Lease(token))? {
             (_, Term::Until(end)) => Some((token, end.saturating_sub(self.uptime.now()))),
             _ => None,
@@ -447,7 +451,9 @@ impl Tablet {
     }
 
     fn is_able(&self) -> bool {
-        self.serving && matches!(self.saving.health(), Health::Sound | Health::Worn(_))
+        self.serving
+            && !self.awaits_renewals
+            && matches!(self.saving.health(), Health::Sound | Health::Worn(_))
     }
 
     fn next_round(&self) -> Instant {

@@ -4,6 +4,7 @@
 //! split needs no special case: the remaining keys simply take more steps.
 
 mod outage;
+mod parting;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -286,7 +287,7 @@ impl Gateway {
         let request =
             Request { layout: table.version, waited, ..Request::to(tablet, self.host.clock.now(), op) };
         let reply = match lane {
-            Lane::Lease => Either::Left(Box::pin(self.call_hedged(tablet, request))),
+            Lane::Lease => Either::Left(Box::pin(self.call_renewal(tablet, request))),
             _ => Either::Right(self.net.call(tablet.owner.node, lane, &request)),
         };
         self.answer(tablet, reply, retry)
@@ -304,11 +305,15 @@ impl Gateway {
             retry.progress();
         }
         let mut reply = pin!(reply);
+        let superseded = match retry.route.lane {
+            Lane::Lease => Either::Left(Box::pin(self.renewal_superseded(tablet))),
+            _ => Either::Right(self.atlas.superseded(tablet)),
+        };
         let response = tokio::select! {
             biased;
             response = &mut reply => response,
             // A paused owner never answers, and its connection stays up.
-            () = self.atlas.superseded(tablet) => {
+            () = superseded => {
                 retry.progress();
                 if !retry.route.saves || self.atlas.has_table(tablet.table) {
                     return Ok(None);

@@ -110,6 +110,13 @@ pub struct LogRef {
     pub members: Vec<Member>,
 }
 
+impl LogRef {
+    /// The owner in that epoch, which comes first in its group.
+    pub fn writer(&self) -> Option<Member> {
+        self.members.first().copied()
+    }
+}
+
 /// A tablet that a split or merge makes. Its owner has already saved its state in `log`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heir {

@@ -8,6 +8,7 @@ use lg_mux::{Lane, NetError, Responder};
 use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodePlan, NodeState};
 use lg_types::{NodeId, TableId};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::balance::{Action, Move};
@@ -26,6 +27,8 @@ pub const RETRY: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(500);
 /// Keeps one turn of the loop near a millisecond or two.
 const BATCH: usize = 512;
+/// Past this many at once, refreshes share the one confirmation of their batch.
+const MAX_REFRESHES: usize = 8;
 /// Every delta costs every node a message, so a large cluster gets fewer, larger ones.
 const PACE_PER_NODE: Duration = Duration::from_micros(25);
 /// After a cold start, joins are held until none has come for this long, or all are in. Admitting them
@@ -38,6 +41,8 @@ pub struct Term {
     court: Court,
     /// Those to answer once the batch has committed.
     waiting: Vec<(Responder<Outcome>, Answer)>,
+    /// Refreshes whose confirmation runs beside the loop.
+    refreshes: JoinSet<()>,
     cold_start: Option<ColdStart>,
     next_review: Instant,
 }
@@ -57,6 +62,7 @@ impl Term {
             leader,
             court: Court::default(),
             waiting: Vec::new(),
+            refreshes: JoinSet::new(),
             cold_start: cold.then(|| ColdStart { joins: BTreeMap::new(), last_arrival: Instant::now() }),
             next_review: Instant::now(),
         }
@@ -113,6 +119,20 @@ impl Term {
         true
     }
 
+    /// Renewals for a moving tablet wait for this, so it does not queue behind another confirmation.
+    fn refresh(&mut self, responder: Responder<Outcome>) {
+        while self.refreshes.try_join_next().is_some() {}
+        if self.refreshes.len() >= MAX_REFRESHES {
+            return self.waiting.push((responder, Answer::Done));
+        }
+        let leader = self.leader.clone();
+        self.refreshes.spawn(async move {
+            leader.confirm().await;
+            let version = leader.voter.machine.map().version;
+            responder.reply(&Outcome { reign: leader.reign(), version, answer: Answer::Done });
+        });
+    }
+
     fn handle(&mut self, event: Event) {
         match event {
             Event::Ask(ask, responder) => self.request(ask, responder),
@@ -165,7 +185,7 @@ impl Term {
                     answer: Answer::Done,
                 });
             }
-            Request::Refresh => Ok(()),
+            Request::Refresh => return self.refresh(responder),
             Request::Command(command) => {
                 self.planner.command(command);
                 Ok(())

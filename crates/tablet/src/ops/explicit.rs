@@ -35,7 +35,7 @@ impl Lease {
     }
 
     /// One that was stored with a bare name belongs to any role of that name.
-    fn belongs_to(&self, role: &str) -> bool {
+    pub fn belongs_to(&self, role: &str) -> bool {
         *self.role == *role || *self.role == *role_name(role)
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::recut::recut;
 use super::slot::Slot;
 use super::upkeep::{self, Change};
-use super::{Node, forfeit, gateways, resolve};
+use super::{Node, forfeit, gateways, parting, resolve};
 use crate::inheritance::Inheritance;
 use crate::record::{Replayed, replay};
 use crate::snapshots::Snapshots;
@@ -37,9 +37,13 @@ pub async fn take_over(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
 pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
     slot.open();
     let life = async {
+        let upkeep = async {
+            parting::hear_renewals(&node, &slot).await;
+            upkeep::flush_until_change(&node, &slot).await
+        };
         let change = tokio::select! {
             biased;
-            change = upkeep::flush_until_change(&node, &slot) => change,
+            change = upkeep => change,
             never = upkeep::compact(&node, &slot) => match never {},
             never = resolve::resolve_prepares(&node, &slot) => match never {},
             never = resolve::forget_outcomes(&node, &slot) => match never {},
@@ -48,9 +52,9 @@ pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
         };
         match &change {
             // Nothing is awaited here, so whatever happens, the merge goes on to release the others.
-            Change::Merge(all) => all.iter().for_each(Slot::pause),
+            Change::Merge(all) => all.iter().for_each(|slot| node.stop(slot)),
             _ => {
-                slot.pause();
+                node.stop(&slot);
                 slot.settled().await;
             }
         }
@@ -176,6 +180,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
             tokio::task::yield_now().await;
         }
     }
+    let has_terms = !replayed.terms.is_empty();
     let inheritance = Inheritance {
         range: info.range.clone(),
         ledger: replayed.ledger,
@@ -187,6 +192,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
         first_floor: None,
     };
     let Heir { id, log } = start_log(node, slot, info, inheritance).await;
+    slot.on(|tablet| tablet.awaits_renewals = has_terms).await;
     slot.settled().await;
     propose(node, Command::Open { table: info.table, tablet: id, log }).await;
     if !node.current(info).is_some_and(|info| info.is_open()) {

@@ -3,6 +3,7 @@
 mod forfeit;
 mod gateways;
 mod lifecycle;
+mod parting;
 mod recut;
 mod resolve;
 mod slot;
@@ -19,7 +20,7 @@ use lg_log::Logs;
 use lg_mux::{Net, Responder};
 use lg_rows::{InUse, Storage};
 use lg_types::cluster::{ClusterMap, Control, TabletInfo, Wish};
-use lg_types::{HashMap, Host, Patience, TabletId};
+use lg_types::{Epoch, HashMap, Host, Patience, TabletId};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
@@ -27,12 +28,14 @@ use tokio::time::Instant;
 use crate::Config;
 use crate::guests;
 use crate::job::{self, Serve};
-use crate::protocol::{self, Op, Refusal, Request, Response};
+use crate::protocol::{self, Op, Refusal, Renew, Request, Response};
 use crate::tablet::SLICE_BYTES;
 use crate::time::BUSY_TICK;
+use parting::Parting;
 use slot::Slot;
 
 type Answering<O> = Responder<Response<<O as Op>::Output>>;
+type Reply<O> = Result<<O as Op>::Output, Refusal>;
 
 /// Owns the tablets that the map gives this node, until it is dropped.
 pub struct Tablets {
@@ -48,6 +51,7 @@ struct Node {
     storage: Arc<Storage>,
     config: Config,
     slots: Mutex<HashMap<TabletId, Arc<Slot>>>,
+    partings: Mutex<HashMap<(TabletId, Epoch), Arc<Parting>>>,
     /// Over all its tablets.
     requests_per_second: AtomicU32,
     /// How long paused tablets wait for their successors' first records before they give up.
@@ -63,9 +67,19 @@ impl Tablets {
         storage: Arc<Storage>,
         config: Config,
     ) -> Tablets {
-        let (slots, requests_per_second, recuts) = Default::default();
-        let node =
-            Arc::new(Node { host, net, control, logs, storage, config, slots, requests_per_second, recuts });
+        let (slots, partings, requests_per_second, recuts) = Default::default();
+        let node = Arc::new(Node {
+            host,
+            net,
+            control,
+            logs,
+            storage,
+            config,
+            slots,
+            partings,
+            requests_per_second,
+            recuts,
+        });
         node.serve_all();
         Tablets { follower: tokio::spawn(node.clone().follow()), node }
     }
@@ -74,6 +88,7 @@ impl Tablets {
 impl Drop for Tablets {
     fn drop(&mut self) {
         self.follower.abort();
+        self.node.partings.lock().clear();
         std::mem::take(&mut *self.node.slots.lock()).values().for_each(|slot| drop(slot.close()));
     }
 }
@@ -83,11 +98,21 @@ impl Node {
         macro_rules! serve {
             ($($op:ident)*) => { $(self.serve::<protocol::$op>();)* };
         }
-        serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Renew Release Use);
+        serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Release Use);
         serve!(FindLeases Revoke Now Pin Keep PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
         serve!(Count AcquireRow FindNamed LockNamed AreLive);
         serve!(WaitsAmong Untangle Reserve Glance LockFirst);
         serve!(FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);
+        let node = Arc::downgrade(self);
+        self.net.serve_encoded::<Request<Renew>>(move |_, arrived| {
+            if let Some(node) = node.upgrade() {
+                node.accept_renewal(arrived.decode());
+            }
+        });
+        let node = Arc::downgrade(self);
+        self.net.serve(move |_, parting::RenewedSinceStop(id, epoch), responder| {
+            responder.reply(&node.upgrade().and_then(|node| node.renewed_since_stop(id, epoch)));
+        });
         let node = Arc::downgrade(self);
         self.control.on_wish(Box::new(move |wish| {
             let ids = match &wish {
@@ -129,13 +154,35 @@ impl Node {
     }
 
     fn accept<O: Op + Serve<Answer = <O as Op>::Output>>(&self, call: Option<(Request<O>, Answering<O>)>) {
-        let Some((mut request, responder)) = call else { return };
+        if let Some((request, reply)) = self.admit(call) {
+            self.submit(request, reply);
+        }
+    }
+
+    fn accept_renewal(&self, call: Option<(Request<Renew>, Answering<Renew>)>) {
+        let Some((request, reply)) = self.admit(call) else { return };
+        if let Some(parting) = self.parting(request.tablet, request.epoch)
+            && let Some(live) = parting.renew(&request.op)
+        {
+            return parting
+                .confirm(|has_authority| reply(has_authority.then_some(live).ok_or(Refusal::Moved)));
+        }
+        self.submit(request, reply);
+    }
+
+    /// A request with the way to answer it, unless it is passed on or refused at once.
+    fn admit<O: Op + Serve>(
+        &self,
+        call: Option<(Request<O>, Answering<O>)>,
+    ) -> Option<(Request<O>, impl FnOnce(Reply<O>) + Send + use<O>)> {
+        let (mut request, responder) = call?;
         if let Some((owner, lane)) = request.forward.take() {
-            return self.net.call_then(owner, lane, &request, |response| {
+            self.net.call_then(owner, lane, &request, |response| {
                 if let Ok(response) = response {
                     responder.reply(&response);
                 }
             });
+            return None;
         }
         let host = self.host.clone();
         let heard = host.clock.hear(request.clock);
@@ -143,8 +190,17 @@ impl Node {
         let reply =
             move |result| guests::reply(responder, Response { clock: host.clock.now(), result }, is_saved);
         if let Err(error) = heard {
-            return reply(Err(Refusal::Failed(error)));
+            reply(Err(Refusal::Failed(error)));
+            return None;
         }
+        Some((request, reply))
+    }
+
+    fn submit<O: Serve>(
+        &self,
+        request: Request<O>,
+        reply: impl FnOnce(Result<O::Answer, Refusal>) + Send + 'static,
+    ) {
         let mut job = job::new(request.op, request.layout, reply);
         job.progress().first_sent = request.waited.and_then(|waited| Instant::now().checked_sub(waited));
         if let Some(slot) = self.slot(request.tablet).filter(|slot| slot.info.epoch == request.epoch) {

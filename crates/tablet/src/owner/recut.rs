@@ -56,6 +56,11 @@ pub async fn recut(node: &Node, old: &[Arc<Slot>], cuts: Vec<Key>) -> Vec<Arc<Sl
             let (verb, took) =
                 (if old.len() == 1 { "split tablet" } else { "merged tablets" }, started.elapsed());
             tracing::info!("{verb} {} into {} in {took:.1?}", names(old), names(&slots));
+            let renewed = old.iter().map(|slot| node.renewed_since_stop(slot.info.id, slot.info.epoch));
+            let renewed = renewed.collect::<Option<Vec<_>>>().map(|each| each.concat());
+            for slot in &slots {
+                slot.with(|tablet| tablet.inherit_renewals(renewed.as_deref()));
+            }
             reopen(node, &old[1..]).await;
             return slots;
         }
@@ -94,7 +99,8 @@ pub fn can_merge(node: &Node, slots: &[Arc<Slot>]) -> bool {
         // A commit checks that its transaction has been known here since before each grant. After a merge,
         // one that lost its leases in one tablet would pass by those that it kept in another.
         let is_free = tablet.ledger.prepared.is_empty() && tablet.txn_leases().is_empty();
-        let is_ready = tablet.rows.prepare_to_join() && is_free && tablet.may_merge();
+        let is_ready =
+            tablet.rows.prepare_to_join() && is_free && tablet.may_merge() && !tablet.awaits_renewals;
         let (oldest, pinned) = tablet.snapshots.bounds(&tablet.rows).filter(|_| is_ready)?;
         Some((tablet.ledger.layout.as_ref().map(|layout| layout.version), oldest, pinned))
     };

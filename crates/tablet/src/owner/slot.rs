@@ -62,8 +62,12 @@ impl Slot {
         Slot { info, state, sooner: Notify::new(), chores: Notify::new(), waits: Notify::new() }
     }
 
-    pub fn submit(self: &Arc<Self>, job: Box<dyn Job>) {
+    pub fn submit(self: &Arc<Self>, mut job: Box<dyn Job>) {
         let mut state = self.state.lock();
+        // Asked for now, so that the round trip overlaps the wait for the tablet to open.
+        if let Some(tablet) = state.tablet.as_ref().filter(|_| state.held.is_some() && job.op().renews) {
+            job.progress().ticket = Some(tablet.saving.confirm());
+        }
         match &mut state.held {
             Some(held) if held.len() < MAX_HELD => held.push(job),
             Some(_) => {}

@@ -11,6 +11,7 @@ mod losses;
 mod named;
 mod nonsense;
 mod outages;
+mod parting;
 mod prepares;
 mod ranges;
 mod spreading;

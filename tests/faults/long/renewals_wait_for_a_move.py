@@ -1,5 +1,5 @@
-"""A renewal waits while its tablet moves, which takes about fifteen round trips. Where those take 30 ms, draining a
-healthy owner therefore holds renewals for over 200 ms. Needs root, for `leasegrid lab`."""
+"""Renewals are answered while their tablet moves, which takes about fifteen round trips. Where those take 30 ms,
+draining a healthy owner must keep their p99 under 200 ms. Needs root, for `leasegrid lab`."""
 
 import asyncio
 import sys
