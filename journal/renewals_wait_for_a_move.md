@@ -20,5 +20,5 @@
 ## What is left
 
 A renewal during a move takes three to five round trips, against two, and about five if it meets the successor's opening. So the margin at 30 ms is thin:
-the script's p99 was 178, 186 and 189 ms on a loaded machine, where its control had 80. With only the last owner's answers it was 202 to 290, under more load.
+in six runs on a loaded machine the script's p99 was 177 to 189 ms five times, and **212 ms once, which fails**. Its control had 80. With only the last owner's answers it was 202 to 290, under more load.
 Longer links still miss 200 ms. The runs of `renewals_past_the_peak` were not repeated.
