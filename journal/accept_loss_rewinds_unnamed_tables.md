@@ -9,5 +9,5 @@
   hold unopened logs of the next ones. Every node saves the cluster's time too, which was lost with the voters.
 - **Cost.** Each takeover, move, split and merge waits for one more round of syncs. Every node syncs one more file up to five times a second while
   the map changes, and its time every 10 s. A cold start asks every node, and waits 1.5 s longer if more than two are silent.
-- **What remains.** Six old or empty disks can hide a log. So can fewer, if others were full when it opened. With all five voters' logs gone, control does not start.
+- **What remains.** Six old or empty disks can hide a log. So can fewer, if others were full when it opened.
 - **Tests.** `tests/faults/long/accept_loss_rewinds_unnamed_tables.py`, and `crates/control/tests/plane/history.rs`.

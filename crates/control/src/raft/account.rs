@@ -1,6 +1,7 @@
 //! What one node's disk holds, as it tells those that poll it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lg_types::{BootId, ClusterId, NodeId, TableId, TabletId};
 use openraft::EntryPayload;
@@ -47,7 +48,9 @@ pub struct Shards {
 impl Voter {
     pub fn marks(&self) -> Option<Marks> {
         let (cluster, applied, shards) = (self.feed.identity.get(), self.machine.map(), self.shards.get());
-        let mut marks = Marks::of(&applied);
+        // With no voter's log left, only a copy of the map may tie this disk to the others.
+        let known = if applied.version > 0 { Arc::new(applied.clone()) } else { self.copy.latest() };
+        let mut marks = Marks::of(&known);
         marks.add(cluster, None, None);
         if let Some(shards) = shards {
             marks.add(None, shards.boots.clone(), shards.tables.clone());

@@ -23,6 +23,8 @@ pub type Accounts = BTreeMap<NodeId, Account>;
 pub enum Decision {
     JoinLeader,
     Found,
+    /// An operator has said to go on, though none of these voters has a log.
+    Refound(Addresses),
     Resume(Floor),
     Wait(String),
     /// These voters have lost their logs, or the end of them, and they are too many.
@@ -60,6 +62,11 @@ pub fn decide(seeds: &Addresses, accounts: &Accounts, verdicts: &Verdicts) -> De
         Decision::JoinLeader
     } else if let Some(longest) = longest {
         resume(seeds, longest, accounts, verdicts, has_run)
+    } else if let Some(voters) = last_voters(accounts) {
+        match verdicts.accepts_loss {
+            true => Decision::Refound(voters.clone()),
+            false => Decision::AwaitOperator(voters.keys().copied().collect()),
+        }
     } else if accounts.values().any(|account| account.marks.is_some()) {
         let used = accounts.iter().filter(|(_, account)| account.marks.is_some()).map(|(node, _)| node);
         Decision::Wait(format!(
@@ -75,6 +82,14 @@ pub fn decide(seeds: &Addresses, accounts: &Accounts, verdicts: &Verdicts) -> De
         let silent = list(seeds.keys().filter(|seed| !accounts.contains_key(seed)));
         Decision::Wait(format!("founding the cluster needs every listed peer; waiting for: {silent}"))
     }
+}
+
+/// The voters of the latest map that any node has seen, if they have all answered.
+fn last_voters(accounts: &Accounts) -> Option<&Addresses> {
+    let witnesses =
+        accounts.values().filter(|account| account.seen.version > 0 && !account.contacts.is_empty());
+    let voters = &witnesses.max_by_key(|account| account.seen.version)?.contacts;
+    voters.keys().all(|voter| accounts.contains_key(voter)).then_some(voters)
 }
 
 fn resume(

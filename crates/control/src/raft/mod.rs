@@ -10,6 +10,7 @@ mod election;
 mod journal;
 mod network;
 mod recovery;
+mod refound;
 mod storage;
 mod twin;
 

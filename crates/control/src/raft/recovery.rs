@@ -205,17 +205,29 @@ impl Voter {
                         let _ = raft.initialize(members(&self.seeds)).await;
                     }
                 }
+                Decision::Refound(voters) if voters.keys().next() == Some(&me) => {
+                    self.adopt_cluster_of(&accounts).await;
+                    self.refound(&voters).await;
+                }
                 Decision::Resume(floor) => {
-                    if let Some(cluster) = accounts.values().find_map(|account| account.cluster) {
-                        self.adopt(cluster).await;
-                    }
+                    self.adopt_cluster_of(&accounts).await;
                     self.trust(floor);
                     if has_log {
                         self.raft().await;
                     }
                 }
-                Decision::Found | Decision::JoinLeader | Decision::Wait(_) | Decision::AwaitOperator(_) => {}
+                Decision::Found
+                | Decision::Refound(_)
+                | Decision::JoinLeader
+                | Decision::Wait(_)
+                | Decision::AwaitOperator(_) => {}
             }
+        }
+    }
+
+    async fn adopt_cluster_of(&self, accounts: &Accounts) {
+        if let Some(cluster) = accounts.values().find_map(|account| account.cluster) {
+            self.adopt(cluster).await;
         }
     }
 

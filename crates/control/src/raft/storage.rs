@@ -19,7 +19,7 @@ use super::{LogId, Types, Vote};
 use crate::delta::encode;
 use crate::feed::Feed;
 
-type Snapshot = SnapshotOf<Types, Bytes>;
+pub type Snapshot = SnapshotOf<Types, Bytes>;
 
 impl RaftLogReader<Types> for Journal {
     async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(

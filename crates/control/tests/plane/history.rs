@@ -71,6 +71,45 @@ async fn voters_with_old_disks_wait_for_an_operator_and_then_go_on_from_the_late
     cluster.settle().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn control_goes_on_from_a_copy_once_every_voter_has_lost_its_log() {
+    for is_cold in [false, true] {
+        let mut cluster = Cluster::start(12).await;
+        // Terms rise, and node 6 has the only copy among the seeds.
+        for _ in 0..3 {
+            cluster.restart_all(|_| ()).await;
+            cluster.settle().await;
+        }
+        for table in [TABLE.0, TABLE.0 + 1] {
+            cluster.create_tables(table..=table).await;
+            sleep(ms(1000)).await;
+            assert_eq!(cluster.map().voters, ids(&[1, 2, 3, 4, 5]));
+            let (early, stopped) = (cluster.disks[&2].image(), 1..=if is_cold { 12 } else { 5 });
+            stopped.clone().for_each(|node| cluster.kill(node));
+            (1..=5).for_each(|node| cluster.wipe(node));
+            for node in stopped {
+                cluster.boot(node).await;
+            }
+            sleep(ms(20_000)).await;
+            assert_eq!(cluster.plane(1).map().version, 0);
+            assert_eq!(cluster.plane(12).lost_voters().await, ids(&[1, 2, 3, 4, 5]));
+            cluster.plane(12).resume_without_lost_voters().await;
+            cluster.entered(1).await;
+            cluster.settle().await;
+            assert!(cluster.plane(1).map().tables.contains_key(&TableId(table)));
+
+            // A log of before the loss turns up after all.
+            cluster.kill(2);
+            cluster.disks[&2].restore(early);
+            cluster.boot(2).await;
+            sleep(ms(3000)).await;
+            cluster.restart_all(|_| ()).await;
+            cluster.settle().await;
+            assert!(cluster.plane(2).map().tables.contains_key(&TableId(table)));
+        }
+    }
+}
+
 /// The power fails the moment that a tablet has opened its log. Returns that log, once `old` have their earlier disks back.
 async fn open_and_roll_back(cluster: &mut Cluster, old: impl Iterator<Item = u16>) -> LogRef {
     sleep(ms(1000)).await;
