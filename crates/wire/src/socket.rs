@@ -24,6 +24,8 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 /// The end of a stream cannot be seen behind unread bytes, but a client that has gone resets it when it is sent something.
 /// This is a ParameterStatus, which may come at any time, and it tells nothing new.
 const PROBE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
+/// Some drivers take only a notice during `COPY FROM`.
+const COPY_PROBE: &[u8] = b"N\0\0\0\x2bSDEBUG\0VDEBUG\0C00000\0MCOPY is waiting\0\0";
 
 /// How long a client that is not being read goes between probes.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -39,6 +41,7 @@ pub struct Socket {
     stream: TcpStream,
     tls: Option<Box<Encryption>>,
     pub reader: Reader,
+    pub is_copying_in: bool,
     /// Runs while the client is not being read.
     next_probe: Option<Pin<Box<Sleep>>>,
     unsent_probe: &'static [u8],
@@ -52,6 +55,7 @@ impl Socket {
             stream,
             tls,
             reader: Reader::default(),
+            is_copying_in: false,
             next_probe: None,
             unsent_probe: &[],
             is_sending: false,
@@ -88,7 +92,7 @@ impl Socket {
             );
             self.next_probe = None;
             if !self.is_sending {
-                self.unsent_probe = PROBE;
+                self.unsent_probe = if self.is_copying_in { COPY_PROBE } else { PROBE };
             }
         }
     }

@@ -48,11 +48,12 @@ impl Connection {
         if self.session.is_restoring()? {
             reader.accept_any_stored_row();
         }
-        self.receive_rows(&mut reader, insert, &columns, &arguments).await.map_err(|error| {
-            match self.session.progress.failed_row {
-                Some(row) => reader.locate_row(error, row),
-                None => error,
-            }
+        self.socket.is_copying_in = true;
+        let received = self.receive_rows(&mut reader, insert, &columns, &arguments).await;
+        self.socket.is_copying_in = false;
+        received.map_err(|error| match self.session.progress.failed_row {
+            Some(row) => reader.locate_row(error, row),
+            None => error,
         })
     }
 
