@@ -98,16 +98,19 @@ pub fn command(node: &mut Node) -> Read<Command> {
         },
         "ClosePortalStmt" => Command::Close(node.optional_text("portalname")),
         "CopyStmt" => copy(node)?,
-        "LockStmt" => Command::Lock {
-            tables: node.all("relations", relation)?,
-            mode: match node.number("mode") {
-                5 => Mode::Shared,
-                7 | 8 => Mode::Exclusive,
-                _ => return node.unknown(),
-            },
-            bars_readers: node.number("mode") == 8,
-            nowait: node.flag("nowait"),
-        },
+        "LockStmt" => {
+            let level = node.number("mode");
+            Command::Lock {
+                tables: node.all("relations", relation)?,
+                mode: match level {
+                    5 => Mode::Shared,
+                    7 | 8 => Mode::Exclusive,
+                    _ => return node.unknown(),
+                },
+                bars_readers: level == 8,
+                nowait: node.flag("nowait"),
+            }
+        }
         "DiscardStmt" if node.is("target", "DISCARD_ALL") => Command::DiscardAll,
         "DiscardStmt" if node.is("target", "DISCARD_PLANS") || node.is("target", "DISCARD_TEMP") => {
             hint("DISCARD")
