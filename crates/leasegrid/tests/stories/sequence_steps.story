@@ -118,3 +118,10 @@ a> INSERT INTO late (v) SELECT lastval() FROM generate_series(1, 3) RETURNING id
 5|4
 6|5
 7|6
+
+# After an insert whose RETURNING has a subquery, the draws of the rows that it skipped are current.
+a> CREATE TABLE skips (id serial, v int UNIQUE)
+a> INSERT INTO skips (v) VALUES (-1), (-1), (-1) ON CONFLICT DO NOTHING RETURNING coalesce((SELECT id FROM twins WHERE id = v), currval('skips_id_seq'))
+1
+a> SELECT currval('skips_id_seq'), lastval()
+3|3

@@ -25,6 +25,8 @@ pub struct Sequences {
     spare: VecDeque<Reserved>,
     /// What [`Sequences::recall_draws`] was last given.
     recalled: Vec<Value>,
+    /// What the rest of the statement then reads in place of `taken`.
+    seen: Option<Taken>,
     /// None of the present request's reservations is older.
     pub drawn_since: Option<Timestamp>,
 }
@@ -56,6 +58,11 @@ impl Taken {
         self.current.retain(|(other, _)| *other != sequence);
         self.current.push((sequence, value));
     }
+
+    fn draw(&mut self, sequence: Oid, value: i64) {
+        self.set(sequence, value);
+        self.last = Some(sequence);
+    }
 }
 
 impl Sequences {
@@ -65,6 +72,7 @@ impl Sequences {
 
     /// What was taken ahead for one statement's rows must not come out later, out of order.
     pub fn forget_surplus(&mut self) {
+        self.seen = None;
         self.reserved.retain(|reserved| reserved.sequence.cache > 1);
         self.reserved.iter_mut().for_each(|reserved| reserved.is_confirmed = false);
     }
@@ -100,8 +108,7 @@ impl Sequences {
             if let (Some(oid), Some(value)) = (oid.as_int(), value.as_int())
                 && (*place == Value::Int(1) || !before.as_chunks().0.contains(pair))
             {
-                self.taken.set(oid as Oid, value);
-                self.taken.last = Some(oid as Oid);
+                self.seen.get_or_insert_with(|| self.taken.clone()).draw(oid as Oid, value);
             }
         }
         Value::Null
@@ -112,7 +119,7 @@ impl Sequences {
     }
 
     pub fn return_to(&mut self, mark: &SequenceMark) {
-        self.taken = mark.taken.clone();
+        (self.taken, self.seen) = (mark.taken.clone(), None);
         for again in self.drawn.split_off(mark.drawn).into_iter().rev() {
             self.forget(&again.sequence);
             self.spare.push_front(again);
@@ -134,9 +141,17 @@ impl Sequences {
         let Reserved { sequence, next, left, .. } = self.reserved.last_mut()?;
         let value = Some(*next).filter(|next| *left > 0 && (sequence.min..=sequence.max).contains(next))?;
         (*next, *left) = (value.saturating_add(sequence.increment), *left - 1);
-        self.taken.set(sequence.oid, value);
-        self.taken.last = Some(sequence.oid);
+        let oid = sequence.oid;
+        self.all_taken().for_each(|taken| taken.draw(oid, value));
         Some(value)
+    }
+
+    fn all_taken(&mut self) -> impl Iterator<Item = &mut Taken> {
+        self.seen.iter_mut().chain([&mut self.taken])
+    }
+
+    fn as_seen(&self) -> &Taken {
+        self.seen.as_ref().unwrap_or(&self.taken)
     }
 }
 
@@ -230,9 +245,9 @@ impl Session {
     pub(super) async fn current_value(&mut self, name: Option<&str>) -> Result<i64> {
         let oid = match name {
             Some(name) => Some(self.sequence(name, &[Privilege::Usage, Privilege::Select]).await?.oid),
-            None => self.sequences.taken.last,
+            None => self.sequences.as_seen().last,
         };
-        let own = self.sequences.taken.current.iter().find(|(sequence, _)| Some(*sequence) == oid);
+        let own = self.sequences.as_seen().current.iter().find(|(sequence, _)| Some(*sequence) == oid);
         own.map(|(_, value)| *value).ok_or_else(|| {
             error!(
                 NOT_IN_PREREQUISITE_STATE,
@@ -272,7 +287,7 @@ impl Session {
                 self.sequences.forget(&sequence);
                 self.sequences.spare.clear();
                 if called {
-                    self.sequences.taken.set(sequence.oid, value);
+                    self.sequences.all_taken().for_each(|taken| taken.set(sequence.oid, value));
                 }
                 return Ok(());
             }
