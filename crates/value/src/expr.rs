@@ -289,10 +289,10 @@ impl Expr {
     }
 }
 
-/// Makes a text of an error about values, for the function `rethrow`. Any other error stands.
+/// Makes a text of an error about values or the names in them, for the function `rethrow`. Any other error stands.
 pub fn catch(error: Error) -> Result<Value> {
     match error.state.as_str() {
-        state if matches!(&state[..2], "21" | "22") => Ok(format!("{state}{}", error.message).into()),
+        state if matches!(&state[..2], "21" | "22" | "42") => Ok(format!("{state}{}", error.message).into()),
         _ => Err(error),
     }
 }

@@ -58,7 +58,7 @@ impl Binder<'_> {
     }
 
     /// What `ask` makes of a subquery. One that reads nothing from around it is joined whether or not a row reaches its
-    /// branch. So it is tried first: if that fails it gives no rows, and its error comes where its result is read.
+    /// branch. So it can be tried first: if that fails it gives no rows, and its error comes where its result is read.
     pub(super) fn failing_if_reached(
         &mut self,
         plan: Plan,

@@ -63,6 +63,8 @@ impl Session {
                 Box::pin(self.meet_table_locks(body)).await?;
             }
         }
+        // A cursor keeps its failure for `FETCH`.
+        let mut runs_trials = !program.defers_trials || arguments.wanted == Some(0);
         loop {
             if !program.sources.is_empty() && program.writes_rows() {
                 Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
@@ -72,7 +74,7 @@ impl Session {
             let mut result = if program.stages.is_empty() && program.shown.is_empty() {
                 self.run_body(&program.body, &execution).await
             } else {
-                Box::pin(self.run_stages(program, &mut execution)).await
+                Box::pin(self.run_stages(program, &mut execution, runs_trials)).await
             };
             if result.is_ok() {
                 result = self.meet_table_locks(&program.body).await.and(result);
@@ -84,6 +86,11 @@ impl Session {
                 Err(error) if error == table_was_locked() => {
                     self.return_to(&bookmark);
                     self.sequences.draw_afresh();
+                }
+                // It may come from a subquery that no row reaches.
+                Err(error) if !runs_trials && lg_value::catch(error.clone()).is_ok() => {
+                    self.return_to(&bookmark);
+                    runs_trials = true;
                 }
                 result => return result,
             }
@@ -115,7 +122,12 @@ impl Session {
         self.check_shown(before, execution).await.map(|()| written)
     }
 
-    async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
+    async fn run_stages(
+        &mut self,
+        program: &Program,
+        execution: &mut Execution,
+        runs_trials: bool,
+    ) -> Result<Output> {
         let (bodies, mut written) = (Vec::from_iter(program.bodies()), None);
         let params = execution.arguments.params.len() + program.added_params;
         // The keys that a body may read are worked out before the parameters that stages add are known.
@@ -127,6 +139,7 @@ impl Session {
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
             let rows = match body {
+                _ if !runs_trials && matches!(result, StageResult::Param(_, Yields::Failure)) => Vec::new(),
                 Body::Select(pipeline) if let StageResult::Param(_, Yields::Failure) = result => {
                     match self.first_rows(pipeline, execution, ALL).await {
                         Ok(_) => Vec::new(),
