@@ -22,7 +22,7 @@ const MAX_CARRIED: usize = 8;
 const MAX_CARRIED_BYTES: usize = 2 << 20;
 
 /// Every checkpoint lists them, so any more are only pinned until one ends.
-const MAX_KEPT: usize = 64;
+pub const MAX_KEPT: usize = 64;
 
 /// Ages are in real time, since the hybrid clock may leap.
 #[derive(Default)]

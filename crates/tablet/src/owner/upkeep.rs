@@ -15,6 +15,7 @@ use super::slot::Slot;
 use super::{Node, forfeit, recut};
 use crate::protocol::SNAPSHOT_TERM;
 use crate::record::{Entry, bytes_of};
+use crate::snapshots::MAX_KEPT;
 use crate::tablet::{SLICE, SLICE_BYTES, SPLIT_LEASES, Tablet};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -36,7 +37,7 @@ const SAVED_A_SECOND: u64 = 16 << 20;
 const MAX_FLUSH_DELAY: Duration = Duration::from_secs(5);
 
 /// Writers may be waiting for a flush, so it lets only so many snapshots be frozen first. Others follow it.
-const FROZEN_BEFORE_FLUSH: usize = 4;
+const FROZEN_AT_ONCE: usize = 4;
 
 /// Bounds how many tablets load may cut a table into, for each node, and one tablet into at once.
 const MAX_LOAD_SPLITS: usize = 512;
@@ -82,11 +83,6 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         };
         let (flush_due, change) = slot.until(look).await;
         let (mut failed, mut must_rest) = (false, false);
-        // A flush freezes them itself.
-        if !flush_due && let Err(error) = freeze_snapshots(node, slot, false).await {
-            tracing::warn!("tablet {} could not save a snapshot: {error}", slot.info.id);
-            must_rest = true;
-        }
         if flush_due && let Err(error) = flush(node, slot, &mut checkpoint).await {
             tracing::warn!("tablet {} could not flush: {error}", slot.info.id);
             failed = true;
@@ -98,6 +94,14 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         failed |= flush_due && slot.on(|tablet| tablet.cannot_flush).await;
         if flush_due {
             flushed_at = Instant::now();
+        }
+        // A flush freezes a few itself. The rest are in memory alone, which a successor will not have.
+        let most = if change.is_some() { MAX_KEPT } else { FROZEN_AT_ONCE };
+        if (!flush_due || change.is_some() && !failed)
+            && let Err(error) = freeze_snapshots(node, slot, false, most).await
+        {
+            tracing::warn!("tablet {} could not save a snapshot: {error}", slot.info.id);
+            must_rest = true;
         }
         // A split would copy the unflushed rows to new logs. On full disks that never ends, and requests wait.
         let change = change.filter(|change| !failed || matches!(change, Change::Move(_)));
@@ -193,7 +197,7 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
         }
     };
     // The flush may be one that frees space.
-    freeze_snapshots(node, slot, true)
+    freeze_snapshots(node, slot, true, FROZEN_AT_ONCE)
         .await
         .or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })?;
     let job = slot.on(|tablet| tablet.rows.flush()).await;
@@ -212,8 +216,8 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
     Ok(())
 }
 
-async fn freeze_snapshots(node: &Node, slot: &Arc<Slot>, is_flushing: bool) -> Result<()> {
-    for _ in 0..FROZEN_BEFORE_FLUSH {
+async fn freeze_snapshots(node: &Node, slot: &Arc<Slot>, is_flushing: bool, most: usize) -> Result<()> {
+    for _ in 0..most {
         let start = |tablet: &mut Tablet| {
             let at = tablet.snapshot_to_freeze(is_flushing)?;
             Some((at, tablet.snapshots.freeze(at, &tablet.rows)))
