@@ -48,7 +48,7 @@ pub async fn backup(url: &Url, dir: &Path) -> Result<Summary> {
         };
         match state_of(&error) {
             _ if reads.are_spent() => return Err(error),
-            Some(SqlState::CONNECTION_FAILURE) => source.note_broken_connection(),
+            Some(SqlState::CONNECTION_FAILURE) => source.note_broken_connection(&error),
             Some(state) if is_fault(&error) || END_A_SNAPSHOT.contains(&state) => {}
             _ => return Err(error),
         }
@@ -147,6 +147,7 @@ async fn copy_with_retries(
         };
         match piece.await {
             Ok(end) => {
+                reader.note_progress();
                 (rest, *tries) = (end, Tries::default());
                 piece_bytes = piece_bytes.map(|bytes| PIECE_BYTES.end.min(bytes + bytes / 2));
             }

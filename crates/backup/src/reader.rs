@@ -92,6 +92,10 @@ impl<'a> Reader<'a> {
         Ok(Reader { source, client, state: State::Ready, at, present: original.clone(), original })
     }
 
+    pub fn note_progress(&mut self) {
+        self.source.note_progress();
+    }
+
     pub fn into_numbers(self) -> Numbers {
         self.original.numbers
     }
@@ -134,7 +138,7 @@ impl<'a> Reader<'a> {
     pub async fn recover(&mut self, tries: &mut Tries, what_next: &str, cause: anyhow::Error) -> Result<()> {
         let Some(state) = state_of(&cause).filter(|_| is_fault(&cause)) else { return Err(cause) };
         if state == SqlState::CONNECTION_FAILURE {
-            self.source.note_broken_connection();
+            self.source.note_broken_connection(&cause);
         }
         if END_A_SESSION.contains(&state) {
             self.state = State::Ended;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lg_client::{Client, Url};
+use lg_client::{Client, NO_ANSWER, Url};
 use lg_types::SqlState;
 
 use crate::{cluster_id, state_of};
@@ -47,10 +47,17 @@ impl Source {
         first
     }
 
-    /// Another node is tried first. This one may have been only slow, so the next try waits longer.
-    pub fn note_broken_connection(&mut self) {
+    /// Another node is tried first. A silent one may have been only slow, so the next try waits longer.
+    pub fn note_broken_connection(&mut self, cause: &anyhow::Error) {
         self.urls.rotate_left(1);
-        self.patience = (2 * self.patience).min(LONGEST_PATIENCE);
+        if cause.downcast_ref::<lg_types::Error>().is_some_and(|error| error.message.ends_with(NO_ANSWER)) {
+            self.patience = (2 * self.patience).min(LONGEST_PATIENCE);
+        }
+    }
+
+    /// Patience must not add up over faults, since owners keep a snapshot for only so long.
+    pub fn note_progress(&mut self) {
+        self.patience = FIRST_PATIENCE;
     }
 
     /// Gives `work` up if the node in use stops answering. Its own statements may rightly wait for long, so

@@ -36,6 +36,9 @@ pub struct Client {
     pub patience: Option<Duration>,
 }
 
+/// How the message ends when a client runs out of patience.
+pub const NO_ANSWER: &str = "no answer";
+
 pub type Param<'a> = &'a (dyn Display + Sync);
 
 #[derive(Debug, Default)]
@@ -161,7 +164,7 @@ impl Client {
             crowd::resume_by_reading();
             let reading = self.socket.read_buf(&mut self.input);
             let read = match self.patience {
-                Some(limit) => tokio::time::timeout(limit, reading).await.map_err(|_| broken("no answer"))?,
+                Some(limit) => tokio::time::timeout(limit, reading).await.map_err(|_| broken(NO_ANSWER))?,
                 None => reading.await,
             };
             if read.map_err(broken)? == 0 {
