@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{AreReadersBarred, Bar, BarReaders, Wait};
-use lg_types::{Key, Mode, Result, Span, TableId, Timestamp};
-use tokio::time::sleep;
+use lg_types::{Key, Mode, Result, Span, TableId, error};
+use tokio::time::{sleep, timeout};
 
 use crate::route::Route;
 use crate::{Gateway, Session, Table};
@@ -24,10 +24,10 @@ impl Session {
         self.gateway.ask(route, &Key::default(), |_| BarReaders(txn)).await.map(drop)
     }
 
-    /// A statement that `began` then has read `tables`.
-    pub fn note_sources(&mut self, tables: &[Table], began: Timestamp) {
+    /// A statement has just read `tables`, so this node's clock has passed those of the owners that it asked.
+    pub fn note_sources(&mut self, tables: &[Table]) {
         for table in tables {
-            self.txn.sources.or_insert_with(table.id, || began);
+            self.txn.sources.or_insert_with(table.id, || self.gateway.host.clock.now());
         }
     }
 
@@ -37,15 +37,24 @@ impl Session {
         let unleased = Vec::from_iter(tables.iter().filter(|table| !self.holds_any_in(table.id)));
         let bars = try_join_all(unleased.iter().map(|table| gateway.bar_on(table.id))).await?;
         for (&table, bar) in unleased.into_iter().zip(bars) {
-            let first_read = self.txn.sources.get(&table.id);
-            if bar.is_some_and(|bar| first_read.is_none_or(|read| bar.token.0 < read.0)) {
-                // No search for deadlocks follows an explicit lease to its connection.
-                let may_be_awaited = self.attached_leases() > 0;
-                let turns = self.turns(table, &first, Mode::Shared, wait);
-                tokio::select! {
-                    biased;
-                    turn = turns.await_all(false) => turn?,
-                    passed = gateway.await_held_up(table.id), if may_be_awaited => passed?,
+            let Some(bar) = bar else { continue };
+            match self.txn.sources.get(&table.id) {
+                Some(read) if read.0 <= bar.token.0 => {}
+                // In PostgreSQL that read would have waited, with nothing in hand. So this wait is no cause for a deadlock.
+                Some(_) => {
+                    let limit = if let Wait::For(limit) = wait { limit } else { Duration::MAX };
+                    let late = |_| error!(LOCK_NOT_AVAILABLE, "could not obtain the lease in time");
+                    timeout(limit, gateway.await_held_up(table.id)).await.map_err(late)??;
+                }
+                None => {
+                    // No search for deadlocks follows an explicit lease to its connection.
+                    let may_be_awaited = self.attached_leases() > 0;
+                    let turns = self.turns(table, &first, Mode::Shared, wait);
+                    tokio::select! {
+                        biased;
+                        turn = turns.await_all(false) => turn?,
+                        passed = gateway.await_held_up(table.id), if may_be_awaited => passed?,
+                    }
                 }
             }
         }
@@ -65,8 +74,9 @@ impl Gateway {
         while looks < LOOKS_TO_PASS {
             sleep(LOOK_AGAIN).await;
             looks = match self.bar_on(table).await? {
-                Some(bar) if !self.is_waiting(bar.txn).await => 0,
-                _ => looks + 1,
+                None => break,
+                Some(bar) if self.is_waiting(bar.txn).await => looks + 1,
+                Some(_) => 0,
             };
         }
         Ok(())

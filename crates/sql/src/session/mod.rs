@@ -457,7 +457,6 @@ impl Session {
         }
         self.progress.has_one_row = matches!(program.point, Some(Point::Compute(_)));
         self.venue.heavy_if(program.may_be_slow || arguments.are_heavy()).await;
-        let began = (!self.progress.alone && !program.sources.is_empty()).then(|| self.node.host.clock.now());
         let output = match *purpose {
             Purpose::Explain { analyze } => {
                 watch.over(Box::pin(self.explain(program, analyze, arguments))).await?
@@ -472,8 +471,8 @@ impl Session {
             }
             _ => watch.over(std::pin::pin!(self.run(program, arguments))).await?,
         };
-        if let Some(began) = began {
-            self.txn.note_sources(&program.sources, began);
+        if !self.progress.alone {
+            self.txn.note_sources(&program.sources);
         }
         if self.progress.alone && output.more.is_none() {
             self.commit_before_rows().await?;

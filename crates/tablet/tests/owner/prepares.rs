@@ -50,7 +50,8 @@ async fn is_granted_unqueued(c: &Cluster, txn: lg_types::TxnId, way: usize) -> b
         0 => c
             .ask(TABLE, 1, Lock { wait: at_once, ..lock(txn, 1) })
             .await
-            .is_ok_and(|got| got.page.rows.len() == 1),
+            .map(|got| assert_eq!(got.page.rows.len(), 1))
+            .is_ok(),
         1 => c.ask(TABLE, 1, Lock { wait: Wait::Skip, ..lock(txn, 1) }).await.unwrap().skipped.is_empty(),
         _ => c.ask(TABLE, 1, Acquire { wait: at_once, ..c.acquiring(at(1)) }).await.is_ok(),
     }
