@@ -1,7 +1,7 @@
-# A volatile condition did not guard a subquery
+# A volatile condition does not guard a subquery (open)
 
 - **Found by** a model that reviewed earlier fixes and tested beside them.
-- **Showed:** `CASE WHEN id > 1 AND clock_timestamp() > .. THEN (SELECT 10 / (t.id - 1))` failed for a row that did not reach the branch.
-- **Cause:** the guard is a copy of the condition, which would have drawn another value.
-- **Fix:** a volatile call that reads no column is computed once beneath the expression, in `CASE` and `COALESCE`. One that reads the row, or acts as `nextval` does, still does not guard: computing it early could fail or draw for rows that never reach it.
-- **Test:** `guards.slt`.
+- **Showed:** `22012` from a subquery in a `CASE` branch that no row reached, if the condition called `random()`.
+- **Cause:** the condition is repeated to guard the subquery, which a volatile one cannot be.
+- **Tried, and undone:** drawing such calls once in an earlier step. That [saved wrong rows](volatile_case_is_drawn_once_for_a_series.md), which is worse than an error.
+- **Test:** `tests/faults/open/volatile_case_does_not_guard_subquery.py`.

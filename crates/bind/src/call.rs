@@ -39,13 +39,12 @@ impl Binder<'_> {
         check_names(&call.args)?;
         let (mut args, mut ends) = (Vec::new(), Vec::new());
         for arg in &call.args {
-            let value = if name == "coalesce" {
-                let value = if args.is_empty() { self.bind(&arg.value) } else { self.branch(&arg.value) }?;
-                self.deciding(value, call.args[args.len() + 1..].iter().map(|later| &later.value))
+            let value = if name == "coalesce" && !args.is_empty() {
+                self.branch(&arg.value)
             } else {
-                self.bind(&arg.value)?
+                self.bind(&arg.value)
             };
-            args.push(Argument { name: arg.name.clone(), value });
+            args.push(Argument { name: arg.name.clone(), value: value? });
             ends.push(self.scope.prelude_length());
         }
         // `COALESCE` stops at its first value.

@@ -96,18 +96,6 @@ impl Binder<'_> {
         bound
     }
 
-    /// Readies a value that decides whether the `later` expressions are reached.
-    pub(crate) fn deciding<'e>(
-        &mut self,
-        mut value: Expr,
-        mut later: impl Iterator<Item = &'e ast::Expr>,
-    ) -> Expr {
-        if value.is_volatile() && later.any(|expr| ast::any_expr(expr, ast::Expr::is_subquery)) {
-            self.scope.draw_in_prelude(&mut value);
-        }
-        value
-    }
-
     fn typer(&mut self) -> &mut Typer {
         self.scope.typer()
     }
@@ -295,11 +283,9 @@ impl Binder<'_> {
         branches: &[(ast::Expr, ast::Expr)],
         otherwise: Option<&ast::Expr>,
     ) -> Result<Expr> {
-        let parts = || branches.iter().flat_map(|(when, then)| [when, then]).chain(otherwise);
         let operand = operand
             .map(|operand| self.bind(operand).and_then(|operand| self.typer().settle(operand)))
-            .transpose()?
-            .map(|operand| self.deciding(operand, parts()));
+            .transpose()?;
         // `CASE random(1, 3) WHEN ..` must draw one number, not one for each branch.
         let is_switch = operand.as_ref().is_some_and(|operand| {
             may_vary(operand)
@@ -309,7 +295,6 @@ impl Binder<'_> {
         let (mut tests, mut results, mut ends) = (Vec::new(), Vec::new(), Vec::new());
         for (when, then) in branches {
             let when = if tests.is_empty() { self.bind(when) } else { self.branch(when) }?;
-            let when = self.deciding(when, parts().skip(2 * tests.len() + 1));
             let test = match &operand {
                 _ if is_switch => when,
                 Some(operand) => self.typer().compare(Comparison::Eq, operand.copy()?, when)?,

@@ -52,9 +52,6 @@ pub trait Scope {
         0
     }
 
-    /// Moves volatile calls of `expr` to the prelude, so that a guard can copy it.
-    fn draw_in_prelude(&mut self, _expr: &mut Expr) {}
-
     /// The prelude from `first` on is wanted only where `reached` is true, and must not fail for other rows' values.
     fn guard_prelude(&mut self, _first: usize, _reached: &dyn Fn() -> Expr) {}
 

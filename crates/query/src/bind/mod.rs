@@ -40,7 +40,7 @@ pub use types::data_type;
 
 pub use self::notes::{Found, Notes, take_notes};
 use crate::plan::{Call, Column, Id, Ids, Names, Op, Plan, Rooted, expr};
-use crate::{Effect, Origin, System};
+use crate::{Origin, System};
 
 /// Every later pass recurses over the plan, so its depth must fit a thread's stack.
 const MAX_RELATIONS: usize = 1000;
@@ -382,21 +382,6 @@ impl Scope for Binder<'_> {
 
     fn prelude_length(&mut self) -> usize {
         self.steps().len()
-    }
-
-    fn draw_in_prelude(&mut self, expr: &mut Expr) {
-        if self.level().clause == OUTER_JOIN || self.system.effect_of(expr) != Effect::None {
-            return;
-        }
-        // One that reads the row could fail for a row that does not reach it.
-        expr.rewrite(&mut |part| {
-            if matches!(part.kind, Kind::Call(_))
-                && part.is_volatile()
-                && part.args.iter().all(Expr::is_stable)
-            {
-                *part = self.computed("volatile", part.clone());
-            }
-        });
     }
 
     fn guard_prelude(&mut self, first: usize, reached: &dyn Fn() -> Expr) {

@@ -94,7 +94,13 @@ impl Binder<'_> {
             FrameBound::Preceding(Some(offset)) => (offset, true),
             FrameBound::Following(Some(offset)) => (offset, false),
         };
-        refuse([(ast::any_expr(offset, ast::Expr::is_subquery), "a subquery in a frame's offset")])?;
+        let is_subquery = |part: &ast::Expr| {
+            matches!(
+                part,
+                ast::Expr::Subquery(..) | ast::Expr::Quantified { right: ast::Candidates::Query(_), .. }
+            )
+        };
+        refuse([(ast::any_expr(offset, is_subquery), "a subquery in a frame's offset")])?;
         let amount =
             self.in_clause(Clause::Scalar("a frame's offset"), |binder| lg_bind::bind(binder, offset))?;
         refuse([(self.varies(&amount), "a volatile offset of a frame")])?;

@@ -66,10 +66,6 @@ pub enum Expr {
 }
 
 impl Expr {
-    pub fn is_subquery(&self) -> bool {
-        matches!(self, Expr::Subquery(..) | Expr::Quantified { right: Candidates::Query(_), .. })
-    }
-
     pub fn literal(literal: Literal) -> Expr {
         Expr::Literal(literal, Span::default())
     }
