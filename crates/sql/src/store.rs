@@ -316,7 +316,8 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
     let rows = |counter| [numbered_row(Section::Counters, counter, 0), setting_row(counter, 0, false)];
     writes.extend(unused.flat_map(|sequence| rows(sequence.counter)).map(|(key, _)| (key, None)));
     let spans = writes.iter().map(|(key, _)| Span::Key(key.clone())).collect();
-    txn.lock(TABLE, spans, Locking::without_rows(Mode::Exclusive)).await?;
+    // `accept-loss` would take a key that is deleted in a forfeited tablet for one that it must bring back.
+    txn.lock(INTACT, spans, Locking::without_rows(Mode::Exclusive)).await?;
     writes.into_iter().try_for_each(|(key, row)| txn.write(TABLE.id, key, row))
 }
 

@@ -1,6 +1,6 @@
 """A migration changes `source` and then updates `target`. A worker reads `source`, updates a row of `target`, and then
 writes from `source`. In PostgreSQL nobody fails: whichever of the two came first to `source` finishes first. Here the
-worker's read passes the migration, its later write waits for it, and one of them gets 40P01.
+worker's read passes the migration, so its later write must not deadlock with it.
 
 In the control the worker reads `source` before the migration begins."""
 

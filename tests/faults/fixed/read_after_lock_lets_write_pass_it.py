@@ -1,6 +1,6 @@
 """One transaction has LOCK TABLE on `source`, and has changed its row. Only then does another read `source`, and copy from
-it. The lock came before that first read, so the copy must wait and get the new row. It passes the lock and saves the old
-one, on every node but the owner. In the control there is no read before the copy."""
+it. The lock came before that first read, so the copy must wait and get the new row.
+In the control there is no read before the copy."""
 
 import asyncio
 import os
