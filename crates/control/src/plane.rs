@@ -35,6 +35,8 @@ use crate::{leader, witness};
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a request waits before it is also sent by another route.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// How long a node that has handed everything over stays for its successors.
+const LAST_QUESTIONS: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug)]
@@ -209,12 +211,18 @@ impl Plane {
         if self.ask(Request::Stop(self.host.boot)).await.is_err() {
             return;
         }
+        // A successor that has opened asks the last owner which leases it renewed meanwhile.
+        let is_own = |tablet: &Arc<TabletInfo>| {
+            let writer = tablet.log.as_ref().and_then(|log| log.writer());
+            tablet.owner.node == self.host.node || writer.is_some_and(|writer| writer.boot == self.host.boot)
+        };
         loop {
             let map = self.map();
             let up = map.nodes.values().filter(|node| node.state == NodeState::Up).count();
-            let owns = map.tablets().any(|tablet| tablet.owner.node == self.host.node);
-            if up + 1 < crate::MIN_NODES || !(owns || self.leader() == Some(self.host.node)) {
+            if up + 1 < crate::MIN_NODES {
                 return;
+            } else if !(map.tablets().any(is_own) || self.leader() == Some(self.host.node)) {
+                return sleep(LAST_QUESTIONS + 2 * self.net.round_trip()).await;
             }
             sleep(RETRY_AFTER).await;
         }

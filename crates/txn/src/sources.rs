@@ -41,12 +41,14 @@ impl Session {
             match self.txn.sources.get(&table.id) {
                 Some(read) if read.0 <= bar.token.0 => {}
                 // In PostgreSQL that read would have waited, with nothing in hand. So this wait is no cause for a deadlock.
-                Some(_) => {
+                Some(_) if self.txn.tables.iter().any(|(&held, _)| self.holds_any_in(held)) => {
                     let limit = if let Wait::For(limit) = wait { limit } else { Duration::MAX };
                     let late = |_| error!(LOCK_NOT_AVAILABLE, "could not obtain the lease in time");
-                    timeout(limit, gateway.await_held_up(table.id)).await.map_err(late)??;
+                    let passed =
+                        async { timeout(limit, gateway.await_held_up(table.id)).await.map_err(late)? };
+                    self.turns(table, &first, Mode::Shared, wait).wait(passed).await?;
                 }
-                None => {
+                _ => {
                     // No search for deadlocks follows an explicit lease to its connection.
                     let may_be_awaited = self.attached_leases() > 0;
                     let turns = self.turns(table, &first, Mode::Shared, wait);

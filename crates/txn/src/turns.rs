@@ -94,7 +94,7 @@ impl<'s> Turns<'_, 's> {
     }
 
     /// Owners get their time to answer even when none is left to queue.
-    async fn wait<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn wait<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
         self.holder.wait(self.session, Deadline::start(self.deadline.left()), pin!(requests)).await?
     }
 }
