@@ -43,7 +43,7 @@ enum Command {
     Down(ClusterDir),
     /// Print a connection URL for each node of a local cluster, password included
     Urls(ClusterDir),
-    /// Report the cluster's health. Exits with 0 only if all data is writable at full redundancy
+    /// Report the cluster's health. Exits with 0 only if all data is writable and no loss of redundancy is known
     Status(status::StatusArgs),
     /// Write the secrets for a new cluster on real machines
     Init {
