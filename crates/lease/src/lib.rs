@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use table::LockTable;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Holder {
     Txn(TxnId),
     /// An explicit lease, named by its token.

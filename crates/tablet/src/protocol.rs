@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-pub use lg_lease::WaitsFor;
+pub use lg_lease::{Holder, WaitsFor};
 use lg_mux::{Lane, Room};
 use lg_rows::ScanPart;
 use lg_types::cluster::TabletInfo;
@@ -146,6 +146,7 @@ ops! {
     0x436 BarReaders => (),
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
+    0x439 Obstacles => Vec<Holder>,
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -376,6 +377,12 @@ impl lg_mux::Call for Suspects {
 /// The holders that any of `txns` waits for here, also by way of other waiters, and perhaps a few more.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Blockers {
+    pub txns: Vec<TxnId>,
+}
+
+/// The holders that any of `txns` waits for here, or stands in line for. Explicit leases are among them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Obstacles {
     pub txns: Vec<TxnId>,
 }
 

@@ -39,6 +39,8 @@ pub(crate) struct Holding {
     /// Where it may hold or await a lease. These may have moved or split since.
     pub tablets: FewMap<TabletId, Arc<TabletInfo>>,
     pub waiting: Option<Waiting>,
+    /// It can do without what it waits for, so a deadlock is best broken there.
+    pub can_do_without: bool,
     renewed: Instant,
     has_failed: bool,
     /// Its last request has already waited in vain for an owner.
@@ -92,6 +94,7 @@ impl Holder {
         let holding = Holding {
             tablets: FewMap::default(),
             waiting: None,
+            can_do_without: false,
             renewed: Instant::now(),
             has_failed: false,
             is_overdue: false,
@@ -232,6 +235,11 @@ impl Holder {
         Ok(answer)
     }
 
+    /// Call before a [`Holder::wait`] that should be the one to fail in a deadlock.
+    pub fn do_without_next(&self) {
+        self.with(|holding| holding.can_do_without = true);
+    }
+
     /// Fails this transaction's queued requests.
     pub fn leave_queues(&self) {
         for tablet in self.with(|holding| holding.tablets.clone()).values() {
@@ -257,6 +265,7 @@ impl Drop for Queued<'_> {
         self.holder.with(|holding| {
             holding.has_failed |= !self.answered;
             holding.is_overdue = self.is_overdue;
+            holding.can_do_without = false;
             holding.waiting.take()
         });
         if !self.answered {

@@ -7,15 +7,13 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{AreReadersBarred, Bar, BarReaders, Wait};
-use lg_types::{Key, Mode, Result, Span, TableId, error};
-use tokio::time::{sleep, timeout};
+use lg_types::{HashSet, Key, Mode, Result, Span, TableId, Token};
+use tokio::time::sleep;
 
 use crate::route::Route;
 use crate::{Gateway, Session, Table};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
-/// A lock's holder counts as held up once it has been asking for a lease at this many looks in a row.
-const LOOKS_TO_PASS: usize = 4;
 
 impl Session {
     /// The transaction has leased all of `table`, and its lock is `ACCESS EXCLUSIVE`.
@@ -38,26 +36,24 @@ impl Session {
         let bars = try_join_all(unleased.iter().map(|table| gateway.bar_on(table.id))).await?;
         for (&table, bar) in unleased.into_iter().zip(bars) {
             let Some(bar) = bar else { continue };
-            match self.txn.sources.get(&table.id) {
-                Some(read) if read.0 <= bar.token.0 => {}
-                // In PostgreSQL that read would have waited, with nothing in hand. So this wait is no cause for a deadlock.
-                Some(_) if self.txn.tables.iter().any(|(&held, _)| self.holds_any_in(held)) => {
-                    let limit = if let Wait::For(limit) = wait { limit } else { Duration::MAX };
-                    let late = |_| error!(LOCK_NOT_AVAILABLE, "could not obtain the lease in time");
-                    let passed =
-                        async { timeout(limit, gateway.await_held_up(table.id)).await.map_err(late)? };
-                    self.turns(table, &first, Mode::Shared, wait).wait(passed).await?;
+            let read = self.txn.sources.get(&table.id).copied();
+            if read.is_some_and(|read| read.0 <= bar.token.0) {
+                continue;
+            }
+            let explicit = HashSet::from_iter(self.attached.iter().map(|lease| lease.token));
+            let turns = self.turns(table, &first, Mode::Shared, wait);
+            let turn = async {
+                match read {
+                    // In PostgreSQL that read would have waited. So this wait is no cause for a deadlock.
+                    Some(_) => turns.await_unless_deadlocked().await,
+                    None => turns.await_all(false).await,
                 }
-                _ => {
-                    // No search for deadlocks follows an explicit lease to its connection.
-                    let may_be_awaited = self.attached_leases() > 0;
-                    let turns = self.turns(table, &first, Mode::Shared, wait);
-                    tokio::select! {
-                        biased;
-                        turn = turns.await_all(false) => turn?,
-                        passed = gateway.await_held_up(table.id), if may_be_awaited => passed?,
-                    }
-                }
+            };
+            tokio::select! {
+                biased;
+                turn = turn => turn?,
+                // No search for deadlocks follows an explicit lease to its connection.
+                passed = gateway.await_held_up_by(table.id, &explicit), if !explicit.is_empty() => passed?,
             }
         }
         Ok(())
@@ -70,17 +66,15 @@ impl Gateway {
         Ok(self.ask(route, &Key::default(), |_| AreReadersBarred).await?.1)
     }
 
-    /// Waits until whoever bars the readers of `table`, if anyone, waits for a lease itself.
-    async fn await_held_up(&self, table: TableId) -> Result<()> {
-        let mut looks = 0;
-        while looks < LOOKS_TO_PASS {
+    /// Ends once whoever bars the readers of `table` waits for one of these explicit leases.
+    async fn await_held_up_by(&self, table: TableId, leases: &HashSet<Token>) -> Result<()> {
+        loop {
             sleep(LOOK_AGAIN).await;
-            looks = match self.bar_on(table).await? {
-                None => break,
-                Some(bar) if self.is_waiting(bar.txn).await => looks + 1,
-                Some(_) => 0,
-            };
+            if let Some(bar) = self.bar_on(table).await?
+                && self.waits_for_any(bar.txn, leases).await
+            {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 }

@@ -6,7 +6,7 @@
 use std::pin::pin;
 
 use lg_tablet::protocol::{AwaitTurn, Lock, Locked as Grant, Wait};
-use lg_types::{KeyRange, Mode, Result, Span, Timestamp};
+use lg_types::{KeyRange, Mode, Result, Span, SqlState, Timestamp};
 
 use crate::deadline::Deadline;
 use crate::explicit::NO_ROWS;
@@ -52,15 +52,32 @@ impl<'s> Turns<'_, 's> {
     pub async fn await_all(&self, keeps_place: bool) -> Result<()> {
         let mut rest = Some(KeyRange::default());
         while let Some(within) = rest {
-            let request = |leg: &Leg<Span>| {
-                let wait = self.deadline.left();
-                self.holder.line_up(leg, self.spans, self.mode, wait, self.began);
-                AwaitTurn { lock: self.lock(leg, wait), keeps_place }
-            };
-            let step = self.wait(self.gateway.step(self.route, self.spans, &within, request)).await?;
-            rest = step.and_then(|(leg, ())| leg.rest(&within, false));
+            rest = self.wait(self.await_next(&within, keeps_place)).await?;
         }
         Ok(())
+    }
+
+    /// Waits until the one key could be leased, or until that wait is found to be part of a deadlock.
+    pub async fn await_unless_deadlocked(&self) -> Result<()> {
+        let turn = async {
+            match self.await_next(&KeyRange::default(), false).await {
+                Err(error) if error.state == SqlState::DEADLOCK => Ok(()),
+                turn => turn.map(drop),
+            }
+        };
+        self.holder.do_without_next();
+        self.wait(turn).await
+    }
+
+    /// Waits in the first tablet that has a span `within` these keys, and returns the keys after it.
+    async fn await_next(&self, within: &KeyRange, keeps_place: bool) -> Result<Option<KeyRange>> {
+        let request = |leg: &Leg<Span>| {
+            let wait = self.deadline.left();
+            self.holder.line_up(leg, self.spans, self.mode, wait, self.began);
+            AwaitTurn { lock: self.lock(leg, wait), keeps_place }
+        };
+        let step = self.gateway.step(self.route, self.spans, within, request).await?;
+        Ok(step.and_then(|(leg, ())| leg.rest(within, false)))
     }
 
     /// Takes them all at once. If someone has passed one of its places meanwhile, it goes back to keeping places.
@@ -94,7 +111,7 @@ impl<'s> Turns<'_, 's> {
     }
 
     /// Owners get their time to answer even when none is left to queue.
-    pub async fn wait<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
+    async fn wait<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
         self.holder.wait(self.session, Deadline::start(self.deadline.left()), pin!(requests)).await?
     }
 }

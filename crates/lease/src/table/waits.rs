@@ -3,7 +3,7 @@
 //! A chain of waiters always ends at a holder. So searches go from holder to holder, and the waiters between
 //! them, however many, are never listed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lg_types::{KeyRange, Mode, Span, Token, TxnId};
 
@@ -42,22 +42,26 @@ impl LockTable {
         self.running(self.held_near(waiting.collect()).into_iter())
     }
 
+    /// The holders that one of `txns` waits for, or stands in line for. Explicit leases are among them.
+    pub fn obstacles(&self, txns: &[TxnId]) -> Vec<Holder> {
+        let waiting = txns.iter().flat_map(|&txn| self.waiting_claims(Holder::Txn(txn)));
+        let held = waiting.flat_map(|id| self.in_the_way_of(id));
+        Vec::from_iter(held.map(|claim| self.holding_of(claim).holder).collect::<BTreeSet<_>>())
+    }
+
     /// The waits of each of `txns`, which are sorted, for the others and for itself.
     pub fn waits_among(&self, txns: &[TxnId]) -> Vec<WaitsFor> {
         let mut waits = Vec::new();
         for &waiter in txns {
             for id in self.waiting_claims(Holder::Txn(waiter)) {
-                let Claim { holding, ref span, mode, place, waiting, .. } = self.claims[id];
+                let Claim { holding, ref span, mode, waiting, .. } = self.claims[id];
                 let is_other = |other: usize| self.claims[other].holding != holding;
                 let direct = self.running(
                     self.held
                         .conflicting(span, mode)
                         .filter(|&other| is_other(other) && !self.claims[other].is_reserved),
                 );
-                let reached = match self.line.claims.latest(span, mode, place.horizon(), is_other) {
-                    Some(_) => self.running(self.held_near(vec![id]).into_iter()),
-                    None => self.running(self.held.conflicting(span, mode).filter(|&other| is_other(other))),
-                };
+                let reached = self.running(self.in_the_way_of(id).into_iter());
                 let wait = waiting.expect("it waits").name;
                 waits.extend(reached.into_iter().filter(|holder| txns.binary_search(holder).is_ok()).map(
                     |holder| WaitsFor {
@@ -119,6 +123,16 @@ impl LockTable {
     fn named_wait(&self, txn: TxnId, wait: Token) -> Option<usize> {
         let is_named = |&id: &usize| self.claims[id].waiting.is_some_and(|waiting| waiting.name == wait);
         self.waiting_claims(Holder::Txn(txn)).find(is_named)
+    }
+
+    /// The held claims that a waiter waits for, also by way of the waiters ahead of it.
+    fn in_the_way_of(&self, id: usize) -> Vec<usize> {
+        let Claim { holding, ref span, mode, place, .. } = self.claims[id];
+        let is_other = |other: usize| self.claims[other].holding != holding;
+        match self.line.claims.latest(span, mode, place.horizon(), is_other) {
+            Some(_) => self.held_near(vec![id]),
+            None => self.held.conflicting(span, mode).filter(|&other| is_other(other)).collect(),
+        }
     }
 
     /// The claims that are held on the keys of these waiters, or of any chain of overlapping waiters ahead of them.

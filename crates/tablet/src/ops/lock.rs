@@ -8,8 +8,8 @@ use super::table_lock::bar;
 use super::{Want, check_count, deadlock, lost_txn_lease};
 use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{
-    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Reserve, Unlock,
-    Untangle, Vouch, Wait, WaitsAmong, WaitsFor, role_name,
+    Blockers, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Lock, Locked, MAX_SPANS, Obstacles, Reserve,
+    Unlock, Untangle, Vouch, Wait, WaitsAmong, WaitsFor, role_name,
 };
 use crate::tablet::Tablet;
 
@@ -150,6 +150,14 @@ impl Serve for Blockers {
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<TxnId>, After)> {
         Ok((tablet.locks.blockers(&self.txns), After::Confirmed))
+    }
+}
+
+impl Serve for Obstacles {
+    type Answer = Vec<Holder>;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<Holder>, After)> {
+        Ok((tablet.locks.obstacles(&self.txns), After::Confirmed))
     }
 }
 

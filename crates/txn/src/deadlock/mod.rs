@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use lg_mux::{Call, Lane};
-use lg_tablet::protocol::{Blockers, Op, Suspects, Untangle, WaitsAmong, WaitsFor};
-use lg_types::{HashMap, KeyRange, NodeId, TableId, TxnId};
+use lg_tablet::protocol::{Blockers, Holder, Obstacles, Op, Suspects, Untangle, WaitsAmong, WaitsFor};
+use lg_types::{HashMap, HashSet, KeyRange, NodeId, TableId, Token, TxnId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Gateway, Table};
@@ -20,13 +20,21 @@ use crate::{Gateway, Table};
 /// Keys at whose tablets a transaction may be waiting.
 type Keys = (TableId, KeyRange);
 
+/// A transaction that is asking for a lease, and one place where it may be waiting.
+#[derive(Serialize, Deserialize)]
+struct Waiter {
+    txn: TxnId,
+    keys: Keys,
+    can_do_without: bool,
+}
+
 /// Asks a gateway which of its transactions wait, and where.
 #[derive(Serialize, Deserialize)]
 struct WaitingAt(Vec<TxnId>);
 
 impl Call for WaitingAt {
     const METHOD: u16 = 0x500;
-    type Reply = Vec<(TxnId, Keys)>;
+    type Reply = Vec<Waiter>;
 }
 
 impl Gateway {
@@ -45,37 +53,62 @@ impl Gateway {
         });
     }
 
-    fn waiting_at(&self, txns: Vec<TxnId>) -> Vec<(TxnId, Keys)> {
+    fn waiting_at(&self, txns: Vec<TxnId>) -> Vec<Waiter> {
         let mut waiting = Vec::new();
         for txn in txns {
             self.holders.find(txn, |holding| {
                 let tablets = holding.tablets.values().filter(|_| holding.waiting.is_some());
-                waiting.extend(tablets.map(|tablet| (txn, (tablet.table, tablet.range.clone()))));
+                waiting.extend(tablets.map(|tablet| Waiter {
+                    txn,
+                    keys: (tablet.table, tablet.range.clone()),
+                    can_do_without: holding.can_do_without,
+                }));
             });
         }
         waiting
     }
 
-    /// Whether its gateway says that `txn` is asking for a lease.
-    pub(crate) async fn is_waiting(&self, txn: TxnId) -> bool {
-        let answer =
-            self.searches.wait(self.net.call(txn.0.issuer(), Lane::Commit, &WaitingAt(vec![txn]))).await;
-        matches!(answer, Some(Ok(waits)) if !waits.is_empty())
+    /// Asks their gateways, and leaves out those that are slow to answer.
+    async fn waiters_among(&self, txns: Vec<TxnId>) -> Vec<Waiter> {
+        let mut by_node = BTreeMap::<NodeId, Vec<TxnId>>::new();
+        txns.into_iter().for_each(|txn| by_node.entry(txn.0.issuer()).or_default().push(txn));
+        let ask = |(node, txns)| self.searches.wait(self.net.call(node, Lane::Commit, &WaitingAt(txns)));
+        let answers = join_all(by_node.into_iter().map(ask)).await;
+        answers.into_iter().filter_map(|answer| answer?.ok()).flatten().collect()
     }
 
-    async fn break_deadlocks(self: Arc<Self>, suspects: Vec<(TxnId, Keys)>) {
+    /// Whether owners say that `txn` waits for one of these explicit leases, also by way of other transactions.
+    pub(crate) async fn waits_for_any(&self, txn: TxnId, leases: &HashSet<Token>) -> bool {
+        let (mut met, mut new) = (BTreeSet::from([txn]), vec![txn]);
+        while !new.is_empty() {
+            let waiting = self.waiters_among(std::mem::take(&mut new)).await;
+            let asks = by_keys(&waiting).into_iter().map(|(keys, txns)| (keys, Obstacles { txns }));
+            for holder in self.gather(asks).await {
+                match holder {
+                    Holder::Lease(token) if leases.contains(&token) => return true,
+                    Holder::Txn(txn) if met.insert(txn) => new.push(txn),
+                    _ => {}
+                }
+            }
+        }
+        false
+    }
+
+    async fn break_deadlocks(self: Arc<Self>, suspects: Vec<Waiter>) {
         let Some(reached) = self.reach(suspects).await else { return };
-        let txns = Vec::from_iter(reached.iter().map(|(txn, _)| *txn).collect::<BTreeSet<_>>());
+        let txns = Vec::from_iter(reached.iter().map(|waiter| waiter.txn).collect::<BTreeSet<_>>());
+        let willing =
+            reached.iter().filter(|waiter| waiter.can_do_without).map(|waiter| waiter.txn).collect();
         let everywhere =
             || by_keys(&reached).into_keys().map(|keys| (keys, WaitsAmong { txns: txns.clone() }));
         let first: BTreeSet<WaitsFor> = self.gather(everywhere()).await;
-        if cycles::remedies(&first).is_empty() {
+        if cycles::remedies(&first, &willing).is_empty() {
             return;
         }
         // Owners answered at different times. But the waits that they name twice all existed in between.
         let lasting = &first & &self.gather(everywhere()).await;
-        let remedies: BTreeMap<TxnId, Vec<Untangle>> = cycles::remedies(&lasting);
-        for (txn, (table, range)) in &reached {
+        let remedies: BTreeMap<TxnId, Vec<Untangle>> = cycles::remedies(&lasting, &willing);
+        for Waiter { txn, keys: (table, range), .. } in &reached {
             for remedy in remedies.get(txn).into_iter().flatten() {
                 self.tell(*table, range, Lane::Commit, remedy);
             }
@@ -83,23 +116,21 @@ impl Gateway {
     }
 
     /// All the waiting holders that `suspects` may wait for, and they themselves, unless none is met twice.
-    async fn reach(&self, suspects: Vec<(TxnId, Keys)>) -> Option<Vec<(TxnId, Keys)>> {
-        let mut waits: HashMap<TxnId, bool> = suspects.iter().map(|(txn, _)| (*txn, true)).collect();
+    async fn reach(&self, suspects: Vec<Waiter>) -> Option<Vec<Waiter>> {
+        let mut waits: HashMap<TxnId, bool> = suspects.iter().map(|waiter| (waiter.txn, true)).collect();
         let (mut reached, mut done, mut met_twice) = (suspects, 0, false);
         while done < reached.len() {
             let asks = by_keys(&reached[done..]).into_iter().map(|(keys, txns)| (keys, Blockers { txns }));
-            let mut new = BTreeMap::<NodeId, Vec<TxnId>>::new();
+            let mut new = Vec::new();
             for txn in self.gather(asks).await {
                 met_twice |= *waits.entry(txn).or_insert_with(|| {
-                    new.entry(txn.0.issuer()).or_default().push(txn);
+                    new.push(txn);
                     false
                 });
             }
-            let ask = |(node, txns)| self.searches.wait(self.net.call(node, Lane::Commit, &WaitingAt(txns)));
-            let answers = join_all(new.into_iter().map(ask)).await;
             done = reached.len();
-            reached.extend(answers.into_iter().filter_map(|answer| answer?.ok()).flatten());
-            waits.extend(reached[done..].iter().map(|(txn, _)| (*txn, true)));
+            reached.extend(self.waiters_among(new).await);
+            waits.extend(reached[done..].iter().map(|waiter| (waiter.txn, true)));
         }
         met_twice.then_some(reached)
     }
@@ -116,8 +147,8 @@ impl Gateway {
     }
 }
 
-fn by_keys(waiting: &[(TxnId, Keys)]) -> HashMap<Keys, Vec<TxnId>> {
+fn by_keys(waiting: &[Waiter]) -> HashMap<Keys, Vec<TxnId>> {
     let mut txns = HashMap::<Keys, Vec<TxnId>>::default();
-    waiting.iter().for_each(|(txn, keys)| txns.entry(keys.clone()).or_default().push(*txn));
+    waiting.iter().for_each(|waiter| txns.entry(waiter.keys.clone()).or_default().push(waiter.txn));
     txns
 }
