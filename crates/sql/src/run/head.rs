@@ -77,7 +77,10 @@ impl Session {
             head.given.values_mut().for_each(|(_, repeated)| *repeated = 0);
             head.execution.arguments.params.resize(*param, Value::Null);
             head.execution.arguments.params.push(Value::Int(length.try_into().unwrap_or(i64::MAX)));
-            if let Some(rows) = self.try_shortcut(shortcut, &head.execution).await? {
+            // An insert may have written since the last run.
+            if self.may_bypass()
+                && let Some(rows) = self.try_shortcut(shortcut, &head.execution).await?
+            {
                 head.length = (rows.len() == length).then(|| length.saturating_mul(GROWTH));
                 return Ok(Some(head.unrepeated(rows)));
             }
