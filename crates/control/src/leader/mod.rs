@@ -134,6 +134,7 @@ impl Leader {
     async fn lead(self: &Arc<Self>, queue: mpsc::Receiver<Event>) {
         // This also waits until every earlier leader's entries have been applied here.
         self.confirm().await;
+        self.await_founders().await;
         self.identify_cluster().await;
         let map = self.map_of_this_era().await;
         // Voters that have lost the map have lost the time with it.

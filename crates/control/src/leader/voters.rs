@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::Lane;
 use lg_types::cluster::{ClusterMap, Member, NodeState};
-use lg_types::{BootId, NodeId};
+use lg_types::{BootId, NodeId, list};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
 use tokio::time::{Instant, sleep, timeout};
@@ -120,6 +120,19 @@ impl Leader {
                 }
                 let _ = timeout(CHANGE_TIMEOUT, self.change_voters(&map, &voters, wanted)).await;
             }
+        }
+    }
+
+    /// A cold start cannot tell a voter that never had the log from one that lost it. So the first voters, like
+    /// all later ones, save the log before anything counts on them.
+    pub(super) async fn await_founders(&self) {
+        while self.voter.machine.map().version == 0 {
+            let mut lagging = self.lagging(&voters_of(&self.raft), REVIEW_EVERY).await;
+            lagging.retain(|node| !self.voter.does_without(*node));
+            if lagging.is_empty() {
+                return;
+            }
+            tracing::warn!("founding the cluster; waiting for voters {} to save its map", list(lagging));
         }
     }
 

@@ -65,8 +65,9 @@ impl Voter {
     }
 
     pub(super) fn account(&self, verdicts: Verdicts, pollers: Addresses) -> Account {
-        let (leading, applied, marks) = (self.is_followed(), self.machine.map(), self.marks());
-        let seen = self.feed.seen();
+        let (applied, marks, seen) = (self.machine.map(), self.marks(), self.feed.seen());
+        // A founder admits nobody until the other voters have the log, so their floors must come from polling.
+        let leading = self.is_followed() && applied.version > 0;
         self.journal.read(|saved| {
             let in_log = saved.entries.values().rev().find_map(|entry| match &entry.payload {
                 EntryPayload::Membership(membership)

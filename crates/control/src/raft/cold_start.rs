@@ -23,7 +23,7 @@ pub type Accounts = BTreeMap<NodeId, Account>;
 pub enum Decision {
     JoinLeader,
     Found,
-    /// An operator has said to go on, though none of these voters has a log.
+    /// An operator has said to go on, though no log leads to these voters.
     Refound(Addresses),
     Resume(Floor),
     Wait(String),
@@ -60,13 +60,10 @@ pub fn decide(seeds: &Addresses, accounts: &Accounts, verdicts: &Verdicts) -> De
         accounts.values().filter(|account| !account.voters.is_empty()).max_by_key(|a| a.reached.last);
     if accounts.values().any(|account| account.leading) {
         Decision::JoinLeader
+    } else if let Some(witness) = stranded_witness(accounts) {
+        refound(seeds, witness, accounts, verdicts)
     } else if let Some(longest) = longest {
         resume(seeds, longest, accounts, verdicts, has_run)
-    } else if let Some(voters) = last_voters(accounts) {
-        match verdicts.accepts_loss {
-            true => Decision::Refound(voters.clone()),
-            false => Decision::AwaitOperator(voters.keys().copied().collect()),
-        }
     } else if accounts.values().any(|account| account.marks.is_some()) {
         let used = accounts.iter().filter(|(_, account)| account.marks.is_some()).map(|(node, _)| node);
         Decision::Wait(format!(
@@ -84,12 +81,79 @@ pub fn decide(seeds: &Addresses, accounts: &Accounts, verdicts: &Verdicts) -> De
     }
 }
 
-/// The voters of the latest map that any node has seen, if they have all answered.
-fn last_voters(accounts: &Accounts) -> Option<&Addresses> {
+/// A learner's log may be the longest. Its copy committed nothing, and it could not campaign.
+fn best_log(accounts: &Accounts) -> Option<&Account> {
+    let voting = accounts.iter().filter(|(node, account)| account.voters.contains_key(node));
+    voting.map(|(_, account)| account).max_by_key(|account| account.reached.last)
+}
+
+/// Who has seen the latest map, if no voter's log has that map or its voters. Those of an older one may be gone.
+fn stranded_witness(accounts: &Accounts) -> Option<&Account> {
     let witnesses =
         accounts.values().filter(|account| account.seen.version > 0 && !account.contacts.is_empty());
-    let voters = &witnesses.max_by_key(|account| account.seen.version)?.contacts;
-    voters.keys().all(|voter| accounts.contains_key(voter)).then_some(voters)
+    let witness = witnesses.max_by_key(|account| account.seen.version)?;
+    let leads_on =
+        |log: &Account| log.history.includes(witness.seen) || log.voters.keys().eq(witness.contacts.keys());
+    (!best_log(accounts).is_some_and(leads_on)).then_some(witness)
+}
+
+fn refound(seeds: &Addresses, witness: &Account, accounts: &Accounts, verdicts: &Verdicts) -> Decision {
+    if let Some(reason) =
+        missing_voters(seeds, &witness.contacts, [], &witness.written_off, accounts, verdicts)
+    {
+        Decision::Wait(reason)
+    } else if verdicts.accepts_loss {
+        Decision::Refound(witness.contacts.clone())
+    } else {
+        Decision::AwaitOperator(witness.contacts.keys().copied().collect())
+    }
+}
+
+/// Which of `voters` makes the new log. One that has a log may have kept running, and would not be polling.
+pub fn refounder(voters: &Addresses, accounts: &Accounts) -> Option<NodeId> {
+    let present = accounts.iter().filter(|(node, _)| voters.contains_key(node));
+    present.min_by_key(|(_, account)| account.reached.last.is_some()).map(|(node, _)| *node)
+}
+
+/// Why too few of `voters` and `others` have answered, if so.
+fn missing_voters(
+    seeds: &Addresses,
+    voters: &Addresses,
+    others: impl IntoIterator<Item = NodeId>,
+    written_off: &BTreeSet<NodeId>,
+    accounts: &Accounts,
+    verdicts: &Verdicts,
+) -> Option<String> {
+    let voters = || voters.keys().copied();
+    let absent: BTreeSet<_> = voters().filter(|node| !accounts.contains_key(node)).collect();
+    // Another cluster's disk counts as a lost one. Its own nodes would think the same of ours, so only the
+    // side that has most of the nodes may.
+    let peers: BTreeSet<_> = voters().chain(seeds.keys().copied()).collect();
+    let own = peers.iter().filter(|node| accounts.get(node).is_some_and(|account| account.marks.is_some()));
+    let prevails = 2 * own.count() > peers.len();
+    let is_excused = |node: &NodeId| {
+        verdicts.given_up.contains(node)
+            || written_off.contains(node)
+            || prevails && verdicts.strangers.contains(node)
+    };
+    let awaited: BTreeSet<_> =
+        voters().chain(others).filter(|node| !accounts.contains_key(node) && !is_excused(node)).collect();
+    let strangers = &awaited & &verdicts.strangers;
+    if !strangers.is_empty() {
+        Some(format!("voters {} hold the data of another cluster than this node's", list(strangers)))
+    } else if !awaited.is_empty() {
+        Some(format!(
+            "a cold start needs every voter; start these nodes, or `remove` those lost for good: {}",
+            list(awaited)
+        ))
+    } else if absent.len() > VOTERS / 2 {
+        Some(format!(
+            "three of the five voters must be up; start one of these, with an empty directory if its disk is gone: {}",
+            list(absent)
+        ))
+    } else {
+        None
+    }
 }
 
 fn resume(
@@ -99,50 +163,20 @@ fn resume(
     verdicts: &Verdicts,
     has_run: bool,
 ) -> Decision {
-    let voters = || longest.voters.keys().copied();
-    let absent: BTreeSet<_> = voters().filter(|node| !accounts.contains_key(node)).collect();
-    // A learner's log may be the longest. Its copy committed nothing, and it could not campaign.
-    let voting = accounts.iter().filter(|(node, account)| account.voters.contains_key(node));
-    let best = voting.map(|(_, account)| account).max_by_key(|account| account.reached.last);
+    let (voters, best) = (|| longest.voters.keys().copied(), best_log(accounts));
     let is_ahead = |account: &Account| !best.unwrap_or(longest).history.includes(account.seen);
     let witness =
         accounts.values().max_by_key(|a| (is_ahead(a), a.seen.version, a.reached.last)).unwrap_or(longest);
     // Contacts that were saved without a version may be of any age.
     let may_know_better = is_ahead(witness) || !(1..longest.history.version).contains(&witness.seen.version);
     let later_voters = || witness.contacts.keys().copied().filter(|_| may_know_better);
-    // Another cluster's disk counts as a lost one. Its own nodes would think the same of ours, so only the
-    // side that has most of the nodes may.
-    let peers: BTreeSet<_> = voters().chain(seeds.keys().copied()).collect();
-    let own = peers.iter().filter(|node| accounts.get(node).is_some_and(|account| account.marks.is_some()));
-    let prevails = 2 * own.count() > peers.len();
-    let is_excused = |node: &NodeId| {
-        verdicts.given_up.contains(node)
-            || longest.written_off.contains(node)
-            || prevails && verdicts.strangers.contains(node)
-    };
-    let awaited: BTreeSet<_> = voters()
-        .chain(later_voters())
-        .filter(|node| !accounts.contains_key(node) && !is_excused(node))
-        .collect();
-    let strangers = &awaited & &verdicts.strangers;
     let lost: Vec<_> = voters()
         .filter(|node| accounts.get(node).is_none_or(|account| account.reached.last.is_none()))
         .collect();
-    if !strangers.is_empty() {
-        Decision::Wait(format!(
-            "voters {} hold the data of another cluster than this node's",
-            list(strangers)
-        ))
-    } else if !awaited.is_empty() {
-        Decision::Wait(format!(
-            "a cold start needs every voter; start these nodes, or `remove` those lost for good: {}",
-            list(awaited)
-        ))
-    } else if absent.len() > VOTERS / 2 {
-        Decision::Wait(format!(
-            "three of the five voters must be up; start one of these, with an empty directory if its disk is gone: {}",
-            list(absent)
-        ))
+    if let Some(reason) =
+        missing_voters(seeds, &longest.voters, later_voters(), &longest.written_off, accounts, verdicts)
+    {
+        Decision::Wait(reason)
     } else if has_run && lost.len() > VOTERS / 2 && !verdicts.accepts_loss {
         Decision::AwaitOperator(lost)
     } else if is_ahead(witness) && !verdicts.accepts_loss {

@@ -99,6 +99,12 @@ impl Voter {
         self.recovery.lock().verdicts.given_up.insert(node);
     }
 
+    /// Whether a cold start has gone on without this node.
+    pub fn does_without(&self, node: NodeId) -> bool {
+        let Verdicts { given_up, strangers, .. } = &self.recovery.lock().verdicts;
+        given_up.contains(&node) || strangers.contains(&node)
+    }
+
     pub fn abandoned(&self) -> Option<u64> {
         self.recovery.lock().abandoned
     }
@@ -205,7 +211,7 @@ impl Voter {
                         let _ = raft.initialize(members(&self.seeds)).await;
                     }
                 }
-                Decision::Refound(voters) if voters.keys().next() == Some(&me) => {
+                Decision::Refound(voters) if cold_start::refounder(&voters, &accounts) == Some(me) => {
                     self.adopt_cluster_of(&accounts).await;
                     self.refound(&voters).await;
                 }

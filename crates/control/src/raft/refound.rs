@@ -1,4 +1,4 @@
-//! Going on when every voter has lost its log.
+//! Going on when every voter has lost its log, or all of it since the voters last changed.
 //!
 //! One of them makes a snapshot of the latest copy of the map. From there it is a cold start with four lost voters.
 
