@@ -25,7 +25,7 @@ async def change(conn):
         return False
 
 
-async def main():
+async def attempt():
     with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1 --split-kib 64", 6) as c:
         setup = "CREATE TABLE z (k int PRIMARY KEY); INSERT INTO z VALUES (1); CREATE ROLE bob LOGIN PASSWORD 'x'"
         assert await ask(c, 1, setup) == []
@@ -34,12 +34,13 @@ async def main():
             assert await ask(c, 1, wide) == []
             if n >= 2:
                 await asyncio.sleep(3)
-                catalog = await owners(c, "(catalog)")
-                if catalog[0] != catalog[-1]:
+                if len(await owners(c, "(catalog)")) > 1:
                     break
         await asyncio.sleep(3)
         catalog, table = await owners(c, "(catalog)"), await owners(c, "z")
         via, doomed = catalog[0], catalog[-1]
+        if via == doomed:
+            return None
         lost = [doomed, *sorted(set(c.members) - {via, doomed}, key=lambda n: n in catalog + table)[:2]]
         conn = await connect(c, via)
         await conn.q("TABLE z")
@@ -56,6 +57,14 @@ async def main():
             UNION ALL SELECT rolname FROM pg_roles WHERE rolname = 'bob' ORDER BY 1"""
         expected, got = [["b"]] if done else [["bob"], ["z"]], await ask(c, via, names)
         return verdict(f"{expected}, as the change {'was acknowledged' if done else 'failed'}", got, got == expected)
+
+
+async def main():
+    # By chance the first and last tablets may share an owner, and no later split parts them.
+    for _ in range(10):
+        if (status := await attempt()) is not None:
+            return status
+    return verdict("a catalog whose ends have two owners", "none in ten clusters", False)
 
 
 sys.exit(asyncio.run(main()))
