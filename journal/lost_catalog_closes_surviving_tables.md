@@ -8,5 +8,5 @@
   A lost counter is put at its sequence's end, since any other place might repeat a value.
 - **Cost.** After each change, eight nodes read the definitions and sync a file. On a busy machine the median of 300
   `CREATE VIEW` went from 11 to 31 ms, and of `CREATE TABLE` from 29 to 57 ms.
-- **What remains.** A change that was under way at the loss, or that every copy was over 400 ms late for, can be missing. Its tables are named, but not its grants.
+- **What remains.** A change that was under way at the loss, or that every copy was over 400 ms late for, can be missing. It is [named](accept_loss_names_missed_grants.md).
 - **Tests.** `tests/faults/fixed/lost_catalog_closes_surviving_tables.py`, and for lost segments `members::a_reopened_table_keeps_its_definition`.

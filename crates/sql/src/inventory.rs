@@ -9,6 +9,7 @@ use lg_types::{Key, KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use lg_value::Row;
 
 use crate::ADMIN;
+use crate::intents::Missed;
 use crate::server::Node;
 use crate::spare::{self, Definitions};
 use crate::store::{self, Section};
@@ -24,11 +25,28 @@ pub struct Storage {
     pub is_index: bool,
 }
 
+#[derive(Default)]
+pub struct SpareCopy {
+    pub storage: Vec<Storage>,
+    /// The kind and name of each definition that was changed after the copy was made, or was about to be.
+    pub changed: Vec<(&'static str, String)>,
+    /// Others may have been too.
+    pub has_gaps: bool,
+}
+
 impl Inventory {
-    /// What the latest spare copy of the catalog names, if there is one.
-    pub async fn spare_storage(&self) -> Result<Option<Vec<Storage>>> {
+    /// What the latest spare copy of the catalog names, and what it may lack if those keys are `lost`.
+    pub async fn spare(&self, lost: &[KeyRange]) -> Result<Option<SpareCopy>> {
         let Some(rows) = self.0.spare.latest().await? else { return Ok(None) };
-        Ok(Some(storage(&self.decode(rows).await?)))
+        let catalog = self.decode(rows).await?;
+        let Missed { mut keys, has_gaps } = self.0.spare.intents.since(catalog.version).await?;
+        let is_lost = |key: &Key| lost.iter().any(|range| range.contains(key));
+        // Without its version, what is left gives way to the copy too.
+        if !is_lost(&store::header("version", 0).0) {
+            keys.retain(is_lost);
+        }
+        let changed = keys.iter().filter_map(store::definition_at).collect();
+        Ok(Some(SpareCopy { storage: storage(&catalog), changed, has_gaps }))
     }
 
     async fn decode(&self, rows: Definitions) -> Result<Catalog> {

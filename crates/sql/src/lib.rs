@@ -13,6 +13,7 @@ mod connection;
 mod ddl;
 mod heading;
 mod heavy;
+mod intents;
 mod inventory;
 mod last_run;
 mod program;
@@ -30,7 +31,7 @@ mod trust;
 mod watch;
 
 pub use heavy::in_connection;
-pub use inventory::{Inventory, Storage};
+pub use inventory::{Inventory, SpareCopy, Storage};
 pub use lg_wire::Tls;
 pub use server::{Config, Server, start};
 

@@ -16,10 +16,12 @@ use lg_txn::Gateway;
 use lg_types::cluster::Control;
 use lg_types::{Error, Key, NodeId, Result, SqlState, TableId, error};
 use lg_value::Row;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
+use crate::intents::Intents;
 use crate::{ADMIN, store};
 
 const FILE: Chronicle = Chronicle::new("copies/catalog", 1);
@@ -29,6 +31,8 @@ const PATIENCE: Duration = Duration::from_millis(400);
 const RECHECK: Duration = Duration::from_secs(2);
 /// Each try reads the whole catalog.
 const AFTER_FAILED_WRITE: Duration = Duration::from_secs(10);
+/// A node whose disk hangs stays up, and never answers.
+const HUNG_AFTER: Duration = Duration::from_secs(15);
 
 /// The catalog's rows below its counters.
 pub type Definitions = BTreeMap<Key, Row>;
@@ -52,6 +56,7 @@ impl Call for SendSpare {
 }
 
 pub struct Spare {
+    pub intents: Arc<Intents>,
     gateway: Arc<Gateway>,
     control: Arc<dyn Control>,
     net: Net,
@@ -68,7 +73,8 @@ impl Spare {
         disk: Arc<dyn Disk>,
     ) -> Arc<Spare> {
         let (announced, announcements) = mpsc::unbounded_channel();
-        let spare = Arc::new(Spare { gateway, control, net, disk, announced });
+        let intents = Intents::start(control.clone(), net.clone(), disk.clone());
+        let spare = Arc::new(Spare { intents, gateway, control, net, disk, announced });
         let this = spare.clone();
         spare.net.serve(move |_, WhichSpare, responder| {
             let this = this.clone();
@@ -95,16 +101,10 @@ impl Spare {
 
     /// The latest copy that a live node has, if any does.
     pub async fn latest(&self) -> Result<Option<Definitions>> {
-        let map = self.control.map();
-        let silent = |node: NodeId| error!(SYSTEM_ERROR, "node {node} does not answer");
-        let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
-        let ask = async |node| {
-            let version =
-                self.net.call(node, Lane::Commit, &WhichSpare).await.map_err(|_| silent(node))??;
-            Ok::<_, Error>((version, node))
-        };
-        let Some((1.., node)) = try_join_all(live.map(ask)).await?.into_iter().max() else { return Ok(None) };
-        self.net.call(node, Lane::Commit, &SendSpare).await.map_err(|_| silent(node))?.map(Some)
+        let versions = ask_live_nodes(&*self.control, &self.net, &WhichSpare).await?;
+        let latest = versions.into_iter().max_by_key(|(_, version)| *version);
+        let Some((node, 1..)) = latest else { return Ok(None) };
+        ask(&self.net, node, &SendSpare).await.map(Some)
     }
 
     /// Whether this node is in the group of the catalog's first tablet.
@@ -149,13 +149,39 @@ impl Spare {
             if appends { file.append(disk, &[bytes]).await } else { file.replace(disk, &bytes).await };
         saved.map_err(|cause| error!(IO_ERROR, "{cause}"))?;
         *written = version;
-        Ok(())
+        self.intents.forget_up_to(version).await.map_err(|cause| error!(IO_ERROR, "{cause}"))
     }
 
     async fn own(&self) -> Result<Definitions> {
         let frames = FILE.read(&*self.disk).await.map_err(|cause| error!(IO_ERROR, "{cause}"))?;
         self.gateway.host.blocking(move || replay(&frames)).await.map_err(Error::internal)
     }
+}
+
+async fn ask<C: Call<Reply = Result<T>>, T: DeserializeOwned>(
+    net: &Net,
+    node: NodeId,
+    request: &C,
+) -> Result<T> {
+    match timeout(HUNG_AFTER, net.call(node, Lane::Commit, request)).await {
+        Ok(Ok(Ok(answer))) => Ok(answer),
+        Ok(Ok(Err(cause))) => Err(Error { message: format!("node {node}: {}", cause.message), ..cause }),
+        _ => Err(error!(
+            SYSTEM_ERROR,
+            "node {node} does not answer with its spare copy of the catalog; if its disk hangs, stop it"
+        )),
+    }
+}
+
+/// Fails unless all answer, since any of them may know the most.
+pub async fn ask_live_nodes<C: Call<Reply = Result<T>>, T: DeserializeOwned>(
+    control: &dyn Control,
+    net: &Net,
+    request: &C,
+) -> Result<Vec<(NodeId, T)>> {
+    let map = control.map();
+    let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
+    try_join_all(live.map(async |node| Ok((node, ask(net, node, request).await?)))).await
 }
 
 pub fn changes(old: &Definitions, new: Definitions) -> Changes {

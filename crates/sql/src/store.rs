@@ -296,8 +296,8 @@ fn definition_bytes(catalog: &Catalog) -> Result<usize> {
     Ok(stored.map_err(lg_types::Error::internal)? + of_tables.chain(of_views).sum::<usize>())
 }
 
-/// Writes what differs between two catalogs.
-pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<()> {
+/// Writes what differs between two catalogs, and returns the keys of those definitions.
+pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<Vec<Key>> {
     let headers = [header("format", FORMAT), header("version", new.version as i64)];
     let format = vec![Span::Key(headers[0].0.clone())];
     let format = txn.lock(TABLE, format, Locking::new(Mode::Exclusive, lg_txn::Wait::Forever)).await?.rows;
@@ -307,10 +307,12 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
         differences(Section::Tables, &BTreeMap::new(), &old.tables, &mut writes)?;
         differences(Section::Views, &BTreeMap::new(), &old.views, &mut writes)?;
     }
+    let unchanged = writes.len();
     differences(Section::Tables, &old.tables, &new.tables, &mut writes)?;
     differences(Section::Views, &old.views, &new.views, &mut writes)?;
     differences(Section::Sequences, &old.sequences, &new.sequences, &mut writes)?;
     differences(Section::Roles, &old.roles, &new.roles, &mut writes)?;
+    let changed = writes[unchanged..].iter().map(|(key, _)| key.clone()).collect();
     let unused =
         old.sequences.values().filter(|old| new.sequences.values().all(|new| new.counter != old.counter));
     let rows = |counter| [numbered_row(Section::Counters, counter, 0), setting_row(counter, 0, false)];
@@ -318,7 +320,20 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
     let spans = writes.iter().map(|(key, _)| Span::Key(key.clone())).collect();
     // `accept-loss` would take a key that is deleted in a forfeited tablet for one that it must bring back.
     txn.lock(INTACT, spans, Locking::without_rows(Mode::Exclusive)).await?;
-    writes.into_iter().try_for_each(|(key, row)| txn.write(TABLE.id, key, row))
+    writes.into_iter().try_for_each(|(key, row)| txn.write(TABLE.id, key, row))?;
+    Ok(changed)
+}
+
+/// The kind and name of the definition that has this key.
+pub fn definition_at(key: &Key) -> Option<(&'static str, String)> {
+    let [Value::Int(section), Value::Text(name)] = &key::decode(key).ok()?[..] else { return None };
+    let kinds = [
+        (Section::Tables, "table"),
+        (Section::Views, "view"),
+        (Section::Sequences, "sequence"),
+        (Section::Roles, "role"),
+    ];
+    kinds.into_iter().find(|(own, _)| *own as i64 == *section).map(|(_, kind)| (kind, name.clone()))
 }
 
 fn differences<T: Serialize>(

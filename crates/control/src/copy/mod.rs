@@ -52,6 +52,7 @@ pub enum Saving {
 
 struct State {
     map: Arc<ClusterMap>,
+    /// The file is marked as stale, and later maps count as saved.
     is_disk_full: bool,
 }
 
@@ -74,8 +75,9 @@ impl MapCopy {
     ) -> io::Result<Arc<MapCopy>> {
         let frames = FILE.read(&*disk).await?;
         let map = Arc::new(host.blocking(move || replay(&frames)).await.map_err(io::Error::other)?);
+        let is_disk_full = FILE.is_stale(&*disk).await?;
         let (saved, (is_wanted, patience)) =
-            (watch::Sender::new(State { map, is_disk_full: false }), Default::default());
+            (watch::Sender::new(State { map, is_disk_full }), Default::default());
         let copy = Arc::new(MapCopy { host, net, feed, disk, saved, is_wanted, patience });
         let this = copy.clone();
         copy.net.serve(move |from, Save(mark), responder| {
@@ -91,6 +93,11 @@ impl MapCopy {
         Some(self.feed.map()).filter(|map| map.version > 0).unwrap_or_else(|| self.saved.borrow().map.clone())
     }
 
+    /// Whether [`MapCopy::latest`] may lack a map that this node counted as having saved.
+    fn is_stale(&self) -> bool {
+        self.feed.version() == 0 && self.saved.borrow().is_disk_full
+    }
+
     pub async fn keep_current(&self) {
         let (mut maps, mut file) = (self.feed.watch(), FILE);
         while maps.wait_for(|map| map.version > 0).await.is_ok() {
@@ -103,8 +110,9 @@ impl MapCopy {
                 }
                 // Any other failure is left to the journals.
                 Err(error) => {
-                    self.saved
-                        .send_modify(|state| state.is_disk_full = error.kind() == ErrorKind::StorageFull);
+                    let is_marked =
+                        error.kind() == ErrorKind::StorageFull && file.mark_stale(&*self.disk).await.is_ok();
+                    self.saved.send_modify(|state| state.is_disk_full = is_marked);
                     sleep(AFTER_FAILURE).await;
                 }
             }
@@ -173,7 +181,7 @@ impl MapCopy {
             }
         };
         self.patience.wait(count).await;
-        // Only an open tablet can be dropped, which is what makes room.
+        // Only an open tablet can be dropped, which is what makes room. A search counts the full ones as missing.
         done + full >= MIN_NODES
     }
 }

@@ -24,7 +24,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const ASKED_AT_ONCE: usize = 32;
 
 calls! {
-    0x251 WhichCopy => (Option<ClusterId>, History),
+    0x251 WhichCopy => Held,
     0x252 SendCopy => Bytes,
 }
 
@@ -34,11 +34,19 @@ pub struct WhichCopy;
 #[derive(Serialize, Deserialize)]
 pub struct SendCopy;
 
+#[derive(Default, Serialize, Deserialize)]
+pub struct Held {
+    cluster: Option<ClusterId>,
+    history: History,
+    /// Its disk was full, so it may have had later maps.
+    is_stale: bool,
+}
+
 pub struct Found {
     pub map: Arc<ClusterMap>,
     /// The nodes that are live in `map`, and did not answer.
     pub away: Vec<NodeId>,
-    /// How many others of them have no copy.
+    /// How many others of them have no copy, or a stale one.
     blank: usize,
 }
 
@@ -63,7 +71,11 @@ impl MapCopy {
         let this = self.clone();
         self.net.serve(move |_, WhichCopy, responder| {
             let map = this.latest();
-            responder.reply(&(map.cluster, History::of(&map)));
+            responder.reply(&Held {
+                cluster: map.cluster,
+                history: History::of(&map),
+                is_stale: this.is_stale(),
+            });
         });
         let this = self.clone();
         self.net.serve(move |_, SendCopy, responder| {
@@ -87,9 +99,9 @@ impl MapCopy {
                     }
                 }
             }
-            let asking = std::mem::take(&mut unasked).into_iter().map(|node| self.history_of(node));
+            let asking = std::mem::take(&mut unasked).into_iter().map(|node| self.held_by(node));
             answers.extend(futures::stream::iter(asking).buffered(ASKED_AT_ONCE).collect::<Vec<_>>().await);
-            let copies = answers.iter().filter_map(|(node, history)| Some((*node, history.as_ref()?)));
+            let copies = answers.iter().filter_map(|(node, held)| Some((*node, &held.as_ref()?.history)));
             let later =
                 copies.filter(|(_, copy)| copy.version > map.version && copy.includes(Mark::of(&own)));
             let Some((node, _)) = later.max_by_key(|(_, copy)| copy.version) else { break };
@@ -101,17 +113,17 @@ impl MapCopy {
         }
         let live = || map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
         let away = live().filter(|node| answers[node].is_none()).collect();
-        let blank =
-            live().filter(|node| answers[node].as_ref().is_some_and(|copy| copy.version == 0)).count();
+        let is_blank = |held: &Held| held.history.version == 0 || held.is_stale;
+        let blank = live().filter(|node| answers[node].as_ref().is_some_and(is_blank)).count();
         Found { map, away, blank }
     }
 
     /// Another cluster's copy counts as none.
-    async fn history_of(&self, node: NodeId) -> (NodeId, Option<History>) {
+    async fn held_by(&self, node: NodeId) -> (NodeId, Option<Held>) {
         let patience = PATIENCE + 4 * self.net.round_trip();
         let answer = timeout(patience, self.net.call(node, Lane::Lease, &WhichCopy)).await;
         let is_own = |cluster| self.feed.identity.get().is_none_or(|own| cluster == Some(own));
-        let own = |(cluster, history)| if is_own(cluster) { history } else { History::default() };
+        let own = |held: Held| if is_own(held.cluster) { held } else { Held::default() };
         (node, answer.ok().and_then(Result::ok).map(own))
     }
 

@@ -172,6 +172,61 @@ async fn no_map_is_given_up_while_the_nodes_that_may_have_a_later_one_are_away()
 }
 
 #[tokio::test(start_paused = true)]
+async fn copies_that_had_no_room_for_a_map_are_not_taken_for_the_latest() {
+    for has_room_again in [false, true] {
+        let mut cluster = Cluster::start(8).await;
+        sleep(ms(1000)).await;
+        (6..=8).for_each(|node| cluster.disks[&node].set_full(true));
+        cluster.create_tables(TABLE.0..=TABLE.0).await;
+        (6..=8).for_each(|node| cluster.disks[&node].set_full(!has_room_again));
+        sleep(ms(3000)).await;
+        (1..=8).for_each(|node| cluster.kill(node));
+        (1..=5).for_each(|node| cluster.wipe(node));
+        (6..=8).for_each(|node| cluster.disks[&node].set_full(false));
+        for node in 1..=8 {
+            cluster.boot(node).await;
+        }
+        sleep(ms(5000)).await;
+        assert_eq!(cluster.plane(1).has_sure_copy().await, Ok(has_room_again));
+        cluster.plane(1).resume_without_lost_voters().await;
+        cluster.settle().await;
+        assert_eq!(cluster.map().tables.contains_key(&TABLE), has_room_again);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_logs_do_not_keep_control_from_a_copy_with_other_voters() {
+    for (is_cold, keeps_one) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::start(11).await;
+        sleep(ms(1000)).await;
+        let early = cluster.disks[&5].image();
+        replace_voters(&mut cluster, &[1, 2]).await;
+        replace_voters(&mut cluster, &[3, 4]).await;
+        cluster.boot(1).await;
+        cluster.create_tables(TABLE.0..=TABLE.0).await;
+        sleep(ms(1000)).await;
+        let voters = Vec::from_iter(cluster.map().voters.iter().map(|voter| voter.0));
+        assert!(voters.contains(&5) && !voters.contains(&1));
+
+        let stopped = if is_cold { cluster.nodes() } else { voters.clone() };
+        stopped.iter().for_each(|node| cluster.kill(*node));
+        cluster.disks[&5].restore(early);
+        voters.iter().filter(|node| !keeps_one || **node != 5).for_each(|node| cluster.wipe(*node));
+        for node in stopped {
+            cluster.boot(node).await;
+        }
+        sleep(ms(20_000)).await;
+        assert_eq!(cluster.plane(1).lost_voters().await, ids(&voters));
+        cluster.plane(1).resume_without_lost_voters().await;
+        cluster.entered(5).await;
+        cluster.settle().await;
+        assert!(cluster.plane(5).map().tables.contains_key(&TABLE));
+        cluster.restart_all(|_| ()).await;
+        cluster.settle().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_comes_late_takes_no_map_that_has_lost_what_it_saw() {
     let mut cluster = roll_back_the_voters().await;
     for node in 1..=5 {

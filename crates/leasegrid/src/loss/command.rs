@@ -109,7 +109,7 @@ impl Assessment {
             let others = match self.is_map_doubtful {
                 false => "The latest copy that other nodes have can take their place, which loses no write.",
                 true => {
-                    "Six or more nodes have no copy, so the latest that is left may lack the map's last changes.\n\
+                    "Six or more nodes have no copy or had no room for it, so the latest that is left may lack the map's last changes.\n\
                      Any table can then lose its latest writes, and may not be named. A backup is safer."
                 }
             };

@@ -67,17 +67,26 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         let has_lost_rows = |loss: &&Loss| loss.kind == LossKind::Forfeited || !loss.ranges.is_empty();
         let undecided = timeout(OWNER_PATIENCE, site.node.tablets.rolled_back_with(&found.losses)).await;
         let undecided = undecided.map_err(|_| refused("some tablets do not answer; see `status`"))?;
-        let names = if found.losses.iter().filter(has_lost_rows).any(|loss| loss.table == TableId::CATALOG) {
-            let spare = site.inventory.spare_storage().await.map_err(refused)?;
-            (found.needs_spare, found.is_catalog_lost) = (spare.is_some(), spare.is_none());
-            Names::from_storage(spare.unwrap_or_default())
-        } else if undecided.iter().any(|(table, _)| *table == TableId::CATALOG) {
-            // Reads of the catalog wait for that commit, which only `forfeit` can end.
-            Names::from_storage(site.inventory.spare_storage().await.map_err(refused)?.unwrap_or_default())
-        } else {
-            Names::read(site).await.map_err(refused)?
-        };
         let map = plane.map();
+        let is_lost = |id| found.losses.iter().filter(has_lost_rows).any(|loss| loss.tablet == id);
+        let lost = map.tablets().filter(|tablet| tablet.table == TableId::CATALOG && is_lost(tablet.id));
+        let mut lost = Vec::from_iter(lost.map(|tablet| tablet.range.clone()));
+        let has_lost_catalog =
+            found.losses.iter().filter(has_lost_rows).any(|loss| loss.table == TableId::CATALOG);
+        // Reads of the catalog wait for such a commit, which only `forfeit` can end.
+        lost.extend(
+            undecided.iter().filter(|(table, _)| *table == TableId::CATALOG).map(|(_, keys)| keys.clone()),
+        );
+        let (names, changes) = if has_lost_catalog || !lost.is_empty() {
+            let spare = site.inventory.spare(&lost).await.map_err(refused)?;
+            found.needs_spare = has_lost_catalog && spare.is_some();
+            found.is_catalog_lost = has_lost_catalog && spare.is_none();
+            let spare = spare.unwrap_or_default();
+            let changes = names::describe_changes(&spare);
+            (Names::from_storage(spare.storage), changes)
+        } else {
+            (Names::read(site).await.map_err(refused)?, Vec::new())
+        };
         found.awaited = BTreeSet::from_iter(found.losses.iter().flat_map(|loss| loss.awaited(&map)))
             .into_iter()
             .collect();
@@ -89,6 +98,7 @@ pub async fn assess(site: &Site) -> Result<Assessment, AdminError> {
         if found.needs_spare {
             found.lines.extend(names.describe_spare(&map));
         }
+        found.lines.extend(changes);
         let changed = found.losses.iter().filter(has_lost_rows).map(|loss| loss.table);
         for table in changed.filter(|table| *table != TableId::CATALOG) {
             match names.of(table) {

@@ -110,6 +110,16 @@ impl Names {
     }
 }
 
+/// The changes to the catalog that may be undone, though some may never have committed.
+pub fn describe_changes(spare: &lg_sql::SpareCopy) -> Vec<String> {
+    let line = |(kind, name): &(&str, String)| match *kind {
+        "role" => format!("role {name:?}: the latest changes to it, its password or the roles granted to it"),
+        _ => format!("{kind} {name:?}: the latest changes to its definition or its grants"),
+    };
+    let unknown = "the catalog: any of its latest changes and grants, since full or damaged disks have no record of them";
+    spare.changed.iter().map(line).chain(spare.has_gaps.then(|| unknown.into())).collect()
+}
+
 pub fn describe_missing(lg_sql::Storage { name, is_index, .. }: &lg_sql::Storage) -> String {
     match is_index {
         true => format!("index {name:?}: {ENTRIES}"),

@@ -25,7 +25,10 @@ impl Chronicle {
 
     /// The whole and then the changes. Damage leaves an older state, or none.
     pub async fn read(&self, disk: &dyn Disk) -> io::Result<Vec<Bytes>> {
-        let (Chronicle { name, version, .. }, file) = (self, read_if_present(disk, self.name).await?);
+        let (Chronicle { name, version, .. }, mut file) = (self, read_if_present(disk, self.name).await?);
+        if file.is_empty() {
+            file = read_if_present(disk, &self.stale_name()).await?;
+        }
         let mut rest = &file[..];
         let Some(found) = unframe(&mut rest) else { return Ok(Vec::new()) };
         let found: u32 = postcard::from_bytes(found).map_err(io::Error::other)?;
@@ -35,6 +38,23 @@ impl Chronicle {
             )));
         }
         Ok(std::iter::from_fn(|| unframe(&mut rest)).map(|payload| file.slice_ref(payload)).collect())
+    }
+
+    fn stale_name(&self) -> String {
+        format!("{}.stale", self.name)
+    }
+
+    /// Records that the file lacks changes, until it is next replaced. Renaming it takes no room.
+    pub async fn mark_stale(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        self.max_len = 0;
+        if exists(disk, self.name).await? {
+            disk.rename(self.name, &self.stale_name()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn is_stale(&self, disk: &dyn Disk) -> io::Result<bool> {
+        Ok(!exists(disk, self.name).await? && exists(disk, &self.stale_name()).await?)
     }
 
     /// Otherwise the next write must be [`Chronicle::replace`].
@@ -61,8 +81,16 @@ impl Chronicle {
             // The journals need the room more.
             return disk.remove(&format!("{}.new", self.name)).await.and(Err(error));
         }
+        disk.remove(&self.stale_name()).await?;
         self.max_len = 2 * self.len + SLACK;
         Ok(())
+    }
+}
+
+async fn exists(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    match disk.read(name, 0, 1).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        read => read.map(|_| true),
     }
 }
 

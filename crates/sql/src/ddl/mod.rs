@@ -234,7 +234,8 @@ impl Session {
         if !matches!(self.is_restoring(), Ok(true)) {
             store::check_size(&draft.base, &draft.current)?;
         }
-        store::save(&mut self.txn, &draft.base, &draft.current).await
+        let changed = store::save(&mut self.txn, &draft.base, &draft.current).await?;
+        self.node.spare.intents.declare(draft.current.version, changed).await
     }
 }
 

@@ -1,0 +1,56 @@
+"""Grants, a password and a view change while no spare copy of the catalog can be written, and three lost disks then take the
+catalog. `accept-loss` undoes those changes, so it must name each before it asks, and nothing that the copies have."""
+
+import asyncio
+import os
+import shutil
+import sys
+from pathlib import Path
+
+from cluster import cli
+from lib import ask, cluster, verdict
+from loss import accept_loss
+
+SETUP = """CREATE TABLE t (k int PRIMARY KEY); CREATE SEQUENCE s; CREATE ROLE reader; CREATE ROLE bob LOGIN PASSWORD 'old';
+    CREATE ROLE spared; GRANT SELECT ON t TO reader"""
+CHANGES = {
+    'table "t": the latest changes to its definition or its grants': "REVOKE SELECT ON t FROM reader",
+    'sequence "s"': "GRANT USAGE ON SEQUENCE s TO reader",
+    'role "bob"': "ALTER ROLE bob PASSWORD 'new'",
+    'view "v"': "CREATE VIEW v AS SELECT 1",
+}
+
+
+async def main():
+    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 6) as c:
+        assert await ask(c, 1, SETUP) == []
+        copies = [Path(c.dir(i), "copies/catalog") for i in c.members]
+        async with asyncio.timeout(60):
+            while not all(copy.exists() and b"spared" in copy.read_bytes() for copy in copies):
+                await asyncio.sleep(0.1)
+        for copy in copies:
+            copy.rename(f"{copy}.aside")
+            copy.mkdir()
+        for change in CHANGES.values():
+            assert await ask(c, 1, change) == []
+        [[owner]] = await ask(c, 1, "SELECT owner FROM leasegrid.tablets WHERE table_name = '(catalog)'")
+        lost = [int(owner), *[i for i in (6, 5, 4) if i != int(owner)][:2]]
+        c.stop()
+        for copy in copies:
+            copy.rmdir()
+            os.rename(f"{copy}.aside", copy)
+        for i in lost:
+            shutil.rmtree(c.dir(i))
+        for i in c.members:
+            c.start(i)
+        c.wait_healthy(5)
+        via = min(set(c.members) - set(lost))
+        print(asked := cli("accept-loss", "--dir", c.dir(via))[1])
+        print(accept_loss(c, via))
+        undone = await ask(c, via, "SELECT has_table_privilege('reader', 't', 'SELECT')")
+        got = undone, [name for name in [*CHANGES, '"spared"', '"reader"'] if name in asked]
+        expected = [["t"]], list(CHANGES)
+        return verdict(expected, got, got == expected)
+
+
+sys.exit(asyncio.run(main()))

@@ -1,0 +1,45 @@
+"""Three lost disks take the catalog during the COMMIT of a change to a table, a view and a role. Nobody can tell whether it was
+acknowledged, so `accept-loss` must name all three. With SPARED=1 it is the table's log that is lost, and not the catalog."""
+
+import asyncio
+import os
+import shutil
+import signal
+import sys
+
+from lib import ask, cluster, connect, verdict
+from loss import accept_loss
+
+TABLES = [f"t{n}" for n in range(24)]
+
+
+async def main():
+    with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 12) as c:
+        assert await ask(c, 1, "; ".join(f"CREATE TABLE {name} (k int PRIMARY KEY)" for name in TABLES)) == []
+        rows = await ask(c, 1, "SELECT table_name, stores FROM leasegrid.tablets")
+        # Each begins with its owner.
+        groups = {name: list(map(int, stores.strip("{}").split(","))) for name, stores in rows}
+        catalog = groups.pop("(catalog)")
+        table = min(groups, key=lambda name: len(set(groups[name][:3]) & set(catalog)))
+        owner, lost = groups[table][0], (groups[table] if os.environ.get("SPARED") else catalog)[:3]
+        via = min(set(c.members) - {*lost, owner})
+        conn = await connect(c, via)
+        await conn.q(f"BEGIN; ALTER TABLE {table} ADD n int; CREATE VIEW v AS SELECT 1; CREATE ROLE bob")
+        # The commit waits for the table's owner, once the catalog's has prepared it.
+        c.signal(owner, signal.SIGSTOP)
+        commit = asyncio.ensure_future(conn.q("COMMIT"))
+        await asyncio.sleep(0.25)
+        c.kill(*lost)
+        c.signal(owner, signal.SIGCONT)
+        for i in lost:
+            shutil.rmtree(c.dir(i))
+            c.start(i)
+        await asyncio.sleep(5)
+        print(said := await asyncio.to_thread(accept_loss, c, via))
+        print("COMMIT:", await asyncio.gather(commit, return_exceptions=True))
+        expected = [f'table "{table}": the latest changes', 'view "v"', 'role "bob"']
+        got = [name for name in expected if name in said]
+        return verdict(expected, got, got == expected)
+
+
+sys.exit(asyncio.run(main()))
