@@ -5,3 +5,4 @@
 - **Cause:** recalling a row's draws overwrote the session's own.
 - **Fix:** they go to a copy, which lasts for the statement.
 - **Test:** `sequence_steps.story`.
+- **Pipelined writes** share one statement's state, but cannot have such a copy. Draws are recalled above a sort, so the write below it is a stage, and no write with a stage runs ahead.

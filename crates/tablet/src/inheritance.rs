@@ -75,7 +75,7 @@ impl Inheritance {
             restore(Holder::Lease(token), token, Term::Until(left), &mut grant.into_iter());
         }
         for prepared in self.ledger.prepared.values_mut() {
-            prepared.resolve_at = GATEWAY_PATIENCE;
+            (prepared.resolve_at, prepared.undecided_at) = (GATEWAY_PATIENCE, Duration::ZERO);
             // Its fences are on the stores already, so any token will do.
             let (at, token) = (prepared.batch.at, Token(prepared.batch.at.0));
             let row =

@@ -69,6 +69,12 @@ pub struct Prepared {
     /// When to stop waiting for the gateway, in [`crate::time::Uptime`].
     #[serde(skip)]
     pub resolve_at: Duration,
+    /// Its gateway is to be asked whether it has decided.
+    #[serde(skip)]
+    pub is_in_doubt: bool,
+    /// When that was last asked, if it had not. Also in uptime.
+    #[serde(skip)]
+    pub undecided_at: Duration,
 }
 
 /// One transaction's writes to one tablet.

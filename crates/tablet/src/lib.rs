@@ -13,6 +13,7 @@
 //! never waits; `job` and `ops` run requests against it. `record` and `ledger` are what its log holds.
 //! `owner` is the shell around them: it follows the map, and opens, flushes, moves and splits tablets.
 
+mod doubts;
 mod guests;
 mod inheritance;
 mod job;
@@ -29,6 +30,7 @@ mod snapshots;
 mod tablet;
 mod time;
 
+pub use doubts::IsDecided;
 pub use owner::Tablets;
 
 /// Sizes and rates. Tests shrink them to force flushes and splits.

@@ -192,6 +192,7 @@ impl Committing<'_> {
         if !outcome.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             let commit = outcome.as_ref().ok().copied();
             self.gateway.host.clock.observe(commit.unwrap_or_default());
+            self.holder.note_decided();
             let mut ending = self.holder.unlock_except(tablets);
             let decided = self.gateway.runtime.spawn(decide(
                 self.gateway.clone(),

@@ -56,6 +56,7 @@ impl Gateway {
             busy: Notify::new(),
         });
         gateway.serve_waits();
+        gateway.serve_decisions();
         gateway.serve_settled();
         tokio::spawn(gateway.clone().tick());
         gateway

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lg_mux::Lane;
+use lg_tablet::IsDecided;
 use lg_tablet::protocol::{KeepAlive, Request, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
 use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
@@ -43,6 +44,8 @@ pub(crate) struct Holding {
     pub can_do_without: bool,
     renewed: Instant,
     has_failed: bool,
+    /// Its client may have been told how it has ended.
+    is_decided: bool,
     /// Its last request has already waited in vain for an owner.
     is_overdue: bool,
     pub gives_way: Option<GivesWay>,
@@ -97,6 +100,7 @@ impl Holder {
             can_do_without: false,
             renewed: Instant::now(),
             has_failed: false,
+            is_decided: false,
             is_overdue: false,
             gives_way: None,
             is_in_the_way: false,
@@ -169,9 +173,15 @@ impl Holder {
         Some(began)
     }
 
-    /// `tablet` has freed this transaction's leases by itself.
+    /// `tablet` has freed this transaction's leases by itself. But that may have overtaken a large request that it gave up on.
+    /// Only an [`Unlock`] is sure to follow those, since it keeps behind the one of [`Holder::leave_queues`].
     pub fn leave(&self, tablet: &TabletInfo) {
-        self.with(|holding| holding.tablets.remove(&tablet.id));
+        self.with(|holding| (!holding.has_failed).then(|| holding.tablets.remove(&tablet.id)));
+    }
+
+    /// Call before its client hears what became of its prepares.
+    pub fn note_decided(&self) {
+        self.with(|holding| holding.is_decided = true);
     }
 
     /// Whether a request has failed. It may have got some of its leases, which then stay without anyone's record.
@@ -187,13 +197,15 @@ impl Holder {
         }
     }
 
-    /// Starts to free what it holds in other tablets than `kept`.
+    /// Starts to free what it holds in other tablets than `kept`. After a failure it spares none, as in [`Holder::leave`].
     pub fn unlock_except(&self, kept: &[Arc<TabletInfo>]) -> Vec<JoinHandle<()>> {
         let kept: HashSet<_> = kept.iter().map(|tablet| tablet.id).collect();
-        let others: Vec<_> = self.with(|holding| {
-            holding.tablets.values().filter(|tablet| !kept.contains(&tablet.id)).cloned().collect()
+        let others = self.with(|holding| {
+            let is_due = |tablet: &&Arc<TabletInfo>| holding.has_failed || !kept.contains(&tablet.id);
+            let others = Vec::from_iter(holding.tablets.values().filter(is_due).cloned());
+            others.iter().for_each(|tablet| drop(holding.tablets.remove(&tablet.id)));
+            others
         });
-        others.iter().for_each(|tablet| self.leave(tablet));
         others.into_iter().map(|tablet| self.gateway.unlock(self.id, tablet)).collect()
     }
 
@@ -292,6 +304,13 @@ pub(crate) async fn await_owners(tasks: Vec<JoinHandle<()>>) {
 }
 
 impl Gateway {
+    pub(crate) fn serve_decisions(self: &Arc<Self>) {
+        let gateway = self.clone();
+        self.net.serve::<IsDecided>(move |_, IsDecided(txn), responder| {
+            responder.reply(&gateway.holders.find(txn, |holding| holding.is_decided).unwrap_or(false))
+        });
+    }
+
     /// Asked, not told: leases follow a tablet that moves, and would block others for a whole term.
     pub(crate) fn unlock(self: &Arc<Self>, txn: TxnId, tablet: Arc<TabletInfo>) -> JoinHandle<()> {
         let gateway = self.clone();

@@ -313,7 +313,9 @@ impl Serve for Prepare {
         progress.fences.drain(..).for_each(|fence| tablet.fence(fence));
         let (vote, participants) = (Vote::Prepared(batch.at), std::mem::take(&mut self.participants));
         let resolve_at = tablet.uptime.now() + GATEWAY_PATIENCE;
-        tablet.log(Entry::Prepare(self.once.id, Prepared { txn, batch, grants, participants, resolve_at }));
+        let (is_in_doubt, undecided_at) = Default::default();
+        let prepared = Prepared { txn, batch, grants, participants, resolve_at, is_in_doubt, undecided_at };
+        tablet.log(Entry::Prepare(self.once.id, prepared));
         Ok((vote, After::Saved))
     }
 

@@ -16,9 +16,10 @@ use std::time::Duration;
 use lg_lease::{Holder, Term, Turn};
 use lg_types::{Error, Mode, Span, Timestamp, Token, TxnId, error};
 
+use crate::doubts::DECISION_PATIENCE;
 use crate::guests;
 use crate::job::{Need, Progress, Step};
-use crate::ledger::{Lease, Prepared};
+use crate::ledger::Lease;
 use crate::protocol::{Hold, Wait};
 use crate::tablet::Tablet;
 
@@ -28,8 +29,6 @@ pub use count::Counter;
 
 /// How long a write may wait for room in the log before it is refused.
 const MAX_THROTTLE: Duration = Duration::from_secs(10);
-/// How long a request that does not queue waits for a decision. One that is on its way takes a round trip.
-const DECISION_PATIENCE: Duration = Duration::from_millis(500);
 /// A request for this many is served however short of memory the node is.
 const FEW_SPANS: usize = 16;
 /// A transaction may hold this many leases of a tablet however many others there are. They soon end.
@@ -84,33 +83,24 @@ impl Tablet {
 
     /// A prepared transaction's client may have been told that it has committed. So a request that does not queue
     /// must not take its leases for a rival's, nor those that a large one has left behind at its end.
-    fn await_decisions(&self, want: Want, span: &Span, progress: &mut Progress) -> Step<()> {
+    fn await_decisions(&mut self, want: Want, span: &Span, progress: &mut Progress) -> Step<()> {
         let (Wait::Skip | Wait::For(Duration::ZERO)) = want.wait else { return Ok(()) };
         if self.locks.is_freeing(span, want.mode) {
             return Err(Need::Turn.into());
         }
         let (arrived, now) = (*progress.arrived.get_or_insert(want.fresh), self.uptime.instant());
-        let mut pinned = self.locks.pinned_against(span, want.mode);
-        let Some((holder, ..)) = pinned.find(|&(_, at, prepared)| prepared && at <= arrived) else {
+        let may_be_over = |&(_, at, prepared): &_| prepared && at <= arrived;
+        let Some((holder, ..)) = self.locks.pinned_against(span, want.mode).find(may_be_over) else {
             return Ok(());
         };
         let since = *progress.undecided_since.get_or_insert(self.uptime.now());
         if now >= *progress.deadline.get_or_insert(now + DECISION_PATIENCE) {
-            // What the gateway had sent before it answered its client may still have been on its way.
-            if !self.ends_by_itself(holder, since + DECISION_PATIENCE / 2) {
+            if !self.is_worth_awaiting(holder, since) {
                 return Ok(());
             }
             progress.deadline = Some(now + DECISION_PATIENCE / 5);
         }
         Err(Need::Holder(holder).into())
-    }
-
-    /// Whether a prepared transaction is decided, or its participants will soon decide it as its gateway has been quiet `since`.
-    fn ends_by_itself(&self, holder: Holder, since: Duration) -> bool {
-        let prepared = self.ledger.prepared.values().find(|prepared| Holder::Txn(prepared.txn) == holder);
-        prepared.is_none_or(|&Prepared { resolve_at, .. }| {
-            resolve_at < since + GATEWAY_PATIENCE && self.uptime.now() < resolve_at + DECISION_PATIENCE
-        })
     }
 
     /// Takes a transaction lease. `false` means that it is taken, and `wait` says to skip it.

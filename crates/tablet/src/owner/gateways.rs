@@ -5,13 +5,17 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
-use lg_types::{NodeId, TxnId};
+use lg_types::{HashSet, NodeId, TxnId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use super::slot::Slot;
+use crate::doubts::IsDecided;
+use crate::ops::GATEWAY_PATIENCE;
 use crate::protocol::{Suspects, WhatIsSettled};
 use crate::tablet::Tablet;
 use crate::time::BUSY_TICK;
@@ -41,6 +45,37 @@ pub async fn report_suspects(node: &Node, slot: &Arc<Slot>) -> Infallible {
             node.net.notify(gateway, Lane::Commit, &Suspects { table: slot.info.table, txns });
         }
         sleep(REST_PER_SUSPECT * suspects.len() as u32).await;
+    }
+}
+
+/// Asks whether the prepares that hold up a request which does not queue are still undecided.
+pub async fn clear_doubts(node: &Node, slot: &Arc<Slot>) -> Infallible {
+    let (mut asking, mut questions) = (HashSet::default(), FuturesUnordered::new());
+    let ask = async |(id, txn, asked_at): (_, TxnId, _)| {
+        let answer = node.net.call(txn.0.issuer(), Lane::Commit, &IsDecided(txn));
+        if let Ok(Ok(false)) = timeout(GATEWAY_PATIENCE, answer).await {
+            slot.with(|tablet| tablet.ledger.prepared.get_mut(&id).map(|open| open.undecided_at = asked_at));
+        }
+        id
+    };
+    loop {
+        let doubted = |tablet: &mut Tablet| {
+            let (now, mut doubted) = (tablet.uptime.now(), Vec::new());
+            for (&id, prepared) in &mut tablet.ledger.prepared {
+                if std::mem::take(&mut prepared.is_in_doubt) && !asking.contains(&id) {
+                    doubted.push((id, prepared.txn, now));
+                }
+            }
+            (!doubted.is_empty()).then_some(doubted)
+        };
+        tokio::select! {
+            biased;
+            Some(id) = questions.next() => drop(asking.remove(&id)),
+            doubted = slot.until(|| slot.with(doubted).flatten()) => {
+                asking.extend(doubted.iter().map(|(id, ..)| *id));
+                questions.extend(doubted.into_iter().map(&ask));
+            }
+        }
     }
 }
 

@@ -3,14 +3,18 @@
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
 use lg_types::cluster::Command;
-use lg_types::{KeyRange, RequestId, SqlState, TableId, Timestamp};
+use lg_types::{KeyRange, NodeId, RequestId, SqlState, TableId, Timestamp, TxnId};
 use tokio::time::sleep;
 
 use crate::cluster::*;
 
 /// Locks row 1 of both tables, and returns the prepares that would set it to 5.
 async fn begin(c: &Cluster) -> [Prepare; 2] {
-    let (txn, once) = (c.txn(), c.once());
+    begin_as(c, c.txn()).await
+}
+
+async fn begin_as(c: &Cluster, txn: TxnId) -> [Prepare; 2] {
+    let once = c.once();
     let prepare = async |table| {
         let writes = c.commit(txn, &c.lock(table, txn, 1).await.unwrap().0, 1, 5).writes;
         let participants = vec![(TABLE, KeyRange::default()), (OTHER, KeyRange::default())];
@@ -44,7 +48,7 @@ async fn with_all_votes_saved_it_commits_at_the_highest_even_if_both_owners_die(
 }
 
 /// Asks for row 1 in one of the three ways that do not queue.
-async fn is_granted_unqueued(c: &Cluster, txn: lg_types::TxnId, way: usize) -> bool {
+async fn is_granted_unqueued(c: &Cluster, txn: TxnId, way: usize) -> bool {
     let at_once = Wait::For(Default::default());
     match way {
         0 => c
@@ -88,6 +92,29 @@ async fn a_request_that_does_not_queue_outwaits_a_silent_gateway() {
         tokio::join!(vote(&c, TABLE, &first), vote(&c, OTHER, &second));
         let is_granted = tokio::time::timeout(3 * SECOND, is_granted_unqueued(&c, c.txn(), way)).await;
         assert_eq!(is_granted, Ok(true), "way {way}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_does_not_queue_outwaits_a_late_decision() {
+    let c = Cluster::start().await;
+    let gateway = NodeId(97);
+    let net = c.network.start(gateway);
+    net.serve::<lg_tablet::IsDecided>(|_, _, responder| responder.reply(&true));
+    for way in 0..3 {
+        let txn = TxnId(Timestamp(c.now().0 & !u64::from(NodeId::MAX.0) | u64::from(gateway.0)));
+        let [first, second] = begin_as(&c, txn).await;
+        let commit = Some(vote(&c, TABLE, &first).await.max(vote(&c, OTHER, &second).await));
+        let (rival, decide) = (c.txn(), Decide { id: first.once.id, txn, commit });
+        let (is_granted, _) = tokio::join!(is_granted_unqueued(&c, rival, way), async {
+            for _ in 0..3 {
+                sleep(SECOND * 2 / 5).await;
+                c.ask(TABLE, 1, KeepAlive { txns: vec![txn] }).await.unwrap();
+            }
+            tokio::join!(c.ask(TABLE, 1, decide.clone()), c.ask(OTHER, 1, decide.clone()))
+        });
+        assert!(is_granted, "way {way}");
+        c.ask(TABLE, 1, Unlock { txn: rival, keep_leases: false }).await.unwrap();
     }
 }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 use lg_tablet::protocol::*;
 use lg_txn::{Locking, Session, Table};
 use lg_types::Mode::{Exclusive, Shared};
-use lg_types::{KeyRange, Result, SqlState, TableId};
+use lg_types::{KeyRange, Result, Span, SqlState, TableId};
+use lg_value::{Value, key};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
@@ -56,6 +57,29 @@ async fn what_a_failed_statement_took_counts_as_held_and_is_freed_by_any_commit(
         }
         session.commit().await.unwrap();
         assert!(is_free(&c, 1).await, "{written:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_request_that_was_given_up_does_not_outlast_its_transaction() {
+    let c = Cluster::start().await;
+    let long = |id| Span::Key(key::encode([&Value::Int(id), &Value::Text("x".repeat(4000))]));
+    for (commits, tables) in [(false, &[TABLE][..]), (true, &[TABLE]), (true, &[TABLE, OTHER])] {
+        let mut session = c.gateway.session("test");
+        for &table in tables {
+            take(&mut session, table, &[1]).await.unwrap();
+            session.write(table, key(1), Some(row(1, 1))).unwrap();
+        }
+        let (spans, locking) = ((10..1000).map(long).collect(), Locking::without_rows(Exclusive));
+        assert!(waits(Duration::from_millis(1), session.lock(Table::system(TABLE), spans, locking)).await);
+        if commits {
+            session.commit().await.unwrap()
+        } else {
+            session.rollback().await
+        }
+        sleep(SECOND).await;
+        let leases = c.ask(TABLE, 1, ListLeases { limit: u32::MAX }).await.unwrap();
+        assert_eq!(leases.len(), 0, "{commits} {tables:?}");
     }
 }
 
