@@ -7,7 +7,6 @@ import shutil
 import sys
 from pathlib import Path
 
-from cluster import cli
 from lib import ask, cluster, verdict
 from loss import accept_loss
 
@@ -45,8 +44,8 @@ async def main():
             c.start(i)
         c.wait_healthy(5)
         via = min(set(c.members) - set(lost))
-        print(asked := cli("accept-loss", "--dir", c.dir(via))[1])
-        print(accept_loss(c, via))
+        print(said := accept_loss(c, via))
+        asked, _, _ = said.partition("Given up")
         undone = await ask(c, via, "SELECT has_table_privilege('reader', 't', 'SELECT')")
         got = undone, [name for name in [*CHANGES, '"spared"', '"reader"'] if name in asked]
         expected = [["t"]], list(CHANGES)
