@@ -118,8 +118,10 @@ pub fn drain(DrainArgs { target: NodeTarget { id, at }, no_wait, cancel }: &Drai
     if *no_wait {
         return Ok(());
     }
+    let mut has_explained = false;
     loop {
         let status = contact.status()?;
+        explain_wait(&status, *id, &mut has_explained)?;
         if status.notes.contains(&Health::drained(NodeId(*id))) {
             say(format!("Node {id} is drained. `leasegrid remove {id}` takes it out of the cluster."))?;
             return Ok(());
@@ -142,10 +144,14 @@ pub fn remove(RemoveArgs { target: NodeTarget { id, at }, no_wait }: &RemoveArgs
     if *no_wait {
         return Ok(());
     }
-    let mut moved = Instant::now();
+    let (mut moved, mut has_explained) = (Instant::now(), false);
     loop {
         // Another command may be removing the contact itself.
-        let state = contact().and_then(|contact| contact.status()).map(|status| {
+        let status = contact().and_then(|contact| contact.status());
+        if let Ok(status) = &status {
+            explain_wait(status, *id, &mut has_explained)?;
+        }
+        let state = status.map(|status| {
             status.nodes.into_iter().find(|node| node.id == *id).map(|node| node.state).unwrap_or_default()
         });
         let obstacle = match state.as_deref() {
@@ -169,6 +175,15 @@ pub fn remove(RemoveArgs { target: NodeTarget { id, at }, no_wait }: &RemoveArgs
         }
         sleep(Duration::from_millis(250));
     }
+}
+
+/// Says once that node `id` waits for long readers, which only an operator may be able to end.
+fn explain_wait(status: &Status, id: u16, has_explained: &mut bool) -> Result<()> {
+    let note = Health::awaits_snapshots(NodeId(id));
+    if status.notes.contains(&note) && !std::mem::replace(has_explained, true) {
+        say(format!("Still waiting: {note}."))?;
+    }
+    Ok(())
 }
 
 fn confirm_removal(dir: &Path, id: u16) -> Result<()> {

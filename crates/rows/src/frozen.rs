@@ -1,9 +1,12 @@
 //! One snapshot of a tablet as rows of their own. Once flushed, they need no memtable and no history.
 
+use std::sync::Arc;
+
 use lg_types::{Result, Timestamp};
 
-use crate::Rows;
+use crate::job::Work;
 use crate::rows::Generation;
+use crate::{Job, Rows};
 
 impl Rows {
     /// The snapshot `at`, which shares this tablet's memtables and segments.
@@ -22,6 +25,36 @@ impl Rows {
     pub fn frozen_at(mut self, at: Timestamp) -> Rows {
         (self.until, self.inherited_at) = (at, None);
         self
+    }
+
+    /// One job that flushes all these snapshots of a tablet, which come oldest first. Where it can, it writes only what
+    /// one adds to an earlier one, so many cost little more than a few. See [`crate::Edit::per_snapshot`].
+    pub fn flush_frozen<'a>(all: impl Iterator<Item = &'a mut Rows>) -> Option<Job> {
+        let (mut flushes, mut taken, mut root) = (Vec::new(), Vec::<&mut Rows>::new(), 0);
+        for rows in all {
+            let Some(flush) = rows.start_flush() else { continue };
+            // As in a Fenwick tree, so that a snapshot's runs and a version's copies both stay logarithmic.
+            let nth = taken.len() - root;
+            let base = nth.checked_sub(1).map(|before| root + (nth & before));
+            let base = base.filter(|&base| rows.extends(taken[base]));
+            if base.is_none() {
+                root = taken.len();
+            }
+            flushes.push((flush, base));
+            taken.push(rows);
+        }
+        let job = taken.first()?.job(Work::Freeze(flushes));
+        taken.into_iter().for_each(|rows| rows.flushing = Arc::downgrade(&job.claim));
+        Some(job)
+    }
+
+    /// Whether this is the unflushed snapshot `earlier`, with only later writes on top.
+    fn extends(&self, earlier: &Rows) -> bool {
+        let seen = |rows: &Rows| {
+            let memtables = rows.memtables_at(rows.current(), earlier.until).map(|own| own.memtable.id);
+            (rows.current().manifest.revision, Vec::from_iter(memtables))
+        };
+        earlier.until < self.until && seen(self) == seen(earlier)
     }
 
     /// Whether its segments hold all its rows.

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use lg_mux::Lane;
 use lg_segment::{Aim, Batch, Builder, Destinations, Entry, Filter, Layer, Segment, SegmentId, ShardRef};
 use lg_types::cluster::ClusterMap;
@@ -25,6 +26,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How much of a flush is turned into columns at a time, which keeps it in the processor's cache.
 const FLUSH_STEP_BYTES: usize = 1 << 20;
 
+/// How many frozen snapshots one job writes at a time.
+const FROZEN_AT_ONCE: usize = 16;
+
 /// A flush, compaction, audit or repair. It moves its own computing off the core thread.
 /// Dropping it, or its [`Edit`], is safe: the work is offered again later.
 pub struct Job {
@@ -37,17 +41,27 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    Flush {
-        layout: Arc<Layout>,
-        memtables: Vec<Arc<Memtable>>,
-        until: Timestamp,
-        unflushed: u64,
-        is_first: bool,
-    },
+    Flush(Flush),
+    /// Each snapshot may go on top of an earlier one in the list.
+    Freeze(Vec<(Flush, Option<usize>)>),
     Compact(Compaction),
     Audit(Audit),
     Repair(Repair),
     Spread(Spreading),
+}
+
+pub(crate) struct Flush {
+    layout: Arc<Layout>,
+    memtables: Vec<Arc<Memtable>>,
+    until: Timestamp,
+    unflushed: u64,
+    is_first: bool,
+}
+
+pub(crate) struct Flushed {
+    runs: Vec<Run>,
+    unflushed: u64,
+    newest: Timestamp,
 }
 
 /// What a [`Job`] did.
@@ -60,7 +74,8 @@ pub struct Edit {
 }
 
 pub(crate) enum Change {
-    Flushed { run: Run, unflushed: u64, newest: Timestamp },
+    Flushed(Flushed),
+    Frozen(Vec<(Timestamp, Flushed)>),
     Compacted { replaced: std::ops::Range<usize>, run: Run },
     Audited(Findings),
     Repaired(Vec<(Segment, Vec<usize>)>),
@@ -81,6 +96,13 @@ impl Claim {
 impl Rows {
     /// A job that writes out everything put so far. `None` if there is nothing, or a flush is under way.
     pub fn flush(&mut self) -> Option<Job> {
+        let flush = self.start_flush()?;
+        let job = self.job(Work::Flush(flush));
+        self.flushing = Arc::downgrade(&job.claim);
+        Some(job)
+    }
+
+    pub(crate) fn start_flush(&mut self) -> Option<Flush> {
         let layout = self.layout.clone()?;
         if self.is_flushed() || self.flushing.strong_count() > 0 {
             return None;
@@ -92,9 +114,7 @@ impl Rows {
             (self.memtables_after(self.current()), self.memtables.back()?.number);
         memtables.pop();
         let is_first = self.current().manifest.runs.is_empty();
-        let job = self.job(Work::Flush { layout, memtables, until: self.until, unflushed, is_first });
-        self.flushing = Arc::downgrade(&job.claim);
-        Some(job)
+        Some(Flush { layout, memtables, until: self.until, unflushed, is_first })
     }
 
     /// The next audit, repair or compaction, if one is due.
@@ -160,11 +180,13 @@ impl Rows {
         let mut next: State = self.current().clone();
         let runs = Arc::make_mut(&mut next.manifest.runs);
         match change {
-            Change::Flushed { run, unflushed, newest } => {
-                self.redundancy.wrote(run.0.iter().flat_map(|segment| segment.stores), &map);
-                runs.push(run);
+            Change::Flushed(Flushed { runs: added, unflushed, newest }) => {
+                let segments = added.iter().flat_map(|run| &run.0);
+                self.redundancy.wrote(segments.flat_map(|segment| segment.stores), &map);
+                runs.extend(added);
                 (next.unflushed, next.manifest.newest) = (unflushed, next.manifest.newest.max(newest));
             }
+            Change::Frozen(_) => return false,
             // Flushes only add runs at the end, so the positions still hold.
             Change::Compacted { replaced, run } => {
                 self.redundancy.wrote(run.0.iter().flat_map(|segment| segment.stores), &map);
@@ -197,6 +219,64 @@ impl Rows {
     }
 }
 
+impl Edit {
+    /// What a job from [`Rows::flush_frozen`] did for each snapshot.
+    pub fn per_snapshot(self) -> Vec<(Timestamp, Edit)> {
+        let Edit { claim, map, mut filters, change: Change::Frozen(all) } = self else { return Vec::new() };
+        let edit = |(at, flushed)| {
+            let (filters, change) = (std::mem::take(&mut filters), Change::Flushed(flushed));
+            (at, Edit { claim: claim.clone(), map: map.clone(), filters, change })
+        };
+        all.into_iter().map(edit).collect()
+    }
+}
+
+impl Flush {
+    /// Leaves out the versions that the earlier snapshot `after` sees.
+    async fn write(
+        &self,
+        range: &KeyRange,
+        after: Option<Timestamp>,
+        out: &mut Output<'_>,
+    ) -> Result<Flushed> {
+        let versions = memtable::visible_after(&self.memtables, range, after, self.until);
+        let newest = versions.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
+        // In the first run, a deletion has nothing to hide.
+        let is_first = self.is_first && after.is_none();
+        let entries = versions.into_iter().map(|(key, _, row)| (key, row));
+        out.push_entries(&self.layout, entries.filter(|(_, row)| row.is_some() || !is_first).collect())
+            .await?;
+        Ok(Flushed { runs: vec![out.finish().await?], unflushed: self.unflushed, newest })
+    }
+}
+
+/// Writes one run for each snapshot, and gives it those of its base too.
+async fn write_frozen(
+    all: &[(Flush, Option<usize>)],
+    range: &KeyRange,
+    out: &mut Output<'_>,
+) -> Result<Change> {
+    let (ids_each, whole) = (u64::from(u32::MAX) / all.len() as u64, &*out);
+    let write = |nth: usize| async move {
+        let ((flush, base), first_id) = (&all[nth], whole.next_id + nth as u64 * ids_each);
+        let mut out = Output::new(whole.storage, whole.table, whole.group, whole.sent, first_id);
+        let flushed = flush.write(range, base.map(|base| all[base].0.until), &mut out).await?;
+        Ok::<_, Error>((flushed, out.filters))
+    };
+    let written: Vec<_> =
+        stream::iter(0..all.len()).map(write).buffered(FROZEN_AT_ONCE).try_collect().await?;
+    let mut frozen: Vec<(Timestamp, Flushed)> = Vec::new();
+    for ((flush, base), (mut flushed, filters)) in all.iter().zip(written) {
+        if let Some((_, base)) = base.map(|base| &frozen[base]) {
+            flushed.runs.splice(..0, base.runs.iter().cloned());
+            flushed.newest = flushed.newest.max(base.newest);
+        }
+        out.filters.extend(filters);
+        frozen.push((flush.until, flushed));
+    }
+    Ok(Change::Frozen(frozen))
+}
+
 impl Job {
     /// Lets a flush use part of the disks' reserve. The tablet must then take no rows until there is room again.
     pub fn shrinking(self) -> Job {
@@ -219,15 +299,13 @@ impl Job {
         let mut out = Output::new(&storage, table, &group, &claim.sent, *claim.segments[0].start());
         out.aim = aim;
         let change = match work {
-            Work::Flush { layout, memtables, until, unflushed, is_first } => {
+            Work::Flush(flush) => {
                 let _turn = storage.flushes.acquire().await;
-                let versions = memtable::visible(&memtables, &range, until);
-                let newest = versions.iter().map(|(_, at, _)| *at).max().unwrap_or_default();
-                let entries = versions.into_iter().map(|(key, _, row)| (key, row));
-                // In the first run, a deletion has nothing to hide.
-                out.push_entries(&layout, entries.filter(|(_, row)| row.is_some() || !is_first).collect())
-                    .await?;
-                Change::Flushed { run: out.finish().await?, unflushed, newest }
+                Change::Flushed(flush.write(&range, None, &mut out).await?)
+            }
+            Work::Freeze(all) => {
+                let _turn = storage.flushes.acquire().await;
+                write_frozen(&all, &range, &mut out).await?
             }
             Work::Compact(compaction) => {
                 compaction.run(&range, &mut out).await.inspect_err(|_| out.release(&claim))?

@@ -81,15 +81,18 @@ impl Memtable {
         copy
     }
 
-    /// Each key's versions that any of these rising `times` sees.
-    fn copy(&self, range: &KeyRange, times: &[Timestamp], out: &mut Vec<Written>) {
+    /// Each key's versions that any of these rising `times` sees, and that were written `after` that time.
+    fn copy(&self, range: &KeyRange, after: Option<Timestamp>, times: &[Timestamp], out: &mut Vec<Written>) {
         let mut range = range.clone();
         loop {
             let keys = self.keys.read();
             let mut unread = keys.range(&range);
             for (key, versions) in unread.by_ref().take(KEYS_PER_LOCK) {
                 let mut last = None;
-                let seen = times.iter().filter_map(|&at| versions.at(at));
+                let seen = times
+                    .iter()
+                    .filter_map(|&at| versions.at(at))
+                    .filter(|(written, _)| Some(*written) > after);
                 let distinct = seen.filter(|(written, _)| last.replace(*written) != Some(*written));
                 out.extend(distinct.map(|(written, row)| (key.clone(), *written, row.clone())));
             }
@@ -111,8 +114,18 @@ pub type Written = (Key, Timestamp, Option<Row>);
 
 /// Each key's last version at or below `at`, in key order. The memtables come oldest first.
 pub(crate) fn visible(memtables: &[Arc<Memtable>], range: &KeyRange, at: Timestamp) -> Vec<Written> {
+    visible_after(memtables, range, None, at)
+}
+
+/// Like [`visible`], but without what the earlier snapshot `after` sees too.
+pub(crate) fn visible_after(
+    memtables: &[Arc<Memtable>],
+    range: &KeyRange,
+    after: Option<Timestamp>,
+    at: Timestamp,
+) -> Vec<Written> {
     let mut versions = Vec::new();
-    memtables.iter().rev().for_each(|memtable| memtable.copy(range, &[at], &mut versions));
+    memtables.iter().rev().for_each(|memtable| memtable.copy(range, after, &[at], &mut versions));
     // The sort is stable, and merges stretches that are already in order.
     versions.sort_by(|a, b| a.0.cmp(&b.0));
     versions.dedup_by(|a, b| a.0 == b.0);
@@ -129,7 +142,7 @@ pub(crate) fn visible_at_any(
         return visible(memtables, range, *at);
     }
     let mut versions = Vec::new();
-    memtables.iter().for_each(|memtable| memtable.copy(range, times, &mut versions));
+    memtables.iter().for_each(|memtable| memtable.copy(range, None, times, &mut versions));
     versions
 }
 

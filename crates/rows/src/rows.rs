@@ -308,6 +308,11 @@ impl Rows {
         self.tally().stores.iter().copied().collect()
     }
 
+    /// Whether `store` holds shards of its latest rows.
+    pub fn is_stored_on(&self, store: NodeId) -> bool {
+        self.tally().current_stores.contains(&store)
+    }
+
     pub(crate) fn sources(&self) -> impl Iterator<Item = Source> {
         self.current().manifest.runs.iter().flat_map(|run| run.sources_in(&self.range))
     }

@@ -18,6 +18,7 @@ pub(crate) struct Tally {
     pub shared_bytes: u64,
     /// For older snapshots too.
     pub stores: BTreeSet<NodeId>,
+    pub current_stores: BTreeSet<NodeId>,
     pub spread: Option<Spread>,
 }
 
@@ -37,6 +38,12 @@ impl Rows {
                     spread: None,
                     flushed_bytes: self.sources().map(|source| u64::from(source.file().bytes)).sum(),
                     stores: segments.flat_map(|segment| segment.stores).collect(),
+                    current_stores: self
+                        .current()
+                        .manifest
+                        .segments()
+                        .flat_map(|segment| segment.stores)
+                        .collect(),
                 }
             })
         })

@@ -123,6 +123,7 @@ ops! {
     0x40e Now => Timestamp,
     0x40f Pin => (),
     0x41b Keep => (),
+    0x418 Unpin => (),
     0x410 PlanScan => Vec<ScanPart>,
     0x411 ListLeases => Vec<LeaseInfo>,
     0x412 Inquire => Option<Vote>,
@@ -633,11 +634,17 @@ pub struct Pin {
     pub at: Timestamp,
 }
 
-/// A [`Pin`] for a long reader, which also outlasts the owner and its memtables. Without a term, it ends that.
+/// A [`Pin`] for a long reader, which also outlasts the owner and its memtables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Keep {
     pub at: Timestamp,
-    pub term: Option<Duration>,
+    pub term: Duration,
+}
+
+/// The readers of these snapshots have gone, so no successor needs them. At most [`MAX_SPANS`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unpin {
+    pub times: Vec<Timestamp>,
 }
 
 /// How long an owner keeps a replaced version, or a pinned snapshot, without being asked to.

@@ -4,7 +4,8 @@
 //! is named in the log. Each new log then starts with the versions that it sees, until a flush is about to pass it.
 //! Then it is *frozen*: those versions go to segments of its own, and the log gets its list of segments.
 //!
-//! For a snapshot that is only pinned, a planned move passes on that list and those versions.
+//! A planned move keeps every snapshot whose reader is still there, however young. Gateways say when one ends, and so
+//! does the log, so none takes the place of a live one. If a move cannot freeze one, it carries its versions.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,8 +22,8 @@ use crate::record::{Entry, Version};
 const MAX_CARRIED: usize = 8;
 const MAX_CARRIED_BYTES: usize = 2 << 20;
 
-/// Every checkpoint lists them, so any more are only pinned until one ends.
-pub const MAX_KEPT: usize = 64;
+/// Every checkpoint lists them, so any more are only pinned until one ends. A move may keep as many again.
+const MAX_KEPT: usize = 64;
 
 /// Ages are in real time, since the hybrid clock may leap.
 #[derive(Default)]
@@ -37,6 +38,7 @@ pub struct Snapshots {
 
 struct Pinned {
     until: Instant,
+    reader: Reader,
     /// A scan has its parts, which need their segments and memtables to stay.
     planned: bool,
     /// Its term, while it is kept.
@@ -44,6 +46,14 @@ struct Pinned {
     logged: Logged,
     frozen: Option<Rows>,
     loans: Loans,
+}
+
+/// What this owner has last heard from a snapshot's gateway.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reader {
+    Unheard,
+    There,
+    Gone,
 }
 
 /// What the log has of a snapshot.
@@ -75,11 +85,16 @@ fn check_not_before(at: Timestamp, oldest: Timestamp) -> Result<()> {
 impl Pinned {
     fn new(until: Instant) -> Pinned {
         let (logged, loans) = (Logged::Nothing, Loans::default());
-        Pinned { until, planned: false, kept_for: None, logged, frozen: None, loans }
+        Pinned { until, reader: Reader::Unheard, planned: false, kept_for: None, logged, frozen: None, loans }
     }
 
     fn is_kept(&self) -> bool {
         self.kept_for.is_some()
+    }
+
+    /// Whether a move should take it along. A scan that has its parts, and is too quick to be pinned, needs no more.
+    fn is_needed(&self) -> bool {
+        self.is_kept() || self.reader == Reader::There || self.reader == Reader::Unheard && !self.planned
     }
 
     /// Whether the rows that the tablet opened with had all that this sees.
@@ -98,7 +113,7 @@ impl Pinned {
 
     fn entry(&self, at: Timestamp) -> Option<Entry<'static>> {
         let frozen = self.frozen.as_ref().filter(|_| self.logged == Logged::Segments);
-        let term = self.kept_for.unwrap_or(SNAPSHOT_TERM);
+        let term = self.kept_for?;
         (self.logged != Logged::Nothing).then(|| Entry::Keep(at, term, frozen.map(Rows::manifest)))
     }
 }
@@ -126,7 +141,11 @@ impl Snapshots {
         snapshots
     }
 
-    pub fn pin(&mut self, at: Timestamp, now: Instant, planned: bool) {
+    pub fn pin(&mut self, at: Timestamp, now: Instant) {
+        self.pinned(at, now).reader = Reader::There;
+    }
+
+    pub fn pin_for_scan(&mut self, at: Timestamp, now: Instant, planned: bool) {
         self.pinned(at, now).planned |= planned;
     }
 
@@ -144,25 +163,46 @@ impl Snapshots {
         now: Instant,
         own: &Rows,
     ) -> Option<Entry<'static>> {
-        let others = self.pins.iter().filter(|(other, pin)| **other != at && pin.is_kept()).count();
+        let is_alike =
+            |pin: &Pinned| pin.kept_for.is_some_and(|own| (own > SNAPSHOT_TERM) == (term > SNAPSHOT_TERM));
+        let is_full = self.pins.values().filter(|pin| is_alike(pin)).count() >= MAX_KEPT;
         let oldest = self.oldest.max(self.oldest_logged);
         let pin = self.pinned(at, now);
-        if !pin.is_kept() && others >= MAX_KEPT {
+        pin.reader = Reader::There;
+        if is_full && !is_alike(pin) {
             return None;
         }
-        (pin.kept_for, pin.until) = (Some(term), now + term);
-        if pin.logged != Logged::Nothing || !pin.is_in_log(own, at, oldest) {
-            return None;
+        pin.until = now + term;
+        let mut is_news = pin.kept_for.replace(term) != Some(term);
+        if pin.logged == Logged::Nothing && pin.is_in_log(own, at, oldest) {
+            (pin.logged, is_news) = (Logged::Versions, true);
         }
-        pin.logged = Logged::Versions;
-        pin.entry(at)
+        is_news.then(|| pin.entry(at))?
     }
 
-    /// Its reader has gone. One that has taken it over has a term in which to say so.
-    pub fn stop_keeping(&mut self, at: Timestamp, now: Instant) {
-        if let Some(pin) = self.pins.get_mut(&at) {
-            (pin.kept_for, pin.until) = (None, now + SNAPSHOT_TERM);
-        }
+    /// Keeps the snapshots of young readers too. Returns what to log.
+    pub fn keep_for_move(&mut self, now: Instant, own: &Rows) -> Vec<Entry<'static>> {
+        let young = self.pins.iter().filter(|(_, pin)| pin.reader == Reader::There && !pin.is_kept());
+        let young: Vec<_> = young.map(|(&at, _)| at).take(MAX_KEPT).collect();
+        young.into_iter().filter_map(|at| self.keep(at, SNAPSHOT_TERM, now, own)).collect()
+    }
+
+    /// Leaves those whose readers this owner has never heard only the rest of their terms, or else each move would
+    /// renew what a dead gateway left. Returns what to log.
+    pub fn shorten_unheard(&mut self, now: Instant) -> Vec<Entry<'static>> {
+        let unheard = self.pins.iter_mut().filter(|(_, pin)| pin.reader == Reader::Unheard && pin.is_kept());
+        let shorten = |(&at, pin): (_, &mut Pinned)| {
+            pin.kept_for = Some(pin.until - now);
+            pin.entry(at)
+        };
+        unheard.filter_map(shorten).collect()
+    }
+
+    /// Its reader has gone. It stays readable here for a term at most, as any snapshot does. Returns what to log.
+    pub fn end(&mut self, at: Timestamp, now: Instant) -> Option<Entry<'static>> {
+        let pin = self.pins.get_mut(&at)?;
+        (pin.reader, pin.kept_for, pin.until) = (Reader::Gone, None, pin.until.min(now + SNAPSHOT_TERM));
+        (std::mem::replace(&mut pin.logged, Logged::Nothing) != Logged::Nothing).then_some(Entry::Forget(at))
     }
 
     /// What follows each checkpoint.
@@ -188,20 +228,28 @@ impl Snapshots {
         })
     }
 
-    /// For one that is endangered. Returns the job that writes its versions, if it has any in memtables.
-    pub fn freeze(&mut self, at: Timestamp, own: &Rows) -> Option<Job> {
-        let pin = self.pins.get_mut(&at)?;
-        pin.frozen = pin.frozen.take().or_else(|| own.freeze(at).ok());
-        pin.frozen.as_mut()?.flush()
+    /// For some that are endangered. Returns the job that writes their versions, if they have any in memtables.
+    pub fn freeze(&mut self, times: &[Timestamp], own: &Rows) -> Option<Job> {
+        let chosen = self.pins.iter_mut().filter(|(at, _)| times.binary_search(at).is_ok());
+        Rows::flush_frozen(chosen.filter_map(|(&at, pin)| {
+            pin.frozen = pin.frozen.take().or_else(|| own.freeze(at).ok());
+            pin.frozen.as_mut()
+        }))
     }
 
     /// Takes what came of [`Snapshots::freeze`], and returns what to log.
-    pub fn install(&mut self, at: Timestamp, edit: Option<Edit>) -> Option<Entry<'static>> {
+    pub fn install(&mut self, times: &[Timestamp], edit: Option<Edit>) -> Vec<Entry<'static>> {
+        for (at, edit) in edit.into_iter().flat_map(Edit::per_snapshot) {
+            if let Some(Pinned { frozen: Some(rows), .. }) = self.pins.get_mut(&at) {
+                rows.install(edit);
+            }
+        }
+        times.iter().filter_map(|&at| self.leave_to_segments(at)).collect()
+    }
+
+    fn leave_to_segments(&mut self, at: Timestamp) -> Option<Entry<'static>> {
         let pin = self.pins.get_mut(&at)?;
         let frozen = pin.frozen.as_mut()?;
-        if let Some(edit) = edit {
-            frozen.install(edit);
-        }
         if !frozen.is_flushed() {
             return None;
         }
@@ -209,7 +257,10 @@ impl Snapshots {
             frozen.lend(at, &mut pin.loans);
         }
         frozen.give_up_snapshots_before(Timestamp::MAX);
-        pin.logged = Logged::Segments;
+        // It may have ended meanwhile.
+        if pin.is_kept() {
+            pin.logged = Logged::Segments;
+        }
         pin.entry(at)
     }
 
@@ -225,6 +276,10 @@ impl Snapshots {
         for (&at, pin) in self.pins.iter_mut().filter(|(_, pin)| pin.is_kept() && pin.planned) {
             own.lend(at, &mut pin.loans);
         }
+    }
+
+    pub fn has_long_reader(&self) -> bool {
+        self.pins.values().any(|pin| pin.kept_for > Some(SNAPSHOT_TERM))
     }
 
     pub fn frozen(&self) -> impl Iterator<Item = &Rows> {
@@ -276,7 +331,7 @@ impl Snapshots {
     /// The pinned snapshots that the log alone would lose. Nothing may commit any more below `complete`.
     pub fn carry(&self, own: &Rows, complete: Timestamp) -> Vec<Carried> {
         let (mut carried, mut bytes) = (Vec::new(), 0);
-        for (&at, pin) in self.pins.iter().filter(|(_, pin)| pin.is_kept() || !pin.planned) {
+        for (&at, pin) in self.pins.iter().filter(|(_, pin)| pin.is_needed()) {
             if pin.is_in_log(own, at, self.oldest.max(self.oldest_logged)) {
                 continue;
             }
@@ -316,7 +371,7 @@ impl Snapshots {
             (pin.until, pin.kept_for) = (pin.until.max(theirs.until), pin.kept_for.max(theirs.kept_for));
             // A move carries what is unplanned, and a kept snapshot borrows for what is planned.
             pin.planned = pin.planned && theirs.planned || pin.is_kept();
-            pin.logged = pin.logged.max(theirs.logged);
+            (pin.logged, pin.reader) = (pin.logged.max(theirs.logged), pin.reader.max(theirs.reader));
             pin.loans.absorb(theirs.loans);
         }
     }

@@ -344,6 +344,10 @@ impl Tablet {
 
     /// The last entry of a tablet that has stopped and settled.
     pub fn hand_over(&mut self) {
+        self.keep_snapshots_for_move();
+        for entry in self.snapshots.shorten_unheard(self.uptime.instant()) {
+            self.log(entry);
+        }
         let ceiling = self.host.clock.now();
         let undecided = self.ledger.prepared.values().map(|prepared| prepared.batch.at);
         let snapshots = self.snapshots.carry(&self.rows, undecided.fold(ceiling, Timestamp::min));

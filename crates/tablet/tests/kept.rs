@@ -4,10 +4,12 @@
 #[path = "owner/cluster.rs"]
 mod cluster;
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use cluster::*;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use lg_rows::ScanOptions;
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
@@ -21,7 +23,7 @@ async fn cramped(config: Config) -> Cluster {
 
 async fn keep(c: &Cluster, at: Timestamp) {
     for id in (0..400).step_by(10) {
-        c.ask(TABLE, id, Keep { at, term: Some(30 * SECOND) }).await.unwrap();
+        c.ask(TABLE, id, Keep { at, term: 30 * SECOND }).await.unwrap();
     }
 }
 
@@ -59,7 +61,7 @@ async fn kept_snapshots_stay_exact_through_flushes_splits_moves_and_deaths() {
                 }
             }
         }
-        c.ask(TABLE, 0, Keep { at: kept[0].0, term: None }).await.unwrap();
+        c.ask(TABLE, 0, Unpin { times: vec![kept[0].0] }).await.unwrap();
         sleep(3 * SNAPSHOT_TERM).await;
         c.kill(c.owner());
         assert_eq!(state(c.ask(TABLE, 0, read(0, Some(kept[0].0))).await), SqlState::SNAPSHOT_TOO_OLD);
@@ -86,4 +88,117 @@ async fn a_planned_scan_keeps_its_rows_while_later_writes_outgrow_memory() {
         rows += batches.iter().map(|batch| batch.num_rows()).sum::<usize>();
     }
     assert_eq!(rows, 20);
+}
+
+async fn hand_over(c: &Cluster) {
+    let (before, to) = (c.tablet(TABLE, 0), NodeId(c.owner().0 % 8 + 1));
+    c.control.request_move(before.id, to);
+    while c.tablet(TABLE, 0).epoch == before.epoch || !c.tablet(TABLE, 0).is_open() {
+        sleep(SECOND / 100).await;
+    }
+}
+
+async fn delete(c: &Cluster, id: i64) {
+    let txn = c.txn();
+    let (hold, _) = c.lock(TABLE, txn, id).await.unwrap();
+    let mut commit = c.commit(txn, &hold, id, 0);
+    commit.writes.rows[0].1 = None;
+    c.ask(TABLE, id, commit).await.unwrap();
+}
+
+/// Takes 64 snapshots that all differ, and returns each with the values of rows 0 to 7.
+async fn take_many(c: &Cluster, ask: impl AsyncFn(Timestamp)) -> Vec<(Timestamp, Vec<Option<i64>>)> {
+    let mut taken = Vec::new();
+    for round in 0..64 {
+        c.load(round % 7..round % 7 + 2, round).await;
+        delete(c, round * 3 % 8).await;
+        let (at, mut values) = (c.now(), Vec::new());
+        ask(at).await;
+        for id in 0..8 {
+            values.push(c.get(TABLE, id).await);
+        }
+        taken.push((at, values));
+    }
+    taken
+}
+
+async fn check_all(c: &Cluster, taken: &[(Timestamp, Vec<Option<i64>>)]) {
+    for (nth, (at, values)) in taken.iter().enumerate() {
+        for (id, expected) in (0..).zip(values) {
+            assert_eq!(value_at(c, id, *at).await, *expected, "row {id} of snapshot {nth}");
+        }
+    }
+}
+
+async fn flushing_early() -> Cluster {
+    Cluster::with(Config { split_rate: 1e9, flush_bytes: 256 << 10, ..Config::default() }).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_kept_snapshot_is_frozen_before_a_flush_passes_it() {
+    let c = flushing_early().await;
+    // The first time, the tablet has no segments.
+    for _ in 0..2 {
+        let keep = async |at| c.ask(TABLE, 0, Keep { at, term: 30 * SECOND }).await.unwrap();
+        let (taken, owner) = (take_many(&c, keep).await, c.owner());
+        c.load(0..20_000, -1).await;
+        // A flush ends by trimming the log.
+        let longest = c.held_log_bytes();
+        while c.held_log_bytes() > longest * 3 / 4 {
+            sleep(SECOND / 1000).await;
+        }
+        c.kill(owner);
+        check_all(&c, &taken).await;
+        c.boot(owner).await;
+        c.ask(TABLE, 0, Unpin { times: taken.iter().map(|(at, _)| *at).collect() }).await.unwrap();
+        // A successor must not revive them, or the next would find no room.
+        hand_over(&c).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn young_snapshots_that_have_scanned_follow_moves() {
+    let c = flushing_early().await;
+    let live = RefCell::new(Vec::new());
+    let gateway = async {
+        loop {
+            sleep(SECOND).await;
+            let times = live.borrow().clone();
+            join_all(times.into_iter().map(|at| c.ask(TABLE, 0, Pin { at }))).await;
+        }
+    };
+    let scan = async |at| {
+        live.borrow_mut().push(at);
+        c.ask(TABLE, 0, Pin { at }).await.unwrap();
+        c.ask(TABLE, 0, PlanScan { ranges: vec![KeyRange::default()], at }).await.unwrap();
+    };
+    let readers = async {
+        let taken = take_many(&c, scan).await;
+        c.load(0..20_000, -1).await;
+        hand_over(&c).await;
+        hand_over(&c).await;
+        check_all(&c, &taken).await;
+    };
+    tokio::select! {
+        biased;
+        () = readers => {}
+        () = gateway => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn moves_do_not_renew_a_snapshot_whose_gateway_is_silent() {
+    let c = flushing_early().await;
+    c.load(0..10, 1).await;
+    let at = c.now();
+    c.ask(TABLE, 0, Keep { at, term: 15 * SECOND }).await.unwrap();
+    c.load(0..10, 2).await;
+    for round in 0..10 {
+        hand_over(&c).await;
+        if round < 5 {
+            assert_eq!(value_at(&c, 0, at).await, Some(1));
+        }
+        sleep(3 * SECOND).await;
+    }
+    assert_eq!(state(c.ask(TABLE, 0, read(0, Some(at))).await), SqlState::SNAPSHOT_TOO_OLD);
 }

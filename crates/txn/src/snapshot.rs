@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_mux::Lane;
-use lg_tablet::protocol::{Keep, Now, Op, Pin, SNAPSHOT_TERM};
-use lg_types::{KeyRange, Result, SqlState, TableId, Timestamp, error};
+use lg_tablet::protocol::{Keep, MAX_SPANS, Now, Op, Pin, SNAPSHOT_TERM, Unpin};
+use lg_types::{HashMap, KeyRange, Result, SqlState, TableId, Timestamp, error};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -30,7 +30,7 @@ pub struct Snapshot(Arc<Taken>);
 
 struct Taken {
     at: Timestamp,
-    ranges: Ranges,
+    ranges: Arc<Ranges>,
     is_guess: bool,
     /// It was meant for every table, but the map may have lacked some.
     is_partial: bool,
@@ -62,11 +62,12 @@ pub(crate) struct Snapshots(Mutex<Vec<InUse>>);
 
 struct InUse {
     taken: Weak<Taken>,
+    at: Timestamp,
+    ranges: Arc<Ranges>,
     since: Instant,
-    pinned: Instant,
+    /// When owners last heard of it. Those that have must hear of its end.
+    told: Option<Instant>,
     is_portable: bool,
-    /// What owners have been asked to keep, and must hear the end of.
-    kept: Option<Arc<(Timestamp, Ranges)>>,
 }
 
 impl Snapshots {
@@ -81,17 +82,17 @@ impl Gateway {
     pub fn guess_snapshot(&self) -> Snapshot {
         Snapshot(Arc::new(Taken {
             at: self.host.clock.now(),
-            ranges: Vec::new(),
+            ranges: Arc::default(),
             is_guess: true,
             is_partial: false,
         }))
     }
 
     pub(crate) async fn snapshot_of(&self, ranges: Vec<(TableId, KeyRange)>) -> Result<Snapshot> {
-        self.take_snapshot(ranges, false).await
+        Ok(self.register(self.take_snapshot(ranges, false).await?, None, false))
     }
 
-    async fn take_snapshot(&self, ranges: Vec<(TableId, KeyRange)>, is_partial: bool) -> Result<Snapshot> {
+    async fn take_snapshot(&self, ranges: Vec<(TableId, KeyRange)>, is_partial: bool) -> Result<Taken> {
         let clocks = ranges.iter().map(|(table, range)| async {
             match self.ask_each(Table::system(*table), range, |_| Now).await {
                 // Dropped meanwhile. Whoever reads it will hear so.
@@ -102,13 +103,13 @@ impl Gateway {
         for clock in try_join_all(clocks).await?.into_iter().flatten() {
             self.host.clock.observe(clock);
         }
-        Ok(self.register(Taken { at: self.host.clock.now(), ranges, is_guess: false, is_partial }, false))
+        Ok(Taken { at: self.host.clock.now(), ranges: ranges.into(), is_guess: false, is_partial })
     }
 
-    fn register(&self, taken: Taken, is_portable: bool) -> Snapshot {
-        let (snapshot, now) = (Snapshot(Arc::new(taken)), Instant::now());
-        let taken = Arc::downgrade(&snapshot.0);
-        self.snapshots.0.lock().push(InUse { taken, since: now, pinned: now, is_portable, kept: None });
+    fn register(&self, taken: Taken, told: Option<Instant>, is_portable: bool) -> Snapshot {
+        let (at, ranges, snapshot) = (taken.at, taken.ranges.clone(), Snapshot(Arc::new(taken)));
+        let (taken, since) = (Arc::downgrade(&snapshot.0), Instant::now());
+        self.snapshots.0.lock().push(InUse { taken, at, ranges, since, told, is_portable });
         self.busy.notify_one();
         snapshot
     }
@@ -117,40 +118,60 @@ impl Gateway {
         // A table that this node has not heard of yet would be left unasked.
         let is_partial = self.control.refresh().await.is_err();
         let tables = self.control.map().tables.keys().map(|&table| (table, KeyRange::default())).collect();
-        let snapshot = self.take_snapshot(tables, is_partial).await?;
+        let taken = self.take_snapshot(tables, is_partial).await?;
         // At once, since a tablet that moves takes along only the snapshots that it has heard of.
-        self.tell_all(&snapshot.0.ranges, &Pin { at: snapshot.at() });
-        Ok(snapshot)
+        self.tell_all(&taken.ranges, &Pin { at: taken.at });
+        Ok(self.register(taken, Some(Instant::now()), false))
     }
 
     fn tell_all<O: Op + Clone>(&self, ranges: &Ranges, op: &O) {
         ranges.iter().for_each(|(table, range)| self.tell(*table, range, Lane::Lease, op));
     }
 
-    pub(crate) fn pin_snapshots(&self) {
-        let (now, mut pins, mut keeps) = (Instant::now(), Vec::new(), Vec::new());
+    pub(crate) fn pin_snapshots(self: &Arc<Self>) {
+        let (now, mut due, mut ended, mut portable) = (Instant::now(), Vec::new(), Vec::new(), Vec::new());
         self.snapshots.0.lock().retain_mut(|own| {
-            let Some(taken) = own.taken.upgrade() else {
-                keeps.extend(own.kept.take().map(|kept| (kept, own.is_portable.then_some(PARTING_TERM))));
-                return false;
-            };
-            let is_due = now - own.pinned >= SNAPSHOT_TERM / 5;
-            if own.is_portable && own.kept.is_none() || is_due && now - own.since >= KEEP_AFTER {
-                own.kept.get_or_insert_with(|| Arc::new((taken.at, taken.ranges.clone())));
+            let is_live = own.taken.strong_count() > 0;
+            portable.extend(own.is_portable.then_some(own.at));
+            if is_live && own.told.is_none_or(|told| now - told >= SNAPSHOT_TERM / 5) {
+                own.told = Some(now);
+                let term = (now - own.since >= KEEP_AFTER).then_some(KEEP_TERM);
+                due.push((
+                    own.at,
+                    own.ranges.clone(),
+                    if own.is_portable { Some(PORTABLE_TERM) } else { term },
+                ));
+            } else if !is_live && own.is_portable {
+                due.push((own.at, own.ranges.clone(), Some(PARTING_TERM)));
+            } else if !is_live && own.told.is_some() {
+                ended.push((own.at, own.ranges.clone()));
             }
-            if is_due {
-                own.pinned = now;
-                match own.kept.clone() {
-                    Some(kept) => {
-                        keeps.push((kept, Some(if own.is_portable { PORTABLE_TERM } else { KEEP_TERM })))
-                    }
-                    None => pins.push(taken),
-                }
-            }
-            true
+            is_live
         });
-        pins.iter().for_each(|taken| self.tell_all(&taken.ranges, &Pin { at: taken.at }));
-        keeps.into_iter().for_each(|(kept, term)| self.tell_all(&kept.1, &Keep { at: kept.0, term }));
+        for (at, ranges, term) in due {
+            match term {
+                Some(term) => self.tell_all(&ranges, &Keep { at, term }),
+                None => self.tell_all(&ranges, &Pin { at }),
+            }
+        }
+        // One that was made portable lives on under the same time.
+        ended.retain(|(at, _)| !portable.contains(at));
+        self.unpin(&ended);
+    }
+
+    /// Asks until it is heard, since a tablet that is moving would pass the snapshots on.
+    fn unpin(self: &Arc<Self>, ended: &[(Timestamp, Arc<Ranges>)]) {
+        let mut by_range = HashMap::<_, Vec<_>>::default();
+        for (at, ranges) in ended {
+            ranges.iter().for_each(|range| by_range.entry(range).or_default().push(*at));
+        }
+        for ((table, range), times) in by_range {
+            for times in times.chunks(MAX_SPANS) {
+                let (gateway, table, range) = (self.clone(), Table::system(*table), range.clone());
+                let unpin = Unpin { times: times.to_vec() };
+                tokio::spawn(async move { gateway.ask_each(table, &range, |_| unpin.clone()).await });
+            }
+        }
     }
 }
 
@@ -169,9 +190,9 @@ impl Session {
         if at > own.at() {
             return Err(error!(SERIALIZATION_FAILURE, "that snapshot is later than the transaction's own"));
         }
-        self.gateway.tell_all(&own.0.ranges, &Keep { at, term: Some(PORTABLE_TERM) });
+        self.gateway.tell_all(&own.0.ranges, &Keep { at, term: PORTABLE_TERM });
         self.txn.snapshot =
-            Some(self.gateway.register(Taken { at, ranges: own.0.ranges.clone(), ..*own.0 }, true));
+            Some(self.gateway.register(Taken { at, ranges: own.0.ranges.clone(), ..*own.0 }, None, true));
         Ok(at)
     }
 }

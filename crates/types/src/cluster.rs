@@ -207,6 +207,8 @@ pub struct TabletReport {
     pub service: Service,
     /// Stores that hold shards of its segments. `None` until it has opened, and has checked on them.
     pub stores: Option<Vec<NodeId>>,
+    /// Those of them that it needs only until its long readers have ended.
+    pub stores_of_snapshots: Vec<NodeId>,
     /// The most shards of one of its segments that one machine holds.
     pub crowding: usize,
     pub loss: Option<Loss>,
@@ -388,5 +390,13 @@ impl Health {
     /// The note which says that a drain has finished.
     pub fn drained(node: NodeId) -> String {
         format!("node {node} is drained, and can be removed")
+    }
+
+    /// The note which says that a drain cannot finish by itself.
+    pub fn awaits_snapshots(node: NodeId) -> String {
+        format!(
+            "node {node} has rows that only old snapshots still read, so it waits for their transactions, cursors or \
+             backups to end; `pg_stat_activity` lists the sessions, and `pg_terminate_backend` ends one"
+        )
     }
 }

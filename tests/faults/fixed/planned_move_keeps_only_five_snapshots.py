@@ -1,5 +1,5 @@
 """Eight REPEATABLE READ transactions are 5 s old, and so kept, when the owner of their table is stopped with SIGTERM. Each
-must still read its row, though a flush freezes only four. The control has four."""
+must still read its row, through the flush and the move. The control has four."""
 
 import asyncio
 import os

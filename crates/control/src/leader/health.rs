@@ -41,7 +41,9 @@ impl Leader {
                 health.problems.extend(weak_voters(&census, voters, &lagging));
                 let vitals = census.answers.iter().map(|(node, answer)| (*node, answer.vitals)).collect();
                 vitals::assess(&this.host, &vitals, &mut health);
-                health.notes.extend(this.absences(&census).chain(crowding(&census)));
+                health.notes.extend(
+                    this.absences(&census).chain(held_by_snapshots(&census)).chain(crowding(&census)),
+                );
                 Answer::Health(health)
             }
         };
@@ -81,6 +83,17 @@ impl Leader {
             })
         })
     }
+}
+
+/// A note on each node that would be free to go but for long readers.
+fn held_by_snapshots(census: &Census) -> impl Iterator<Item = String> {
+    let reports = census.map.tablets().filter_map(|tablet| census.report(tablet));
+    let held = BTreeSet::from_iter(reports.flat_map(|report| &report.stores_of_snapshots));
+    let is_leaving = |id: &&NodeId| {
+        let node = census.map.nodes.get(*id).filter(|node| node.state != NodeState::Removed);
+        node.is_some_and(|node| matches!(node.plan, NodePlan::Drain | NodePlan::Leave))
+    };
+    held.into_iter().filter(is_leaving).map(|id| Health::awaits_snapshots(*id))
 }
 
 fn tablets(count: usize) -> String {

@@ -9,7 +9,8 @@ use lg_types::{Key, NodeId, Span, Timestamp};
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Window,
+    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, Now, PAGE_BYTES, Page, Pin, PlanScan, Read, Unpin,
+    Window,
 };
 use crate::tablet::Tablet;
 
@@ -63,17 +64,29 @@ impl Tablet {
         spans.iter().try_for_each(|span| self.await_writes(span, |written, _| written <= at))
     }
 
-    /// The oldest kept snapshot that must be frozen now, and can be.
-    pub fn snapshot_to_freeze(&self, is_flushing: bool) -> Option<Timestamp> {
+    /// The kept snapshots that must be frozen now, and can be. Oldest first.
+    pub fn snapshots_to_freeze(&self, is_flushing: bool) -> impl Iterator<Item = Timestamp> {
         let is_decided =
             |&at: &_| self.await_writes(&Span::Range(self.range.clone()), |written, _| written <= at).is_ok();
-        self.snapshots.endangered(&self.rows, is_flushing).find(is_decided)
+        self.snapshots.endangered(&self.rows, is_flushing).filter(is_decided)
+    }
+
+    pub fn keep_snapshots_for_move(&mut self) {
+        for entry in self.snapshots.keep_for_move(self.uptime.instant(), &self.rows) {
+            self.log(entry);
+        }
     }
 
     /// The stores that hold shards that it needs.
     pub fn stores(&self) -> Vec<NodeId> {
         let all = self.snapshots.frozen().chain([&self.rows]).flat_map(Rows::stores);
         Vec::from_iter(all.collect::<BTreeSet<_>>())
+    }
+
+    /// Those that only long readers keep it from leaving.
+    pub fn stores_of_snapshots(&self) -> Vec<NodeId> {
+        let all = self.snapshots.has_long_reader().then(|| self.stores());
+        all.into_iter().flatten().filter(|store| !self.rows.is_stored_on(*store)).collect()
     }
 
     fn arrival(&self, progress: &mut Progress) -> Timestamp {
@@ -165,13 +178,13 @@ impl Serve for PlanScan {
         check_count(self.ranges.len(), MAX_SPANS)?;
         let spans: Vec<_> = self.ranges.iter().cloned().map(Span::Range).collect();
         tablet.check_inside(spans.iter())?;
-        tablet.snapshots.pin(self.at, tablet.uptime.instant(), false);
+        tablet.snapshots.pin_for_scan(self.at, tablet.uptime.instant(), false);
         tablet.fix_snapshot(self.at, &spans)?;
         let (mut parts, rows) = (Vec::new(), tablet.snapshots.rows_to_scan(self.at, &mut tablet.rows)?);
         for range in &self.ranges {
             parts.extend(rows.plan_scan(range, self.at)?);
         }
-        tablet.snapshots.pin(self.at, tablet.uptime.instant(), true);
+        tablet.snapshots.pin_for_scan(self.at, tablet.uptime.instant(), true);
         Ok((parts, After::Confirmed))
     }
 }
@@ -192,7 +205,7 @@ impl Serve for Pin {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
-        tablet.snapshots.pin(self.at, tablet.uptime.instant(), false);
+        tablet.snapshots.pin(self.at, tablet.uptime.instant());
         Ok(((), After::Nothing))
     }
 }
@@ -202,14 +215,25 @@ impl Serve for Keep {
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
         let now = tablet.uptime.instant();
-        match self.term {
-            Some(term) => {
-                tablet.rows.close_memtable_at(self.at);
-                tablet.snapshots.keep(self.at, term, now, &tablet.rows).and_then(|entry| tablet.log(entry));
-            }
-            None => tablet.snapshots.stop_keeping(self.at, now),
-        }
+        tablet.rows.close_memtable_at(self.at);
+        tablet.snapshots.keep(self.at, self.term, now, &tablet.rows).and_then(|entry| tablet.log(entry));
         Ok(((), After::Nothing))
+    }
+}
+
+impl Serve for Unpin {
+    type Answer = ();
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        check_count(self.times.len(), MAX_SPANS)?;
+        let mut after = After::Nothing;
+        for &at in &self.times {
+            if let Some(entry) = tablet.snapshots.end(at, tablet.uptime.instant()) {
+                tablet.log(entry);
+                after = After::Saved;
+            }
+        }
+        Ok(((), after))
     }
 }
 

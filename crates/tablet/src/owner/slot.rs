@@ -207,6 +207,7 @@ impl Slot {
             stalled,
             service: state.service(&self.info, map),
             stores: tablet.rows.is_audited(map).then(|| tablet.stores()),
+            stores_of_snapshots: tablet.stores_of_snapshots(),
             crowding: tablet.rows.crowding(map),
             loss: tablet.loss(self, map),
         }

@@ -15,7 +15,6 @@ use super::slot::Slot;
 use super::{Node, forfeit, recut};
 use crate::protocol::SNAPSHOT_TERM;
 use crate::record::{Entry, bytes_of};
-use crate::snapshots::MAX_KEPT;
 use crate::tablet::{SLICE, SLICE_BYTES, SPLIT_LEASES, Tablet};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -36,8 +35,8 @@ const LAST_GROWTH: u64 = 2 << 20;
 const SAVED_A_SECOND: u64 = 16 << 20;
 const MAX_FLUSH_DELAY: Duration = Duration::from_secs(5);
 
-/// Writers may be waiting for a flush, so it lets only so many snapshots be frozen first. Others follow it.
-const FROZEN_AT_ONCE: usize = 4;
+/// More snapshots may come into danger while some are frozen, but writers may be waiting. Any later ones follow the flush.
+const FREEZE_ROUNDS: usize = 3;
 
 /// Bounds how many tablets load may cut a table into, for each node, and one tablet into at once.
 const MAX_LOAD_SPLITS: usize = 512;
@@ -73,7 +72,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             let is_due = idle || is_crowded || tablet.cannot_flush || tablet.log_growth() >= enough;
             let flush = is_due && !has_large_fresh_prepare(tablet);
             tablet.write_limit = (flush && change.is_some()).then(|| tablet.saving.appended() + LAST_GROWTH);
-            (flush, tablet.snapshot_to_freeze(false).is_some(), change)
+            (flush, tablet.snapshots_to_freeze(false).next().is_some(), change)
         };
         let look = || {
             let wish = slot.wish();
@@ -95,10 +94,12 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         if flush_due {
             flushed_at = Instant::now();
         }
-        // A flush freezes a few itself. The rest are in memory alone, which a successor will not have.
-        let most = if change.is_some() { MAX_KEPT } else { FROZEN_AT_ONCE };
+        // Only now, since most young snapshots end during the flush.
+        if matches!(change, Some(Change::Move(_))) {
+            slot.on(Tablet::keep_snapshots_for_move).await;
+        }
         if (!flush_due || change.is_some() && !failed)
-            && let Err(error) = freeze_snapshots(node, slot, false, most).await
+            && let Err(error) = freeze_snapshots(node, slot, false).await
         {
             tracing::warn!("tablet {} could not save a snapshot: {error}", slot.info.id);
             must_rest = true;
@@ -197,7 +198,7 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
         }
     };
     // The flush may be one that frees space.
-    freeze_snapshots(node, slot, true, FROZEN_AT_ONCE)
+    freeze_snapshots(node, slot, true)
         .await
         .or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })?;
     let job = slot.on(|tablet| tablet.rows.flush()).await;
@@ -216,27 +217,29 @@ async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)
     Ok(())
 }
 
-async fn freeze_snapshots(node: &Node, slot: &Arc<Slot>, is_flushing: bool, most: usize) -> Result<()> {
-    for _ in 0..most {
+async fn freeze_snapshots(node: &Node, slot: &Arc<Slot>, is_flushing: bool) -> Result<()> {
+    for _ in 0..FREEZE_ROUNDS {
         let start = |tablet: &mut Tablet| {
-            let at = tablet.snapshot_to_freeze(is_flushing)?;
-            Some((at, tablet.snapshots.freeze(at, &tablet.rows)))
+            let times: Vec<_> = tablet.snapshots_to_freeze(is_flushing).collect();
+            (!times.is_empty()).then(|| (tablet.snapshots.freeze(&times, &tablet.rows), times))
         };
-        let Some((at, job)) = slot.on(start).await else { break };
-        save_frozen(node, slot, at, job).await?;
+        let Some((job, times)) = slot.on(start).await else { break };
+        save_frozen(node, slot, &times, job).await?;
     }
     Ok(())
 }
 
-/// A flush's own entry comes later in the log, so this one need not be awaited.
-async fn save_frozen(node: &Node, slot: &Arc<Slot>, at: Timestamp, job: Option<Job>) -> Result<()> {
+/// A flush's own entry comes later in the log, so these need not be awaited.
+async fn save_frozen(node: &Node, slot: &Arc<Slot>, times: &[Timestamp], job: Option<Job>) -> Result<()> {
     let edit = run(node, slot, job).await;
     let save = |tablet: &mut Tablet| {
-        // Full disks may stay so, and its memtables with them.
+        // Full disks may stay so, and their memtables with them.
         if edit.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL) {
-            tablet.snapshots.thaw(at);
+            times.iter().for_each(|&at| tablet.snapshots.thaw(at));
         }
-        tablet.snapshots.install(at, edit?).and_then(|entry| tablet.log(entry));
+        for entry in tablet.snapshots.install(times, edit?) {
+            tablet.log(entry);
+        }
         Ok(())
     };
     slot.on(save).await

@@ -1,6 +1,6 @@
 """Four times over, 30 readers stay open for 5 s, the owner of their table is stopped with SIGTERM, and they read again and
-commit. Never more than 30 are open, so all must be kept. But each move revives the snapshots that have just ended, and
-they fill the tablet's list of 64. In the control 21 s pass between rounds."""
+commit. Never more than 30 are open, so all must be kept. No move may revive the snapshots that have just ended, or
+they would fill the tablet's list of 64. In the control 21 s pass between rounds."""
 
 import asyncio
 import collections

@@ -1,5 +1,5 @@
 """Sixty REPEATABLE READ transactions are 5 s old, and so kept, before heavy writes begin. No node fails. Each must still
-read its row, but the later ones fail with 72000. The control has four transactions."""
+read its row, though the owner is short of memory. The control has four transactions."""
 
 import asyncio
 import os

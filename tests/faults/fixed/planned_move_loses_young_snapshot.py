@@ -1,5 +1,5 @@
 """A REPEATABLE READ transaction scans a table, another client updates it, and the table's owner is stopped with SIGTERM,
-all within 3 s. Nothing dies, and the transaction's next read fails with 72000. In the control the snapshot is 5 s old."""
+all within 3 s. Nothing dies, so the transaction must read the same again. In the control the snapshot is 5 s old."""
 
 import asyncio
 import os
