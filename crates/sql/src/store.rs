@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use lg_catalog::{Catalog, Role};
-use lg_txn::{Gateway, Locking, Reading};
+use lg_txn::{Gateway, Locking, Reading, Watched, Watchers};
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
 use lg_value::{Column, Layout, Row, Type, Value, key};
 use postcard::ser_flavors::Size;
@@ -188,6 +188,11 @@ impl Store {
         self.trust.holds_at(self.trust.now())
     }
 
+    /// The catalog is about to change.
+    pub fn end_trust(&self) {
+        self.trust.end();
+    }
+
     /// Has the copy checked soon.
     pub fn mark_in_use(&self) {
         // Every statement comes here, and only a read leaves the flag in every core's cache.
@@ -201,14 +206,20 @@ impl Store {
         let asked = Instant::now();
         let mut checked = self.checked.lock().await;
         if checked.is_none_or(|began| began <= asked) {
-            let (began, moment, mut txn) = (Instant::now(), self.trust.now(), self.gateway.session(ADMIN));
-            if read_version(&mut txn).await? != self.known().catalog.version {
+            let (began, check, mut txn) =
+                (Instant::now(), self.trust.begin_check(), self.gateway.session(ADMIN));
+            let Watched { row, may_trust } = self.gateway.watch(TABLE, header("version", 0).0).await?;
+            let version =
+                if row.is_some() { version_in(row.as_ref())? } else { read_version(&mut txn).await? };
+            if version != self.known().catalog.version {
                 let rows = read_definitions(&mut txn).await?;
                 let catalog = Arc::new(self.gateway.host.blocking(move || decode(&rows)).await?);
                 self.known.store(Arc::new(Known { catalog, plans: Plans::default() }));
             }
             *checked = Some(began);
-            self.trust.renew(moment);
+            if may_trust {
+                self.trust.renew(check);
+            }
         }
         Ok(self.known().catalog.clone())
     }
@@ -274,6 +285,11 @@ impl Store {
             self.refresh().await
         }
     }
+}
+
+/// Call with the lease of [`Store::lock_version`]. Until the transaction ends, no check makes a node trust its copy.
+pub async fn bar_trust(txn: &mut lg_txn::Session) -> Result<Watchers> {
+    txn.bar_watchers(TABLE, header("version", 0).0).await
 }
 
 /// A catalog that is over the limit already may stay so, but not grow.

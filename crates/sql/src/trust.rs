@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// From when a check began. It outlasts a takeover of the catalog's tablet.
@@ -14,14 +15,22 @@ pub const TRUST: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 pub struct Moment([u64; 2]);
 
+/// The start of a check.
+pub struct Check {
+    began: Moment,
+    endings: u64,
+}
+
 pub struct Trust {
     started: Instant,
     until: [AtomicU64; 2],
+    /// How often it was ended. Held to write `until`.
+    endings: Mutex<u64>,
 }
 
 impl Trust {
     pub fn none() -> Trust {
-        Trust { started: Instant::now(), until: Default::default() }
+        Trust { started: Instant::now(), until: Default::default(), endings: Mutex::new(0) }
     }
 
     pub fn now(&self) -> Moment {
@@ -29,11 +38,25 @@ impl Trust {
         Moment([self.started.elapsed(), calendar].map(|time| time.as_millis() as u64))
     }
 
+    pub fn begin_check(&self) -> Check {
+        Check { began: self.now(), endings: *self.endings.lock() }
+    }
+
     /// For a check that has succeeded.
-    pub fn renew(&self, began: Moment) {
-        for (until, began) in self.until.iter().zip(began.0) {
-            until.store(began + TRUST.as_millis() as u64, Release);
+    pub fn renew(&self, check: Check) {
+        let endings = self.endings.lock();
+        if *endings == check.endings {
+            for (until, began) in self.until.iter().zip(check.began.0) {
+                until.store(began + TRUST.as_millis() as u64, Release);
+            }
         }
+    }
+
+    /// Also that of the checks that are under way.
+    pub fn end(&self) {
+        let mut endings = self.endings.lock();
+        *endings += 1;
+        self.until.iter().for_each(|until| until.store(0, Release));
     }
 
     pub fn holds_at(&self, now: Moment) -> bool {
@@ -48,11 +71,25 @@ mod tests {
     #[test]
     fn trust_ends_by_either_clock() {
         let trust = Trust::none();
-        let began @ Moment([monotonic, calendar]) = trust.now();
+        let check = trust.begin_check();
+        let began @ Moment([monotonic, calendar]) = check.began;
         assert!(!trust.holds_at(began));
-        trust.renew(began);
+        trust.renew(check);
         assert!(trust.holds_at(Moment([monotonic + 2999, calendar + 2999])));
         assert!(!trust.holds_at(Moment([monotonic, calendar + 3000])), "after a suspend");
         assert!(!trust.holds_at(Moment([monotonic + 3000, calendar - 60_000])), "after a step back");
+    }
+
+    #[test]
+    fn a_check_that_began_before_its_end_gives_no_trust() {
+        let trust = Trust::none();
+        let (early, late) = (trust.begin_check(), trust.begin_check());
+        let began = late.began;
+        trust.renew(early);
+        trust.end();
+        trust.renew(late);
+        assert!(!trust.holds_at(began));
+        trust.renew(trust.begin_check());
+        assert!(trust.holds_at(began));
     }
 }

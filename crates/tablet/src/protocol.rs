@@ -3,6 +3,7 @@
 //! Every answer but [`Refusal::Moved`], [`Refusal::Unserved`] and [`Refusal::Unable`] has authority: after the request
 //! arrived, the owner either saved an append or had its epoch confirmed. A gateway may send any request again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use lg_lease::{Holder, WaitsFor};
@@ -148,6 +149,8 @@ ops! {
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
     0x439 Obstacles => Vec<Holder>,
+    0x43a Watch => Watched,
+    0x43b BarWatchers => Watchers,
 }
 
 /// A claim to hold a lease. A false one fails with `LEASE_LOST` if explicit, else `SERIALIZATION_FAILURE`.
@@ -312,6 +315,41 @@ pub struct AreReadersBarred;
 pub struct Bar {
     pub txn: TxnId,
     pub token: Token,
+}
+
+/// Reads a row's latest version for a node that would like to trust its copy for a while.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watch {
+    pub key: Key,
+    pub node: NodeId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Watched {
+    pub row: Option<Row>,
+    /// Whoever sends [`BarWatchers`] before changing the row will hear of this read.
+    pub may_trust: bool,
+}
+
+/// Until `txn` ends, no [`Watch`] of `key` may be trusted. It fails unless `txn` has an exclusive lease on that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BarWatchers {
+    pub txn: TxnId,
+    pub key: Key,
+}
+
+/// How long ago, at least, nodes sent their last [`Watch`] that they could trust.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Watchers {
+    pub known: BTreeMap<NodeId, Duration>,
+    /// Any other node can only have asked an earlier owner.
+    pub others: Duration,
+}
+
+impl Watchers {
+    pub fn age(&self, node: NodeId) -> Duration {
+        self.known.get(&node).copied().unwrap_or(self.others)
+    }
 }
 
 /// A [`Vouch`] after which the transaction counts as one that [locked the table](Writes::locks_table), however it ends.

@@ -99,6 +99,8 @@ pub struct Tablet {
     pub has_seen_table_lock: bool,
     /// The transactions whose end is that of a table lock. It is not logged, so a new owner counts all that may be.
     pub table_lockers: Vec<Holder>,
+    /// When each node was last told that it [may trust](crate::protocol::Watched::may_trust) a row, by `uptime`.
+    pub watchers: BTreeMap<NodeId, Duration>,
     /// Since the last round of chores, by the holder's gateway and, if explicit, its role.
     expired: BTreeMap<(NodeId, Option<Arc<str>>), u32>,
     /// What is left of its [`SLICE`]. Only a tick or news from the log renews it, and those run in tasks of
@@ -135,6 +137,7 @@ impl Tablet {
             table_unlocked: host.clock.now(),
             has_seen_table_lock: false,
             table_lockers,
+            watchers: BTreeMap::new(),
             host,
             range: from.range,
             saved_ceiling: from.ledger.ceiling,

@@ -43,6 +43,7 @@ mod statement;
 mod table_lock;
 mod turns;
 mod vouch;
+mod watch;
 
 pub use acquire::Terms;
 pub use claim::{Claims, Rivals};
@@ -50,7 +51,7 @@ pub use deadline::went_unanswered;
 pub use explicit::LeaseName;
 pub use first_free::Candidates;
 pub use gateway::Gateway;
-pub use lg_tablet::protocol::{Applied, Count, Wait, table_was_locked};
+pub use lg_tablet::protocol::{Applied, Count, Wait, Watched, Watchers, table_was_locked};
 pub use lock::{Locked, Locking};
 pub use lost::Heir;
 pub use read::{Reading, Scan};

@@ -235,6 +235,7 @@ impl Session {
             store::check_size(&draft.base, &draft.current)?;
         }
         let changed = store::save(&mut self.txn, &draft.base, &draft.current).await?;
+        self.node.end_all_trust(&mut self.txn, &draft.base, &draft.current).await?;
         self.node.spare.intents.declare(draft.current.version, changed).await
     }
 }

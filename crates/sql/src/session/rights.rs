@@ -1,9 +1,9 @@
 //! Makes sure that no statement runs by definitions or rights that have been replaced (journal/rights.md).
 //!
-//! A node trusts its copy of the catalog for [`TRUST`] after each check. A change returns only when every node has
-//! the new catalog, or can no longer trust an old one.
+//! A node trusts its copy of the catalog for [`TRUST`] after each check. A change commits only when no node
+//! trusts its copy any more, and until it is over each statement checks. So all nodes change at the same moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,21 +13,33 @@ use lg_mux::{Call, Lane};
 use lg_types::cluster::NodeState;
 use lg_types::{Error, HashMap, Result, SqlState, error};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Session;
 use crate::server::Node;
 use crate::statement::{Kind, Reliance, Statement};
+use crate::store;
 use crate::trust::TRUST;
 
 /// How long a change that only adds names waits for the nodes. One that is late looks a missing name up afresh.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(500);
+
+const TELL_AGAIN: Duration = Duration::from_millis(100);
 
 /// How long a statement waits for a catalog that cannot be read.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long the administrator waits for it, with a statement that can do without.
 const BRIEF_CHECK: Duration = Duration::from_millis(250);
+
+/// Tells a node that the catalog is about to change. It answers once it no longer trusts its copy.
+#[derive(Serialize, Deserialize)]
+struct Changing;
+
+impl Call for Changing {
+    const METHOD: u16 = 0x704;
+    type Reply = ();
+}
 
 /// Tells a node that the catalog has changed. It answers once it has the new one.
 #[derive(Serialize, Deserialize)]
@@ -75,6 +87,11 @@ fn with_rights_of(pinned: &Catalog, latest: &Catalog) -> Catalog {
 
 impl Node {
     pub fn serve_announcements(&self) {
+        let store = self.store.clone();
+        self.net.serve(move |_, Changing, responder| {
+            store.end_trust();
+            responder.reply(&());
+        });
         let (store, spare) = (self.store.clone(), self.spare.clone());
         self.net.serve(move |_, Changed, responder| {
             let (store, spare) = (store.clone(), spare.clone());
@@ -85,26 +102,48 @@ impl Node {
         });
     }
 
-    /// Tells every node that `new` has been committed in place of `old`.
-    pub async fn announce(&self, old: &Catalog, new: &Catalog) {
-        let (map, began, must_reach_all) = (self.control.map(), Instant::now(), !only_adds(old, new));
-        let others = map.nodes.values().filter(|node| {
-            node.id != self.host.node
-                && if must_reach_all { node.state != NodeState::Removed } else { node.state.is_live() }
-        });
+    /// Call just before `txn` commits `new` in place of `old`.
+    pub async fn end_all_trust(&self, txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Result<()> {
+        if only_adds(old, new) {
+            return Ok(());
+        }
+        let (watchers, now) = (store::bar_trust(txn).await?, Instant::now());
         // An eighth more allows for clocks that run at different rates.
-        let deadline = began + if must_reach_all { TRUST + TRUST / 8 } else { ANNOUNCE_TIMEOUT };
+        let expiry = |age| now + (TRUST + TRUST / 8).saturating_sub(age);
+        let unknown = expiry(watchers.others);
+        let mut nodes = BTreeSet::from_iter(watchers.known.keys().copied());
+        // A node that has just joined may have asked the owner before this one.
+        if unknown > now && !matches!(timeout_at(unknown, self.control.refresh()).await, Ok(Ok(_))) {
+            sleep_until(unknown).await;
+        }
+        let map = self.control.map();
+        nodes.extend(map.nodes.values().filter(|node| node.state != NodeState::Removed).map(|node| node.id));
+        nodes.remove(&self.host.node);
+        self.store.end_trust();
+        let ends = nodes.into_iter().map(|node| (node, expiry(watchers.age(node))));
+        let end = async |(node, expiry)| {
+            let told = async {
+                // A node that was killed may be back before its time is up.
+                while self.net.call(node, Lane::Commit, &Changing).await.is_err() {
+                    sleep(TELL_AGAIN).await;
+                }
+            };
+            let _ = timeout_at(expiry, told).await;
+        };
+        join_all(ends.filter(|(_, expiry)| *expiry > now).map(end)).await;
+        Ok(())
+    }
+
+    /// Tells the live nodes that `new` has been committed in place of `old`.
+    pub async fn announce(&self, old: &Catalog, new: &Catalog) {
+        let map = self.control.map();
+        let others = map.nodes.values().filter(|node| node.id != self.host.node && node.state.is_live());
         let calls = join_all(others.map(|node| self.net.call(node.id, Lane::Commit, &Changed)));
-        let (answers, own, ()) = tokio::join!(
-            timeout_at(deadline, calls),
-            timeout_at(began + CHECK_TIMEOUT, self.store.refresh()),
+        let _ = tokio::join!(
+            timeout(if only_adds(old, new) { ANNOUNCE_TIMEOUT } else { TRUST }, calls),
+            timeout(CHECK_TIMEOUT, self.store.refresh()),
             self.spare.note_change()
         );
-        if must_reach_all
-            && !(matches!(own, Ok(Ok(_))) && answers.is_ok_and(|all| all.iter().all(Result::is_ok)))
-        {
-            sleep_until(deadline).await;
-        }
     }
 
     /// Checks the copy of the catalog, unless it can still be trusted.

@@ -212,7 +212,7 @@ impl Serve for ListLeases {
             };
             Some(LeaseInfo { span: span.clone(), mode, token, holder, expires_in })
         };
-        let bar = bar();
+        let bar = bar(&Key::default());
         Ok((
             tablet.locks.claims().filter(|claim| *claim.span != bar).filter_map(describe).collect(),
             After::Settled,

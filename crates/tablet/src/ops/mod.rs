@@ -10,6 +10,7 @@ mod named;
 mod read;
 mod skip;
 mod table_lock;
+mod watch;
 
 use std::time::Duration;
 

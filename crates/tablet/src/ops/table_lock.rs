@@ -7,9 +7,29 @@ use crate::job::{After, Progress, Serve, Step};
 use crate::protocol::{AreReadersBarred, AwaitTurn, Bar, BarReaders, NoteTableLock};
 use crate::tablet::Tablet;
 
-/// A range that no row is in. A claim on it says that readers are barred, and follows the tablet as any claim does.
-pub(super) fn bar() -> Span {
-    Span::Range(KeyRange { start: Key::default(), end: Some(Key::default().next()) })
+/// A range that has only `key`. A claim on it says that its readers are barred, and follows the tablet as any claim does.
+/// The empty key, which no row has, stands for the whole table.
+pub(super) fn bar(key: &Key) -> Span {
+    Span::Range(KeyRange { start: key.clone(), end: Some(key.next()) })
+}
+
+impl Tablet {
+    /// `false` if `holder` has no exclusive lease on `key`.
+    pub(super) fn set_bar(&mut self, holder: Holder, key: &Key) -> bool {
+        let mode = Mode::Exclusive;
+        let Some((_, token)) = self.locks.claim_on(holder, &Span::Key(key.clone()), mode) else {
+            return false;
+        };
+        if self.bar_at(key).is_none() {
+            self.locks.restore(holder, Grant { span: bar(key), mode, token });
+        }
+        true
+    }
+
+    pub(super) fn bar_at(&self, key: &Key) -> Option<Bar> {
+        let (Holder::Txn(txn), token) = self.locks.held_exactly(&bar(key))? else { return None };
+        Some(Bar { txn, token })
+    }
 }
 
 impl Serve for AwaitTurn {
@@ -40,12 +60,7 @@ impl Serve for BarReaders {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
-        let (holder, span, mode) = (Holder::Txn(self.0), bar(), Mode::Exclusive);
-        if let Some((_, token)) = tablet.locks.claim_on(holder, &span, mode)
-            && tablet.locks.held_exactly(&span).is_none()
-        {
-            tablet.locks.restore(holder, Grant { span, mode, token });
-        }
+        tablet.set_bar(Holder::Txn(self.0), &Key::default());
         Ok(((), After::Confirmed))
     }
 }
@@ -54,10 +69,7 @@ impl Serve for AreReadersBarred {
     type Answer = Option<Bar>;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Option<Bar>, After)> {
-        let Some((Holder::Txn(txn), token)) = tablet.locks.held_exactly(&bar()) else {
-            return Ok((None, After::Confirmed));
-        };
-        Ok((Some(Bar { txn, token }), After::Confirmed))
+        Ok((tablet.bar_at(&Key::default()), After::Confirmed))
     }
 }
 

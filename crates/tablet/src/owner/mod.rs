@@ -101,7 +101,7 @@ impl Node {
         serve!(Read Lock Unlock KeepAlive Blockers Commit Prepare Decide Apply Acquire Release Use);
         serve!(FindLeases Revoke Now Pin Keep PlanScan ListLeases Inquire OpenPrepares Retire Adopt Vouch);
         serve!(Unpin Count AcquireRow FindNamed LockNamed AreLive);
-        serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst);
+        serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst Watch BarWatchers);
         serve!(FreshRead Changed AwaitTurn BarReaders AreReadersBarred NoteTableLock);
         let node = Arc::downgrade(self);
         self.net.serve_encoded::<Request<Renew>>(move |_, arrived| {

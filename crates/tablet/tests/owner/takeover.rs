@@ -241,3 +241,28 @@ async fn a_read_from_before_a_load_does_not_hide_the_loaded_row_from_later_ones(
     assert!(c.ask(TABLE, 5, read(5, Some(between_loads))).await.unwrap().rows.is_empty());
     assert_eq!(c.get(TABLE, 5).await, Some(7));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_hears_of_all_that_may_trust_its_row_and_bars_them_through_a_move() {
+    let c = Cluster::start().await;
+    let may_trust = async |node| c.ask(TABLE, 1, Watch { key: key(1), node }).await.unwrap().may_trust;
+    let (early, late) = (NodeId(3), NodeId(4));
+    sleep(10 * SECOND).await;
+    let txn = c.txn();
+    let bar = BarWatchers { txn, key: key(1) };
+    assert_eq!(state(c.ask(TABLE, 1, bar.clone()).await), SqlState::SERIALIZATION_FAILURE);
+    let (hold, _) = c.lock(TABLE, txn, 1).await.unwrap();
+    assert!(may_trust(early).await, "a lease alone bars nobody");
+    c.ask(TABLE, 1, bar.clone()).await.unwrap();
+    assert!(!may_trust(late).await);
+    let watchers = c.ask(TABLE, 1, bar.clone()).await.unwrap();
+    assert!(watchers.age(early) < SECOND && watchers.age(late) > 9 * SECOND, "{watchers:?}");
+    let next = NodeId(c.owner().0 % 8 + 1);
+    c.control.request_move(c.tablet(TABLE, 1).id, next);
+    sleep(SECOND).await;
+    assert_eq!(c.owner(), next);
+    assert!(!may_trust(late).await);
+    assert!(c.ask(TABLE, 1, bar).await.unwrap().age(early) < 2 * SECOND);
+    c.ask(TABLE, 1, c.commit(txn, &hold, 1, 5)).await.unwrap();
+    assert!(may_trust(late).await);
+}

@@ -1,5 +1,5 @@
-"""A right is revoked, and that statement's node dies when it has told some nodes and not others. For up to 3 s,
-one node then goes by the old catalog after another has gone by the new. In the control it had told all."""
+"""A right is revoked through a node that cannot reach one other, and that dies as soon as a third goes by the new
+catalog. The one that it could not reach must then go by the new catalog too. In the control it reaches all."""
 
 import asyncio
 import os
