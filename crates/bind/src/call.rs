@@ -5,7 +5,7 @@ use lg_types::{HashSet, Result, error};
 use lg_value::{Coercion, Expr, Kind, Type, missing};
 
 use crate::Argument;
-use crate::expr::{Binder, cast_target};
+use crate::expr::{Binder, cast_target, has_subquery};
 
 const AGGREGATES: [&str; 10] =
     ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg", "string_agg"];
@@ -37,21 +37,17 @@ impl Binder<'_> {
             return Err(error!(GROUPING_ERROR, "aggregate functions are not allowed here"));
         }
         check_names(&call.args)?;
-        let (mut args, mut ends) = (Vec::new(), Vec::new());
+        let is_guarded = name == "coalesce" && has_subquery(call.args.iter().skip(1).map(|arg| &arg.value));
+        let mut args = Vec::new();
         for arg in &call.args {
-            let value = if name == "coalesce" && !args.is_empty() {
-                self.branch(&arg.value)
-            } else {
-                self.bind(&arg.value)
-            };
-            args.push(Argument { name: arg.name.clone(), value: value? });
-            ends.push(self.scope.prelude_length());
-        }
-        // `COALESCE` stops at its first value.
-        for (Argument { value, .. }, &end) in args.iter().zip(&ends).rev().filter(|_| name == "coalesce") {
-            if value.ty != Type::Unknown && !value.is_row() {
-                self.scope.guard_prelude(end, &|| Expr::new(Kind::IsNull, Type::Bool, vec![value.clone()]));
+            let value = self.bind(&arg.value)?;
+            if is_guarded {
+                self.guard(match value.is_row() {
+                    true => Expr::constant(false, Type::Bool),
+                    false => Expr::new(Kind::IsNull, Type::Bool, vec![value.clone()]),
+                });
             }
+            args.push(Argument { name: arg.name.clone(), value });
         }
         let bound = self.call_with(&name, args)?;
         let clauses = [

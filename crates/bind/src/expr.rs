@@ -55,6 +55,18 @@ fn test(kind: Kind, args: Vec<Expr>) -> Expr {
     Expr::new(kind, Type::Bool, args)
 }
 
+fn is_not(condition: &Expr, value: bool) -> Expr {
+    test(Kind::Distinct, vec![condition.clone(), Expr::constant(value, Type::Bool)])
+}
+
+/// Only subqueries need guards, which are copies.
+pub(crate) fn has_subquery<'e>(parts: impl IntoIterator<Item = &'e ast::Expr>) -> bool {
+    let is_subquery = |part: &ast::Expr| {
+        matches!(part, ast::Expr::Subquery(..) | ast::Expr::Quantified { right: Candidates::Query(_), .. })
+    };
+    parts.into_iter().any(|part| ast::any_expr(part, is_subquery))
+}
+
 impl Binder<'_> {
     pub fn bind(&mut self, expr: &ast::Expr) -> Result<Expr> {
         if self.depth == MAX_DEPTH {
@@ -64,9 +76,11 @@ impl Binder<'_> {
         let bound = match self.scope.intercept(expr)? {
             Some(own) => own,
             None => {
+                let guards = self.scope.guards().map_or(0, |guards| guards.len());
                 self.depth += 1;
                 let bound = self.form(expr);
                 self.depth -= 1;
+                self.scope.guards().into_iter().for_each(|all| all.truncate(guards));
                 bound?
             }
         };
@@ -88,12 +102,9 @@ impl Binder<'_> {
         bound
     }
 
-    /// Binds what may never be reached.
-    pub(crate) fn branch(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        let around = self.scope.set_in_branch(true);
-        let bound = self.bind(expr);
-        self.scope.set_in_branch(around);
-        bound
+    /// The rest of the expression that is being bound is reached only where `reached` is true.
+    pub(crate) fn guard(&mut self, reached: Expr) {
+        self.scope.guards().into_iter().zip([reached]).for_each(|(guards, reached)| guards.push(reached));
     }
 
     fn typer(&mut self) -> &mut Typer {
@@ -244,7 +255,15 @@ impl Binder<'_> {
     }
 
     fn chain(&mut self, kind: Kind, clause: &str, parts: &[ast::Expr]) -> Result<Expr> {
-        Ok(test(kind, parts.iter().map(|part| self.condition(part, clause)).collect::<Result<_>>()?))
+        let (is_guarded, mut conditions) = (has_subquery(parts.iter().skip(1)), Vec::new());
+        for part in parts {
+            let condition = self.condition(part, clause)?;
+            if is_guarded {
+                self.guard(is_not(&condition, kind == Kind::Or));
+            }
+            conditions.push(condition);
+        }
+        Ok(test(kind, conditions))
     }
 
     /// A row is NULL if all its fields are, and not NULL if none is.
@@ -266,6 +285,9 @@ impl Binder<'_> {
     fn between(&mut self, expr: &ast::Expr, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
         let (value, low) = (self.bind(expr)?, self.bind(low)?);
         let above = self.typer().compare(Comparison::Ge, value.copy()?, low)?;
+        if has_subquery([high]) {
+            self.guard(is_not(&above, false));
+        }
         let high = self.bind(high)?;
         Ok(test(Kind::And, vec![above, self.typer().compare(Comparison::Le, value, high)?]))
     }
@@ -292,29 +314,27 @@ impl Binder<'_> {
                 && (operand.ty.is_ordered() || operand.ty.holds(&Type::Jsonb))
                 && !operand.ty.is_reference()
         });
-        let (mut tests, mut results, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+        let is_guarded = has_subquery(branches.iter().flat_map(|(when, then)| [when, then]).chain(otherwise));
+        let (mut tests, mut results) = (Vec::new(), Vec::new());
         for (when, then) in branches {
-            let when = if tests.is_empty() { self.bind(when) } else { self.branch(when) }?;
+            let when = self.bind(when)?;
             let test = match &operand {
                 _ if is_switch => when,
                 Some(operand) => self.typer().compare(Comparison::Eq, operand.copy()?, when)?,
                 None => self.typer().condition(when, "CASE/WHEN")?,
             };
-            let start = self.scope.prelude_length();
-            results.push(self.branch(then)?);
-            if !is_switch {
-                self.scope.guard_prelude(start, &|| test.clone());
-                ends.push(self.scope.prelude_length());
+            if is_guarded {
+                self.guard(if is_switch { Expr::constant(true, Type::Bool) } else { test.clone() });
+            }
+            results.push(self.bind(then)?);
+            if is_guarded && !is_switch {
+                self.scope.guards().and_then(Vec::pop);
+                self.guard(is_not(&test, true));
             }
             tests.push(test);
         }
         // The ELSE has the first say in the result's type.
-        results.insert(0, otherwise.map_or(Ok(untyped(Value::Null)), |otherwise| self.branch(otherwise))?);
-        for (&end, taken) in ends.iter().zip(&tests).rev() {
-            self.scope.guard_prelude(end, &|| {
-                test(Kind::Distinct, vec![taken.clone(), Expr::constant(true, Type::Bool)])
-            });
-        }
+        results.insert(0, otherwise.map_or(Ok(untyped(Value::Null)), |otherwise| self.bind(otherwise))?);
         let typer = self.typer();
         let (mut results, ty) = typer.unify(results, "CASE")?;
         let otherwise = results.remove(0);

@@ -42,18 +42,10 @@ pub trait Scope {
         Ok(None)
     }
 
-    /// Tells whether what is bound next may never be reached, in a `CASE` or `COALESCE`. Returns what it was told before.
-    fn set_in_branch(&mut self, _in_branch: bool) -> bool {
-        false
+    /// What must be true of a row for it to reach what is being bound. Only a scope that has subqueries keeps them.
+    fn guards(&mut self) -> Option<&mut Vec<Expr>> {
+        None
     }
-
-    /// How much work it has put before the expression so far, for subqueries.
-    fn prelude_length(&mut self) -> usize {
-        0
-    }
-
-    /// The prelude from `first` on is wanted only where `reached` is true, and must not fail for other rows' values.
-    fn guard_prelude(&mut self, _first: usize, _reached: &dyn Fn() -> Expr) {}
 
     /// Is offered each plain function call, `current_user` included, with its arguments bound, before the
     /// built-in ones. It returns `None` and leaves `args` alone if the name is not its own.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_types::HashMap;
+use lg_types::{HashMap, Result};
 use lg_value::Value;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -54,7 +54,7 @@ impl Common {
 }
 
 pub(crate) type HeldRows = Arc<Vec<Batch>>;
-pub(crate) type Holds = Mutex<HashMap<Source, Arc<OnceCell<HeldRows>>>>;
+pub(crate) type Holds = Mutex<HashMap<Source, Arc<OnceCell<Result<HeldRows>>>>>;
 
 /// The results that all parts share in one execution of their statement.
 #[derive(Clone, Default)]

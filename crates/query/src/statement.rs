@@ -260,6 +260,11 @@ impl Statement {
             }
             Ok(Arc::new(batches))
         };
-        cell.get_or_try_init(read).await.cloned()
+        // An error about a value is its result too, which later readers must meet again.
+        let outcome = async || match read().await {
+            Err(error) => lg_value::catch(error.clone()).map(|_| Err(error)),
+            rows => Ok(rows),
+        };
+        cell.get_or_try_init(outcome).await?.clone()
     }
 }

@@ -78,7 +78,7 @@ impl Binder<'_> {
             let filter = expr::all(self.conditions(filter, clause)?);
             template.filter = Some(self.once(filter));
         }
-        let filter_steps = self.steps().len();
+        self.level().guards.extend(template.filter.clone());
         let mut args: Vec<_> =
             function.args.iter().map(|arg| lg_bind::bind(self, plain(arg)?)).collect::<Result<_>>()?;
         template.distinct = function.distinct;
@@ -89,9 +89,7 @@ impl Binder<'_> {
             ));
         }
         template.order = self.sort_keys(&function.order)?;
-        if let Some(filter) = &template.filter {
-            self.guard_steps(filter_steps, filter);
-        }
+        self.level().guards.clear();
         let over = function.over.as_ref().map(|over| self.over(over)).transpose()?;
         let arranged = template.distinct || !template.order.is_empty();
         refuse([(over.is_some() && arranged, "DISTINCT or ORDER BY in a window function's arguments")])?;

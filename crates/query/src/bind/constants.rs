@@ -52,7 +52,7 @@ impl Binder<'_> {
 }
 
 /// Makes NULL of the branches that a constant rules out, if they read any of `columns`, so that those are not computed.
-pub(super) fn drop_from_dead_branches(whole: &mut Expr, columns: &Ids) {
+pub fn drop_from_dead_branches(whole: &mut Expr, columns: &Ids) {
     let folder = Folder::default();
     let constant = |part: &Expr| match part.is_stable().then(|| folder.know(part)) {
         Some(Ok(Known::Constant(value))) => Some(value),

@@ -1,13 +1,11 @@
-//! Subqueries in expressions that lease rows, or whose errors must wait. Each runs once, before the query around it.
+//! Subqueries in expressions that lease rows. Each runs once, before the query around it.
 //!
 //! Its result is a parameter where it can be, so that `WHERE id = (SELECT .. FOR UPDATE)` is a lookup by key.
 
-use lg_types::Result;
-use lg_value::{Coercion, Comparison, Expr, Kind, Type};
+use lg_value::{Comparison, Expr, Kind, Type};
 
 use super::Binder;
-use crate::Effect;
-use crate::plan::{Call, Column, Op, Plan, Reduce, Rooted, Source, expr};
+use crate::plan::{Column, Op, Plan, Rooted, Source, expr};
 
 /// Such parameters are numbered from here until it is known how many the statement has of its own.
 pub const FIRST_PARAM: usize = usize::MAX / 2;
@@ -18,7 +16,7 @@ pub enum Yields {
     /// Its only value, or NULL.
     Value,
     Array,
-    /// The error that computing it meets, as [`lg_value::catch`] gives it, or NULL.
+    /// The error that the parameter before this one has met, as [`lg_value::catch`] gives it, or NULL.
     Failure,
 }
 
@@ -48,46 +46,24 @@ impl Binder<'_> {
             Yields::Array => super::aggregate::array_of(&column.ty).ok()?,
             _ => column.ty.clone(),
         };
-        Some(self.parameter(Rooted { plan: plan.clone(), columns: vec![column.clone()] }, yields, ty))
+        let mut plan = plan.clone();
+        // No row has been read yet, so only a condition that reads none can spare the leases.
+        if let Some(reached) = self.guard(Expr::is_stable) {
+            let count = Expr::new(Kind::Case, Type::Int8, vec![reached, expr::null(Type::Int8), expr::int(0)]);
+            plan = plan.then(Op::Limit { offset: expr::int(0), count });
+        }
+        let shared = self.share(Rooted { plan, columns: vec![column.clone()] });
+        let result = self.parameter(shared, yields, ty);
+        if self.levels.iter().all(|level| level.guards.is_empty()) {
+            return Some(result);
+        }
+        let failure = self.parameter(shared, Yields::Failure, Type::Text);
+        self.unless_failed(failure, result).ok()
     }
 
-    fn parameter(&mut self, rooted: Rooted, yields: Yields, ty: Type) -> Expr {
-        let shared = self.share(rooted);
+    fn parameter(&mut self, shared: usize, yields: Yields, ty: Type) -> Expr {
         self.firsts.push((shared, yields));
         Expr::new(Kind::Param(FIRST_PARAM + self.firsts.len() - 1), ty, Vec::new())
-    }
-
-    /// What `ask` makes of a subquery. One that reads nothing from around it is joined whether or not a row reaches its
-    /// branch. So it can be tried first: if that fails it gives no rows, and its error comes where its result is read.
-    pub(super) fn failing_if_reached(
-        &mut self,
-        plan: Plan,
-        columns: &[Column],
-        ask: impl FnOnce(&mut Self, Plan) -> Result<Expr>,
-    ) -> Result<Expr> {
-        let system = self.system;
-        let acts = |plan: &Plan| plan.any_expr(|expr| system.effect_of(expr) != Effect::None);
-        let can_be_tried = self.level().in_branch
-            && (plan.any_expr(may_fail) || !plan.shared_reads().is_empty())
-            && plan.stands_alone()
-            && !self.leases(&plan)
-            && !acts(&plan)
-            && (plan.shared_reads().is_empty() || !self.shared.iter().any(|rooted| acts(&rooted.plan)));
-        if !can_be_tried {
-            return ask(self, plan);
-        }
-        self.count_relation(plan.ops().len() / 4)?;
-        let count = |args| (self.names.column("tried", Type::Int8), Call::new(Reduce::Count, args));
-        let counts: Vec<_> =
-            columns.iter().map(|column| vec![column.expr()]).chain([Vec::new()]).map(count).collect();
-        let columns = counts.iter().map(|(column, _)| column.clone()).collect();
-        let trial =
-            Rooted { plan: plan.clone().aggregate(Vec::new(), counts), columns }.renumbered(&mut self.names);
-        let failure = self.parameter(trial, Yields::Failure, Type::Text);
-        let count = expr::only_if(expr::not(expr::is_null(failure.clone())), expr::int(0));
-        let result = ask(self, plan.then(Op::Limit { offset: expr::int(0), count }))?;
-        let (raised, ty) = (self.typer.call("rethrow", vec![failure])?, result.ty.clone());
-        Ok(Expr::new(Kind::Case, ty.clone(), vec![raised, expr::null(ty), result]))
     }
 
     /// `EXISTS`, which leases only the row that settles it.
@@ -109,14 +85,6 @@ impl Binder<'_> {
         let items = rows.plan.clone().compute(vec![(column.clone(), item.clone())]);
         Some(any(op, value.clone(), self.first(&items, &column, Yields::Array)?))
     }
-}
-
-fn may_fail(expr: &Expr) -> bool {
-    expr.any(&mut |part| match part.kind {
-        Kind::Cast(how) => how != Coercion::Implicit,
-        Kind::Arithmetic(_) | Kind::Call(_) | Kind::External(_) => true,
-        _ => false,
-    })
 }
 
 fn any(op: Comparison, value: Expr, array: Expr) -> Expr {

@@ -4,6 +4,7 @@
 //! it takes over at subqueries, aggregates and windows: each becomes an operator and a new column.
 
 mod aggregate;
+mod branch;
 mod constants;
 mod first;
 mod from;
@@ -31,8 +32,9 @@ use lg_catalog::{Catalog, Privilege, Table};
 use lg_syntax::ast;
 use lg_types::{Error, HashMap, Result, error};
 use lg_value::typing::Typer;
-use lg_value::{Expr, Kind, Type};
+use lg_value::{Expr, Type};
 
+pub use constants::drop_from_dead_branches;
 pub use first::Yields;
 pub use literals::Literals;
 pub use statement::{Bound, Effort, Namespace};
@@ -96,8 +98,8 @@ struct Level {
     /// Each table's primary key, and the columns that it determines.
     keys: Vec<(Vec<Id>, Vec<Column>)>,
     clause: Clause,
-    /// See [`Scope::set_in_branch`].
-    in_branch: bool,
+    /// See [`Scope::guards`].
+    guards: Vec<Expr>,
     /// Subqueries to join and columns to compute, before the expressions that asked for them.
     steps: Vec<Op>,
     /// Those inside aggregates' arguments, which must run before grouping.
@@ -207,9 +209,10 @@ impl<'a> Binder<'a> {
 
     fn in_clause<T>(&mut self, clause: Clause, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let outer = std::mem::replace(&mut self.level().clause, clause);
-        let in_branch = self.set_in_branch(false);
+        // An aggregate or a window reads every row, whichever branch that takes.
+        let guards = std::mem::take(&mut self.level().guards);
         let result = work(self);
-        (self.level().clause, self.level().in_branch) = (outer, in_branch);
+        (self.level().clause, self.level().guards) = (outer, guards);
         result
     }
 
@@ -376,26 +379,8 @@ impl Scope for Binder<'_> {
         self.system.intercept(self, expr)
     }
 
-    fn set_in_branch(&mut self, in_branch: bool) -> bool {
-        std::mem::replace(&mut self.level().in_branch, in_branch)
-    }
-
-    fn prelude_length(&mut self) -> usize {
-        self.steps().len()
-    }
-
-    fn guard_prelude(&mut self, first: usize, reached: &dyn Fn() -> Expr) {
-        if self.steps().len() == first || self.level().clause == OUTER_JOIN {
-            return;
-        }
-        // A window reads every row, whichever branch that takes.
-        let feeds_window =
-            !steps::adds(&self.steps()[first..]).is_disjoint(&steps::reads(&self.level().windows));
-        let reached = reached();
-        if !feeds_window && !self.varies(&reached) {
-            // This runs for every row, also for those that an AND around the expression would stop.
-            self.guard_steps(first, &Expr::new(Kind::Attempt, Type::Bool, vec![reached]));
-        }
+    fn guards(&mut self) -> Option<&mut Vec<Expr>> {
+        self.levels.last_mut().map(|level| &mut level.guards)
     }
 
     fn function(&mut self, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {

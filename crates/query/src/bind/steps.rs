@@ -3,7 +3,6 @@
 //! Formulas and rewrites copy expressions and plans freely. So whatever may give another answer each time
 //! is first computed once, and only its columns are copied.
 
-use lg_types::HashMap;
 use lg_value::Expr;
 
 use super::{Binder, Clause};
@@ -37,22 +36,11 @@ impl Binder<'_> {
 
     /// An expression that has one value for each row, however often it is read.
     pub(super) fn once(&mut self, expr: Expr) -> Expr {
-        if self.varies(&expr) { self.computed("volatile", expr) } else { expr }
-    }
-
-    /// Has the steps from `first` on read NULL in place of every column of a row that `filter` rejects, so that
-    /// its values cause no error there.
-    pub(super) fn guard_steps(&mut self, first: usize, filter: &Expr) {
-        let mut guarded = self.steps().split_off(first);
-        let (read, mut masks) = (reads(&guarded), HashMap::default());
-        let mut mask = |part: &mut Expr| {
-            if let Some(id) = expr::as_column(part).filter(|id| read.contains(id)) {
-                let masked = || self.computed("filtered", expr::only_if(filter.clone(), part.clone()));
-                *part = masks.entry(id).or_insert_with(masked).clone();
-            }
-        };
-        each_expr(&mut guarded, &mut |expr| expr.rewrite(&mut mask));
-        self.steps().append(&mut guarded);
+        if !self.varies(&expr) {
+            return expr;
+        }
+        let guarded = self.guard(|_| true).into_iter().fold(expr, |value, reached| expr::only_if(reached, value));
+        self.computed("volatile", guarded)
     }
 
     /// A subquery that reads nothing from around it runs once, however many rows ask for its `columns`.

@@ -46,7 +46,7 @@ impl Binder<'_> {
                     plan = self
                         .run_once(plan.then(Op::Limit { offset: expr::int(0), count: expr::int(1) }), &[]);
                 }
-                self.failing_if_reached(plan, &[], |binder, plan| Ok(binder.exists(plan)))?
+                self.failing_if_reached(|binder| Ok(binder.exists(plan)))?
             }
             ast::Expr::Quantified { left, symbol, all, right: Candidates::Query(query) } => {
                 self.any(left, comparison(symbol, *all)?, query)?.negated_if(*all)
@@ -75,7 +75,7 @@ impl Binder<'_> {
                     return Ok(Some(array));
                 }
                 let ty = super::aggregate::array_of(&item.ty)?;
-                self.failing_if_reached(plan, std::slice::from_ref(&item), |binder, plan| {
+                self.failing_if_reached(|binder| {
                     let [array] =
                         binder.summarize(plan, [(Call::new(Reduce::Array, vec![item.expr()]), ty.clone())]);
                     let empty = Expr::constant(Value::Array(Vec::new()), ty.clone());
@@ -90,7 +90,11 @@ impl Binder<'_> {
         self.steps().push(Op::Apply { kind, inner: Box::new(plan) });
     }
 
-    fn exists(&mut self, plan: Plan) -> Expr {
+    fn exists(&mut self, mut plan: Plan) -> Expr {
+        // In a branch it may run with one row's values in place, and would then be joined in full.
+        if !self.level().guards.is_empty() && !plan.outer_ids().is_empty() {
+            plan = plan.then(Op::Limit { offset: expr::int(0), count: expr::int(1) });
+        }
         let mark = self.names.column("exists", Type::Bool);
         self.ask(JoinKind::Mark(mark.clone()), plan);
         mark.expr()
@@ -120,9 +124,7 @@ impl Binder<'_> {
         if let Some(value) = self.first(&plan, &column, Yields::Value) {
             return Ok(value);
         }
-        self.failing_if_reached(plan, std::slice::from_ref(&column), |binder, plan| {
-            Ok(binder.only_value(plan, &column))
-        })
+        self.failing_if_reached(|binder| Ok(binder.only_value(plan, &column)))
     }
 
     fn only_value(&mut self, plan: Plan, column: &Column) -> Expr {
@@ -179,7 +181,7 @@ impl Binder<'_> {
             return Ok(found);
         }
         let Rooted { plan, columns } = rows;
-        self.failing_if_reached(plan, &columns, |binder, plan| binder.any_row(plan, &columns, values, test))
+        self.failing_if_reached(|binder| binder.any_row(plan, &columns, values, test))
     }
 
     fn any_row(&mut self, plan: Plan, columns: &[Column], values: Vec<Expr>, test: Expr) -> Result<Expr> {

@@ -3,13 +3,15 @@
 //! It runs either for each row, planned with that row's values in place so that it reads only the keys that they select,
 //! or once for many rows, [unnested](crate::optimize::unnest). Whichever would read less is chosen for each batch.
 
+mod guarded;
+
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, UInt32Array};
-use arrow::datatypes::Int32Type;
+use arrow::datatypes::{Int32Type, SchemaRef};
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use lg_types::{HashMap, Result, SqlState};
+use lg_types::{Error, HashMap, Result, SqlState};
 use lg_value::{Expr, RowWriter, Type, Value};
 
 use super::{Worker, positions};
@@ -40,6 +42,13 @@ struct Apply {
 }
 
 pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Result<Batches> {
+    let (guard, inner) = match kind {
+        JoinKind::Try(_) => {
+            let (guard, steps) = inner.guard_and_steps();
+            (Some(guard), steps.into_iter().fold(Plan::unit(), Plan::then))
+        }
+        _ => (None, inner.clone()),
+    };
     let (outer, read) = (&plan.inputs[0].output, inner.outer_ids());
     let (passed, added): (Vec<Column>, Vec<Column>) =
         plan.output.iter().cloned().partition(|column| outer.contains(column));
@@ -49,8 +58,8 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
         kind: kind.clone(),
         whole: plan.clone(),
         inner: Rooted {
-            plan: inner.clone(),
-            columns: if kind.shows()[1] { added.clone() } else { Vec::new() },
+            plan: inner,
+            columns: added.iter().filter(|own| !plan.op.defined().contains(own)).cloned().collect(),
         },
         read: positions(&params, outer)?,
         kept: positions(&passed, outer)?,
@@ -58,21 +67,16 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
         added,
     };
     let (mut input, schema) = (worker.start(&plan.inputs[0])?, batch::schema(batch::types(outer)));
+    if let Some(guard) = guard {
+        return Ok(apply.guarded(input, schema, expr::positioned(&guard, outer)?, worker.site.eval.clone()));
+    }
     Ok(Box::pin(try_stream! {
         // Each time that all rows are answered at once, more are gathered for the next.
-        let (mut wanted, mut ended) = (1, false);
-        while !ended {
-            let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
-            while rows < wanted && bytes < MOST_BYTES[0] && !ended {
-                let batch = input.try_next().await?;
-                ended = batch.is_none();
-                batch.iter().for_each(|batch| (rows, bytes) = (rows + batch.rows, bytes + batch.bytes() + 8 * batch.rows));
-                batches.extend(batch);
-            }
-            let batch = Batch::concat(batches, &schema)?;
+        let mut wanted = 1;
+        while let Some(batch) = gather(&mut input, wanted, &schema).await? {
             let (values, outer) = (batch.select(&apply.read).to_rows(batch::types(&apply.params))?, batch.select(&apply.kept));
             let answers = apply.at_once(&values).await?;
-            wanted = if answers.is_some() { 8 * rows } else { 1 };
+            wanted = if answers.is_some() { 8 * batch.rows } else { 1 };
             match answers {
                 Some(answers) => {
                     for batch in answers.beside(&outer, &apply)? {
@@ -87,6 +91,19 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
             }
         }
     }))
+}
+
+/// At least `wanted` rows, unless there are no more or they are too large.
+async fn gather(input: &mut Batches, wanted: usize, schema: &SchemaRef) -> Result<Option<Batch>> {
+    let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
+    while rows < wanted
+        && bytes < MOST_BYTES[0]
+        && let Some(batch) = input.try_next().await?
+    {
+        (rows, bytes) = (rows + batch.rows, bytes + batch.bytes() + 8 * batch.rows);
+        batches.push(batch);
+    }
+    (rows > 0).then(|| Batch::concat(batches, schema)).transpose()
 }
 
 impl Apply {
@@ -169,7 +186,7 @@ impl Apply {
                 }
                 Ok(None) => break,
                 // It computes more than single runs do, so they may not meet this value or need this much memory.
-                Err(error) if !is_avoidable(error.state) => return Err(error),
+                Err(error) if !is_avoidable(&error) => return Err(error),
                 _ => return Ok(None),
             }
         }
@@ -182,8 +199,8 @@ impl Apply {
     }
 }
 
-fn is_avoidable(state: SqlState) -> bool {
-    state == SqlState::OUT_OF_MEMORY || ["21", "22"].contains(&&state.as_str()[..2])
+fn is_avoidable(error: &Error) -> bool {
+    error.state == SqlState::OUT_OF_MEMORY || lg_value::catch(error.clone()).is_ok()
 }
 
 /// The rows that differ, even if only as `1.0` and `1.00` do, each after its number. Then each row's number.

@@ -5,14 +5,57 @@
 
 use lg_value::{Comparison, Expr, Kind, Type};
 
-use crate::plan::{Aggregate, Column, Ids, JoinKind, Names, Op, Plan, SetCall, expr, zero_counts};
+use crate::plan::{Aggregate, Column, Ids, JoinKind, Names, Op, Plan, Reduce, SetCall, Source, expr, zero_counts};
 
 pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
     let mut plan = plan.map_inputs(|input| decorrelate(input, names));
     match plan.op {
+        Op::Apply { kind: JoinKind::Try(failure), inner } => {
+            join_if_safe(plan.inputs.remove(0), failure, *inner, names)
+        }
         Op::Apply { kind, inner } => join(plan.inputs.remove(0), kind, decorrelate(*inner, names), names),
         _ => plan,
     }
+}
+
+/// A subquery in a branch needs no guard if it cannot fail and becomes plain joins.
+fn join_if_safe(left: Plan, failure: Column, inner: Plan, names: &mut Names) -> Plan {
+    let (_, steps) = inner.guard_and_steps();
+    let unguarded = |rows: Plan| steps.iter().cloned().fold(rows, Plan::then);
+    let trial = unguarded(Plan::held(Source::Cases, &left.columns()));
+    let is_joined = |plan: Plan| plan.ops().iter().all(|op| op.nested().is_none());
+    if trial.ops().into_iter().any(may_fail) || !is_joined(decorrelate(trial, names)) {
+        return left.apply(JoinKind::Try(failure), inner);
+    }
+    let joined = steps.into_iter().fold(left, |left, step| match step {
+        Op::Apply { kind, inner } => join(left, kind, decorrelate(*inner, names), names),
+        step => left.then(step),
+    });
+    joined.compute(vec![(failure, expr::null(Type::Text))])
+}
+
+/// Or never end.
+fn may_fail(op: &Op) -> bool {
+    let is_safe = match op {
+        Op::Scan(_) | Op::Values { .. } | Op::Filter(_) | Op::Compute(_) | Op::Join(_) => true,
+        Op::Sort { .. } | Op::Union { .. } => true,
+        Op::Held(held) => !matches!(held.source, Source::Shared(_)),
+        Op::Apply { kind, .. } => !matches!(kind, JoinKind::Try(_)),
+        Op::Limit { .. } => super::rows_read(op).is_some(),
+        Op::Aggregate(aggregate) => aggregate.calls.iter().all(|(column, call)| match call.reduce {
+            Reduce::Sum => matches!(column.ty, Type::Int8 | Type::Numeric(Some(_))),
+            reduce => matches!(reduce, Reduce::Count | Reduce::Min | Reduce::Max | Reduce::Any),
+        }),
+        _ => false,
+    };
+    let mut computes = |part: &Expr| match part.kind {
+        Kind::Cast(_) => !matches!(
+            (&part.args[0].ty, &part.ty),
+            (Type::Int2 | Type::Int4, Type::Int4 | Type::Int8) | (Type::Varchar(_), Type::Text)
+        ),
+        ref kind => matches!(kind, Kind::Arithmetic(_) | Kind::Call(_) | Kind::External(_) | Kind::NullIf),
+    };
+    !is_safe || op.exprs().into_iter().any(|expr| expr.any(&mut computes))
 }
 
 fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan {
@@ -26,7 +69,7 @@ fn join(left: Plan, kind: JoinKind, mut inner: Plan, names: &mut Names) -> Plan 
         };
     }
     match (&kind, &inner.op) {
-        (JoinKind::Inner, Op::Filter(_) | Op::Compute(_) | Op::Expand { .. })
+        (JoinKind::Inner, Op::Filter(_) | Op::Compute(_) | Op::Expand { .. } | Op::Apply { kind: JoinKind::Try(_), .. })
             if !volatile && lifts(&inner, &outer) =>
         {
             let below = inner.take_input(0);
@@ -120,7 +163,7 @@ pub fn pull_up(mut plan: Plan, outer: &Ids, names: &mut Names) -> Option<(Plan, 
         Op::Filter(conditions) => (conditions.extract_if(.., correlated).collect(), 1),
         Op::Join(join) if join.kind == JoinKind::Inner => (join.on.extract_if(.., correlated).collect(), 2),
         Op::Join(join) if !join.kind.tracks_right() => (Vec::new(), 1),
-        Op::Compute(_) | Op::Expand { .. } => (Vec::new(), 1),
+        Op::Compute(_) | Op::Expand { .. } | Op::Apply { kind: JoinKind::Try(_), .. } => (Vec::new(), 1),
         Op::Aggregate(aggregate) if !aggregate.keys.is_empty() => {
             return group_by_correlation(plan, outer, names);
         }

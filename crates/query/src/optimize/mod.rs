@@ -25,8 +25,9 @@ pub use prune::prune;
 pub use pushdown::push;
 pub use unnest::unnest;
 
+use crate::bind::drop_from_dead_branches;
 use crate::eval::Evaluator;
-use crate::plan::{Names, Op, Plan, Rooted, SetCall, expr};
+use crate::plan::{Ids, Names, Op, Plan, Rooted, SetCall, expr};
 
 pub fn simplify(
     root: Rooted,
@@ -37,6 +38,7 @@ pub fn simplify(
 ) -> Rooted {
     let Rooted { mut plan, columns } = root;
     plan.each_expr(&mut |expr| expr.rewrite(&mut |expr| fold(expr, params, eval)));
+    spare_dead_reductions(&mut plan);
     plan = push(decorrelate::decorrelate(plan, names), Vec::new());
     plan.each_node(&mut |node| {
         // Workers would begin on the input, and report its errors.
@@ -81,6 +83,15 @@ pub fn fold(expr: &mut Expr, params: &[Value], eval: &Evaluator) {
         *expr = Expr::constant(value, expr.ty.clone());
     }
     compare_as_dates(expr);
+}
+
+/// Aggregates and windows in a branch that the parameters rule out are not computed.
+fn spare_dead_reductions(plan: &mut Plan) {
+    let reducing = plan.ops().into_iter().filter(|op| matches!(op, Op::Aggregate(_) | Op::Window(_)));
+    let reductions: Ids = reducing.flat_map(Op::defined).map(|column| column.id).collect();
+    if !reductions.is_empty() {
+        plan.each_expr(&mut |expr| drop_from_dead_branches(expr, &reductions));
+    }
 }
 
 /// Adding an interval to a date gives a timestamp. If that is a midnight, a date need not become one too.

@@ -1,6 +1,6 @@
 //! Removes the columns that nobody reads, and records what each operator must deliver.
 
-use crate::plan::{Column, Ids, Op, Plan, expr};
+use crate::plan::{Column, Ids, JoinKind, Op, Plan, expr};
 
 pub fn prune(plan: &mut Plan, result: &[Column]) {
     keep(plan, &result.iter().map(|column| column.id).collect());
@@ -32,6 +32,7 @@ fn keep(plan: &mut Plan, needed: &Ids) {
     let idle = match &plan.op {
         Op::Compute(columns) => columns.is_empty(),
         Op::Window(window) => window.calls.is_empty(),
+        Op::Apply { kind: JoinKind::Try(failure), .. } => !is_needed(failure),
         _ => false,
     };
     if idle {

@@ -136,6 +136,7 @@ impl Writer<'_> {
 fn kind(kind: &JoinKind) -> String {
     match kind {
         JoinKind::Mark(_) => "Mark".into(),
+        JoinKind::Try(_) => "Guarded".into(),
         JoinKind::Best { rows, .. } => format!("Best {rows}"),
         _ => format!("{kind:?}"),
     }

@@ -157,6 +157,9 @@ pub enum JoinKind {
         rank: Column,
         rows: usize,
     },
+    /// Only for an `Apply` whose plan is [guarded](Plan::guard_and_steps), and has one row if the guard is true. Every
+    /// left row, with that row or else with NULLs. The column has its error, as [`lg_value::catch`] gives it.
+    Try(Column),
 }
 
 impl JoinKind {
@@ -169,7 +172,7 @@ impl JoinKind {
     /// Whether left and right rows that have no match are in the result.
     pub fn keeps(&self) -> [bool; 2] {
         use JoinKind::*;
-        [matches!(self, Left | Full | Anti | Mark(_)), matches!(self, Right | Full | RightAnti)]
+        [matches!(self, Left | Full | Anti | Mark(_) | Try(_)), matches!(self, Right | Full | RightAnti)]
     }
 
     /// Whether some right rows are only known to be in the result once every left row has been seen.
@@ -188,7 +191,7 @@ impl JoinKind {
             Anti => RightAnti,
             RightSemi => Semi,
             RightAnti => Anti,
-            Mark(_) | Best { .. } => return None,
+            Mark(_) | Best { .. } | Try(_) => return None,
         })
     }
 }
@@ -410,7 +413,7 @@ macro_rules! parts {
                     | Op::Recursive(Recursive { columns, .. }) => columns.$iter().collect(),
                     Op::Series { column, .. }
                     | Op::Join(Join { kind: JoinKind::Mark(column), .. })
-                    | Op::Apply { kind: JoinKind::Mark(column), .. } => vec![column],
+                    | Op::Apply { kind: JoinKind::Mark(column) | JoinKind::Try(column), .. } => vec![column],
                     Op::Compute(columns) => firsts(columns).collect(),
                     Op::Expand { calls, ordinal } => firsts(calls).chain(ordinal).collect(),
                     Op::Aggregate(Aggregate { keys, calls, .. }) => firsts(keys).chain(firsts(calls)).collect(),

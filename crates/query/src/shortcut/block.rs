@@ -86,6 +86,11 @@ impl Block {
         let gives = match &kind {
             JoinKind::Inner => return self.add(inner),
             JoinKind::Left => inner.ids(),
+            // Any error about a value leaves the query to the engine.
+            JoinKind::Try(failure) => {
+                self.add(Plan::unit().compute(vec![(failure.clone(), expr::null(failure.ty.clone()))]))?;
+                return self.join(JoinKind::Left, inner);
+            }
             JoinKind::Mark(mark) => Ids::from_iter([mark.id]),
             _ => Ids::default(),
         };

@@ -186,24 +186,22 @@ impl Order<'_> {
         plan.any_expr(|expr| {
             expr.any(&mut |part| {
                 if let Kind::Param(number) = part.kind
-                    && let Some(&(index, yields)) =
-                        number.checked_sub(self.own_params).and_then(|at| self.firsts.get(at))
+                    && let Some(at) = number.checked_sub(self.own_params)
+                    && let Some(&(index, yields @ (Yields::Value | Yields::Array))) = self.firsts.get(at)
                 {
-                    needs.push((index, StageResult::Param(number, yields)));
+                    let catches = self.firsts.get(at + 1) == Some(&(index, Yields::Failure));
+                    needs.push((index, StageResult::Param { number, yields, catches }));
                 }
                 false
             })
         });
-        // A trial reads, and so would tie the statement to a snapshot from before the others' leases.
-        needs.sort_by_key(|(index, result)| {
-            (matches!(result, StageResult::Param(_, Yields::Failure)), *index)
-        });
+        needs.sort_by_key(|(index, _)| *index);
         for (index, result) in needs {
             if !self.seen.contains(&index) {
                 self.seen.push(index);
                 let plan = &self.shared[index].plan;
                 self.add_needs_of(plan);
-                if heads_chain(plan) || matches!(result, StageResult::Param(..)) {
+                if heads_chain(plan) || matches!(result, StageResult::Param { .. }) {
                     self.stages.push((index, result));
                 }
             }

@@ -19,7 +19,7 @@ mod write;
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_query::plan::{Access, JoinKind, OnConflict, Op, Reach, Rooted, RowLock};
+use lg_query::plan::{Access, JoinKind, OnConflict, Reach, RowLock};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Bound, Common, Effect, Part, Yields};
 use lg_types::{Result, TableId};
@@ -42,8 +42,6 @@ pub struct Program {
     pub body: Body,
     /// How many parameters its stages add to the statement's own.
     pub added_params: usize,
-    /// Its stages that yield a failure can wait until it has failed, since it will then have sent and done nothing.
-    pub defers_trials: bool,
     /// What to call it when a read-only transaction refuses it.
     pub write_command: Option<&'static str>,
     /// It may take long even over a few small rows, so it must leave its session's thread.
@@ -66,8 +64,8 @@ pub struct Stage {
 pub enum StageResult {
     /// The engine reads them as the statement's shared query with this number.
     Shared(usize),
-    /// They make the parameter with this number.
-    Param(usize, Yields),
+    /// They make the parameter with this number. If it `catches`, an error makes the next one instead.
+    Param { number: usize, yields: Yields, catches: bool },
 }
 
 pub enum Body {
@@ -187,12 +185,6 @@ impl Program {
     pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
         let shown = shown::shown_tables(&bound);
         let Bound { mut root, columns, params, mut shared, firsts, tables, names, .. } = bound;
-        // One side of a union may give rows before the other fails.
-        let has_union = |rooted: &Rooted| {
-            rooted.plan.ops().iter().any(|op| matches!(op, Op::Union { .. } | Op::Recursive(_)))
-        };
-        let fails_before_rows = firsts.iter().any(|(_, yields)| *yields == Yields::Failure)
-            && !shared.iter().chain([&root]).any(has_union);
         let staged = divide::divide(&mut root, &mut shared, &firsts, params.len())?;
         // The engine needs to know only the columns of what the session gives it.
         let take = |(index, result): (usize, _)| (shared[index].take(), result);
@@ -207,9 +199,7 @@ impl Program {
         if stages.is_empty() {
             body.offer_to_owner();
         }
-        let acts = |Stage { body, .. }: &Stage| body.writing().is_some() || body.source().has_effects();
-        let defers_trials = fails_before_rows && !stages.iter().any(acts);
-        let mut program = Program { defers_trials, ..Program::of(stages, body, firsts.len()) };
+        let mut program = Program::of(stages, body, firsts.len());
         program.shown = shown::read_before_grants(&shown, &Vec::from_iter(program.bodies()));
         let written = || program.bodies().filter_map(Body::writing);
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
@@ -232,7 +222,6 @@ impl Program {
             stages,
             body,
             added_params,
-            defers_trials: false,
             write_command,
             may_be_slow,
             may_owe_leases,
@@ -250,7 +239,6 @@ impl Program {
         Ok(Program {
             shown: self.shown,
             sources: self.sources,
-            defers_trials: self.defers_trials,
             ..Program::of(self.stages, body, self.added_params)
         })
     }

@@ -66,6 +66,9 @@ impl Finder<'_> {
     fn subquery(&mut self, kind: &JoinKind, inner: &Plan) {
         let (keys, outputs) = match kind {
             JoinKind::Mark(mark) => (Vec::new(), vec![mark.clone()]),
+            JoinKind::Try(_) => {
+                return self.subquery(&JoinKind::Inner, &Plan::unit().apply(kind.clone(), inner.clone()));
+            }
             _ if inner.has_one_row() => (Vec::new(), inner.columns()),
             _ if let Some(keys) = self.row_keys(inner) => (keys, inner.columns()),
             // A lateral row that stands for no stored rows cannot be found again, so it stays as it is.

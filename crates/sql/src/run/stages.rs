@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lg_query::{Effect, Results, Yields};
 use lg_syntax::ast::IfTaken;
 use lg_txn::{Isolation, table_was_locked};
-use lg_types::{Result, Timestamp};
+use lg_types::{Error, Result, Timestamp};
 use lg_value::Value;
 
 use super::lock::row_may_have_moved;
@@ -63,8 +63,6 @@ impl Session {
                 Box::pin(self.meet_table_locks(body)).await?;
             }
         }
-        // A cursor keeps its failure for `FETCH`.
-        let mut runs_trials = !program.defers_trials || arguments.wanted == Some(0);
         loop {
             if !program.sources.is_empty() && program.writes_rows() {
                 Box::pin(self.txn.await_sources(&program.sources, self.patience())).await?;
@@ -74,7 +72,7 @@ impl Session {
             let mut result = if program.stages.is_empty() && program.shown.is_empty() {
                 self.run_body(&program.body, &execution).await
             } else {
-                Box::pin(self.run_stages(program, &mut execution, runs_trials)).await
+                Box::pin(self.run_stages(program, &mut execution)).await
             };
             if result.is_ok() {
                 result = self.meet_table_locks(&program.body).await.and(result);
@@ -86,11 +84,6 @@ impl Session {
                 Err(error) if error == table_was_locked() => {
                     self.return_to(&bookmark);
                     self.sequences.draw_afresh();
-                }
-                // It may come from a subquery that no row reaches.
-                Err(error) if !runs_trials && lg_value::catch(error.clone()).is_ok() => {
-                    self.return_to(&bookmark);
-                    runs_trials = true;
                 }
                 result => return result,
             }
@@ -126,7 +119,6 @@ impl Session {
         &mut self,
         program: &Program,
         execution: &mut Execution,
-        runs_trials: bool,
     ) -> Result<Output> {
         let (bodies, mut written) = (Vec::from_iter(program.bodies()), None);
         let params = execution.arguments.params.len() + program.added_params;
@@ -139,17 +131,13 @@ impl Session {
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
             let rows = match body {
-                _ if !runs_trials && matches!(result, StageResult::Param(_, Yields::Failure)) => Vec::new(),
-                Body::Select(pipeline) if let StageResult::Param(_, Yields::Failure) = result => {
-                    match self.first_rows(pipeline, execution, ALL).await {
-                        Ok(_) => Vec::new(),
-                        Err(error) => vec![vec![lg_value::catch(error)?]],
-                    }
-                }
                 Body::Select(pipeline) => {
                     // A second row is enough to tell that there are too many.
-                    let wanted = if let StageResult::Param(_, Yields::Value) = result { 2 } else { ALL };
-                    let rows = self.first_rows(pipeline, execution, wanted).await?;
+                    let wanted = if let StageResult::Param { yields: Yields::Value, .. } = result { 2 } else { ALL };
+                    let rows = match self.first_rows(pipeline, execution, wanted).await {
+                        Err(error) => keep_failure(*result, error, execution).map(|()| Vec::new())?,
+                        Ok(rows) => rows,
+                    };
                     // What is read under a lease must show all that was saved before its grant. But rows that have
                     // been read already tie the statement to their snapshot.
                     if body.exprs().into_iter().any(|expr| call::effect(expr) == Effect::Leases) {
@@ -168,12 +156,15 @@ impl Session {
             self.meet_table_locks(body).await?;
             match *result {
                 StageResult::Shared(index) => drop(execution.results.given.insert(index, Arc::new(rows))),
-                StageResult::Param(number, Yields::Array) => {
+                StageResult::Param { number, yields: Yields::Array, .. } => {
                     execution.arguments.params[number] = Value::Array(rows.concat())
                 }
-                StageResult::Param(number, Yields::Value | Yields::Failure) => {
+                StageResult::Param { number, .. } => {
                     let counted = [Value::Int(rows.len() as i64), rows.concat().pop().unwrap_or_default()];
-                    execution.arguments.params[number] = lg_query::plan::expr::only_row(&counted)?;
+                    match lg_query::plan::expr::only_row(&counted) {
+                        Ok(value) => execution.arguments.params[number] = value,
+                        Err(error) => keep_failure(*result, error, execution)?,
+                    }
                 }
             }
         }
@@ -186,4 +177,11 @@ impl Session {
         }
         Ok(output)
     }
+}
+
+/// The error of a subquery in a branch waits until a row reaches it.
+fn keep_failure(result: StageResult, error: Error, execution: &mut Execution) -> Result<()> {
+    let StageResult::Param { number, catches: true, .. } = result else { return Err(error) };
+    execution.arguments.params[number + 1] = lg_value::catch(error)?;
+    Ok(())
 }

@@ -122,7 +122,7 @@ impl Session {
                 Err(Stop::Failed(error)) if error.state == SqlState::SNAPSHOT_TOO_OLD && chooses => {}
                 // Its order may have met a row that the engine's would not, or an index that nobody has pinned.
                 Err(Stop::Failed(error))
-                    if error.state != SqlState::SNAPSHOT_TOO_OLD && !is_about_a_value(&error) =>
+                    if error.state != SqlState::SNAPSHOT_TOO_OLD && lg_value::catch(error.clone()).is_err() =>
                 {
                     return Err(error);
                 }
@@ -131,8 +131,4 @@ impl Session {
         }
         Ok(None)
     }
-}
-
-fn is_about_a_value(error: &Error) -> bool {
-    ["21", "22"].iter().any(|class| error.state.as_str().starts_with(class))
 }

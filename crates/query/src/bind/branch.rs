@@ -1,0 +1,48 @@
+//! Subqueries that a row may not reach: those in a branch of `CASE`, `COALESCE`, `AND` or `OR`, or behind a `FILTER`.
+//!
+//! A subquery runs before the expression around it. So here its error is a value, which is raised where its result is
+//! read. That alone makes the answer right. The guard only spares work, and may let more rows through than reach it.
+
+use lg_types::Result;
+use lg_value::{Expr, Kind, Type};
+
+use super::{Binder, OUTER_JOIN, steps};
+use crate::plan::{JoinKind, Op, Plan, expr};
+
+/// Each branch has the conditions of all before it, so copying all would take quadratic room.
+const MAX_GUARDS: usize = 32;
+
+impl Binder<'_> {
+    /// What `ask` makes of a subquery. Its steps must give one row for each that they take.
+    pub(super) fn failing_if_reached(&mut self, ask: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
+        if self.level().guards.is_empty() {
+            return ask(self);
+        }
+        let first = self.steps().len();
+        let result = ask(self)?;
+        let reached = Plan::unit().filter(Vec::from_iter(self.guard(|_| true)));
+        let inner = Box::new(self.steps().drain(first..).fold(reached, Plan::then));
+        let failure = self.names.column("failure", Type::Text);
+        self.steps().push(Op::Apply { kind: JoinKind::Try(failure.clone()), inner });
+        self.unless_failed(failure.expr(), result)
+    }
+
+    /// Raises `failure`, as [`lg_value::catch`] gave it, unless that is NULL.
+    pub(super) fn unless_failed(&mut self, failure: Expr, result: Expr) -> Result<Expr> {
+        let (raised, ty) = (self.typer.call("rethrow", vec![failure])?, result.ty.clone());
+        Ok(Expr::new(Kind::Case, ty.clone(), vec![raised, expr::null(ty), result]))
+    }
+
+    /// True at least for the rows that reach what is being bound. It is made of conditions that are `usable`.
+    pub(super) fn guard(&mut self, usable: impl Fn(&Expr) -> bool) -> Option<Expr> {
+        let level = self.level();
+        // Sets are expanded after the steps.
+        let items = steps::adds(level.expand.as_slice());
+        let is_usable = |own: &Expr| usable(own) && !expr::is_volatile(own) && !expr::reads(own, &items);
+        let nearest = level.guards.iter().skip(level.guards.len().saturating_sub(MAX_GUARDS));
+        let mut guards: Vec<_> = nearest.filter_map(|own| own.copy().ok()).filter(is_usable).collect();
+        guards.retain(|own| level.clause != OUTER_JOIN || own.is_stable());
+        // Where a condition fails, the expression fails too, or has stopped before.
+        (!guards.is_empty()).then(|| expr::test(Kind::Attempt, vec![expr::all(guards)]))
+    }
+}
