@@ -6,8 +6,8 @@
 use lg_types::Result;
 use lg_value::{Expr, Kind, Type};
 
-use super::{Binder, OUTER_JOIN, steps};
-use crate::plan::{JoinKind, Op, Plan, expr};
+use super::{Binder, steps};
+use crate::plan::{Ids, JoinKind, Op, Plan, expr};
 
 /// Each branch has the conditions of all before it, so copying all would take quadratic room.
 const MAX_GUARDS: usize = 32;
@@ -20,11 +20,17 @@ impl Binder<'_> {
         }
         let first = self.steps().len();
         let result = ask(self)?;
-        let reached = Plan::unit().filter(Vec::from_iter(self.guard(|_| true)));
-        let inner = Box::new(self.steps().drain(first..).fold(reached, Plan::then));
-        let failure = self.names.column("failure", Type::Text);
-        self.steps().push(Op::Apply { kind: JoinKind::Try(failure.clone()), inner });
-        self.unless_failed(failure.expr(), result)
+        let (mut asked, mut failures) = (self.steps().split_off(first), Vec::new());
+        // What reads no row runs once, and if it fails the rest need not fail for each row.
+        asked.sort_by_cached_key(|step| !steps::reads(std::slice::from_ref(step)).is_empty());
+        for step in asked {
+            let guard = self.guard(|_| true).into_iter().chain(failures.iter().cloned().map(expr::is_null));
+            let inner = Box::new(Plan::unit().filter(guard.collect()).then(step));
+            let failure = self.names.column("failure", Type::Text);
+            failures.push(failure.expr());
+            self.steps().push(Op::Apply { kind: JoinKind::Try(failure), inner });
+        }
+        self.unless_failed(Expr::new(Kind::Coalesce, Type::Text, failures), result)
     }
 
     /// Raises `failure`, as [`lg_value::catch`] gave it, unless that is NULL.
@@ -40,9 +46,22 @@ impl Binder<'_> {
         let items = steps::adds(level.expand.as_slice());
         let is_usable = |own: &Expr| usable(own) && !expr::is_volatile(own) && !expr::reads(own, &items);
         let nearest = level.guards.iter().skip(level.guards.len().saturating_sub(MAX_GUARDS));
-        let mut guards: Vec<_> = nearest.filter_map(|own| own.copy().ok()).filter(is_usable).collect();
-        guards.retain(|own| level.clause != OUTER_JOIN || own.is_stable());
+        let guards: Vec<_> = nearest.filter_map(|own| own.copy().ok()).filter(is_usable).collect();
         // Where a condition fails, the expression fails too, or has stopped before.
         (!guards.is_empty()).then(|| expr::test(Kind::Attempt, vec![expr::all(guards)]))
+    }
+}
+
+/// An outer join's subqueries go to one side or the other, so a guard must not make one read both.
+pub fn keep_to_one_side(asked: &mut [Op], mut sides: [Ids; 2]) {
+    for step in asked {
+        let reads = |step: &Op, side: &Ids| !steps::reads(std::slice::from_ref(step)).is_disjoint(side);
+        if sides.iter().all(|side| reads(step, side))
+            && let Op::Apply { kind: JoinKind::Try(_), inner } = step
+        {
+            inner.inputs[0] = Plan::unit();
+        }
+        let side = usize::from(reads(step, &sides[1]));
+        sides[side].extend(steps::adds(std::slice::from_ref(step)));
     }
 }

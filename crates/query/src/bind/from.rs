@@ -9,7 +9,7 @@ use lg_value::{Comparison, Expr, Kind, Type, missing};
 
 use super::query::rename;
 use super::select::MAX_OUTPUTS;
-use super::{Binder, Clause, Effort, Field, Reach, find_unqualified, refuse, steps};
+use super::{Binder, Clause, Effort, Field, Reach, branch, find_unqualified, refuse, steps};
 use crate::plan::{Column, JoinKind, Op, Plan, Rooted, Scan, Source, expr};
 
 /// The key of a table that has no primary key. A query may name it, though `*` leaves it out.
@@ -93,11 +93,7 @@ impl Binder<'_> {
             JoinCondition::Cross => (Vec::new(), Vec::new()),
             JoinCondition::On(on) => {
                 let visible = [&left.fields[..], &right.fields].concat();
-                let clause = if kind == JoinKind::Inner {
-                    Clause::Scalar("JOIN conditions")
-                } else {
-                    super::OUTER_JOIN
-                };
+                let clause = Clause::Scalar(if kind == JoinKind::Inner { "JOIN conditions" } else { "outer JOIN conditions" });
                 (Vec::new(), self.seeing(visible, |binder| binder.conditions(on, clause))?)
             }
             JoinCondition::Using(names) => self.using(names.clone(), &kind, [&mut left, &mut right])?,
@@ -128,6 +124,7 @@ impl Binder<'_> {
         let mut before_left = std::mem::take(&mut self.level().steps);
         let computes = before_left.iter().any(|step| matches!(step, Op::Compute(_)));
         refuse([(computes, "comparing a volatile value with a subquery in an outer join's condition")])?;
+        branch::keep_to_one_side(&mut before_left, [left.ids(), right.ids()]);
         let before_right = steps::take_dependent(&mut before_left, right.ids());
         let (left, right) = (
             before_left.into_iter().fold(left, Plan::then),

@@ -117,9 +117,6 @@ struct Level {
     expand: Option<Op>,
 }
 
-/// Its subqueries go to one side or the other, where a guard that reads both has no place.
-const OUTER_JOIN: Clause = Clause::Scalar("outer JOIN conditions");
-
 /// Where an expression stands, which decides what it may contain.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Clause {

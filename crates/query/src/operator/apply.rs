@@ -17,7 +17,7 @@ use lg_value::{Expr, RowWriter, Type, Value};
 use super::{Worker, positions};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::optimize::unnest;
-use crate::plan::{Column, JoinKind, Plan, Rooted, expr};
+use crate::plan::{Column, JoinKind, Names, Plan, Rooted, expr};
 use crate::statement::Statement;
 
 /// Planning and starting a query takes as long as reading this many rows.
@@ -26,6 +26,9 @@ const START_ROWS: u64 = 2000;
 const FEW_ROWS: usize = 8;
 /// Of the outer rows that are answered at once, and of their answers. Past the second they are run one by one.
 const MOST_BYTES: [usize; 2] = [8 << 20, 64 << 20];
+
+/// Makes a subquery answer for a table of cases.
+type Rewrite = fn(Plan, &[Column], Batch, &mut Names) -> Option<Plan>;
 
 struct Apply {
     statement: Arc<Statement>,
@@ -42,13 +45,8 @@ struct Apply {
 }
 
 pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Result<Batches> {
-    let (guard, inner) = match kind {
-        JoinKind::Try(_) => {
-            let (guard, steps) = inner.guard_and_steps();
-            (Some(guard), steps.into_iter().fold(Plan::unit(), Plan::then))
-        }
-        _ => (None, inner.clone()),
-    };
+    let mut inner = inner.clone();
+    let guard = matches!(kind, JoinKind::Try(_)).then(|| expr::all(inner.take_input(0).op.exprs().into_iter().cloned().collect()));
     let (outer, read) = (&plan.inputs[0].output, inner.outer_ids());
     let (passed, added): (Vec<Column>, Vec<Column>) =
         plan.output.iter().cloned().partition(|column| outer.contains(column));
@@ -75,7 +73,7 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
         let mut wanted = 1;
         while let Some(batch) = gather(&mut input, wanted, &schema).await? {
             let (values, outer) = (batch.select(&apply.read).to_rows(batch::types(&apply.params))?, batch.select(&apply.kept));
-            let answers = apply.at_once(&values).await?;
+            let answers = apply.at_once(&values, unnest).await?;
             wanted = if answers.is_some() { 8 * batch.rows } else { 1 };
             match answers {
                 Some(answers) => {
@@ -153,7 +151,7 @@ impl Apply {
     }
 
     /// `None` if the rows are better run one by one.
-    async fn at_once(&self, values: &[Vec<Value>]) -> Result<Option<Answers>> {
+    async fn at_once(&self, values: &[Vec<Value>], rewrite: Rewrite) -> Result<Option<Answers>> {
         if values.len() < FEW_ROWS {
             return Ok(None);
         }
@@ -163,7 +161,7 @@ impl Apply {
         let number = names.column("case", Type::Int4);
         let columns = [std::slice::from_ref(&number), &self.params].concat();
         let table = Batch::from_rows(batch::types(&columns), &cases)?;
-        let Some(mut plan) = unnest(self.inner.plan.clone(), &columns, table, &mut names) else {
+        let Some(mut plan) = rewrite(self.inner.plan.clone(), &columns, table, &mut names) else {
             return Ok(None);
         };
         if !self.kind.shows()[1] {

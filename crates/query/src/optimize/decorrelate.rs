@@ -20,18 +20,16 @@ pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
 
 /// A subquery in a branch needs no guard if it cannot fail and becomes plain joins.
 fn join_if_safe(left: Plan, failure: Column, inner: Plan, names: &mut Names) -> Plan {
-    let (_, steps) = inner.guard_and_steps();
-    let unguarded = |rows: Plan| steps.iter().cloned().fold(rows, Plan::then);
-    let trial = unguarded(Plan::held(Source::Cases, &left.columns()));
-    let is_joined = |plan: Plan| plan.ops().iter().all(|op| op.nested().is_none());
-    if trial.ops().into_iter().any(may_fail) || !is_joined(decorrelate(trial, names)) {
-        return left.apply(JoinKind::Try(failure), inner);
+    if let Op::Apply { kind, inner: subquery } = &inner.op
+        && !subquery.ops().into_iter().any(may_fail)
+    {
+        let subquery = decorrelate((**subquery).clone(), names);
+        let trial = join(Plan::held(Source::Cases, &left.columns()), kind.clone(), subquery.clone(), names);
+        if trial.ops().iter().all(|op| op.nested().is_none()) {
+            return join(left, kind.clone(), subquery, names).compute(vec![(failure, expr::null(Type::Text))]);
+        }
     }
-    let joined = steps.into_iter().fold(left, |left, step| match step {
-        Op::Apply { kind, inner } => join(left, kind, decorrelate(*inner, names), names),
-        step => left.then(step),
-    });
-    joined.compute(vec![(failure, expr::null(Type::Text))])
+    left.apply(JoinKind::Try(failure), inner)
 }
 
 /// Or never end.

@@ -23,7 +23,7 @@ pub use distribute::Width;
 pub use estimate::{Estimator, ScanFacts};
 pub use prune::prune;
 pub use pushdown::push;
-pub use unnest::unnest;
+pub use unnest::{over_cases, unnest};
 
 use crate::bind::drop_from_dead_branches;
 use crate::eval::Evaluator;

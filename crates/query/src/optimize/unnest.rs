@@ -20,20 +20,22 @@ use crate::plan::{
 /// `plan` with the `columns` of `cases` added. The first is a case's number, and the others are what `plan` reads from
 /// outside. `None` if that could change an answer, or be slower by more than a constant.
 pub fn unnest(plan: Plan, columns: &[Column], cases: Batch, names: &mut Names) -> Option<Plan> {
-    let mut unnester = Unnester { cases: Arc::new(vec![cases]), names };
     // A recursion may have no end, and a row's own run stops when it has enough.
-    let recurs = plan.ops().iter().any(|op| matches!(op, Op::Recursive(_)));
-    match &plan.op {
-        _ if plan.any_expr(expr::is_volatile) => None,
-        // Mere subqueries, which may also become joins as anywhere else. But those compute more than the cases need.
-        Op::Apply { kind, inner } if plan.nodes().iter().all(|own| own.is_unit() || matches!(own.op, Op::Apply { .. })) => {
-            let is_only = *kind == JoinKind::Inner && plan.inputs[0].is_unit() && !recurs;
-            let direct = is_only.then(|| unnester.lower((**inner).clone(), columns)).flatten();
-            direct.or_else(|| unnester.lower(plan, columns))
-        }
-        _ if recurs => None,
-        _ => unnester.lower(plan, columns),
+    if plan.ops().iter().any(|op| matches!(op, Op::Recursive(_))) {
+        return None;
     }
+    match plan.op {
+        Op::Apply { kind: JoinKind::Inner, inner } if plan.inputs[0].is_unit() => unnest(*inner, columns, cases, names),
+        _ => over_cases(plan, columns, cases, names),
+    }
+}
+
+/// As [`unnest`]. But an `Apply` of a unit stays one, of the cases, and so becomes the joins that it would anywhere.
+pub fn over_cases(plan: Plan, columns: &[Column], cases: Batch, names: &mut Names) -> Option<Plan> {
+    if plan.any_expr(expr::is_volatile) {
+        return None;
+    }
+    Unnester { cases: Arc::new(vec![cases]), names }.lower(plan, columns)
 }
 
 struct Unnester<'a> {

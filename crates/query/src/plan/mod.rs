@@ -249,18 +249,6 @@ impl Plan {
         })
     }
 
-    /// Takes apart the plan of a [`JoinKind::Try`]: a unit, perhaps a filter, and then subqueries.
-    pub fn guard_and_steps(&self) -> (Expr, Vec<Op>) {
-        let (mut guard, mut steps) = (Vec::new(), Vec::new());
-        for node in self.nodes().into_iter().rev().skip(1) {
-            match &node.op {
-                Op::Filter(conditions) => guard.extend_from_slice(conditions),
-                step => steps.push(step.clone()),
-            }
-        }
-        (expr::all(guard), steps)
-    }
-
     pub fn has_one_row(&self) -> bool {
         match &self.op {
             Op::Aggregate(aggregate) => aggregate.keys.is_empty(),

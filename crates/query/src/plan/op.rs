@@ -157,8 +157,8 @@ pub enum JoinKind {
         rank: Column,
         rows: usize,
     },
-    /// Only for an `Apply` whose plan is [guarded](Plan::guard_and_steps), and has one row if the guard is true. Every
-    /// left row, with that row or else with NULLs. The column has its error, as [`lg_value::catch`] gives it.
+    /// Only for an `Apply`. Its plan is a unit, perhaps a filter, which is its *guard*, and an `Apply` that gives one row.
+    /// Every left row, with that row or else with NULLs. The column has its error, as [`lg_value::catch`] gives it.
     Try(Column),
 }
 

@@ -10,6 +10,7 @@ use lg_value::{Expr, Value};
 use super::{Apply, FEW_ROWS, distinct, gather, side_by_side};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::Evaluator;
+use crate::optimize::{over_cases, unnest};
 use crate::plan::expr;
 
 /// The subquery's row, and then its error.
@@ -69,8 +70,10 @@ impl Apply {
     /// Answers some of the first `cases`: `span` at once, which is halved until no failing case is among them, or else one.
     async fn answer_first(&self, cases: &[Vec<Value>], span: &mut usize) -> Result<Vec<Answer>> {
         *span = cases.len().min(*span);
+        // Plain joins are the fastest, but they also compute what no case asks for.
+        let mut as_joins = *span == cases.len();
         while *span >= FEW_ROWS {
-            if let Some(answers) = self.at_once(&cases[..*span]).await? {
+            if let Some(answers) = self.at_once(&cases[..*span], if as_joins { over_cases } else { unnest }).await? {
                 let mut rows = answers.rows.to_rows(batch::types(&self.inner.columns))?;
                 let own = |&case: &usize| match answers.of_case[case][..] {
                     [row] => Ok([std::mem::take(&mut rows[row as usize]), vec![Value::Null]].concat()),
@@ -78,7 +81,9 @@ impl Apply {
                 };
                 return answers.case_of.iter().map(own).collect();
             }
-            *span /= 2;
+            if !std::mem::take(&mut as_joins) {
+                *span /= 2;
+            }
         }
         Ok(vec![match self.statement.nested(self.for_row(&cases[0])).try_next().await {
             Ok(row) => {
