@@ -50,8 +50,15 @@ impl Block {
                 }
             }
             op @ Op::Expand { .. } => {
+                let first = self.items.len();
                 self.add(plan.inputs.pop()?)?;
-                let (needs, gives) = (expr::ids(op.exprs()), op.defined().iter().map(|own| own.id).collect());
+                let (mut needs, gives) = (expr::ids(op.exprs()), op.defined().iter().map(|own| own.id).collect());
+                // It keeps the order of its input's rows, even if it reads nothing of them.
+                for item in &self.items[first..] {
+                    if matches!(item.part, Part::Relation(_) | Part::Expand(_)) {
+                        needs.extend(&item.gives);
+                    }
+                }
                 self.items.push(Item { part: Part::Expand(op), needs, gives });
             }
             Op::Join(join) => {

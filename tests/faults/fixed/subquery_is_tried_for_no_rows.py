@@ -1,5 +1,5 @@
-"""A subquery in a branch that reads a WITH query runs to its end even if the statement finds no row, and so one that
-never ends hangs it. The control's recursion ends."""
+"""A subquery in a branch must not run if the statement finds no row, so one that never ends must not hang it. The
+control's recursion ends."""
 
 import asyncio
 import os

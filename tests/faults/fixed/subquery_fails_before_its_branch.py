@@ -1,5 +1,5 @@
-"""A subquery that locks, or a correlated one that workers run as a join, fails though no row reaches its branch. In the
-control no value makes it fail."""
+"""A subquery that locks, or a correlated one on workers, must not fail if no row reaches its branch. In the control no
+value could make it fail."""
 
 import asyncio
 import os

@@ -1,4 +1,4 @@
-"""A CASE whose condition has a volatile call does not guard a subquery in its branch, which fails for a row that never
+"""A CASE whose condition has a volatile call must keep a subquery in its branch from failing for a row that never
 reaches it. The control leaves the call out."""
 
 import asyncio
