@@ -63,12 +63,18 @@ pub fn for_field(error: Error, field: &[u8], ty: &Type, format: Format) -> Error
             ))
         }
         SqlState::INVALID_TEXT | SqlState::INVALID_DATETIME_FORMAT
-            if !field.iter().any(u8::is_ascii_digit) && error.detail.is_none() =>
+            if may_mean_null(field) && error.detail.is_none() =>
         {
             error.with_detail("If this text means NULL, name it with the NULL option.")
         }
         _ => error,
     }
+}
+
+/// What people and programs write for a missing value. Any other word is more likely a mistake, which NULL would hide.
+fn may_mean_null(field: &[u8]) -> bool {
+    let word = plain_name(&String::from_utf8_lossy(field));
+    ["", "missing", "n", "na", "nan", "nat", "nil", "none", "null", "undefined", "unknown"].contains(&word.as_str())
 }
 
 /// A header's word for a column, without what people and spreadsheets add: capitals, spaces and punctuation.

@@ -95,6 +95,7 @@ fn errors_name_the_line_the_column_and_the_cause() {
         let error = read("format=csv", input).unwrap_err();
         assert!(format!("{} {:?}", error.message, error.detail).contains(expected), "{error:?}");
     }
+    assert_eq!(read("format=csv", "1,a\ntwo,b\n").unwrap_err().detail, None);
     assert!(
         read("", "1\ta\n\\.\n2\tb\n").unwrap_err().message.contains("line 3: data follows the end-of-data")
     );

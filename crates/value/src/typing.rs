@@ -199,11 +199,10 @@ impl Typer {
                     return Ok(Expr::constant(converted, to.clone()));
                 }
                 Err(_)
-                    if let (Value::Text(text), Type::Interval) = (value, to)
-                        && let Ok(sum) = Interval::with_repeated_units(text)
+                    if let Some(sum) = with_repeated_units(value, to)
                         && self.keeps_old_rule() =>
                 {
-                    return Ok(Expr::constant(sum, Type::Interval));
+                    return Ok(Expr::constant(sum, to.clone()));
                 }
                 // A bad literal is an error even where it is never evaluated; a failing cast is not.
                 Err(error) if expr.ty == Type::Unknown && !is_dated => return Err(error),
@@ -520,6 +519,20 @@ impl Typer {
             (_, Type::Array(_)) => Err(Error::unsupported("a multidimensional array")),
             (items, element) => Ok(Expr::new(Kind::List, element.array(), items)),
         }
+    }
+}
+
+fn with_repeated_units(value: &Value, to: &Type) -> Option<Value> {
+    match (value, to) {
+        (Value::Null, _) => Some(Value::Null),
+        (Value::Text(text), Type::Interval) => Interval::with_repeated_units(text).ok().map(Value::from),
+        (Value::Text(text), _) if to.element() == Some(&Type::Interval) => {
+            with_repeated_units(&Value::parse(text, &Type::Text.array(), &Context::default()).ok()?, to)
+        }
+        (Value::Array(items), _) => {
+            items.iter().map(|item| with_repeated_units(item, to.element()?)).collect::<Option<_>>().map(Value::Array)
+        }
+        _ => None,
     }
 }
 

@@ -15,8 +15,10 @@ CONTROL = os.environ.get("CONTROL") == "1"
 SPAN, AT = ("2 days", "2027-01-01 12:00 CST") if CONTROL else ("1 day 1 day", "CST 2027-01-01 12:00")
 MADE = f"""CREATE TABLE t (span text, at text); INSERT INTO t VALUES ('{SPAN}', '{AT}');
     CREATE VIEW spans AS SELECT span::interval FROM t; CREATE VIEW times AS SELECT at::timestamptz FROM t;
-    CREATE TABLE d (span interval DEFAULT '{SPAN}')"""
+    CREATE TABLE d (span interval DEFAULT '{SPAN}');
+    CREATE TABLE a (spans interval[] DEFAULT '{{{SPAN}}}')"""
 ASKED = ["INSERT INTO d DEFAULT VALUES RETURNING span", "SELECT * FROM spans", "SELECT * FROM times"]
+ASKED.append("INSERT INTO a DEFAULT VALUES RETURNING spans")
 
 
 def start(self, i):

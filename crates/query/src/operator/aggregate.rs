@@ -17,7 +17,7 @@ use lg_value::Expr;
 use super::accumulator::{self, Accumulator};
 use super::repeats::{self, Repeats};
 use super::spill::{self, Gathered, Shape};
-use super::{Turn, Worker, at, flatten, paced};
+use super::{Turn, Worker, at, by_rows, flatten, paced};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::eval::{Evaluator, conform};
 use crate::memory;
@@ -57,11 +57,8 @@ fn streaming(worker: Worker, aggregate: Aggregate, mut input: Batches) -> Batche
     Box::pin(try_stream! {
         let (eval, memory) = (&worker.site.eval, worker.site.budget.reservation());
         let (mut groups, mut rows, mut hashing) = (Groups::new(&aggregate, eval, true)?, 0, true);
-        let collects = aggregate.calls.iter().any(|(_, call)| call.merge().is_none());
         while let Some(batch) = input.try_next().await? {
-            if collects {
-                memory.try_grow(cost(&aggregate, &batch)).map_err(|_| memory::exhausted("an aggregate's input"))?;
-            }
+            memory.try_grow(collected(&aggregate, &batch)?).map_err(|_| memory::exhausted("an aggregate's input"))?;
             groups.add(&batch)?;
             rows += batch.rows;
             if !hashing || groups.is_full() {
@@ -112,6 +109,18 @@ fn complete(worker: Worker, spec: Arc<(Aggregate, Shape)>, mut input: Batches, r
             }
         }
     })
+}
+
+/// The memory that the calls which keep their input need for a batch.
+fn collected(aggregate: &Aggregate, batch: &Batch) -> Result<usize> {
+    let of_call = |call: &Call| {
+        let mut kept = batch.select(&by_rows::inputs(call).map(at).collect::<Vec<_>>());
+        if let Some(filter) = &call.filter {
+            kept = kept.filter(batch.columns[at(filter)].as_boolean())?;
+        }
+        Ok(2 * kept.bytes() + 120 * kept.rows)
+    };
+    aggregate.calls.iter().map(|(_, call)| call).filter(|call| call.merge().is_none()).map(of_call).sum()
 }
 
 /// The memory that a batch may come to need, if each row is a group.

@@ -18,7 +18,13 @@ impl Deduplication {
     pub fn of(aggregate: &mut Aggregate, names: &mut Names) -> Option<Deduplication> {
         let mut values: Vec<(Column, Expr)> = Vec::new();
         let (mut first, mut second) = (Vec::new(), Vec::new());
+        let mut lists = Vec::new();
         for entry @ (column, call) in &aggregate.calls {
+            if call.distinct && distinct_argument(call).is_none() {
+                lists.push(second.len());
+                second.push(entry.clone());
+                continue;
+            }
             let Some(arg) = distinct_argument(call) else {
                 second.push(merging(entry)?);
                 first.push(entry.clone());
@@ -30,15 +36,30 @@ impl Deduplication {
             });
             second.push((column.clone(), Call::new(call.reduce, vec![values[at].0.expr()])));
         }
-        let copying = match values.len() {
-            0 => return None,
+        values.first()?;
+        let mut copies = Vec::from_iter(0..values.len());
+        // A call that lists its values keeps its DISTINCT, and has a copy for all that it reads. Its filter tells which.
+        for (copy, &place) in (values.len()..).zip(&lists) {
+            let call = &mut second[place].1;
+            let filter = call.filter.take();
+            let mut pass_on = |input: &mut Expr| {
+                let column = names.column("listed", input.ty.clone());
+                let value = std::mem::replace(input, column.expr());
+                values.push((column, filter.clone().into_iter().fold(value, |value, filter| expr::only_if(filter, value))));
+                copies.push(copy);
+            };
+            let inputs = call.args.iter_mut().chain(call.order.iter_mut().map(|key| &mut key.expr));
+            inputs.filter(|input| expr::as_constant(input).is_none()).for_each(&mut pass_on);
+            pass_on(call.filter.insert(Expr::constant(true, Type::Bool)));
+        }
+        let copying = match copies.last()? + 1 {
             1 => None,
             _ if Op::Aggregate(aggregate.clone()).exprs().into_iter().any(expr::is_volatile) => return None,
             count => {
                 let copy = names.column("copy", Type::Int8);
                 let is_copy = |nth| expr::compare(Comparison::Eq, copy.expr(), expr::int(nth));
-                for (nth, (_, arg)) in (1..).zip(&mut values) {
-                    *arg = expr::only_if(is_copy(nth), arg.clone());
+                for (copy, (_, arg)) in copies.iter().zip(&mut values) {
+                    *arg = expr::only_if(is_copy(*copy as i64 + 1), arg.clone());
                 }
                 for (_, call) in &mut first {
                     call.filter =

@@ -1,5 +1,5 @@
-"""`count(DISTINCT ..)` beside an aggregate that lists its values keeps all its input in memory, and fails with `53200`
-though the list is short. The control asks for each by itself."""
+"""`count(DISTINCT ..)` beside an aggregate that lists its values must spill as it does alone, if the list is
+short. The control asks for each by itself."""
 
 import asyncio
 import os
