@@ -74,7 +74,8 @@ pub fn for_field(error: Error, field: &[u8], ty: &Type, format: Format) -> Error
 /// What people and programs write for a missing value. Any other word is more likely a mistake, which NULL would hide.
 fn may_mean_null(field: &[u8]) -> bool {
     let word = plain_name(&String::from_utf8_lossy(field));
-    ["", "missing", "n", "na", "nan", "nat", "nil", "none", "null", "undefined", "unknown"].contains(&word.as_str())
+    ["", "missing", "n", "na", "nan", "nat", "nil", "none", "null", "undefined", "unknown"]
+        .contains(&word.as_str())
 }
 
 /// A header's word for a column, without what people and spreadsheets add: capitals, spaces and punctuation.

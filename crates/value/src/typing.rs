@@ -529,9 +529,11 @@ fn with_repeated_units(value: &Value, to: &Type) -> Option<Value> {
         (Value::Text(text), _) if to.element() == Some(&Type::Interval) => {
             with_repeated_units(&Value::parse(text, &Type::Text.array(), &Context::default()).ok()?, to)
         }
-        (Value::Array(items), _) => {
-            items.iter().map(|item| with_repeated_units(item, to.element()?)).collect::<Option<_>>().map(Value::Array)
-        }
+        (Value::Array(items), _) => items
+            .iter()
+            .map(|item| with_repeated_units(item, to.element()?))
+            .collect::<Option<_>>()
+            .map(Value::Array),
         _ => None,
     }
 }

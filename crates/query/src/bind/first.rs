@@ -49,7 +49,8 @@ impl Binder<'_> {
         let mut plan = plan.clone();
         // No row has been read yet, so only a condition that reads none can spare the leases.
         if let Some(reached) = self.guard(Expr::is_stable) {
-            let count = Expr::new(Kind::Case, Type::Int8, vec![reached, expr::null(Type::Int8), expr::int(0)]);
+            let count =
+                Expr::new(Kind::Case, Type::Int8, vec![reached, expr::null(Type::Int8), expr::int(0)]);
             plan = plan.then(Op::Limit { offset: expr::int(0), count });
         }
         let shared = self.share(Rooted { plan, columns: vec![column.clone()] });

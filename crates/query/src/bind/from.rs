@@ -93,7 +93,11 @@ impl Binder<'_> {
             JoinCondition::Cross => (Vec::new(), Vec::new()),
             JoinCondition::On(on) => {
                 let visible = [&left.fields[..], &right.fields].concat();
-                let clause = Clause::Scalar(if kind == JoinKind::Inner { "JOIN conditions" } else { "outer JOIN conditions" });
+                let clause = Clause::Scalar(if kind == JoinKind::Inner {
+                    "JOIN conditions"
+                } else {
+                    "outer JOIN conditions"
+                });
                 (Vec::new(), self.seeing(visible, |binder| binder.conditions(on, clause))?)
             }
             JoinCondition::Using(names) => self.using(names.clone(), &kind, [&mut left, &mut right])?,

@@ -39,7 +39,8 @@ impl Binder<'_> {
         if !self.varies(&expr) {
             return expr;
         }
-        let guarded = self.guard(|_| true).into_iter().fold(expr, |value, reached| expr::only_if(reached, value));
+        let guarded =
+            self.guard(|_| true).into_iter().fold(expr, |value, reached| expr::only_if(reached, value));
         self.computed("volatile", guarded)
     }
 

@@ -46,7 +46,8 @@ struct Apply {
 
 pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Result<Batches> {
     let mut inner = inner.clone();
-    let guard = matches!(kind, JoinKind::Try(_)).then(|| expr::all(inner.take_input(0).op.exprs().into_iter().cloned().collect()));
+    let guard = matches!(kind, JoinKind::Try(_))
+        .then(|| expr::all(inner.take_input(0).op.exprs().into_iter().cloned().collect()));
     let (outer, read) = (&plan.inputs[0].output, inner.outer_ids());
     let (passed, added): (Vec<Column>, Vec<Column>) =
         plan.output.iter().cloned().partition(|column| outer.contains(column));

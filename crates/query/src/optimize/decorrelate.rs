@@ -5,7 +5,9 @@
 
 use lg_value::{Comparison, Expr, Kind, Type};
 
-use crate::plan::{Aggregate, Column, Ids, JoinKind, Names, Op, Plan, Reduce, SetCall, Source, expr, zero_counts};
+use crate::plan::{
+    Aggregate, Column, Ids, JoinKind, Names, Op, Plan, Reduce, SetCall, Source, expr, zero_counts,
+};
 
 pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
     let mut plan = plan.map_inputs(|input| decorrelate(input, names));
@@ -26,7 +28,8 @@ fn join_if_safe(left: Plan, failure: Column, inner: Plan, names: &mut Names) -> 
         let subquery = decorrelate((**subquery).clone(), names);
         let trial = join(Plan::held(Source::Cases, &left.columns()), kind.clone(), subquery.clone(), names);
         if trial.ops().iter().all(|op| op.nested().is_none()) {
-            return join(left, kind.clone(), subquery, names).compute(vec![(failure, expr::null(Type::Text))]);
+            return join(left, kind.clone(), subquery, names)
+                .compute(vec![(failure, expr::null(Type::Text))]);
         }
     }
     left.apply(JoinKind::Try(failure), inner)

@@ -25,7 +25,9 @@ pub fn unnest(plan: Plan, columns: &[Column], cases: Batch, names: &mut Names) -
         return None;
     }
     match plan.op {
-        Op::Apply { kind: JoinKind::Inner, inner } if plan.inputs[0].is_unit() => unnest(*inner, columns, cases, names),
+        Op::Apply { kind: JoinKind::Inner, inner } if plan.inputs[0].is_unit() => {
+            unnest(*inner, columns, cases, names)
+        }
         _ => over_cases(plan, columns, cases, names),
     }
 }

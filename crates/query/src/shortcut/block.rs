@@ -52,7 +52,8 @@ impl Block {
             op @ Op::Expand { .. } => {
                 let first = self.items.len();
                 self.add(plan.inputs.pop()?)?;
-                let (mut needs, gives) = (expr::ids(op.exprs()), op.defined().iter().map(|own| own.id).collect());
+                let (mut needs, gives) =
+                    (expr::ids(op.exprs()), op.defined().iter().map(|own| own.id).collect());
                 // It keeps the order of its input's rows, even if it reads nothing of them.
                 for item in &self.items[first..] {
                     if matches!(item.part, Part::Relation(_) | Part::Expand(_)) {

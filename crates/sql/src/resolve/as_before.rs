@@ -29,7 +29,8 @@ fn around_scalar(catalog: &Catalog, sql: &str, table: Option<&Table>) -> Option<
 /// A bare literal is read only once it has its column's type.
 fn around_default(catalog: &Catalog, sql: &str, ty: &Type) -> Option<Wrapping> {
     let typed = || if_needed([format!("{AS_BEFORE}(("), format!(")::{ty})")], catalog, sql, None);
-    around_scalar(catalog, sql, None).or_else(|| (*ty.element().unwrap_or(ty) == Type::Interval).then(typed)?)
+    around_scalar(catalog, sql, None)
+        .or_else(|| (*ty.element().unwrap_or(ty) == Type::Interval).then(typed)?)
 }
 
 fn if_needed(wrapping: Wrapping, catalog: &Catalog, sql: &str, table: Option<&Table>) -> Option<Wrapping> {

@@ -115,11 +115,7 @@ impl Session {
         self.check_shown(before, execution).await.map(|()| written)
     }
 
-    async fn run_stages(
-        &mut self,
-        program: &Program,
-        execution: &mut Execution,
-    ) -> Result<Output> {
+    async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
         let (bodies, mut written) = (Vec::from_iter(program.bodies()), None);
         let params = execution.arguments.params.len() + program.added_params;
         // The keys that a body may read are worked out before the parameters that stages add are known.
@@ -133,7 +129,8 @@ impl Session {
             let rows = match body {
                 Body::Select(pipeline) => {
                     // A second row is enough to tell that there are too many.
-                    let wanted = if let StageResult::Param { yields: Yields::Value, .. } = result { 2 } else { ALL };
+                    let wanted =
+                        if let StageResult::Param { yields: Yields::Value, .. } = result { 2 } else { ALL };
                     let rows = match self.first_rows(pipeline, execution, wanted).await {
                         Err(error) => keep_failure(*result, error, execution).map(|()| Vec::new())?,
                         Ok(rows) => rows,

@@ -17,7 +17,13 @@ use crate::plan::expr;
 type Answer = Vec<Value>;
 
 impl Apply {
-    pub(super) fn guarded(self, mut input: Batches, schema: SchemaRef, guard: Expr, eval: Evaluator) -> Batches {
+    pub(super) fn guarded(
+        self,
+        mut input: Batches,
+        schema: SchemaRef,
+        guard: Expr,
+        eval: Evaluator,
+    ) -> Batches {
         Box::pin(try_stream! {
             // Nothing reads this. If a rewrite ever made something do so, NULL would be a wrong answer.
             let skipped = self.failed(Error::new(SqlState(*b"22000"), "a subquery was read before its condition"))?;
@@ -73,7 +79,9 @@ impl Apply {
         // Plain joins are the fastest, but they also compute what no case asks for.
         let mut as_joins = *span == cases.len();
         while *span >= FEW_ROWS {
-            if let Some(answers) = self.at_once(&cases[..*span], if as_joins { over_cases } else { unnest }).await? {
+            if let Some(answers) =
+                self.at_once(&cases[..*span], if as_joins { over_cases } else { unnest }).await?
+            {
                 let mut rows = answers.rows.to_rows(batch::types(&self.inner.columns))?;
                 let own = |&case: &usize| match answers.of_case[case][..] {
                     [row] => Ok([std::mem::take(&mut rows[row as usize]), vec![Value::Null]].concat()),

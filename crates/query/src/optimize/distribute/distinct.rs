@@ -45,7 +45,10 @@ impl Deduplication {
             let mut pass_on = |input: &mut Expr| {
                 let column = names.column("listed", input.ty.clone());
                 let value = std::mem::replace(input, column.expr());
-                values.push((column, filter.clone().into_iter().fold(value, |value, filter| expr::only_if(filter, value))));
+                values.push((
+                    column,
+                    filter.clone().into_iter().fold(value, |value, filter| expr::only_if(filter, value)),
+                ));
                 copies.push(copy);
             };
             let inputs = call.args.iter_mut().chain(call.order.iter_mut().map(|key| &mut key.expr));
