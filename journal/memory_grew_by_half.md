@@ -12,6 +12,11 @@
 | 1,500 bytes | 564 to 679 in the first four minutes, and 689 to 822 in minutes 11 to 14, after 589,000 operations |
 
 - **Cause,** of that rise: a busy tablet flushes only after up to 8 MiB of log. With small rows that takes minutes, in which its memtable, its log and
-  every store's fences grow. Long rows flush within seconds, and show no such rise. Their slower drift is not explained, though the caches can account for 64 MiB.
+  every store's fences grow. Long rows flush within seconds, and show no such rise. Their slower drift is explained below.
   The main job, with the same caches, went from 1,098 to 1,453 MiB in 18 minutes while its segments nearly tripled.
-- **Fix:** none, as no leak was found. A leak of under about 200 bytes an operation would not show in runs so short, and the first run was not repeated at its size.
+- **The slower drift** came back in a run of 34 minutes and 666,000 operations, with rows of 1,500 bytes and 42 connections of the same kinds, and joins and long readers.
+  Eight nodes went from 790 MiB in minute 3 to 1,040 in minute 7. From then on each minute's mean was 930 to 1,110: 1,015 up to minute 20, and 1,040 after.
+  No request but a join took over 0.7 s, no join over 2.3 s, and none failed.
+  In a second run, jemalloc's profiles showed the live heap rise from 300 to 486 MiB in 12 minutes, and stay at 460 to 475 up to minute 17. The caches of plans were full after four minutes.
+  What rose after that was logs, memtables and stores' fences, all of which a flush trims. Indexes and leases have short entries even where rows are long, so their tablets are slow to flush.
+- **Fix:** none, as no leak was found. A leak of under about 200 bytes an operation would not show in these runs, and the first run was not repeated at its size.

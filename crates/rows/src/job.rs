@@ -135,6 +135,20 @@ impl Rows {
                 self.redundancy.has_spread = spread.is_some();
                 spread.map(Work::Spread).or(compaction.map(Work::Compact))
             })?;
+        let work = match work {
+            // It may have found no room. A compaction can make some, so those two then take turns as well.
+            Work::Repair(_)
+                if self.redundancy.has_failed_repair
+                    && let Some(compaction) = self.next_compaction(is_quiet) =>
+            {
+                Work::Compact(compaction)
+            }
+            work => work,
+        };
+        if !matches!(work, Work::Audit(_)) {
+            // Until its edit says otherwise.
+            self.redundancy.has_failed_repair = matches!(work, Work::Repair(_));
+        }
         let job = self.job(work);
         (self.maintaining, self.maintain_at) = (Arc::downgrade(&job.claim), now + RETRY_AFTER);
         Some(job)

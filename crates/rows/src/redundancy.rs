@@ -34,6 +34,8 @@ pub(crate) struct Redundancy {
     pub spread_at: Option<Instant>,
     /// The last job was one of spreading.
     pub has_spread: bool,
+    /// The last repair came to nothing, and no compaction has been tried since.
+    pub has_failed_repair: bool,
 }
 
 /// Asks these runs of stores for their shards.
@@ -95,7 +97,7 @@ impl Redundancy {
     pub fn repaired(&mut self, segment: &Segment, positions: &[usize], map: &ClusterMap) {
         self.wrote(positions.iter().map(|&position| segment.stores[position]), map);
         positions.iter().for_each(|&position| _ = self.lost.remove(&segment.shard(position)));
-        self.spread_at = None;
+        (self.spread_at, self.has_failed_repair) = (None, false);
     }
 
     pub fn audited(&mut self, Findings { audit, answers }: Findings) {

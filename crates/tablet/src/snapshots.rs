@@ -187,12 +187,17 @@ impl Snapshots {
         young.into_iter().filter_map(|at| self.keep(at, SNAPSHOT_TERM, now, own)).collect()
     }
 
-    /// Leaves those whose readers this owner has never heard only the rest of their terms, or else each move would
-    /// renew what a dead gateway left. Returns what to log.
+    /// Leaves a successor only the rest of the terms of those whose readers this owner has never heard, or else each
+    /// change of owner would renew what a dead gateway left. Returns what to log.
     pub fn shorten_unheard(&mut self, now: Instant) -> Vec<Entry<'static>> {
-        let unheard = self.pins.iter_mut().filter(|(_, pin)| pin.reader == Reader::Unheard && pin.is_kept());
+        self.shorten_unheard_by(Duration::ZERO, now)
+    }
+
+    fn shorten_unheard_by(&mut self, least: Duration, now: Instant) -> Vec<Entry<'static>> {
+        let unheard = self.pins.iter_mut().filter(|(_, pin)| pin.reader == Reader::Unheard);
         let shorten = |(&at, pin): (_, &mut Pinned)| {
-            pin.kept_for = Some(pin.until - now);
+            let rest = pin.until - now;
+            *pin.kept_for.as_mut().filter(|term| rest + least <= **term)? = rest;
             pin.entry(at)
         };
         unheard.filter_map(shorten).collect()
@@ -311,11 +316,13 @@ impl Snapshots {
 
     /// Forgets the pins whose term is over, and has `own` drop what nobody may read any more. Returns what to log.
     pub fn expire(&mut self, now: Instant, clock: Timestamp, own: &mut Rows) -> Vec<Entry<'static>> {
-        let mut ends = Vec::new();
+        let mut entries = Vec::new();
         for (at, pin) in self.pins.extract_if(.., |_, pin| pin.until <= now) {
-            ends.extend((pin.logged != Logged::Nothing).then_some(Entry::Forget(at)));
+            entries.extend((pin.logged != Logged::Nothing).then_some(Entry::Forget(at)));
             pin.frozen.into_iter().for_each(Rows::release);
         }
+        // An owner that dies hands nothing over.
+        entries.extend(self.shorten_unheard_by(SNAPSHOT_TERM / 2, now));
         self.readings.push_back((now + SNAPSHOT_TERM, clock));
         let aged = self.readings.partition_point(|(until, _)| *until <= now);
         // There is none until the tablet has been open for a whole term.
@@ -325,7 +332,7 @@ impl Snapshots {
             own.set_horizon(self.pins.keys().next().map_or(term_ago, |&pinned| pinned.min(term_ago)));
             own.forget_unreadable(term_ago, |times| self.pins.range(times).next().is_some());
         }
-        ends
+        entries
     }
 
     /// The pinned snapshots that the log alone would lose. Nothing may commit any more below `complete`.

@@ -202,3 +202,23 @@ async fn moves_do_not_renew_a_snapshot_whose_gateway_is_silent() {
     }
     assert_eq!(state(c.ask(TABLE, 0, read(0, Some(at))).await), SqlState::SNAPSHOT_TOO_OLD);
 }
+
+#[tokio::test(start_paused = true)]
+async fn deaths_do_not_renew_a_snapshot_whose_gateway_is_silent() {
+    let c = flushing_early().await;
+    c.load(0..10, 1).await;
+    let at = c.now();
+    c.ask(TABLE, 0, Keep { at, term: 20 * SECOND }).await.unwrap();
+    c.load(0..10, 2).await;
+    for round in 0..10 {
+        let owner = c.owner();
+        c.kill(owner);
+        assert_eq!(c.get(TABLE, 0).await, Some(2));
+        c.boot(owner).await;
+        if round < 3 {
+            assert_eq!(value_at(&c, 0, at).await, Some(1));
+        }
+        sleep(6 * SECOND).await;
+    }
+    assert_eq!(state(c.ask(TABLE, 0, read(0, Some(at))).await), SqlState::SNAPSHOT_TOO_OLD);
+}

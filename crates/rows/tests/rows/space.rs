@@ -1,7 +1,7 @@
 //! What ends up on the disks, and how often it is rewritten.
 
 use lg_rows::{Config, Rows};
-use lg_types::cluster::Command;
+use lg_types::cluster::{Command, NodeState};
 use lg_types::{KeyRange, SqlState};
 
 use crate::cluster::{Cluster, SECOND, TABLE, Table, key, parts};
@@ -97,5 +97,32 @@ async fn a_snapshot_that_needs_too_much_memory_fails() {
     assert!(cluster.get(&key(1), Some(pinned)).await.is_ok());
     cluster.with(&key(1), |rows| rows.set_horizon(pinned));
     assert_eq!(cluster.get(&key(1), Some(pinned)).await.unwrap_err().state, SqlState::SNAPSHOT_TOO_OLD);
+    cluster.check(&table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_finds_no_room_lets_compaction_make_some() {
+    let (mut cluster, mut table) = (start().await, Table::new());
+    cluster.load(0..4000, &mut table).await;
+    cluster.settle(10).await;
+    let before = cluster.with(&key(0), |rows| rows.manifest().stored_bytes());
+    for id in 10..4000 {
+        cluster.put(id, cluster.now(), None);
+        table.remove(&key(id));
+    }
+    let stores = cluster.with(&key(0), |rows| rows.stores());
+    cluster.load(0..0, &mut table).await;
+    cluster.disks.values().for_each(|disk| disk.set_nearly_full(true));
+    let dead = *stores.last().unwrap();
+    cluster.kill(dead);
+    cluster.control.set_state(dead, NodeState::Lost);
+    for _ in 0..30 {
+        if let Some(job) = cluster.with(&key(0), |rows| rows.maintain(&cluster.control.map())) {
+            let _ = cluster.finish(&key(0), job).await;
+        }
+        tokio::time::sleep(SECOND).await;
+    }
+    assert!(cluster.with(&key(0), |rows| rows.manifest().stored_bytes()) < before / 10);
+    assert_eq!(cluster.trouble(), None);
     cluster.check(&table).await.unwrap();
 }
