@@ -19,7 +19,7 @@ use crate::heading::Heading;
 use crate::heavy::LIGHT_TEXT_BYTES;
 use crate::program::{Columns, Insert, Point, Program};
 use crate::run::{Arguments, count_calls};
-use crate::session::Session;
+use crate::session::{Meanings, Session};
 use crate::settings;
 use crate::syntax::{self, Command, CopyOption};
 use crate::system::Vocabulary;
@@ -97,6 +97,8 @@ pub struct Planning {
     /// The plan's own result.
     pub columns: Arc<Heading>,
     pub reliance: Reliance,
+    /// What no tablet would refuse.
+    pub meanings: Option<Arc<Meanings>>,
     /// It lists tables by name, so it should know the newest.
     pub names_tables: bool,
     literals: Option<Literals>,
@@ -480,7 +482,7 @@ impl Session {
             }
             _ => None,
         };
-        let unreadable = self.unreadable_indexes();
+        let (unreadable, meanings) = (self.unreadable_indexes(), Meanings::of(&bound, catalog));
         let program = Program::new(bound, &unreadable)?;
         let reliance = match &program.point {
             _ if reads_views || system.shows_catalog() => Reliance::OnLatest,
@@ -496,6 +498,7 @@ impl Session {
             catalog: catalog.clone(),
             columns: own.unwrap_or_default(),
             reliance,
+            meanings: meanings.filter(|_| matches!(reliance, Reliance::OnAll | Reliance::OnLatest)),
             names_tables: system.names_tables(),
             literals,
             failing_constant: system.failing_constant(),

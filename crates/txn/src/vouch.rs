@@ -41,7 +41,8 @@ impl Session {
         Box::pin(self.vouch()).await.err().unwrap_or(error)
     }
 
-    async fn vouch(&mut self) -> Result<()> {
+    /// Fails unless it still has every lease.
+    pub async fn vouch(&mut self) -> Result<()> {
         let (txn, asked) = (self.txn.holder(&self.gateway).id, self.gateway.host.clock.now());
         let checks =
             self.txn.tables.iter().map(|(&table, own)| own.vouch(&self.gateway, table, txn, |vouch| vouch));

@@ -9,6 +9,7 @@ use super::column::{check_not_null_names, row_id_column};
 use super::constraint::Declared;
 use crate::program::{Insert, Program};
 use crate::run::{Arguments, Count, Output};
+use crate::session::Meanings;
 use crate::settings::boolean;
 use crate::syntax::refuse;
 use crate::system::Vocabulary;
@@ -101,9 +102,13 @@ impl Editor<'_> {
         let require_lease = std::mem::take(&mut table.require_lease);
         table.id = self.storage_to_fill(&table, None).await?;
         let (insert, _) = Insert::of_given(Vocabulary::beside(&self.catalog), &table.clone().into(), &[])?;
+        let meanings = Meanings::of(&bound, &self.session.catalog());
         let program = Program::new(bound, &self.session.unreadable_indexes())?.feeding(insert)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
-        let count: Count = self.session.run(&program, &arguments).await?.count;
+        self.session.meanings = meanings;
+        let output = self.session.run(&program, &arguments).await;
+        self.session.meanings = None;
+        let count: Count = output?.count;
         // The catalog may have changed meanwhile.
         self.catalog.tables.remove(&table.name);
         self.finish_fills().await?;

@@ -60,6 +60,7 @@ impl Session {
             None => self.txn.get(lookup.stored.storage(), key.clone()).await?,
             Some(lock) => self.txn.lock_key(lookup.stored.storage(), &key, self.locking(lock)).await?,
         };
+        self.confirm_meanings().await?;
         let found = row.map(|row| (key, row));
         self.venue.heavy_if(found.as_ref().is_some_and(|(_, row)| row.0.len() > LIGHT_BYTES)).await;
         self.use_row(point, found, arguments)

@@ -221,6 +221,7 @@ impl Session {
     /// A snapshot of `reads`, for queries that may scan the `scanned` tables.
     async fn view_of(&mut self, reads: &Reads, scanned: &[Arc<Table>]) -> Result<Arc<Seen>> {
         let (snapshot, mut tables) = (self.txn.snapshot(reads).await?, HashMap::default());
+        self.confirm_meanings().await?;
         self.venue.heavy_if(self.txn.holds_leases()).await;
         for table in scanned {
             let writes = self.txn.unsaved_writes(table.id, &KeyRange::default());

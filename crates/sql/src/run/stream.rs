@@ -37,6 +37,8 @@ pub(super) struct Progress {
     windows: Vec<(usize, Window)>,
     /// The lookup leased its rows as it read them, which leaves nothing for the lock to do.
     leased: bool,
+    /// Its lookup has yet to read, and may choose its snapshot only then.
+    is_unread: bool,
     /// What the source's query sees.
     seen: Option<Arc<Seen>>,
     /// When its first rows reached the lock. Its source shows no later write.
@@ -178,6 +180,7 @@ impl Session {
             origin: Origin::Values(0),
             windows: Vec::new(),
             leased: false,
+            is_unread: execution.seen.is_none(),
             seen: None,
             read_by: None,
             earlier_writes: None,
@@ -236,6 +239,12 @@ impl Session {
                         ),
                     };
             }
+        }
+        if execution.seen.is_none()
+            && progress.seen.is_none()
+            && !matches!(pipeline.source, Source::Values(_))
+        {
+            self.confirm_meanings().await?;
         }
         Ok(progress)
     }
@@ -353,7 +362,11 @@ impl Session {
             }
             (Origin::Lookup(cursor), Source::Lookup(lookup)) => {
                 let lock = pipeline.locked_lookup().and(pipeline.lock()).filter(|_| !progress.leased);
-                self.next_looked_up(lookup, lock, cursor, most, arguments).await?
+                let rows = self.next_looked_up(lookup, lock, cursor, most, arguments).await;
+                if std::mem::take(&mut progress.is_unread) {
+                    self.confirm_meanings().await?;
+                }
+                rows?
             }
             (Origin::Query(_, arrived) | Origin::Found(arrived) | Origin::Head(_, arrived), _)
                 if arrived.len() > 0 =>

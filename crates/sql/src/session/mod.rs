@@ -4,6 +4,7 @@
 mod bookmark;
 mod granted;
 mod leased;
+mod meanings;
 mod portal;
 mod prepared;
 mod rights;
@@ -18,6 +19,7 @@ use lg_value::Context;
 use lg_wire::Severity;
 
 pub use leased::needs_lease;
+pub use meanings::Meanings;
 pub use portal::{Portal, Portals, Promise, State};
 pub use transaction::{Block, Transaction, micros_since_1970};
 
@@ -47,6 +49,8 @@ pub struct Session {
     pub txn: lg_txn::Session,
     pub transaction: Transaction,
     pub progress: Progress,
+    /// Those of the statement that is on its way to its first rows.
+    pub meanings: Option<Arc<Meanings>>,
     /// The running statement is one of several in a message, which PostgreSQL puts in a block.
     pub in_script: bool,
     pub settings: Arc<Settings>,
@@ -115,6 +119,7 @@ impl Session {
             activity,
             transaction: Transaction::default(),
             progress: Progress::default(),
+            meanings: None,
             in_script: false,
             initial: settings.clone(),
             settings,
@@ -270,7 +275,8 @@ impl Session {
         watch: &mut Watch<'_>,
     ) -> Result<Output> {
         let alone = last && self.transaction.is_idle();
-        self.progress = Progress { alone, ..Progress::default() };
+        // An interrupted statement may have left its meanings.
+        (self.progress, self.meanings) = (Progress { alone, ..Progress::default() }, None);
         let Kind::Utility(command) = &bound.statement.kind else {
             return self.run_with_retries(bound, watch).await;
         };
@@ -321,14 +327,6 @@ impl Session {
             watch.over(self.fix_snapshot()).await?;
         }
         Ok(output)
-    }
-
-    /// REPEATABLE READ has its snapshot from its first statement, even if that reads nothing.
-    pub async fn fix_snapshot(&mut self) -> Result<()> {
-        if self.transaction.isolation() == lg_txn::Isolation::RepeatableRead {
-            self.txn.transaction_snapshot().await?;
-        }
-        Ok(())
     }
 
     /// See [`lg_txn::Session::cause_of`].
@@ -419,6 +417,9 @@ impl Session {
         if pins_catalog {
             // The transaction keeps this copy, so an old one would hide tables from it for good.
             watch.over(Box::pin(self.node.store.refresh())).await?;
+        } else if self.transaction.pinned.is_some() && !self.transaction.has_catalog_of_snapshot && !first {
+            // Its first statement failed, and a savepoint has revived it.
+            watch.over(Box::pin(self.fix_snapshot())).await?;
         } else if matches!(&bound.statement.kind, Kind::Planned(planning) if planning.names_tables) {
             Box::pin(self.node.store.try_refresh()).await?;
         }
@@ -433,7 +434,7 @@ impl Session {
             watch.over(Box::pin(self.rebind(bound))).await?;
         }
         bound.arguments.context = self.context();
-        let (Kind::Planned(Planning { program, purpose, catalog, .. }), arguments) =
+        let (Kind::Planned(Planning { program, purpose, catalog, meanings, reliance, .. }), arguments) =
             (&bound.statement.kind, &bound.arguments)
         else {
             return Err(Error::internal("a statement lost its plan"));
@@ -457,9 +458,10 @@ impl Session {
         }
         self.progress.has_one_row = matches!(program.point, Some(Point::Compute(_)));
         self.venue.heavy_if(program.may_be_slow || arguments.are_heavy()).await;
+        self.meanings.clone_from(meanings);
         let output = match *purpose {
             Purpose::Explain { analyze } => {
-                watch.over(Box::pin(self.explain(program, analyze, arguments))).await?
+                watch.over(Box::pin(self.explain(program, analyze, arguments))).await
             }
             Purpose::Send
                 if self.progress.alone
@@ -467,12 +469,18 @@ impl Session {
                     && !self.txn.has_missed_leases()
                     && (program.runs_at_owner() || self.releases_at_owner(program, arguments)?) =>
             {
-                self.apply(program, arguments, watch.tripped()).await?
+                self.apply(program, arguments, watch.tripped()).await
             }
-            _ => watch.over(std::pin::pin!(self.run(program, arguments))).await?,
+            _ => watch.over(std::pin::pin!(self.run(program, arguments))).await,
         };
+        self.meanings = None;
+        let output = output?;
         if !self.progress.alone {
             self.txn.note_sources(&program.sources);
+            if self.transaction.isolation() == lg_txn::Isolation::Serializable && *reliance != Reliance::None
+            {
+                watch.over(Box::pin(self.keep_serial(catalog, meanings.as_deref()))).await?;
+            }
         }
         if self.progress.alone && output.more.is_none() {
             self.commit_before_rows().await?;

@@ -7,7 +7,7 @@ use lg_catalog::{Catalog, Privilege, Role};
 use lg_types::{Error, Result, TableId, error};
 use lg_wire::Status;
 
-use super::Session;
+use super::{Meanings, Session};
 use crate::ddl::{Draft, Fill};
 use crate::run::Output;
 use crate::settings::{Isolation, Settings};
@@ -53,6 +53,10 @@ pub struct Transaction {
     /// A catalog no newer than its snapshot, in which a later index or table would seem empty. With it goes
     /// the version that its rights are from.
     pub(super) pinned: Option<(Arc<Catalog>, u64)>,
+    /// `pinned` is known to be no older than its snapshot, either.
+    pub(super) has_catalog_of_snapshot: bool,
+    /// What its statements have relied on, if it is SERIALIZABLE.
+    pub(super) meanings: Meanings,
     /// A backup is reading this table, and its scans cover only these keys.
     pub piece: Option<(TableId, lg_types::KeyRange)>,
     savepoints: Vec<Savepoint>,
@@ -184,6 +188,7 @@ impl Session {
     pub async fn restart_transaction(&mut self) {
         self.txn.rollback().await;
         (self.transaction.has_run, self.transaction.pinned, self.transaction.id) = (false, None, None);
+        (self.transaction.has_catalog_of_snapshot, self.transaction.meanings) = Default::default();
     }
 
     pub fn check_not_failed(&self, command: &Command) -> Result<()> {
@@ -359,7 +364,9 @@ impl Session {
     pub async fn commit(&mut self) -> Result<()> {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
         let result = match &self.transaction {
-            Transaction { id: None, draft: None, new_password: None, .. } if !self.portals.any_to_hold() => {
+            Transaction { id: None, draft: None, new_password: None, meanings, .. }
+                if meanings.is_empty() && !self.portals.any_to_hold() =>
+            {
                 match self.transaction.block {
                     Block::None => self.txn.commit_statement().await,
                     _ => self.txn.commit().await,
@@ -373,6 +380,10 @@ impl Session {
 
     async fn prepare_extras(&mut self) -> Result<()> {
         self.settle_portals(true).await?;
+        // One that only read comes before a later change.
+        if self.transaction.rows_written > 0 || self.transaction.draft.is_some() {
+            self.confirm_earlier_meanings().await?;
+        }
         if let Some(changed) = self.transaction.new_password.take() {
             self.save_password(&changed).await?;
         }
