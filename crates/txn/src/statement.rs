@@ -33,7 +33,7 @@ pub(crate) struct Statement {
 }
 
 /// How far a statement has come with its acquires and takeovers.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct GrantCount {
     asked: usize,
     taken_over: usize,

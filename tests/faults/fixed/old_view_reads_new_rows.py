@@ -1,6 +1,5 @@
-"""With no fault, a statement sees half of a transaction that replaces a view and updates its table: the new rows through the old
-view. Here prices go from cents to thousandths and back, and the view always gives 5. INSERT .. SELECT saves the wrong value. PostgreSQL
-always gives 5. The control reads the table, whose row says what its unit is."""
+"""A statement sees all or nothing of a transaction that replaces a view and updates its table. Here prices go from cents to
+thousandths and back, and the view always gives 5. The control reads the table, whose row says what its unit is."""
 
 import asyncio
 import collections
@@ -23,7 +22,9 @@ async def repeat(conn, sql, seen):
 async def main():
     with cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, seen = await connect(c, 1), collections.Counter()
-        await conn.q("CREATE TABLE prices (id int PRIMARY KEY, amount int, unit int); INSERT INTO prices VALUES (1, 0, 0)")
+        await conn.q(
+            "CREATE TABLE prices (id int PRIMARY KEY, amount int, unit int); INSERT INTO prices VALUES (1, 0, 0)"
+        )
         await conn.q("CREATE TABLE bills (price int);" + CHANGE.format(100))
         statements = {2: f"SELECT {PRICE} WHERE id = 1", 3: f"INSERT INTO bills SELECT {PRICE} WHERE id = 1"}
         loads = [asyncio.create_task(repeat(await connect(c, node), sql, seen)) for node, sql in statements.items()]

@@ -1,6 +1,5 @@
-"""With no fault, a query sees half of a transaction that swaps two tables by renaming them and updates a row: the new row, with
-the old table. That takes a lookup in an index which finds no entry, so that no tablet of the renamed table is asked, and none refuses the old
-plan. PostgreSQL always counts 1. The control has no index."""
+"""A query sees all or nothing of a transaction that swaps two tables by renaming them and updates a row. That holds for a
+lookup in an index which finds no entry, and so asks no tablet of the renamed table. The control has no index."""
 
 import asyncio
 import collections
@@ -24,7 +23,9 @@ async def main():
     with cluster("--memory-mib 256 --threads 1", 6) as c:
         conn, counts = await connect(c, 1), collections.Counter()
         for table, edition in ("current", 0), ("live", 0), ("spare", 1):
-            await conn.q(f"CREATE TABLE {table} (id int PRIMARY KEY, edition int); INSERT INTO {table} VALUES (1, {edition})")
+            await conn.q(
+                f"CREATE TABLE {table} (id int PRIMARY KEY, edition int); INSERT INTO {table} VALUES (1, {edition})"
+            )
             if table != "current" and os.environ.get("CONTROL") != "1":
                 await conn.q(f"CREATE INDEX ON {table} (edition)")
         readers = [asyncio.create_task(read(await connect(c, node), counts)) for node in (2, 3)]

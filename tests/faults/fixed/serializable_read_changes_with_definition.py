@@ -1,7 +1,5 @@
-"""With no fault, a SERIALIZABLE transaction reads the same thing twice, gets two answers, and commits. Between its reads another
-session (1) replaces the view that it read, or (2) swaps the table that it read for another by renaming, where the first read was a lookup
-in an index that found nothing. Neither change waits for it, and it does not fail. PostgreSQL makes both changes wait.
-The control is at REPEATABLE READ."""
+"""A SERIALIZABLE transaction gets the same answer twice, or fails. Between its reads another session (1) replaces the view
+that it read, or (2) swaps the table in whose index it found nothing. The control is at REPEATABLE READ."""
 
 import asyncio
 import os

@@ -1,6 +1,5 @@
-"""A SERIALIZABLE transaction that has lost its leases is shown half of another transaction, if that one emptied a table with
-TRUNCATE. It reads that one job is pending; its node stalls; another transaction sets that to 0 and truncates the jobs; and it then
-finds no job, where it should fail with 40001. The control uses DELETE."""
+"""A SERIALIZABLE transaction reads that one job is pending, and its node stalls. Another sets that to 0 and truncates the
+jobs. The first must then fail, and not find that there is no job. The control uses DELETE."""
 
 import asyncio
 import os

@@ -1,6 +1,5 @@
-"""A careful migration locks a table, replaces a view of it and converts its rows, all in one transaction. An INSERT .. SELECT
-that arrives meanwhile waits for the lock and then starts again, but with the old view. It saves a value that the view never had.
-PostgreSQL saves 5. In the control the migration also changes the table's definition, which makes the waiter plan again."""
+"""A migration locks a table, replaces a view of it and converts its rows. An INSERT .. SELECT that has waited for the lock
+starts again with the new view. In the control the migration also changes the table's definition."""
 
 import asyncio
 import os

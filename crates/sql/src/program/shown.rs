@@ -19,12 +19,25 @@ type Tables = HashSet<TableId>;
 /// One of those tables.
 pub struct Shown {
     pub table: TableId,
+    name: String,
     layout: Layout,
     /// The positions of all that the statement reads of it, for whatever purpose.
     columns: Vec<usize>,
 }
 
 impl Shown {
+    /// A lease call finds its table in the present catalog, so it may have leased other rows than the plan has read.
+    pub fn check_same_in(&self, catalog: &lg_catalog::Catalog) -> Result<()> {
+        match catalog.tables.get(&self.name) {
+            Some(now) if (now.id, now.version) == (self.table, self.layout.version) => Ok(()),
+            _ => Err(lg_types::error!(
+                STALE_PLAN,
+                "table \"{}\" has changed since the statement read it",
+                self.name
+            )),
+        }
+    }
+
     /// Whether the statement would have done the same with either version of a row.
     pub fn looks_alike(&self, old: &Row, new: &Row) -> Result<bool> {
         let read = |row| {
@@ -143,7 +156,12 @@ pub(super) fn shown_tables(bound: &Bound) -> Vec<Arc<Shown>> {
             && let table = &bound.tables[scan.table]
             && tables.contains(&table.id)
         {
-            let new = || Shown { table: table.id, layout: table.layout(), columns: Vec::new() };
+            let new = || Shown {
+                table: table.id,
+                name: table.name.clone(),
+                layout: table.layout(),
+                columns: Vec::new(),
+            };
             let columns = scan.columns.iter().filter(|(column, _)| read.contains(&column.id));
             shown.entry(table.id).or_insert_with(new).columns.extend(columns.map(|(_, position)| position));
         }

@@ -95,7 +95,7 @@ impl Resolver<'_> {
                         continue;
                     }
                 },
-                [_] if add_casts => literal.text.clone(),
+                [_] if add_casts && !matches!(literal.place, Place::Cast(_)) => literal.text.clone(),
                 several if several.iter().any(is_dated) => match self.shared_value(&literal.text, several) {
                     Some(value) => value,
                     None if self.is_stored() => continue,

@@ -30,6 +30,10 @@ impl Session {
         let Some(seen) = execution.seen.as_ref().filter(|_| !execution.shown.is_empty()) else {
             return Ok(());
         };
+        if self.txn.count_grants() != count {
+            let catalog = self.catalog();
+            execution.shown.iter().try_for_each(|shown| shown.check_same_in(&catalog))?;
+        }
         let mut reads = seen.reads.clone();
         let shown = |table| execution.shown.iter().find(|shown| shown.table == table);
         reads.retain(|(table, _)| shown(table.id).is_some());
