@@ -2,7 +2,7 @@
 
 use lg_catalog::{ROW_ID, Table};
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Kind, Value};
 
@@ -40,39 +40,65 @@ impl Editor<'_> {
         };
         let elsewhere = !self.catalog.tables.contains_key(name) && changes.iter().all(renames_or_tunes);
         refuse([(elsewhere, "ALTER TABLE on a view or sequence")])?;
-        let mut changes: Vec<_> = changes.iter().collect();
-        changes.sort_by_key(|change| pass(change));
-        refuse_chained_conversions(&changes)?;
+        let mut ordered = Vec::from_iter(changes.iter().map(|change| (Pass::of(change, changes), change)));
+        ordered.sort_by_key(|(pass, _)| *pass);
         let mut table = self.lease_table(name).await?;
         self.session.txn.bar_readers(table.id).await?;
+        for alike in ordered.chunk_by(|a, b| a.0 == b.0) {
+            let changes = alike.iter().map(|(_, change)| *change);
+            match alike[0].0 {
+                Pass::Types => self.change_types(&mut table, changes).await?,
+                Pass::Columns => self.add_columns(&mut table, changes).await?,
+                _ => {
+                    for change in changes {
+                        let key = table.key.clone();
+                        self.change_table(&mut table, change).await?;
+                        self.finish_change(&mut table, &key, change).await?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes along whatever depends on something that `change` has dropped. Before it, the table had this `key`.
+    async fn finish_change(&mut self, table: &mut Table, key: &[usize], change: &Change) -> Result<()> {
+        self.put_table(table);
+        let (what, cascade) = match change {
+            Change::DropColumn { name, cascade, .. } => (format!("column {name}"), *cascade),
+            Change::DropConstraint { name, cascade, .. } => (format!("constraint {name}"), *cascade),
+            _ if table.key != key => (format!("column {ROW_ID}"), false),
+            _ => return Ok(()),
+        };
+        self.drop_dependents(&format!("{what} of table {}", table.name), cascade).await?;
+        table.clone_from(self.catalog.table(&table.name)?);
+        Ok(())
+    }
+
+    /// A column's constraints come last, since they may name a later column.
+    async fn add_columns(&mut self, table: &mut Table, changes: impl Iterator<Item = &Change>) -> Result<()> {
+        let mut added = Vec::new();
         for change in changes {
+            let Change::AddColumn { if_not_exists, column, constraints } = change else { continue };
+            if *if_not_exists && table.position(&column.name).is_ok() {
+                self.session.notice(format!("column \"{}\" already exists, skipping", column.name));
+            } else {
+                self.add_column(table, column).await?;
+                self.put_table(table);
+                added.extend(constraints.iter().map(|constraint| (change, constraint)));
+            }
+        }
+        for (change, constraint) in added {
             let key = table.key.clone();
-            self.change_table(&mut table, change).await?;
-            self.put_table(&table);
-            let (what, cascade) = match change {
-                Change::DropColumn { name, cascade, .. } => (format!("column {name}"), *cascade),
-                Change::DropConstraint { name, cascade, .. } => (format!("constraint {name}"), *cascade),
-                _ if table.key != key => (format!("column {ROW_ID}"), false),
-                _ => continue,
-            };
-            self.drop_dependents(&format!("{what} of table {}", table.name), cascade).await?;
-            table.clone_from(self.catalog.table(&table.name)?);
+            self.add_constraint(table, Declared::of(constraint)).await?;
+            self.finish_change(table, &key, change).await?;
         }
         Ok(())
     }
 
     async fn change_table(&mut self, table: &mut Table, change: &Change) -> Result<()> {
         match change {
-            Change::AddColumn { if_not_exists: true, column, .. } if table.position(&column.name).is_ok() => {
-                self.session.notice(format!("column \"{}\" already exists, skipping", column.name));
-            }
-            Change::AddColumn { column, constraints, .. } => {
-                self.add_column(table, column).await?;
-                for constraint in constraints {
-                    self.add_constraint(table, Declared::of(constraint)).await?;
-                    self.put_table(table);
-                }
-            }
+            Change::AddColumn { .. } => return Err(Error::internal("new columns have a pass of their own")),
             Change::DropColumn { name, if_exists, .. } => match table.position(name) {
                 Ok(position) => self.drop_column(table, position).await?,
                 Err(error) => self.missing(error, *if_exists)?,
@@ -117,7 +143,7 @@ impl Editor<'_> {
                 self.validate_not_null(table).await?;
             }
         } else {
-            self.rewrite(&old, table, Some((position, default))).await?;
+            self.rewrite(&old, table, &[(position, default)]).await?;
         }
         Ok(())
     }
@@ -154,8 +180,8 @@ impl Editor<'_> {
                 column.not_null = true;
                 self.validate_not_null(table).await?;
             }
-            ColumnChange::SetType { ty, using } => {
-                self.change_type(table, position, ty, using.as_ref()).await?
+            ColumnChange::SetType { .. } => {
+                return Err(Error::internal("new types have a pass of their own"));
             }
             ColumnChange::AddIdentity(identity) if column.not_null && column.default.is_none() => {
                 self.make_identity(table, position, identity)?
@@ -182,15 +208,38 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// All in one copy, so that each conversion reads the old row, and constraints judge only the new one.
+    async fn change_types(
+        &mut self,
+        table: &mut Table,
+        changes: impl Iterator<Item = &Change>,
+    ) -> Result<()> {
+        let (old, mut computed) = (table.clone(), Vec::new());
+        for change in changes {
+            if let Change::AlterColumn { name, change: ColumnChange::SetType { ty, using } } = change {
+                let position = table.position(name)?;
+                refuse([(
+                    computed.iter().any(|(own, _)| *own == position),
+                    "changing a column's type twice",
+                )])?;
+                computed.push((position, self.change_type(&old, table, position, ty, using.as_ref()).await?));
+            }
+        }
+        self.rewrite(&old, table, &computed).await?;
+        self.put_table(table);
+        Ok(())
+    }
+
+    /// Returns the column's new value, over the `old` row.
     async fn change_type(
         &mut self,
+        old: &Table,
         table: &mut Table,
         position: usize,
         written: &ast::TypeName,
         using: Option<&ast::Expr>,
-    ) -> Result<()> {
-        let ty = self.column_type(written)?;
-        let (old, mut typer) = (table.clone(), Typer::default());
+    ) -> Result<Expr> {
+        let (ty, mut typer) = (self.column_type(written)?, Typer::default());
         check_storable(&ty)?;
         self.check_unused_by_views(table, position)?;
         if let Some(sequence) = table.columns[position].identity_sequence() {
@@ -203,19 +252,19 @@ impl Editor<'_> {
         let value = match using {
             Some(using) => Vocabulary::beside(&self.catalog).scalar(
                 &mut typer,
-                Some(&old),
+                Some(old),
                 using,
                 "transform expressions",
             )?,
             None => Expr::column(position, column.ty.clone()),
         };
         if old.require_lease && !is_cast_of(&value, position) {
-            return Err(needs_lease(&old).with_detail("To compute new values, first RESET (require_lease)."));
+            return Err(needs_lease(old).with_detail("To compute new values, first RESET (require_lease)."));
         }
         let value = typer.assign(value, &column.name, &ty)?;
         (column.ty, column.missing) = (ty, Value::Null);
         self.default_of(table, position)?;
-        self.rewrite(&old, table, Some((position, value))).await
+        Ok(value)
     }
 }
 
@@ -227,29 +276,37 @@ fn is_cast_of(value: &Expr, column: usize) -> bool {
 }
 
 /// PostgreSQL makes one statement's changes in this order, whatever order they are written in.
-fn pass(change: &Change) -> u8 {
-    use ColumnChange::*;
-    match change {
-        Change::DropColumn { .. } | Change::DropConstraint { .. } => 0,
-        Change::AlterColumn { change: DropDefault | DropNotNull, .. } => 0,
-        Change::AlterColumn { change: SetType { .. }, .. } => 1,
-        Change::AddColumn { .. } => 2,
-        Change::AlterColumn { change: SetNotNull, .. } => 3,
-        _ => 4,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    Drops,
+    Types,
+    /// Of columns that another's conversion reads.
+    LateDrops,
+    Columns,
+    NotNull,
+    Rest,
+}
+
+impl Pass {
+    fn of(change: &Change, all: &[Change]) -> Pass {
+        use ColumnChange::*;
+        match change {
+            Change::DropColumn { name, .. } if all.iter().any(|other| converts_from(other, name)) => {
+                Pass::LateDrops
+            }
+            Change::DropColumn { .. } | Change::DropConstraint { .. } => Pass::Drops,
+            Change::AlterColumn { change: DropDefault | DropNotNull, .. } => Pass::Drops,
+            Change::AlterColumn { change: SetType { .. }, .. } => Pass::Types,
+            Change::AddColumn { .. } => Pass::Columns,
+            Change::AlterColumn { change: SetNotNull, .. } => Pass::NotNull,
+            _ => Pass::Rest,
+        }
     }
 }
 
-/// Each new type copies the table, so a later conversion would not see the old value that it should.
-fn refuse_chained_conversions(changes: &[&Change]) -> Result<()> {
-    let mut converted = Vec::new();
-    for change in changes {
-        if let Change::AlterColumn { name, change: ColumnChange::SetType { using, .. } } = change {
-            let is_converted =
-                |expr: &_| matches!(expr, ast::Expr::Column(own) if converted.contains(&&own.name));
-            let chained = converted.contains(&name) || ast::any_expr(using, is_converted);
-            refuse([(chained, "converting from a column whose type the same statement changes")])?;
-            converted.push(name);
-        }
-    }
-    Ok(())
+/// Whether `change` computes another column from `source`.
+fn converts_from(change: &Change, source: &str) -> bool {
+    let is_source = |expr: &_| matches!(expr, ast::Expr::Column(own) if own.name == source);
+    matches!(change, Change::AlterColumn { name, change: ColumnChange::SetType { using, .. } }
+        if name != source && ast::any_expr(using, is_source))
 }

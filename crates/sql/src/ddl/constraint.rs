@@ -102,7 +102,7 @@ impl Editor<'_> {
             Rule::PrimaryKey => {
                 let old = table.clone();
                 self.set_primary_key(table, declared)?;
-                self.rewrite(&old, table, None).await
+                self.rewrite(&old, table, &[]).await
             }
             Rule::Index(kind) => {
                 let new = self.define_index(table, declared, kind)?;
@@ -212,7 +212,7 @@ impl Editor<'_> {
     pub(super) async fn drop_primary_key(&mut self, table: &mut Table) -> Result<()> {
         let old = table.clone();
         row_id_column(table);
-        self.rewrite(&old, table, Some((old.columns.len(), crate::call::row_id()))).await
+        self.rewrite(&old, table, &[(old.columns.len(), crate::call::row_id())]).await
     }
 
     pub(super) async fn drop_constraint(

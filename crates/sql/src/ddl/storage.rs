@@ -249,12 +249,12 @@ impl Editor<'_> {
         Ok((writing, Arguments::new(Vec::new(), self.session.context())))
     }
 
-    /// Copies the rows of `old` to new storage for `table`. `computed` gives a column's value over the old row.
+    /// Copies the rows of `old` to new storage for `table`. `computed` gives columns' values over the old row.
     pub(super) async fn rewrite(
         &mut self,
         old: &Table,
         table: &mut Table,
-        computed: Option<(usize, Expr)>,
+        computed: &[(usize, Expr)],
     ) -> Result<()> {
         // The expression may call for a sequence that this statement made.
         self.publish();
@@ -266,9 +266,14 @@ impl Editor<'_> {
             let mut edits = Vec::with_capacity(page.len());
             for (rows_left, (_, mut row)) in (1..=page.len()).rev().zip(page) {
                 row.resize(table.columns.len(), lg_value::Value::Null);
-                if let Some((column, value)) = &computed {
-                    row[*column] = self.session.evaluate(value, arguments.over(&row), rows_left).await?;
+                let mut values = Vec::with_capacity(computed.len());
+                for (column, value) in computed {
+                    values.push((
+                        *column,
+                        self.session.evaluate(value, arguments.over(&row), rows_left).await?,
+                    ));
                 }
+                values.into_iter().for_each(|(column, value)| row[column] = value);
                 dropped.iter().for_each(|&column| row[column] = lg_value::Value::Null);
                 edits.push(Edit { old: None, new: Some(row) });
             }
