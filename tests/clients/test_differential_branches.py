@@ -1,4 +1,5 @@
 """A subquery in a branch fails a statement just where it does in PostgreSQL, and writes save the same rows.
+A subquery also keeps the order of the rows that it stands over.
 
 SEEDS=100:200 tries more.
 """
@@ -115,6 +116,38 @@ class Statements:
         )
 
 
+ORDERED = [
+    "(SELECT * FROM br_t ORDER BY id * 7 % 101) t",
+    "(SELECT * FROM br_t ORDER BY n DESC, id LIMIT 40) t",
+    "(SELECT id, id % 4 AS n, 2 AS v FROM unnest(ARRAY[9, 3, 27, 1, 8, 14, 2, 30, 5, 3]) id) t",
+    "(SELECT id, id % 4 AS n, 2 AS v FROM generate_series(30, 1, -1) id) t",
+    "(VALUES (9, 1, 1), (2, 2, NULL), (70, 2, 3), (5, 1, 4)) t (id, n, v)",
+    "(WITH m AS MATERIALIZED (SELECT * FROM br_t ORDER BY -id) SELECT * FROM m) t",
+    "(WITH RECURSIVE c (k) AS (SELECT 40 UNION SELECT k * 3 % 41 FROM c) SELECT k, k % 4, 1 FROM c) t (id, n, v)",
+    "(SELECT 9, 1, 1 UNION ALL SELECT 2, 2, 2 UNION ALL SELECT 5, 1, 3) t (id, n, v)",
+]
+HARMLESS = [
+    "(SELECT u.s FROM br_u u WHERE u.id = t.id)",
+    "(SELECT max(u.id) FROM br_u u WHERE u.t = t.id)",
+    "(SELECT count(*) FROM br_u u WHERE u.t = t.n)",
+    "(SELECT max(s) FROM br_u)",
+    "(SELECT max(repeat(s, 200) || random(0, 0)) FROM br_u)",
+    "EXISTS (SELECT FROM br_u u WHERE u.t = t.id)",
+    "t.id IN (SELECT t * 2 FROM br_u)",
+    "CASE WHEN t.n > 0 THEN (SELECT u.s FROM br_u u WHERE u.id = t.id) END",
+]
+IN_ORDER = [
+    "SELECT t.id, {x} FROM {rows}",
+    "SELECT t.id, {x}, (SELECT min(id) FROM br_u u WHERE u.t = t.v) FROM {rows} LIMIT 3",
+    "SELECT ARRAY(SELECT t.id || ':' || ({x}) FROM {rows})",
+    "SELECT string_agg(t.id || ':' || ({x}), ',') FROM {rows}",
+    "SELECT t.id, row_number() OVER (), {x} FROM {rows}",
+    "SELECT t.id FROM {rows} WHERE ({x})::text <> '6' LIMIT 5",
+    "SELECT ARRAY(SELECT t.id || ':' || ({x}) FROM unnest(ARRAY[o.id + 9, 2, o.id], '{{1,2,3}}'::int[]) t (id, n))"
+    " FROM br_t o ORDER BY o.id",
+]
+
+
 def outcome(connection, statement):
     """Which of several errors comes first is left open."""
     try:
@@ -138,4 +171,16 @@ def test_branches(db, postgres_url, seed):
         for _ in range(STATEMENTS):
             statement = statements.statement()
             assert outcome(db, statement) == outcome(postgres, statement), statement
+        db.execute("DROP TABLE br_t, br_u")
+
+
+@pytest.mark.parametrize("workers", ["DEFAULT", "3"])
+def test_subqueries_keep_the_order_of_rows(db, postgres_url, workers):
+    queries = {form.format(x=x, rows=rows) for form in IN_ORDER for x in HARMLESS for rows in ORDERED}
+    with psycopg.connect(postgres_url, autocommit=True) as postgres:
+        for connection in db, postgres:
+            connection.execute(TABLES.format(rows=90))
+        db.execute(f"SET leasegrid.workers = {workers}")
+        differing = [q for q in sorted(queries) if db.execute(q).fetchall() != postgres.execute(q).fetchall()]
+        assert not differing, "\n".join(differing)
         db.execute("DROP TABLE br_t, br_u")

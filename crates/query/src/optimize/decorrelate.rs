@@ -3,8 +3,10 @@
 //! A subquery that reads the outer row only in its conditions becomes a join on those conditions. Below
 //! an aggregate they must be equalities, and become group keys. Anything else stays an `Apply`.
 
+use lg_value::typing::Typer;
 use lg_value::{Comparison, Expr, Kind, Type};
 
+use super::Width;
 use crate::plan::{
     Aggregate, Column, Ids, JoinKind, Names, Op, Plan, Reduce, SetCall, Source, expr, zero_counts,
 };
@@ -15,19 +17,57 @@ pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
         Op::Apply { kind: JoinKind::Try(failure), inner } => {
             join_if_safe(plan.inputs.remove(0), failure, *inner, names)
         }
-        Op::Apply { kind, inner } => join(plan.inputs.remove(0), kind, decorrelate(*inner, names), names),
+        Op::Apply { kind, inner } => {
+            let is_held = matches!(inner.op, Op::Held(_));
+            let (left, inner) = (plan.inputs.remove(0), decorrelate(*inner, names));
+            // Only a scalar subquery that runs once is applied as held rows.
+            let is_one_row = inner.has_one_row() || is_held;
+            let is_scalar = matches!(kind, JoinKind::Mark(_)) || kind == JoinKind::Inner && is_one_row;
+            let has_join = |plan: Plan| plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
+            if is_scalar && is_ordered(&left) && has_join(trial(&left, &kind, &inner, names)) {
+                return in_order(left, kind, inner, names);
+            }
+            join(left, kind, inner, names)
+        }
         _ => plan,
     }
+}
+
+/// What [`join`] would put on `left`.
+fn trial(left: &Plan, kind: &JoinKind, inner: &Plan, names: &mut Names) -> Plan {
+    join(Plan::held(Source::Cases, &left.columns()), kind.clone(), inner.clone(), names)
+}
+
+/// Its rows come in an order that people count on, which a subquery in an expression keeps and a join would not.
+fn is_ordered(plan: &Plan) -> bool {
+    match &plan.op {
+        Op::Sort { .. } | Op::Recursive(_) => true,
+        Op::Values { rows, .. } => rows.len() > 1,
+        Op::Held(held) => matches!(held.source, Source::Shared(_)),
+        Op::Expand { .. } => !super::known_series(plan).is_some_and(|series| Width::spreads(&series)),
+        Op::Union { .. } => plan.inputs.iter().any(|input| input.has_one_row() || is_ordered(input)),
+        Op::Window(window) if !window.order.is_empty() => true,
+        Op::Filter(_) | Op::Compute(_) | Op::Limit { .. } | Op::Window(_) => is_ordered(&plan.inputs[0]),
+        Op::Apply { inner, .. } => is_ordered(&plan.inputs[0]) || is_ordered(inner),
+        _ => false,
+    }
+}
+
+/// A `Try` joins a batch of rows at a time, and leaves them in their order.
+fn in_order(left: Plan, kind: JoinKind, inner: Plan, names: &mut Names) -> Plan {
+    let failure = names.column("failure", Type::Text);
+    let raised = Typer::default().call("rethrow", vec![failure.expr()]).expect("it takes a text");
+    left.apply(JoinKind::Try(failure), Plan::unit().apply(kind, inner)).filter(vec![expr::is_null(raised)])
 }
 
 /// A subquery in a branch needs no guard if it cannot fail and becomes plain joins.
 fn join_if_safe(left: Plan, failure: Column, inner: Plan, names: &mut Names) -> Plan {
     if let Op::Apply { kind, inner: subquery } = &inner.op
+        && !is_ordered(&left)
         && !subquery.ops().into_iter().any(may_fail)
     {
         let subquery = decorrelate((**subquery).clone(), names);
-        let trial = join(Plan::held(Source::Cases, &left.columns()), kind.clone(), subquery.clone(), names);
-        if trial.ops().iter().all(|op| op.nested().is_none()) {
+        if trial(&left, kind, &subquery, names).ops().iter().all(|op| op.nested().is_none()) {
             return join(left, kind.clone(), subquery, names)
                 .compute(vec![(failure, expr::null(Type::Text))]);
         }

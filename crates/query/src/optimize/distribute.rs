@@ -40,13 +40,15 @@ impl Width {
 }
 
 pub fn distribute(plan: Plan, estimator: &Estimator, width: Width, names: &mut Names) -> Plan {
-    Distributor { estimator, width, names }.place(plan).gathered()
+    Distributor { estimator, width, names, is_limited: false }.place(plan).gathered()
 }
 
 struct Distributor<'a> {
     estimator: &'a Estimator,
     width: Width,
     names: &'a mut Names,
+    /// A limit takes the first rows of the plan that is placed next.
+    is_limited: bool,
 }
 
 struct Placed {
@@ -110,6 +112,7 @@ impl Placed {
 
 impl Distributor<'_> {
     fn place(&mut self, mut plan: Plan) -> Placed {
+        let is_limited = std::mem::take(&mut self.is_limited);
         if plan.inputs.is_empty() {
             plan.spread = self.width.workers > 0 && Width::spreads(&plan.op);
             return Placed::anywhere(plan);
@@ -118,8 +121,13 @@ impl Distributor<'_> {
         match plan.op {
             Op::Join(_) => return self.join(plan, at_gateway),
             Op::Union { .. } => {
-                let inputs: Vec<_> = plan.inputs.drain(..).map(|input| self.place(input)).collect();
-                plan.spread = !at_gateway && inputs.iter().all(|input| input.plan.spread);
+                let place = |input| {
+                    self.is_limited = is_limited;
+                    self.place(input)
+                };
+                let inputs: Vec<_> = plan.inputs.drain(..).map(place).collect();
+                // A later side may be a fallback, for when the earlier have too few rows.
+                plan.spread = !at_gateway && !is_limited && inputs.iter().all(|input| input.plan.spread);
                 plan.inputs = inputs
                     .into_iter()
                     .map(|input| if plan.spread { input.plan } else { input.gathered() })
@@ -132,6 +140,8 @@ impl Distributor<'_> {
             let row_bytes = self.estimator.bytes(&plan.inputs[0]) / plan.inputs[0].rows.max(1.0);
             keep.take_if(|kept| *kept as f64 * row_bytes > MAX_HEAP_BYTES);
         }
+        self.is_limited =
+            plan.op.stops_early() || is_limited && matches!(plan.op, Op::Filter(_) | Op::Compute(_));
         let mut input = self.place(plan.take_input(0));
         if at_gateway {
             input = Placed::anywhere(input.gathered());

@@ -51,7 +51,9 @@ pub fn simplify(
         }
         limit_early(node);
         keep_first_rows(node);
-        know_series(node);
+        if let Some(series) = known_series(node) {
+            *node = Plan::new(series, Vec::new());
+        }
     });
     prune::prune(&mut plan, &columns);
     Rooted { plan, columns }
@@ -134,16 +136,12 @@ fn keep_first_rows(node: &mut Plan) {
     }
 }
 
-fn know_series(node: &mut Plan) {
-    let Op::Expand { calls, ordinal: None } = &node.op else { return };
-    let [(column, SetCall::Series(args))] = &calls[..] else { return };
-    let [Some(start), Some(stop), Some(step)] = args.each_ref().map(|arg| expr::as_constant(arg)?.as_int())
-    else {
-        return;
-    };
-    if step != 0 && node.inputs[0].is_unit() {
-        let distance = (i128::from(stop) - i128::from(start)) * i128::from(step.signum());
-        let count = (distance.div_euclid(i128::from(step).abs()) + 1).clamp(0, u64::MAX.into()) as u64;
-        *node = Plan::new(Op::Series { column: column.clone(), start, step, count }, Vec::new());
-    }
+fn known_series(node: &Plan) -> Option<Op> {
+    let Op::Expand { calls, ordinal: None } = &node.op else { return None };
+    let [(column, SetCall::Series(args))] = &calls[..] else { return None };
+    let [start, stop, step] = args.each_ref().map(|arg| expr::as_constant(arg)?.as_int());
+    let (start, stop, step) = (start?, stop?, step.filter(|&step| step != 0 && node.inputs[0].is_unit())?);
+    let distance = (i128::from(stop) - i128::from(start)) * i128::from(step.signum());
+    let count = (distance.div_euclid(i128::from(step).abs()) + 1).clamp(0, u64::MAX.into()) as u64;
+    Some(Op::Series { column: column.clone(), start, step, count })
 }

@@ -234,7 +234,9 @@ fn lists_own_items(plan: &Plan, case: &[Column]) -> bool {
     let is_own = |(_, call): &(_, SetCall)| matches!(call, SetCall::Unnest(array) if expr::reads(array, &ids_of(case)));
     match &plan.op {
         Op::Expand { calls, .. } => plan.inputs[0].is_unit() && calls.iter().all(is_own),
-        Op::Filter(_) | Op::Compute(_) => lists_own_items(&plan.inputs[0], case),
+        Op::Filter(_) | Op::Compute(_) | Op::Apply { kind: JoinKind::Try(_), .. } => {
+            lists_own_items(&plan.inputs[0], case)
+        }
         _ => false,
     }
 }
