@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use lg_bind::AS_BEFORE;
 use lg_catalog::{Catalog, Definition, Table};
+use lg_syntax::ast;
 use lg_value::Type;
 use lg_value::typing::Typer;
 
@@ -53,6 +54,22 @@ fn wrap(definition: &mut Definition, wrapping: Option<Wrapping>) {
     }
 }
 
+/// 0.2.0 stored a default's `N'x'` as `N 'x'`, which names a type that does not exist.
+fn with_whole_literals(default: &str) -> Option<String> {
+    let mut gaps = Vec::new();
+    ast::each_expr(&lg_syntax::expression(default).ok()?, |expr| {
+        if let ast::Expr::Cast(operand, ty) = expr
+            && let ast::Expr::Literal(_, literal) = **operand
+            && ty.name.builtin() == Some("n")
+            && ty.name.span.end < literal.start
+        {
+            gaps.push(ty.name.span.end..literal.start);
+        }
+    });
+    let kept = default.char_indices().filter(|(at, _)| !gaps.iter().any(|gap| gap.contains(at)));
+    (!gaps.is_empty()).then(|| kept.map(|(_, character)| character).collect())
+}
+
 /// Done whenever such a catalog is read, alike on every node, until its next change saves it.
 pub fn upgrade_format_2(catalog: &mut Catalog) {
     // A view cannot be bound on top of one that has yet to be wrapped, and needs only its columns.
@@ -63,6 +80,9 @@ pub fn upgrade_format_2(catalog: &mut Catalog) {
     for (old, table) in outlines.tables.values().zip(catalog.tables.values_mut().map(Arc::make_mut)) {
         for column in &mut table.columns {
             if let Some(default) = &mut column.default {
+                if let Some(whole) = with_whole_literals(&default.sql(&outlines)) {
+                    *default = Definition::text(whole);
+                }
                 wrap(default, around_default(&outlines, &default.sql(&outlines), &column.ty));
             }
         }
@@ -79,6 +99,8 @@ pub fn upgrade_format_2(catalog: &mut Catalog) {
 
 impl Resolver<'_> {
     pub(super) fn default_as_meant(self, sql: &str, ty: &Type) -> String {
+        let whole = matches!(self.origin, Origin::Older).then(|| with_whole_literals(sql)).flatten();
+        let sql = whole.as_deref().unwrap_or(sql);
         self.as_meant(sql, || around_default(self.catalog, sql, ty))
     }
 

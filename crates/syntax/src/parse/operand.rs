@@ -57,8 +57,8 @@ impl Parser<'_> {
                 self.row(fields)
             }
             "unique" if bracket || self.sees("unique nulls") => unsupported("the UNIQUE predicate"),
-            // The national character set is the only one. Defaults that 0.2.0 stored have a space after the `N`.
-            "n" if self.is_string(1) => {
+            // The national character set is the only one.
+            "n" if self.is_string(1) && self.text[self.ahead(0).start + 1..].starts_with('\'') => {
                 self.take();
                 self.typed_literal(TypeName::new("bpchar"))
             }
