@@ -5,7 +5,7 @@
 - **Cause:** joining passes only the clocks of nodes that answer, and clients were let in even before that.
 - **Fix:** an id matters only to a tablet that has seen it, and that tablet's clock is higher under any owner. So the first login waits until
   every tablet has been asked for its clock, which outlasts a takeover.
-- **What is left:** the wait ends 5 s after the start, since a closed tablet must not keep clients from the others. By then the clock is 8 s
-  past the pace at the last run's end. A repeat needs a longer leap, seen only by a tablet that is closed for longer, and a match to the microsecond.
+- **What is left:** the wait ends 5 s after the start, since a closed tablet must not keep clients from the others. See
+  [write_taken_for_one_of_the_last_run](write_taken_for_one_of_the_last_run.md).
 - **Cost:** while a tablet is closed, logins in a node's first 5 s wait for their end.
 - **Test:** `tests/faults/fixed/ids_repeat_after_restart.py`.

@@ -4,42 +4,34 @@
 //! whoever owns it now. Joining passes the clocks of the nodes that answer, but an owner may be silent, or its
 //! successor not have opened yet. So the first clients wait until each tablet has been asked.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use lg_types::Result;
-use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep, timeout_at};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use tokio::time::{Instant, timeout_at};
 
 use crate::server::Node;
 
-/// Outlasts a takeover. A tablet that stays closed must not keep clients from the others, and from then on
-/// a successor's clock spreads by the neighbours' rounds.
+/// Outlasts a takeover. A tablet that stays closed must not keep clients from the others, so from then on
+/// only its own writes wait for it.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-const ASK_AGAIN: Duration = Duration::from_millis(50);
 
 pub struct LastRun {
     deadline: Instant,
-    passed: OnceCell<()>,
+    passed: OnceLock<Shared<BoxFuture<'static, ()>>>,
 }
 
 impl LastRun {
     pub fn just_ended() -> LastRun {
-        LastRun { deadline: Instant::now() + LONGEST_WAIT, passed: OnceCell::new() }
+        LastRun { deadline: Instant::now() + LONGEST_WAIT, passed: OnceLock::new() }
     }
 
     pub async fn pass(&self, node: &Node) {
-        let ask = async || {
-            while ask_every_tablet(node).await.is_err() {
-                sleep(ASK_AGAIN).await;
-            }
-        };
+        let ask = || tokio::spawn(node.gateway.clone().hear_every_tablet()).map(drop).boxed().shared();
+        let passed = self.passed.get_or_init(ask);
         if Instant::now() < self.deadline {
-            let _ = timeout_at(self.deadline, self.passed.get_or_init(ask)).await;
+            let _ = timeout_at(self.deadline, passed.clone()).await;
         }
     }
-}
-
-async fn ask_every_tablet(node: &Node) -> Result<()> {
-    let _ = node.control.watch().wait_for(|map| map.version > 0).await;
-    node.gateway.session(crate::ADMIN).transaction_snapshot().await.map(drop)
 }

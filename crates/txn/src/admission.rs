@@ -99,7 +99,10 @@ impl Session {
         first: Option<&Key>,
         wait: &mut Wait,
     ) -> Result<Option<Place>> {
-        let mut place = pin!(self.admit(table, first));
+        let mut place = pin!(async {
+            self.gateway.hear_from(table.id, first).await?;
+            self.admit(table, first).await
+        });
         if let Poll::Ready(place) = futures::poll!(&mut place) {
             return place;
         }

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use crate::Table;
 use crate::admission::Admission;
 use crate::atlas::Atlas;
+use crate::heard::Heard;
 use crate::hedge::Usual;
 use crate::holder::Holders;
 use crate::once::Unsettled;
@@ -33,6 +34,7 @@ pub struct Gateway {
     pub(crate) holders: Holders,
     pub(crate) snapshots: Snapshots,
     pub(crate) unsettled: Unsettled,
+    pub(crate) heard: Heard,
     /// For each question of a search for deadlocks.
     pub(crate) searches: lg_types::Patience<250>,
     /// Wakes the timer, which stops while there is nothing to renew.
@@ -52,6 +54,7 @@ impl Gateway {
             holders: Holders::default(),
             snapshots: Snapshots::default(),
             unsettled: Unsettled::default(),
+            heard: Heard::default(),
             searches: Default::default(),
             busy: Notify::new(),
         });

@@ -23,6 +23,7 @@ mod first_free;
 mod footprint;
 mod gateway;
 mod giving_way;
+mod heard;
 mod hedge;
 mod holder;
 mod local;

@@ -261,6 +261,9 @@ impl Session {
         let written = txn.tables.values().filter(|footprint| footprint.has_writes());
         let under: SmallVec<[Token; 2]> =
             written.flat_map(|footprint| footprint.explicit.keys().copied()).collect();
+        for owed in txn.tables.values().filter_map(|own| own.owed.as_ref()) {
+            self.gateway.hear_from(owed.table.id, owed.keys.keys()).await?;
+        }
         // One that owes all its leases is new work.
         let owed = txn.tables.values().find_map(|own| own.owed.as_ref()).filter(|_| txn.holder.is_none());
         let _place = match owed {

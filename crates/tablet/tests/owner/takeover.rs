@@ -1,9 +1,14 @@
 //! Changes of owner, by force and by agreement.
 
+use std::future::pending;
+use std::time::Duration;
+
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
+use lg_txn::{Gateway, Table};
 use lg_types::cluster::NodeState;
-use lg_types::{Mode, NodeId, SqlState};
+use lg_types::{Host, Mode, NodeId, SqlState};
+use lg_value::Change;
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -265,4 +270,24 @@ async fn a_writer_hears_of_all_that_may_trust_its_row_and_bars_them_through_a_mo
     assert!(c.ask(TABLE, 1, bar).await.unwrap().age(early) < 2 * SECOND);
     c.ask(TABLE, 1, c.commit(txn, &hold, 1, 5)).await.unwrap();
     assert!(may_trust(late).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_run_asks_a_tablet_before_it_draws_an_id_for_it() {
+    let c = Cluster::start().await;
+    c.load(1..2, 0).await;
+    let (node, leap) = (NodeId(97), c.now().plus(60 * SECOND));
+    let view = c.control.join(&Host::simulated(NodeId(96), Duration::ZERO, 0));
+    c.control.set_state(NodeId(96), NodeState::Removed);
+    for _run in 0..2 {
+        // Without a pace, both runs count on from the same time.
+        let host = Host::simulated(node, Duration::ZERO, 0);
+        host.clock.observe(leap);
+        let gateway = Gateway::start(host, c.network.start(node), view.clone());
+        let _unfinished = gateway.clone().hear_every_tablet();
+        let (mut session, add) = (gateway.session("test"), Change::add(1, 1));
+        session.apply(Table::system(TABLE), key(1), &add, Wait::Forever, pending()).await.unwrap();
+        c.network.crash(node);
+    }
+    assert_eq!(c.get(TABLE, 1).await, Some(2));
 }
