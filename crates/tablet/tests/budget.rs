@@ -6,7 +6,9 @@ mod cluster;
 
 use cluster::*;
 use lg_tablet::protocol::*;
-use lg_types::SqlState;
+use lg_txn::{Claims, Rivals, Table};
+use lg_types::cluster::Wish;
+use lg_types::{NodeId, SqlState};
 use lg_value::{Row, Value};
 use tokio::time::sleep;
 
@@ -19,6 +21,7 @@ async fn leases_and_arriving_commits_stay_within_the_budget() {
     explicit_leases(&c).await;
     transaction_leases(&c).await;
     arriving_commits(&c).await;
+    two_prepares_at_a_merged_tablet(&c).await;
 }
 
 /// How many steps succeed before one is refused.
@@ -80,4 +83,34 @@ async fn arriving_commits(c: &Cluster) {
     let (written, has_arrived) = tokio::join!(write(1, BUDGET / 5), has_arrived);
     written.unwrap();
     assert!(!has_arrived, "it was charged only once it was whole");
+}
+
+/// Each has the whole share, and there is room for one. That one commits it, so the other's refusal is no failure.
+async fn two_prepares_at_a_merged_tablet(c: &Cluster) {
+    let parts = || {
+        let mut ids = [10, 90].map(|id| c.tablet(OTHER, id).id).to_vec();
+        ids.dedup();
+        ids
+    };
+    let owner = c.tablet(OTHER, 0).owner.node;
+    c.control.wish(owner, Wish::Cut(parts()[0], vec![key(50)]));
+    sleep(SECOND).await;
+    assert_eq!(parts().len(), 2);
+    let (mut session, keys) = (c.gateway.session("test"), vec![(key(10), true), (key(90), true)]);
+    let claims = Claims { table: Table::new(OTHER, 1), rivals: Rivals::BehindRows, keys };
+    session.claim(vec![claims], Wait::Forever, |_| true).await.unwrap();
+    for id in [10, 90] {
+        let row = Row::encode(&[Value::Int(id), Value::Int(1), Value::Text("x".repeat(BUDGET / 11))]);
+        session.write(OTHER, key(id), Some(row)).unwrap();
+    }
+    // The gateway's map lags, so both old tablets say that they did nothing.
+    c.control.cut_off(NodeId(98), true);
+    c.control.wish(owner, Wish::Join(parts()));
+    sleep(SECOND).await;
+    let (committed, ()) = tokio::join!(session.commit(), async {
+        sleep(SECOND * 3 / 2).await;
+        c.control.cut_off(NodeId(98), false);
+    });
+    assert_eq!((parts().len(), state(committed)), (1, SqlState::OUTCOME_UNKNOWN));
+    assert_eq!(c.get(OTHER, 90).await, Some(1));
 }

@@ -2,11 +2,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, try_join_all};
 use lg_tablet::protocol::{Commit, Decide, Prepare, Roster, Vote};
 use lg_types::cluster::TabletInfo;
-use lg_types::{Error, Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, error};
+use lg_types::{Error, HashSet, Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, error};
 use smallvec::SmallVec;
 use tokio::time::timeout;
 
@@ -173,10 +175,19 @@ impl Committing<'_> {
 
     async fn save_at_several(self, tablets: &[Arc<TabletInfo>], may_have_run: bool) -> Result<()> {
         let roster = Roster::new(tablets.iter().map(|tablet| (tablet.table, self.keys_in(tablet))).collect());
+        // Tablets that have merged get a copy for each of the old ones, and any of those prepares all.
+        let has_merged = AtomicBool::new(false);
+        let listed: HashSet<_> = tablets.iter().map(|tablet| tablet.id).collect();
+        let is_merged = |new: &TabletInfo| {
+            let lies_in =
+                |old: &&Arc<TabletInfo>| old.table == new.table && old.range.intersect(&new.range).is_some();
+            !listed.contains(&new.id) && tablets.iter().filter(lies_in).count() > 1
+        };
         let prepares = roster.all().iter().map(|(table, range)| async {
             let footprint = self.footprint(*table);
             let prepare = |leg: &Leg<Span>| {
                 self.holder.visit(&leg.tablet);
+                has_merged.fetch_or(is_merged(&leg.tablet), Relaxed);
                 let Commit { once, txn, writes } = self.commit_at(footprint, &leg.tablet);
                 Prepare { once, txn, writes, participants: roster.for_tablet(&leg.tablet) }
             };
@@ -188,6 +199,19 @@ impl Committing<'_> {
         });
         let outcome: Result<Timestamp> =
             try_join_all(prepares).await.map(|times| times.into_iter().max().unwrap_or_default());
+        // A conflict is saved as the tablet's vote. Other errors may speak only for their own copy.
+        let is_vote =
+            |error: &Error| [SqlState::CONTENDED, SqlState::SERIALIZATION_FAILURE].contains(&error.state);
+        let outcome = match outcome {
+            Err(error)
+                if has_merged.load(Relaxed)
+                    && !is_vote(&error)
+                    && error.state != SqlState::OUTCOME_UNKNOWN =>
+            {
+                Err(unknown(&error.message))
+            }
+            outcome => outcome,
+        };
         // With a vote unknown, only the participants can decide, and they will.
         if !outcome.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             let commit = outcome.as_ref().ok().copied();
