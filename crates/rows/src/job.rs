@@ -217,6 +217,9 @@ impl Rows {
                     let old = runs.iter_mut().flat_map(|run| &mut run.0).find(|old| old.id == segment.id);
                     *old.expect("only this job could have replaced it") = Arc::new(segment);
                 }
+                if self.redundancy.has_failed_repair {
+                    self.maintain_at += RETRY_AFTER;
+                }
             }
         }
         runs.retain(|run| !run.0.is_empty());

@@ -97,7 +97,10 @@ impl Redundancy {
     pub fn repaired(&mut self, segment: &Segment, positions: &[usize], map: &ClusterMap) {
         self.wrote(positions.iter().map(|&position| segment.stores[position]), map);
         positions.iter().for_each(|&position| _ = self.lost.remove(&segment.shard(position)));
-        (self.spread_at, self.has_failed_repair) = (None, false);
+        self.spread_at = None;
+        // With no room elsewhere, a shard goes back to a draining node.
+        self.has_failed_repair &=
+            positions.iter().all(|&position| map.state(segment.stores[position]) == NodeState::Draining);
     }
 
     pub fn audited(&mut self, Findings { audit, answers }: Findings) {

@@ -2,7 +2,7 @@
 
 use lg_rows::{Config, Rows};
 use lg_types::cluster::{Command, NodeState};
-use lg_types::{KeyRange, SqlState};
+use lg_types::{KeyRange, NodeId, SqlState};
 
 use crate::cluster::{Cluster, SECOND, TABLE, Table, key, parts};
 
@@ -102,6 +102,26 @@ async fn a_snapshot_that_needs_too_much_memory_fails() {
 
 #[tokio::test(start_paused = true)]
 async fn a_repair_that_finds_no_room_lets_compaction_make_some() {
+    compacts_beside(|cluster, stores| {
+        cluster.disks.values().for_each(|disk| disk.set_nearly_full(true));
+        cluster.kill(stores[5]);
+        cluster.control.set_state(stores[5], NodeState::Lost);
+    })
+    .await;
+}
+
+/// Each shard goes back to the draining node, as a last resort.
+#[tokio::test(start_paused = true)]
+async fn a_drain_that_finds_no_room_lets_compaction_go_on() {
+    compacts_beside(|cluster, stores| {
+        cluster.disks.iter().for_each(|(node, disk)| disk.set_nearly_full(!stores.contains(node)));
+        cluster.control.set_state(stores[5], NodeState::Draining);
+    })
+    .await;
+}
+
+/// `trouble` gets the stores of a tablet whose rows are nearly all deleted.
+async fn compacts_beside(trouble: impl FnOnce(&mut Cluster, &[NodeId])) {
     let (mut cluster, mut table) = (start().await, Table::new());
     cluster.load(0..4000, &mut table).await;
     cluster.settle(10).await;
@@ -112,10 +132,7 @@ async fn a_repair_that_finds_no_room_lets_compaction_make_some() {
     }
     let stores = cluster.with(&key(0), |rows| rows.stores());
     cluster.load(0..0, &mut table).await;
-    cluster.disks.values().for_each(|disk| disk.set_nearly_full(true));
-    let dead = *stores.last().unwrap();
-    cluster.kill(dead);
-    cluster.control.set_state(dead, NodeState::Lost);
+    trouble(&mut cluster, &stores);
     for _ in 0..30 {
         if let Some(job) = cluster.with(&key(0), |rows| rows.maintain(&cluster.control.map())) {
             let _ = cluster.finish(&key(0), job).await;
