@@ -13,6 +13,7 @@ pub mod coding;
 pub mod disk;
 mod fence;
 mod journal;
+mod open;
 pub mod protocol;
 mod ring;
 mod scan;

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::fence::Fences;
 use crate::journal::{Frame, Queue};
+use crate::open::OpenLogs;
 use crate::protocol::{Append, LogId, Origin, Page, Refusal, Seal, Shard, Standing, Unable, pack, unpack};
 use crate::tail::Tail;
 use crate::{Fence, Floor};
@@ -39,6 +40,7 @@ enum Entry<'a> {
 
 pub(crate) struct Shelf {
     pub queue: Queue,
+    pub open: OpenLogs,
     boot: BootId,
     boots: Vec<BootId>,
     /// Runs that it no longer answers for. They still show whose disk this is.
@@ -71,6 +73,7 @@ impl Shelf {
     pub fn replay(boot: BootId, frames: &[Frame], damaged: bool, queue: Queue) -> Result<Shelf, Unable> {
         let mut shelf = Shelf {
             queue,
+            open: OpenLogs::default(),
             boot,
             boots: Vec::new(),
             disowned: Vec::new(),
@@ -127,7 +130,7 @@ impl Shelf {
         self.tablets.keys().copied().collect()
     }
 
-    pub fn confirms(&self, id: LogId) -> bool {
+    fn is_open(&self, id: LogId) -> bool {
         let tablet = self.tablets.get(&id.tablet);
         tablet.and_then(|tablet| tablet.log(id.epoch)).is_some_and(|log| !log.sealed)
     }
@@ -149,7 +152,9 @@ impl Shelf {
             return Err(Unable::Malformed);
         }
         // A log that is not here may be new, or may have been sealed and dropped. The map tells which.
-        if !self.confirms(id) && self.admit(id, &decode(append.origin)?, map).is_none_or(|log| log.sealed) {
+        if !self.is_open(id)
+            && self.admit(id, false, &decode(append.origin)?, map).is_none_or(|log| log.sealed)
+        {
             return Ok(Some(Refusal::Sealed));
         }
         let tablet = self.tablets.get_mut(&id.tablet).expect("the log was admitted");
@@ -165,15 +170,14 @@ impl Shelf {
             Some(_) => (self.boot, Standing::Restarted),
             None => (self.boot, Standing::Lost),
         };
-        let log = self.admit(seal.log, &seal.origin, map)?;
-        log.sealed = true;
+        let log = self.admit(seal.log, true, &seal.origin, map)?;
         let (shards, next) = log.tail.page(seal.page as usize, PAGE_BYTES);
         let next = next.map(|chunk| chunk as u32);
         Some(Page { boot, standing, saved: log.saved, trimmed: log.trimmed, shards: shards.into(), next })
     }
 
     /// Finds or adds a log, unless it is superseded.
-    fn admit(&mut self, id: LogId, origin: &Origin, map: &ClusterMap) -> Option<&mut Log> {
+    fn admit(&mut self, id: LogId, seals: bool, origin: &Origin, map: &ClusterMap) -> Option<&mut Log> {
         if origin.is_superseded(id, map) {
             return None;
         }
@@ -181,8 +185,9 @@ impl Shelf {
         let tablet = self.tablets.entry(id.tablet).or_insert_with(|| Tablet::new(origin.clone()));
         // Their seals may never have reached this store, but a later epoch begins only once they are sealed.
         let is_overtaken = tablet.logs.iter().any(|log| log.epoch > id.epoch);
-        tablet.log_or_new(id.epoch).sealed |= is_overtaken;
+        tablet.log_or_new(id.epoch).sealed |= seals || is_overtaken;
         tablet.logs.iter_mut().for_each(|log| log.sealed |= log.epoch < id.epoch);
+        self.open.set(id.tablet, tablet.logs.iter().find(|log| !log.sealed).map(|log| log.epoch));
         self.bytes += tablet.bytes() - held;
         Some(tablet.log_or_new(id.epoch))
     }
@@ -190,7 +195,13 @@ impl Shelf {
     /// Drops the logs and tablets that the map has left behind.
     pub fn sweep(&mut self, map: &ClusterMap) {
         self.tablets.retain(|&id, Tablet { origin, logs, .. }| {
-            logs.retain(|log| !origin.is_superseded(LogId { tablet: id, epoch: log.epoch }, map));
+            logs.retain(|log| {
+                let is_superseded = origin.is_superseded(LogId { tablet: id, epoch: log.epoch }, map);
+                if is_superseded && !log.sealed {
+                    self.open.set(id, None);
+                }
+                !is_superseded
+            });
             !logs.is_empty() || !origin.is_gone(id, map)
         });
         self.bytes = self.tablets.values().map(Tablet::bytes).sum();

@@ -2,23 +2,27 @@
 //!
 //! The core thread only queues appends. The journal's thread checks them in order, just before it writes them.
 //! A seal does not wait for that queue: whatever it overtakes is refused, and so was never acknowledged.
+//!
+//! The journal's thread may hold the state for long. Renewals need the core thread, so no request blocks on it there.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lg_mux::{Net, Responder};
 use lg_threads::prefetch::Lines;
 use lg_types::cluster::ClusterMap;
 use lg_types::{BootId, Host, TabletId, invariant};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Disk;
 use crate::disk::BLOCK;
 use crate::journal::Queue;
+use crate::open::OpenLogs;
 use crate::protocol::{Append, Appends, Confirm, Refusal, Seal, Unable, Verdict, unpack};
 use crate::ring::{Ring, Spares};
 use crate::scrub::{SCRUB_REST, Scrubber};
@@ -62,6 +66,10 @@ struct Shared {
     spares: watch::Receiver<Spares>,
     opened: Mutex<Option<Opened>>,
     state: Mutex<State>,
+    open_logs: OpenLogs,
+    /// The shelf's, as of its last change.
+    held_bytes: AtomicUsize,
+    writing_since: Mutex<Option<Instant>>,
     inbox: Mutex<Vec<(Appends, Responder<Verdict>)>>,
     /// The inbox is no longer empty.
     arrivals: Notify,
@@ -83,7 +91,6 @@ struct State {
     oldest_frame: u64,
     /// Some frame up to this one is missing from the disk, so all of them must be released.
     damaged_through: u64,
-    writing_since: Option<Instant>,
     /// Replies, each with the frame that must be durable first.
     waiting: VecDeque<(u64, Verdict, Responder<Verdict>)>,
 }
@@ -108,15 +115,15 @@ impl Store {
         let shelf = host.blocking(move || Shelf::replay(boot, &found.frames, is_damaged, queue)).await;
         let shelf =
             shelf.map_err(|_| io::Error::other("the journal holds an entry that cannot be decoded"))?;
+        let (open_logs, held_bytes) = (shelf.open.clone(), shelf.bytes().into());
         let state = Mutex::new(State {
             shelf,
             durable_frame,
             oldest_frame: oldest,
             damaged_through: 0,
-            writing_since: None,
             waiting: VecDeque::new(),
         });
-        let (inbox, arrivals, work, failure) = Default::default();
+        let (writing_since, inbox, arrivals, work, failure) = Default::default();
         let (spares, opened) =
             (ring.spares().subscribe(), Mutex::new(Some(Opened { ring, scrubber, is_damaged })));
         Ok(Store(Arc::new(Shared {
@@ -126,6 +133,9 @@ impl Store {
             spares,
             opened,
             state,
+            open_logs,
+            held_bytes,
+            writing_since,
             inbox,
             arrivals,
             work,
@@ -152,8 +162,11 @@ impl Store {
         net.serve::<Confirm>(move |_, request, responder| responder.reply(&store.confirm(&request)));
         let store = shared.clone();
         net.serve::<Seal>(move |_, seal, responder| {
-            let page = store.state.lock().shelf.seal(&seal, &store.map.borrow());
-            responder.reply(&page);
+            let store = store.clone();
+            tokio::spawn(async move {
+                let page = store.state().await.shelf.seal(&seal, &store.map.borrow());
+                responder.reply(&page);
+            });
         });
         let disk = scrubber.disk.clone();
         tokio::spawn(shared.clone().sweep());
@@ -167,9 +180,8 @@ impl Store {
 
     /// Why it takes no appends, in words for an operator.
     pub fn trouble(&self) -> Option<String> {
-        let state = self.0.state.lock();
-        let stalled = state.writing_since.is_some_and(|since| since.elapsed() >= STALLED);
-        let unable = self.0.check_disk().and_then(|()| self.0.check_memory(&state)).err();
+        let stalled = self.0.writing_since.lock().is_some_and(|since| since.elapsed() >= STALLED);
+        let unable = self.0.check_disk().and_then(|()| self.0.check_memory(self.held_bytes())).err();
         unable.map(|unable| unable.to_string()).or(stalled.then(|| "its disk has stalled".to_owned()))
     }
 
@@ -196,7 +208,7 @@ impl Store {
 
     /// The size of the untrimmed logs and their fences.
     pub fn held_bytes(&self) -> usize {
-        self.0.state.lock().shelf.bytes()
+        self.0.held_bytes.load(Relaxed)
     }
 }
 
@@ -207,6 +219,16 @@ fn gathering(bytes: usize) -> Duration {
 }
 
 impl Shared {
+    /// For tasks of the core thread.
+    async fn state(&self) -> MutexGuard<'_, State> {
+        loop {
+            if let Some(state) = self.state.try_lock() {
+                return state;
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     fn receive(&self, request: Appends, responder: Responder<Verdict>) {
         // Refused here, since the journal's thread may be waiting for room on the disk, or have stopped.
         if let Err(unable) = self.check_boot(request.boot).and_then(|()| self.check_disk()) {
@@ -231,6 +253,7 @@ impl Shared {
     fn append(&self, request: &Appends, responder: Responder<Verdict>) {
         let mut state = self.state.lock();
         let verdict = self.judge(request, &mut state);
+        self.held_bytes.store(state.shelf.bytes(), Relaxed);
         let frame = state.shelf.queue.last();
         if verdict.is_err() || frame == state.durable_frame {
             drop(state);
@@ -251,7 +274,8 @@ impl Shared {
     fn judge(&self, request: &Appends, state: &mut State) -> Verdict {
         self.check_disk()?;
         let (map, mut refused) = (self.map.borrow().clone(), Vec::new());
-        let check_memory = |state: &State| if request.presses { Ok(()) } else { self.check_memory(state) };
+        let check_memory =
+            |state: &State| if request.presses { Ok(()) } else { self.check_memory(state.shelf.bytes()) };
         for (index, append) in (0..).zip(unpack::<Append>(&request.appends)) {
             let append = append?;
             if !append.shards.is_empty() {
@@ -265,8 +289,7 @@ impl Shared {
 
     fn confirm(&self, request: &Confirm) -> Verdict {
         self.check_boot(request.boot)?;
-        let shelf = &self.state.lock().shelf;
-        let sealed = (0..).zip(&request.logs).filter(|&(_, &log)| !shelf.confirms(log));
+        let sealed = (0..).zip(&request.logs).filter(|&(_, &log)| !self.open_logs.has(log));
         Ok(sealed.map(|(index, _)| (index, Refusal::Sealed)).collect())
     }
 
@@ -283,8 +306,8 @@ impl Shared {
         }
     }
 
-    fn check_memory(&self, state: &State) -> Result<(), Unable> {
-        if state.shelf.bytes() < self.config.max_held_bytes { Ok(()) } else { Err(Unable::MemoryFull) }
+    fn check_memory(&self, held: usize) -> Result<(), Unable> {
+        if held < self.config.max_held_bytes { Ok(()) } else { Err(Unable::MemoryFull) }
     }
 
     /// On a real disk this has a thread of its own, and goes from write to write without the core thread.
@@ -295,14 +318,14 @@ impl Shared {
             self.prefetch(&arrived);
             arrived.drain(..).for_each(|(request, responder)| self.append(&request, responder));
             let frame = {
-                let State { shelf, writing_since, damaged_through, .. } = &mut *self.state.lock();
+                let State { shelf, damaged_through, .. } = &mut *self.state.lock();
                 ring.suspect_through = *damaged_through;
                 let frame = ring.frame_to_release(shelf.bytes()).unwrap_or(0).max(*damaged_through);
                 if frame >= shelf.queue.oldest() {
                     shelf.relocate(frame, self.config.file_bytes / 8);
                 }
                 let frame = shelf.queue.pop();
-                *writing_since = frame.as_ref().map(|_| Instant::now());
+                *self.writing_since.lock() = frame.as_ref().map(|_| Instant::now());
                 frame
             };
             let Some(frame) = frame else {
@@ -325,7 +348,6 @@ impl Shared {
         (state.durable_frame, state.oldest_frame) = (number, oldest);
         let count = state.waiting.partition_point(|(frame, ..)| *frame <= number);
         let durable: Vec<_> = state.waiting.drain(..count).collect();
-        // A reply wakes the core thread, which may want the lock for a confirmation.
         drop(state);
         durable.into_iter().for_each(|(_, verdict, responder)| responder.reply(&verdict));
     }
@@ -378,13 +400,37 @@ impl Shared {
     async fn sweep(self: Arc<Self>) {
         let mut changes = self.map.clone();
         loop {
-            let map = changes.borrow_and_update().clone();
-            self.state.lock().shelf.sweep(&map);
+            {
+                let shelf = &mut self.state().await.shelf;
+                shelf.sweep(&changes.borrow_and_update().clone());
+                self.held_bytes.store(shelf.bytes(), Relaxed);
+            }
             self.work.notify_one();
             sleep(SWEEP_PAUSE).await;
             if changes.changed().await.is_err() {
                 return;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lg_types::{Epoch, NodeId};
+
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::protocol::LogId;
+
+    #[tokio::test]
+    async fn it_confirms_and_reports_while_the_journals_thread_is_busy() {
+        let (host, maps) = (Host::simulated(NodeId(1), Duration::ZERO, 1), watch::Sender::default());
+        let logs = vec![LogId { tablet: TabletId(1), epoch: Epoch(1) }];
+        let request = Confirm { boot: host.boot, logs };
+        let store = Store::open(host, MemoryDisk::new(1), maps.subscribe(), Config::default()).await.unwrap();
+        let (core, (answer, answered)) = (store.clone(), std::sync::mpsc::channel());
+        let _busy = store.0.state.lock();
+        std::thread::spawn(move || answer.send((core.0.confirm(&request).is_ok(), core.trouble())).unwrap());
+        assert_eq!(answered.recv_timeout(Duration::from_secs(30)), Ok((true, None)));
     }
 }
