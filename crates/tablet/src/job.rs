@@ -289,6 +289,8 @@ pub struct Parked {
     of_txn: BTreeSet<(TxnId, JobId)>,
     on_change: Vec<JobId>,
     on_turn: Vec<JobId>,
+    /// A long step has run since the last tick.
+    is_turn_taken: bool,
     deadlines: BTreeSet<(Instant, JobId)>,
     woken: VecDeque<JobId>,
     /// New jobs. They stay here only while the tablet has had its share of the thread.
@@ -338,7 +340,13 @@ impl Parked {
         self.woken.extend(self.on_change.drain(..));
     }
 
+    /// Call before a step that takes a millisecond or more. However many arrive together, renewals pass between them.
+    pub fn take_turn(&mut self) -> Step<()> {
+        if std::mem::replace(&mut self.is_turn_taken, true) { Err(Need::Turn.into()) } else { Ok(()) }
+    }
+
     pub fn wake_due(&mut self, now: Instant) {
+        self.is_turn_taken = false;
         self.woken.extend(self.on_turn.drain(..));
         while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
             self.deadlines.pop_first();

@@ -551,7 +551,8 @@ pub struct Count {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Acquire {
     pub once: Once,
-    /// Waits as this transaction. What it already holds turns explicit, and its other leases here end.
+    /// Waits as this transaction. What it already holds turns explicit. Its other leases here end, unless all
+    /// spans bring their tokens, and so may be one part of a batch.
     pub txn: TxnId,
     /// Spans come whole, and the owner leases its part of each.
     /// A range over several tablets brings its token, chosen once `txn` held all of them. If `txn` no

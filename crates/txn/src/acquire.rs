@@ -1,21 +1,24 @@
 //! Acquires explicit leases: one key in one request, and more in two steps, so that it is all or none.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use lg_tablet::protocol::{Acquire, AcquireRow, Lock, Op, Unlock, Wait};
 use lg_types::{
     Error, HashMap, HashSet, Key, KeyRange, Mode, RequestId, Result, Span, TableId, Token, TxnId, error,
 };
 use lg_value::Row;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::attached::Lease;
 use crate::deadline::{Deadline, Overdue};
-use crate::explicit::{Errand, NO_ROWS};
+use crate::explicit::{Errand, NO_ROWS, PART};
 use crate::footprint::normalize;
 use crate::holder::{Holder, await_owners};
 use crate::lost::lost;
@@ -88,6 +91,7 @@ impl Session {
             terms,
             deadline,
             identity,
+            parts: Vec::new(),
             unanswered: None,
             users: HashMap::default(),
         };
@@ -106,14 +110,16 @@ impl Session {
                 Box::pin(timeout_at(overdue, request.in_steps(&sorted))).await.map_err(|_| Overdue)??
             }
         };
-        let (own, users) = (request.identity.once.id, std::mem::take(&mut request.users));
+        let (sole, users) = (request.identity.once.id, std::mem::take(&mut request.users));
+        let parts = std::mem::take(&mut request.parts);
         drop(request);
         let position = |span: &Span| sorted.partition_point(|other| other.start() < span.start());
         let in_given_order = spans.iter().map(|span| tokens[position(span)]).collect();
-        for (span, token) in sorted.iter().cloned().zip(tokens) {
+        for (index, (span, token)) in sorted.iter().cloned().zip(tokens).enumerate() {
             // The client counts on it again.
             self.txn.releases.remove(&token);
             if terms.attach {
+                let own = parts.get(index / PART).copied().unwrap_or(sole);
                 let user = users.get(&token).copied().unwrap_or(Some(own));
                 let lease =
                     Lease { table: table.id, span, mode: terms.mode, token, user: own, borrowed: false };
@@ -186,6 +192,8 @@ pub(crate) struct Acquiring<'a> {
     pub terms: &'a Terms,
     pub deadline: Deadline,
     identity: Identity,
+    /// Those of a batch's parts, in key order. Each becomes the user of its leases.
+    parts: Vec<RequestId>,
     unanswered: Option<Unanswered<'a>>,
     /// Of the leases to attach that another try may have been granted.
     users: HashMap<Token, Option<RequestId>>,
@@ -216,6 +224,7 @@ impl Drop for Acquiring<'_> {
                 terms: &terms,
                 deadline,
                 identity,
+                parts: Vec::new(),
                 unanswered: None,
                 users: HashMap::default(),
             };
@@ -381,7 +390,7 @@ impl<'a> Acquiring<'a> {
         let route = Route { table: Table::system(table), ..self.route() };
         let ended = gateway.each(route, leases, |_| Unlock { txn, keep_leases: false }).await;
         if self.terms.name.is_none() {
-            self.session.ask_about(table, leases, Errand::Release(&Identity::new(gateway), None)).await?;
+            self.session.ask_about(table, leases, Errand::Release(None)).await?;
         } else if ended.is_ok() {
             // Another try may have been handed those that are whole. Asking ends only the rest.
             self.session.ask_about(table, leases, Errand::Nothing).await?;
@@ -395,19 +404,23 @@ impl<'a> Acquiring<'a> {
 
     /// The tokens that the owners answered with, by the start of their spans.
     async fn convert(&mut self, txn: TxnId, leases: &[(Span, Token)]) -> Result<BTreeMap<Key, Token>> {
-        let acquire = |leg: &Leg<(Span, Token)>| {
-            let spans = leg.items.iter().map(|(span, token)| (span.clone(), Some(*token)));
-            self.request(txn, spans.collect(), AT_ONCE)
-        };
-        let started = Instant::now();
-        let answers = self.session.gateway.each(self.route(), leases, acquire).await?;
-        let (mut tokens, parts) =
-            (BTreeMap::new(), answers.iter().map(|(_, tokens)| tokens.len()).sum::<usize>());
-        for (leg, answer) in answers {
-            for ((span, _), token) in leg.items.iter().zip(answer) {
-                if tokens.insert(span.start().clone(), token).is_some_and(|other| other != token) {
-                    return Err(error!(SERIALIZATION_FAILURE, "part of an earlier try's range has ended"));
-                }
+        let identities = Vec::from_iter(leases.chunks(PART).map(|_| Identity::new(&self.session.gateway)));
+        self.parts = identities.iter().map(|identity| identity.once.id).collect();
+        let (started, mut tokens, mut parts) = (Instant::now(), BTreeMap::new(), 0);
+        {
+            let (mut converting, mut renewing) = (FuturesUnordered::new(), FuturesUnordered::new());
+            for (part, identity) in leases.chunks(PART).zip(identities) {
+                converting.push(self.convert_part(txn, part, identity));
+            }
+            while !converting.is_empty() {
+                let (granted, grants) = tokio::select! {
+                    biased;
+                    Some(converted) = converting.next() => converted?,
+                    Some(never) = renewing.next() => match never {},
+                };
+                parts += grants;
+                tokens.extend(granted.iter().map(|(span, token)| (span.start().clone(), *token)));
+                renewing.push(self.keep_renewing(granted));
             }
         }
         let granted: Vec<_> = leases.iter().map(|(span, _)| (span.clone(), tokens[span.start()])).collect();
@@ -421,6 +434,37 @@ impl<'a> Acquiring<'a> {
         }
         self.restart_terms(&granted, started, parts).await?;
         Ok(tokens)
+    }
+
+    /// The leases as granted, and how many grants that took: a range has one at each of its tablets.
+    async fn convert_part(
+        &self,
+        txn: TxnId,
+        leases: &[(Span, Token)],
+        identity: Identity,
+    ) -> Result<(Vec<(Span, Token)>, usize)> {
+        let acquire = |leg: &Leg<(Span, Token)>| {
+            let spans = leg.items.iter().map(|(span, token)| (span.clone(), Some(*token)));
+            Acquire { once: identity.once, ..self.request(txn, spans.collect(), AT_ONCE) }
+        };
+        let mut granted = Vec::with_capacity(leases.len());
+        for (leg, tokens) in self.session.gateway.each(self.route(), leases, acquire).await? {
+            granted.extend(leg.items.iter().map(|(span, _)| span.clone()).zip(tokens));
+        }
+        let grants = granted.len();
+        granted.dedup();
+        if granted.len() != leases.len() {
+            return Err(error!(SERIALIZATION_FAILURE, "part of an earlier try's range has ended"));
+        }
+        Ok((granted, grants))
+    }
+
+    /// While later parts are granted. [`Self::restart_terms`] notices if this fails.
+    async fn keep_renewing(&self, leases: Vec<(Span, Token)>) -> Infallible {
+        loop {
+            sleep((self.terms.ttl / 3).max(PROMPT)).await;
+            let _ = self.renew(&leases).await;
+        }
     }
 
     /// Each tablet starts its term when it answers, so one may run out while another is slow. Renews until

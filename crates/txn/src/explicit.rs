@@ -38,13 +38,16 @@ pub(crate) const NO_ROWS: Window = Window { max_rows: 0, reverse: false };
 /// So many requests about one lease each are sent at a time.
 pub(crate) const SIDE_BY_SIDE: usize = 256;
 
+/// An owner grants or ends a request's leases in one step, while renewals wait. So a batch goes in parts of this many.
+pub(crate) const PART: usize = 1024;
+
 /// What the owners of some leases are to do, besides saying which are live.
 #[derive(Clone, Copy)]
-pub(crate) enum Errand<'a> {
+pub(crate) enum Errand {
     Nothing,
     Renew,
     /// See [`Release::due_since`].
-    Release(&'a Identity, Option<Timestamp>),
+    Release(Option<Timestamp>),
 }
 
 /// Leases by table, each list in key order.
@@ -138,9 +141,12 @@ impl Session {
     }
 
     pub(crate) async fn revoke_leases(&self, table: TableId, leases: &[(Token, Span)]) -> Result<()> {
-        let spans = normalize(leases.iter().map(|(_, span)| span.clone()).collect());
-        let revoke = Revoke { tokens: leases.iter().map(|(token, _)| *token).collect() };
-        self.gateway.each(Route::acting(table), &spans, |_| revoke.clone()).await.map(drop)
+        let revoke = async |part: &[(Token, Span)]| {
+            let spans = normalize(part.iter().map(|(_, span)| span.clone()).collect());
+            let revoke = Revoke { tokens: part.iter().map(|(token, _)| *token).collect() };
+            self.gateway.each(acting_on(table, leases.len()), &spans, |_| revoke.clone()).await.map(drop)
+        };
+        try_join_all(Vec::from_iter(leases.chunks(PART).map(&revoke))).await.map(drop)
     }
 
     pub(crate) fn resolve(&self, name: LeaseName) -> Result<(TableId, Span, Token)> {
@@ -168,7 +174,7 @@ impl Session {
         table: TableId,
         named: Span,
         token: Token,
-        errand: Errand<'_>,
+        errand: Errand,
     ) -> Result<Option<Span>> {
         match self.ask_about(table, &[(named.clone(), token)], errand).await?.remove(&token) {
             Some(whole) if whole != named => {
@@ -183,7 +189,7 @@ impl Session {
         &self,
         table: TableId,
         leases: &[(Span, Token)],
-        errand: Errand<'_>,
+        errand: Errand,
     ) -> Result<FewMap<Token, Span>> {
         let route = Route::reading(Table::system(table));
         let renew = |leg: &Leg<_>| Renew { leases: references(leg), role: self.role.clone() };
@@ -195,16 +201,35 @@ impl Session {
                 self.gateway.host.meters.renewals.record(started.elapsed());
                 live
             }
-            Errand::Release(&Identity { once, .. }, due_since) => {
-                let release = |leg: &Leg<_>| Release {
-                    once,
-                    leases: references(leg),
-                    role: self.role.clone(),
-                    due_since,
-                };
-                self.live_among(Route::acting(table), leases, release).await
+            Errand::Release(due_since) if leases.len() <= PART => {
+                self.release_part(Route::acting(table), leases, due_since).await
+            }
+            Errand::Release(due_since) => {
+                let (route, mut live) = (acting_on(table, leases.len()), FewMap::default());
+                let parts =
+                    Vec::from_iter(leases.chunks(PART).map(|part| self.release_part(route, part, due_since)));
+                for part in Box::pin(try_join_all(parts)).await? {
+                    live.extend(part.iter().map(|(token, span)| (*token, span.clone())));
+                }
+                Ok(live)
             }
         }
+    }
+
+    async fn release_part(
+        &self,
+        route: Route,
+        leases: &[(Span, Token)],
+        due_since: Option<Timestamp>,
+    ) -> Result<FewMap<Token, Span>> {
+        let (identity, role) = (Identity::new(&self.gateway), &self.role);
+        let release = |leg: &Leg<_>| Release {
+            once: identity.once,
+            leases: references(leg),
+            role: role.clone(),
+            due_since,
+        };
+        self.live_among(route, leases, release).await
     }
 
     async fn live_among<O: Op<Output = Vec<(Token, Span)>>>(
@@ -241,6 +266,11 @@ impl Session {
         }
         Ok(live)
     }
+}
+
+/// When one part fails, another may have acted.
+fn acting_on(table: TableId, leases: usize) -> Route {
+    Route { may_have_run: leases > PART, ..Route::acting(table) }
 }
 
 pub(crate) fn references(leg: &Leg<(Span, Token)>) -> Vec<LeaseRef> {

@@ -10,7 +10,6 @@ use lg_types::{Result, Span, TableId, Timestamp, Token};
 use crate::attached::Lease;
 use crate::explicit::{Errand, SIDE_BY_SIDE};
 use crate::lost::Lost;
-use crate::once::Identity;
 use crate::outwait::{Outwait, is_outage};
 use crate::session::Transaction;
 use crate::{LeaseName, Session};
@@ -70,8 +69,7 @@ impl Session {
         let own = attached.or(held).filter(|whole| whole.covers(&named)).cloned();
         let span = own.clone().unwrap_or(named);
         if !self.must_defer(table, token) {
-            let identity = Identity::new(&self.gateway);
-            let live = self.ask_about_one(table, span, token, Errand::Release(&identity, None)).await?;
+            let live = self.ask_about_one(table, span, token, Errand::Release(None)).await?;
             if own.is_some() {
                 self.attached.forget(token);
             }
@@ -102,8 +100,7 @@ impl Session {
                         u64::from(self.defer(token, Some((table, span))) && live.contains_key(&token));
                 }
             }
-            let identity = Identity::new(&self.gateway);
-            released += self.ask_about(table, &now, Errand::Release(&identity, None)).await?.len() as u64;
+            released += self.ask_about(table, &now, Errand::Release(None)).await?.len() as u64;
             now.into_iter().for_each(|(_, token)| self.attached.forget(token));
         }
         if self.statement.writes {
@@ -164,10 +161,8 @@ impl Session {
         let mut left = Vec::new();
         for leases in leases.chunks(SIDE_BY_SIDE) {
             let releases = leases.iter().map(|lease @ (table, span, token)| async move {
-                let identity = Identity::new(&self.gateway);
-                let answer = self
-                    .ask_about_one(*table, span.clone(), *token, Errand::Release(&identity, due_since))
-                    .await;
+                let answer =
+                    self.ask_about_one(*table, span.clone(), *token, Errand::Release(due_since)).await;
                 answer.is_err_and(|error| is_outage(&error)).then(|| lease.clone())
             });
             left.extend(Box::pin(join_all(releases)).await.into_iter().flatten());

@@ -221,6 +221,19 @@ impl LockTable {
         }
     }
 
+    /// Frees a live holder's claims on any key of `spans`, and leaves it the rest.
+    pub fn give_up(&mut self, holder: Holder, spans: impl Iterator<Item = Span>) {
+        let (holding, mut loose) = (self.live[&holder], Loose::new());
+        for span in spans {
+            let is_own = |&claim: &usize| self.claims[claim].holding == holding;
+            let own: SmallVec<[usize; 2]> =
+                self.held.conflicting(&span, Mode::Exclusive).filter(is_own).collect();
+            own.into_iter().for_each(|claim| self.free(claim, &mut loose));
+        }
+        self.holdings[holding].held.retain(|claim| self.claims.contains(*claim));
+        self.advance(loose);
+    }
+
     /// Frees more claims of a large holder that has ended. Returns whether any are left.
     pub fn drain(&mut self) -> bool {
         self.free_some();

@@ -21,6 +21,9 @@ use crate::record::Entry;
 use crate::saving::Effect;
 use crate::tablet::Tablet;
 
+/// A request for more leases than this has a turn of the thread to itself.
+const LIGHT_LEASES: usize = 128;
+
 /// Leases with a name, and requests that wait for one, find each other by this among any number of others.
 /// A request that may want several has no `span`.
 pub(super) fn label(name: &str, span: Option<&Span>) -> u64 {
@@ -56,6 +59,10 @@ impl Tablet {
             }
         }
         Ok(live)
+    }
+
+    fn take_turn_for(&mut self, leases: usize) -> Step<()> {
+        if leases > LIGHT_LEASES { self.parked.take_turn() } else { Ok(()) }
     }
 
     fn check_room_for(&self, leases: &[(Token, Span)]) -> Step<()> {
@@ -108,7 +115,7 @@ impl Acquire {
     }
 
     fn check(&self, tablet: &Tablet) -> Step<()> {
-        check_count(self.spans.len(), MAX_ACQUIRE)?;
+        check_count(self.spans.len().max(tablet.locks.held_by(Holder::Txn(self.txn))), MAX_ACQUIRE)?;
         let apart =
             |a: &Span, b: &Span| a.start() <= b.start() && (self.mode == Mode::Shared || !a.overlaps(b));
         if !self.spans.is_sorted_by(|a, b| apart(&a.0, &b.0)) {
@@ -155,6 +162,20 @@ impl Acquire {
         Ok(None)
     }
 
+    /// A large batch comes in parts, and its transaction holds the keys of those that are still to come.
+    fn let_go(&self, tablet: &mut Tablet) {
+        let (holder, locks) = (Holder::Txn(self.txn), &mut tablet.locks);
+        let are_brought = self.spans.iter().all(|(_, brought)| brought.is_some());
+        if are_brought {
+            locks.give_up(holder, self.spans.iter().filter_map(|(span, _)| span.clip(&tablet.range)));
+        }
+        if are_brought && locks.held_by(holder) > 0 {
+            tablet.wake_granted(false);
+        } else {
+            tablet.free(holder, false);
+        }
+    }
+
     fn grant(&self, tablet: &mut Tablet, token: Token, lease: Lease) {
         let span = lease.span.clip(&tablet.range).expect("checked on arrival");
         if let Some(name) = &self.name {
@@ -178,6 +199,7 @@ impl Serve for Acquire {
     const ENDS_TXN: bool = true;
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Vec<Token>, After)> {
+        tablet.take_turn_for(self.spans.len())?;
         if progress.since.is_none() {
             self.check(tablet)?;
         }
@@ -231,7 +253,7 @@ impl Serve for Acquire {
         for retry in self.name.iter().flat_map(|name| tablet.locks.labelled(label(name, None))) {
             tablet.parked.wake_for(retry, false);
         }
-        tablet.free(Holder::Txn(self.txn), false);
+        self.let_go(tablet);
         let tokens = leases.iter().map(|(token, _)| *token).collect();
         tablet.log_leases(self.once, &mut leases);
         Ok((tokens, After::Saved))
@@ -337,6 +359,7 @@ impl Serve for Release {
     type Answer = Vec<(Token, Span)>;
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
+        tablet.take_turn_for(self.leases.len())?;
         let mut live = tablet.own_leases(&self.leases, &self.role)?;
         live.retain(|(token, _)| self.due_since.is_none_or(|due| tablet.ledger.leases[token].user.0 < due));
         live.sort_unstable_by_key(|(token, _)| *token);
@@ -406,6 +429,7 @@ impl Serve for Revoke {
     type Answer = ();
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<((), After)> {
+        tablet.take_turn_for(self.tokens.len())?;
         for &token in &self.tokens {
             if tablet.live_lease(token).is_some() {
                 tablet.end_lease(token);

@@ -1,5 +1,6 @@
 //! Eight owners with real logs and rows, on an in-memory network and disks and a paused clock.
 
+mod batches;
 mod cluster;
 mod counters;
 mod crowds;

@@ -1,5 +1,5 @@
-"""An owner grants and releases a batch of explicit leases in one step, and a tablet with many then splits. Another
-holder's renewals wait for both."""
+"""Other holders' renewals must keep their p99 under 200 ms while batches of 100,000 explicit leases are granted and
+released, and split their tablet."""
 
 import asyncio
 import sys
