@@ -1,6 +1,7 @@
 # Renewals past the peak
 
-**Partly fixed. The promise is still broken, and the scripts stay in `tests/faults/open`.**
+**Renewals now keep their limit, in two steps: the reserve, and then [the waits for control](#the-waits-for-control). The script stays in `tests/faults/open`,
+since the scenario also bounds the speed and delay of updates, and misses those.**
 
 - **Found by** `leasegrid lab run overload --packets 16000 --size 500000 --seconds 4`.
 - **Showed:** renewal p99 of up to 2.3 s, admitted updates of up to 3.5 s, and now and then `55L01`. Those errors are counted from updates, not from the
@@ -38,9 +39,22 @@ Renewal p99 in ms, on an idle 32-core machine. Each row is one run, and a run ha
 As it stands, admitted updates had a p99 of 0.4 to 0.6 s, against 1.9 to 3.5, and no lease was lost. The runs are too few to show a gain for
 renewals at the peak or at five times it. With no bound on bursts, a long load beside small writes left queries 2% of a link in the model, against 12%.
 
+## The waits for control
+
+With renewals [answered during a move](renewals_wait_for_a_move.md), we stamped each at the gateway and the owner, and timed refreshes, Raft's confirmations and
+the core threads' turns. The stamps were never committed.
+
+- **Cause:** a stopped tablet's renewal waits for a refresh, which travelled on the commit lane and was taken from the leader's queue only between commits. With that
+  fixed, one phase in six still had a p99 of 438 ms. Its refreshes took 335 ms and Raft's part under 80. A refresh also waits for the node's own map, whose changes were notifications on
+  the commit lane, where they follow every large write before them.
+- **Fix:** the leader answers refreshes ahead of its loop (`control/src/leader/term/refresh.rs`). They, and changes of up to 8 KiB, take the lease lane.
+- **Result:** five runs on an idle machine had a p99 of 34 to 45 ms at the peak, and 83 to 170 past it. No lease was lost.
+- **Cost:** none was seen. 77 to 96% of the peak was kept.
+- **Test:** `plane urgency` in `crates/control`. Both fail without the fix.
+
 ## What is left
 
-- **A move** no longer holds renewals ([renewals_wait_for_a_move](renewals_wait_for_a_move.md)). The runs above are from before that.
-- **Large batches** (`renewals_beside_large_batches`) and **thin links** (`renewals_on_thin_links`) have scripts. No fix was tried.
+- **The margin is thin.** Of about 1,200 renewals a run, one to five took 200 to 234 ms. Nearly all were for a tablet that was serving, and we infer that they waited in the queue of a link that had run out of
+  packets, since no turn took over 64 ms. Lanes cannot pass that, and only admission bounds it. A few refreshes still took up to 276 ms. Fifty machines were not run again.
 - **The budget's exempt bytes feed their own queue** in the model: with small messages at 80% of 100 Mbit/s and a load beside them, renewals took 369 ms. Exempting only
   the rate that small messages have lost halved that, but failed `small_writes_that_delay_has_gathered_into_batches_keep_their_rate`.

@@ -17,8 +17,10 @@
   that has authority. No term runs until it has heard, and then those leases start a full one. A successor that finds no handover gives all a full term anyway.
 - **No lease without end.** The others keep what was left of their term. Only a fault gives them a full one.
 
-## What is left
+## The margin
 
-A renewal during a move takes three to five round trips, against two, and about five if it meets the successor's opening. So the margin at 30 ms is thin:
-in six runs on a loaded machine the script's p99 was 177 to 189 ms five times, and **212 ms once, which fails**. Its control had 80. With only the last owner's answers it was 202 to 290, under more load.
-Longer links still miss 200 ms. The runs of `renewals_past_the_peak` were not repeated.
+The script's p99 was 177 to 189 ms in five runs of six, and 212 in one. A refresh was taken from the leader's queue only between commits, and a move makes two
+of those. It is now answered ahead of the loop ([renewals_past_the_peak](renewals_past_the_peak.md)). Four runs on an idle machine gave 126 to 137 ms, and six
+at a load average over 100 gave 159 to 191. The control has about 80.
+
+A renewal during a move still takes three or four round trips, against two, so round trips of over about 45 ms miss 200 ms then.

@@ -28,6 +28,15 @@ const FAN_OUT: usize = 32;
 const HISTORY_EDITS: usize = 4096;
 /// A map of 100,000 tablets is about 15 MB.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Enough for the tablets that move in one commit.
+const URGENT_BYTES: usize = 8 << 10;
+
+/// A renewal for a moving tablet needs the latest map, at the gateway and at both owners. On the commit lane, a
+/// notification waits for every large write before it.
+fn lane_for(delta: &Delta) -> Lane {
+    let is_small = postcard::experimental::serialized_size(delta).is_ok_and(|bytes| bytes <= URGENT_BYTES);
+    if is_small { Lane::Lease } else { Lane::Commit }
+}
 
 pub struct Feed {
     host: Arc<Host>,
@@ -90,7 +99,8 @@ impl Feed {
                 return;
             }
             let relayed = Spread { reign, delta, mark, others: Vec::new() };
-            others.into_iter().for_each(|node| this.net.notify(node, Lane::Commit, &relayed));
+            let lane = lane_for(&relayed.delta);
+            others.into_iter().for_each(|node| this.net.notify(node, lane, &relayed));
         });
         let this = feed.clone();
         feed.net.serve::<Fetch>(move |_, Fetch { have }, responder| {
@@ -173,11 +183,12 @@ impl Feed {
         let map = self.map();
         let others = map.nodes.values().filter(|node| node.state.is_live() && node.id != self.host.node);
         let nodes: Vec<NodeId> = others.map(|node| node.id).collect();
+        let lane = lane_for(&delta);
         for (first, relay) in nodes.iter().enumerate().take(FAN_OUT) {
             // Neighbours get different relays, so those of a dead one catch up at the next beat.
             let others = nodes.iter().skip(first + FAN_OUT).step_by(FAN_OUT).copied().collect();
             let spread = Spread { reign, delta: delta.clone(), mark: Mark::of(&map), others };
-            self.net.notify(*relay, Lane::Commit, &spread);
+            self.net.notify(*relay, lane, &spread);
         }
     }
 

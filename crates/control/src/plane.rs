@@ -269,6 +269,8 @@ impl Plane {
             sleep(HEDGE_AFTER / 4).await;
             return Err(ControlUnavailable);
         }
+        // Renewals wait for it while their tablet moves.
+        let lane = if matches!(request, Request::Refresh) { Lane::Lease } else { Lane::Commit };
         let ask = Ask { from: self.host.node, cluster, request, relayed: false };
         let attempts = async {
             let (mut reigns, mut sent) = (self.feed.watch_reign(), FuturesUnordered::new());
@@ -292,7 +294,7 @@ impl Plane {
                     _ = reigns.changed() => (next_at, route) = (Instant::now(), self.usual_route()),
                     () = async { if next_at > Instant::now() { sleep_until(next_at).await } } => {
                         let via = route.take().unwrap_or_else(|| self.any_route());
-                        let reply = self.net.call(via, Lane::Commit, &ask);
+                        let reply = self.net.call(via, lane, &ask);
                         sent.push(async move { (via, reply.await) });
                         next_at = Instant::now() + if is_newcomer { 2 * HEDGE_AFTER } else { HEDGE_AFTER };
                     }

@@ -1,5 +1,6 @@
-"""Past the peak, when packets are what runs out, the p99 of renewals is over 200 ms, and healthy holders can lose their
-leases. The lab's own checks give the verdict. Needs root, for `leasegrid lab`. It has no control."""
+"""Past the peak, when packets are what runs out, admitted updates take over 200 ms at p99, and under 90% of the peak is
+kept. The checks on renewals and leases must hold, and need an idle machine. The lab's own checks give the verdict.
+Needs root, for `leasegrid lab`. It has no control."""
 
 import subprocess
 import sys

@@ -1,5 +1,7 @@
 //! The leader's main loop: requests in, one delta out.
 
+mod refresh;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +10,6 @@ use lg_mux::{Lane, NetError, Responder};
 use lg_types::cluster::{ClusterMap, Command, Member, NodeInfo, NodePlan, NodeState};
 use lg_types::{NodeId, TableId};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::balance::{Action, Move};
@@ -27,8 +28,6 @@ pub const RETRY: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(500);
 /// Keeps one turn of the loop near a millisecond or two.
 const BATCH: usize = 512;
-/// Past this many at once, refreshes share the one confirmation of their batch.
-const MAX_REFRESHES: usize = 8;
 /// Every delta costs every node a message, so a large cluster gets fewer, larger ones.
 const PACE_PER_NODE: Duration = Duration::from_micros(25);
 /// After a cold start, joins are held until none has come for this long, or all are in. Admitting them
@@ -41,8 +40,6 @@ pub struct Term {
     court: Court,
     /// Those to answer once the batch has committed.
     waiting: Vec<(Responder<Outcome>, Answer)>,
-    /// Refreshes whose confirmation runs beside the loop.
-    refreshes: JoinSet<()>,
     cold_start: Option<ColdStart>,
     next_review: Instant,
 }
@@ -62,14 +59,22 @@ impl Term {
             leader,
             court: Court::default(),
             waiting: Vec::new(),
-            refreshes: JoinSet::new(),
             cold_start: cold.then(|| ColdStart { joins: BTreeMap::new(), last_arrival: Instant::now() }),
             next_review: Instant::now(),
         }
     }
 
     /// Returns if the map turns out to have changed under it.
-    pub async fn run(mut self, mut queue: mpsc::Receiver<Event>) {
+    pub async fn run(self, queue: mpsc::Receiver<Event>) {
+        let (leader, (pass_on, rest)) = (self.leader.clone(), mpsc::channel(queue.max_capacity()));
+        tokio::select! {
+            biased;
+            () = refresh::answer_ahead(&leader, queue, pass_on) => {}
+            () = self.take_events(rest) => {}
+        }
+    }
+
+    async fn take_events(mut self, mut queue: mpsc::Receiver<Event>) {
         let mut events = Vec::new();
         loop {
             let tick = if self.court.is_idle() && self.cold_start.is_none() { IDLE_TICK } else { RETRY };
@@ -117,20 +122,6 @@ impl Term {
             tokio::time::sleep_until(next).await;
         }
         true
-    }
-
-    /// Renewals for a moving tablet wait for this, so it does not queue behind another confirmation.
-    fn refresh(&mut self, responder: Responder<Outcome>) {
-        while self.refreshes.try_join_next().is_some() {}
-        if self.refreshes.len() >= MAX_REFRESHES {
-            return self.waiting.push((responder, Answer::Done));
-        }
-        let leader = self.leader.clone();
-        self.refreshes.spawn(async move {
-            leader.confirm().await;
-            let version = leader.voter.machine.map().version;
-            responder.reply(&Outcome { reign: leader.reign(), version, answer: Answer::Done });
-        });
     }
 
     fn handle(&mut self, event: Event) {
@@ -185,7 +176,7 @@ impl Term {
                     answer: Answer::Done,
                 });
             }
-            Request::Refresh => return self.refresh(responder),
+            Request::Refresh => Ok(()),
             Request::Command(command) => {
                 self.planner.command(command);
                 Ok(())

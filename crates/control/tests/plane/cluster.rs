@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use lg_control::{Config, Exit, Plane};
-use lg_mux::MemoryNetwork;
+use lg_mux::{MemoryNetwork, Net};
 use lg_shard::{Disk, MemoryDisk};
 use lg_types::cluster::{ClusterMap, Command, Control, Heir, LogRef, NodeState, TabletInfo, TabletReport};
 use lg_types::{BootId, Epoch, Host, Key, NodeId, TableId, TabletId};
@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub struct Cluster {
     pub network: MemoryNetwork,
+    pub nets: BTreeMap<u16, Net>,
     pub disks: BTreeMap<u16, Arc<MemoryDisk>>,
     /// What owners say of each tablet.
     pub reports: Arc<Mutex<BTreeMap<TabletId, TabletReport>>>,
@@ -54,6 +55,7 @@ impl Cluster {
         let rng = fastrand::Rng::with_seed(seed);
         let mut cluster = Cluster {
             network,
+            nets: BTreeMap::new(),
             disks: BTreeMap::new(),
             reports: Arc::default(),
             owners_are_stuck: Arc::default(),
@@ -83,6 +85,7 @@ impl Cluster {
             remove_after: Duration::from_secs(120),
         };
         let net = self.network.start(host.node);
+        self.nets.insert(node, net.clone());
         let plane = Plane::start(host.clone(), net, disk.clone(), config).await.unwrap();
         let held = disk.read("tablets", 0, usize::MAX).await.unwrap_or_default();
         let held = held.as_chunks().0.iter().map(|tablet| TabletId(u64::from_le_bytes(*tablet))).collect();

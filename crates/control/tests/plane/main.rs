@@ -4,4 +4,5 @@ mod failures;
 mod history;
 mod identity;
 mod removal;
+mod urgency;
 mod voters;

@@ -1,0 +1,39 @@
+//! Renewals for a moving tablet wait for a refresh and for the map, so neither may wait for a disk or for bulk.
+
+use lg_mux::{Call, Lane};
+use lg_types::cluster::{Command, Control};
+use lg_types::{NodeId, TableId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::*;
+
+const CREATE: Command = Command::CreateTable { table: TableId(77), seen: u64::MAX };
+
+#[derive(Serialize, Deserialize)]
+struct Bulk(Vec<u8>);
+
+impl Call for Bulk {
+    const METHOD: u16 = 0x7fff;
+    type Reply = ();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refresh_waits_for_no_commit() {
+    let cluster = Cluster::start(8).await;
+    let plane = cluster.plane(8);
+    cluster.disks.values().for_each(|disk| disk.set_stalled(true));
+    tokio::spawn(async move { plane.propose(CREATE).await });
+    sleep(ms(20)).await;
+    assert!(matches!(timeout(ms(20), cluster.plane(7).refresh()).await, Ok(Ok(()))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_the_map_passes_large_writes() {
+    let cluster = Cluster::start(8).await;
+    let (leader, plane) = (cluster.leader().await, cluster.plane(8));
+    cluster.nets[&leader].call_then(NodeId(8), Lane::Commit, &Bulk(vec![0; 64 << 20]), drop);
+    cluster.plane(leader).propose(CREATE).await.unwrap();
+    sleep(ms(3)).await;
+    assert!(plane.map().tables.contains_key(&TableId(77)));
+}
