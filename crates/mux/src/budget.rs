@@ -19,6 +19,8 @@ use crate::reserve::Reserve;
 pub(crate) const PACKET_BYTES: u64 = 1400;
 /// With a report in front, it still fits two packets.
 const MIN_SHARE: u64 = 2 * PACKET_BYTES - 100;
+/// On a thin link, it fits one.
+const THIN_SHARE: u64 = PACKET_BYTES - 100;
 const MAX_SHARE: u64 = 128 << 10;
 /// However much writers want, the rest may have one part in this many of the limit.
 const OTHERS_PART: u64 = 4;
@@ -224,6 +226,9 @@ impl Budget {
     /// Large shares cost few system calls. But on a long path a flow that idles between turns loses
     /// its TCP window, so there each gets a smaller share, more often.
     fn share(&self) -> u64 {
+        if self.limit.is_thin() {
+            return THIN_SHARE;
+        }
         let flows = self.lines.iter().map(|line| line.waiting.len() as u64).sum::<u64>();
         let shares = flows.clamp(4, 4 + self.limit.round_trip / PATH_MICROS_A_SHARE);
         let only_others = self.lines[Class::Writers as usize].waiting.is_empty();
@@ -317,6 +322,7 @@ mod tests {
 
     fn with_six_senders() -> Budget {
         let mut budget = Budget::default();
+        budget.limit.set_serving(true);
         (1..=4).for_each(|peer| {
             budget.update(
                 NodeId(peer),

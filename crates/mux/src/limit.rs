@@ -32,11 +32,18 @@ const MAX_NOISE_MICROS: f64 = 8000.0;
 /// The shares of several senders meet at their receiver, so each is a small part of the target. Smaller ones
 /// would fill links no better, and each costs three writes.
 const BURST_MICROS: f64 = TARGET_MICROS / 6.0;
+/// The least on a link that has shown that it carries this much without a long queue.
 const FLOOR: f64 = 6.0 * PACKET_BYTES as f64;
+/// A renewal meets up to eight queues. Only one that is this long takes the limit under its floor, down to a packet.
+const LONG_QUEUE_MICROS: f64 = 20_000.0;
+/// A queue is taken for foreign this much a round, so that a passing one is not; and then this part is kept each round.
+const FOREIGN_STEP_MICROS: f64 = 4000.0;
+const FOREIGN_KEPT: f64 = 0.99;
+/// Until it first meets such a queue, the limit doubles in each round, up to this.
 const START: f64 = 32768.0;
 /// Bytes a microsecond that bulk keeps when a queue of someone else's making never drains. Its own queue looks the
 /// same, so a link that carries less than this for each of its nodes would fill without bound.
-const MIN_RATE: f64 = 0.05;
+const MIN_RATE: f64 = 0.0125;
 /// Long enough that bursts do not pass for the link's rate.
 const METER_MICROS: u64 = 10_000;
 /// A round keeps only its latest samples, which bounds memory.
@@ -45,6 +52,9 @@ const MAX_SAMPLES: usize = 256;
 /// All times are in microseconds.
 pub(crate) struct Limit {
     bytes: f64,
+    is_starting: bool,
+    /// The queue that was left when the limit could fall no further, and so is not of this node's making.
+    foreign: f64,
     /// The highest rate of arrival lately, in bytes a microsecond.
     peak_rate: f64,
     /// The same, over an hour or so.
@@ -73,7 +83,9 @@ struct Round {
 impl Default for Limit {
     fn default() -> Limit {
         Limit {
-            bytes: START,
+            bytes: 2.0 * PACKET_BYTES as f64,
+            is_starting: true,
+            foreign: 0.0,
             peak_rate: START / 8.0 / BURST_MICROS,
             best_rate: 0.0,
             meter: (0, 0),
@@ -90,6 +102,18 @@ impl Default for Limit {
 impl Limit {
     pub fn bytes(&self) -> u64 {
         switches().fixed_budget.unwrap_or(self.bytes as u64)
+    }
+
+    pub fn set_serving(&mut self, is_serving: bool) {
+        self.is_serving = is_serving;
+        if is_serving {
+            self.bytes = self.bytes.max(if std::mem::take(&mut self.is_starting) { START } else { FLOOR });
+        }
+    }
+
+    /// The link may be so slow that a few packets are a long queue. One that carries many requests is not.
+    pub fn is_thin(&self) -> bool {
+        (self.bytes() as f64) < FLOOR
     }
 
     /// Somebody had to wait. Otherwise a short queue says nothing about a higher limit.
@@ -158,6 +182,7 @@ impl Limit {
             + self.idle / 2.0
             + self.work / 6.0;
         let ideal = (cycle + target) / (cycle + queueing + 1.0);
+        let before = self.bytes;
         if ideal < 1.0 {
             self.bytes *= (1.0 + ideal) / 2.0;
         } else if round.was_full {
@@ -167,7 +192,26 @@ impl Limit {
                 self.peak_rate * (CEILING * cycle + 1.3 * target + 6.0 * (target / 2.0 - queueing).max(0.0));
             self.bytes = (self.bytes * ideal.min(MAX_GROWTH)).min(ceiling.max(self.bytes));
         }
-        self.bytes = self.bytes.max(FLOOR).max(MIN_RATE * queueing.min(1e6));
+        self.is_starting &= before < START && queueing <= LONG_QUEUE_MICROS;
+        let least = self.least(before, round.was_full);
+        self.bytes = self.bytes.max(least).max(MIN_RATE * queueing.min(1e6));
+    }
+
+    /// How low this round may take the limit. Under the floor it follows a far longer queue than the target.
+    fn least(&mut self, before: f64, was_full: bool) -> f64 {
+        let (queueing, packet) = (self.queueing as f64, PACKET_BYTES as f64);
+        let is_at_bottom = before <= packet.max(1.1 * MIN_RATE * queueing);
+        let believed =
+            if is_at_bottom { self.foreign + FOREIGN_STEP_MICROS } else { self.foreign * FOREIGN_KEPT };
+        self.foreign = believed.min(queueing);
+        let least = match was_full {
+            _ if queueing > LONG_QUEUE_MICROS.max(1.25 * self.foreign) => packet,
+            true if self.is_starting => (2.0 * before).min(START),
+            true if self.foreign > LONG_QUEUE_MICROS => (2.0 * before).min(FLOOR),
+            true => (MAX_GROWTH * before).min(FLOOR),
+            false => before.min(FLOOR),
+        };
+        if self.is_serving { least.max(FLOOR) } else { least }
     }
 }
 
@@ -176,8 +220,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_long_queue_of_another_programs_leaves_it_most_of_the_floor() {
+        let (mut limit, mut sum) = (Limit::default(), 0);
+        for arrival in 1..=3000 {
+            limit.was_reached();
+            limit.observe(PACKET_BYTES, &News { queueing: 40_000, ..News::default() }, arrival * 15_000);
+            sum += limit.bytes();
+        }
+        assert!(sum / 3000 > FLOOR as u64 * 2 / 3, "{} bytes", sum / 3000);
+    }
+
+    #[test]
     fn a_thin_link_keeps_no_long_queue_of_its_own() {
-        for bytes_a_micro in [0.125, 0.375] {
+        for bytes_a_micro in [0.03, 0.0625, 0.125, 0.375] {
             let (mut limit, mut now) = (Limit::default(), 0);
             while now < 30_000_000 {
                 now += (PACKET_BYTES as f64 / bytes_a_micro) as u64;

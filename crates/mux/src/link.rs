@@ -230,6 +230,7 @@ impl Link {
     pub fn account(&mut self, shared: &mut Shared) {
         if self.state.closing == Closing::No {
             let budgets = &mut shared.budgets[usize::from(self.state.nearby)];
+            self.outbox.is_thin = !self.state.nearby && budgets.outbound.limit.is_thin();
             self.state.pacing.account(self.session.peer, self.outbox.backlog(), budgets, shared.now);
         }
     }

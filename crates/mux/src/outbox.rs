@@ -22,6 +22,8 @@ use crate::{Lane, LaneStats, NetError};
 
 /// By lane, the largest message that is not paced. A lane may queue four times as much unpaced.
 const UNPACED_BYTES: [usize; 4] = [usize::MAX / 4, 16 << 10, 4 << 10, 4 << 10];
+/// The same on a thin link, for all but the first lane.
+const THIN_UNPACED_BYTES: usize = 1 << 10;
 /// A stream's turn lasts one message, since half of one is no use to its consumer; or this much of one.
 const STREAM_TURN_BYTES: usize = 256 << 10;
 /// The lowest lane has first claim on one in this many of the frames that are not writers'.
@@ -40,6 +42,8 @@ pub(crate) struct Outbox {
     lanes: [LaneQueue; 4],
     streams: HashMap<u64, Outgoing>,
     others_frames: usize,
+    /// See [`crate::limit::Limit::is_thin`].
+    pub is_thin: bool,
 }
 
 #[derive(Default)]
@@ -131,7 +135,8 @@ impl Outbox {
     fn push_body(&mut self, lane: Lane, kind: Kind, body: Body, is_independent: bool, now: u64) {
         let lane = effective(lane);
         let (queue, most) = (&mut self.lanes[lane as usize], UNPACED_BYTES[lane as usize]);
-        let paced = !body.is_empty() && (body.len() > most || queue.unpaced_bytes > 4 * most);
+        let free = if self.is_thin && lane != Lane::Lease { THIN_UNPACED_BYTES } else { most };
+        let paced = !body.is_empty() && (body.len() > free || queue.unpaced_bytes > 4 * most);
         *if paced { &mut queue.paced_bytes } else { &mut queue.unpaced_bytes } += body.len();
         let is_large = body.len() > most;
         let by_size = || IN_ORDER + 1 + LINE_BYTES.partition_point(|&most| most < body.len());

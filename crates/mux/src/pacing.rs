@@ -30,7 +30,8 @@ impl Budgets {
 
     /// Says whether many small requests share the link.
     pub fn set_serving(&mut self, is_serving: bool) {
-        (self.inbound.limit.is_serving, self.outbound.limit.is_serving) = (is_serving, is_serving);
+        self.inbound.limit.set_serving(is_serving);
+        self.outbound.limit.set_serving(is_serving);
     }
 }
 

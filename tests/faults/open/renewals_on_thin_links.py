@@ -1,5 +1,5 @@
-"""On links of 500 kbit/s, the least that the bulk budget allows is itself a long queue, and renewals wait in it while
-the cluster saves 100 kB of rows. Needs root, for `leasegrid lab`."""
+"""On links of 500 kbit/s, a few packets are a long queue. Renewals must keep their p99 under 200 ms while the cluster
+saves 100 kB of rows there. About one run in ten still misses that. Needs root, for `leasegrid lab`."""
 
 import asyncio
 import sys

@@ -94,3 +94,13 @@ fn a_greeting_of_another_version_or_program_is_refused_by_name() {
     assert_eq!(Hello::decode(&bytes), Err(Violation::Version(9)));
     assert_eq!(Hello::decode(&[b'G'; Hello::BYTES]), Err(Violation::Magic));
 }
+
+#[test]
+fn on_a_thin_link_a_write_of_a_few_packets_waits_for_the_budget() {
+    for is_thin in [true, false] {
+        let mut outbox = Outbox::default();
+        outbox.is_thin = is_thin;
+        outbox.push(Lane::Commit, Kind::Reply { id: 0 }, encode(&vec![0u8; 8000]), 0);
+        assert_eq!(outbox.next_unpaced().is_none(), is_thin);
+    }
+}
