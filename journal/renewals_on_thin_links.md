@@ -13,7 +13,7 @@
   keeps 100 kbit/s instead of 400.
 - **Test:** `tests/faults/open/renewals_on_thin_links.py`, and `a_thin_link_keeps_no_long_queue_of_its_own` in `mux/src/limit.rs`.
 
-Without the allowance for a foreign queue, five runs had 103 to 135 ms, but bulk behind such a queue is then down to a sixth. One packet is itself 22 ms at
-this rate, so we infer that a node sometimes takes its own queue for foreign. Allowing that only on a link that has been seen to be fast was not tried.
+The cause of the misses is not known. Without the allowance for a foreign queue, five single runs had 103 to 135 ms. But allowing it only on a link that has been
+seen to be fast gave 80 to 132 ms in eight runs, and 248 and 341 in two, at a load average of about 120. That change was dropped.
 
 A link that becomes thin after the limit has grown still has one long queue. Many writes of under 1 KiB at once are bounded only by admission.
