@@ -142,6 +142,20 @@ impl Fill {
         self.wait_until_at_most(0).await
     }
 
+    /// Fails if `accept-loss` has given up any of its rows. Call under a lease on it all, which a later loss ends.
+    pub(super) async fn confirm_whole(&self) -> Result<()> {
+        let filling = lg_txn::Table::new(self.id, Layout::FILLING);
+        self.node.gateway.session("").confirm_layout(filling).await.map_err(|error| {
+            match [SqlState::SYSTEM_ERROR, SqlState::STALE_PLAN].contains(&error.state) {
+                true => error!(
+                    SERIALIZATION_FAILURE,
+                    "some rows that this statement has stored are lost or out of reach"
+                ),
+                false => error,
+            }
+        })
+    }
+
     async fn send(&mut self) -> Result<()> {
         let mut rows = std::mem::take(&mut self.batch);
         let is_small =

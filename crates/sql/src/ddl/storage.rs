@@ -204,6 +204,7 @@ impl Editor<'_> {
                 guard.hand_over(draft.base.version).await?;
             }
             self.adopt(fill.id, fill.layout.clone()).await?;
+            fill.confirm_whole().await?;
         }
         Ok(())
     }

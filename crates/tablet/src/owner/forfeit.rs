@@ -38,7 +38,7 @@ pub async fn segments(node: &Node, slot: &Arc<Slot>, agreed: &Loss) -> Result<()
         tablet
             .rows
             .loss(slot.info.id, &map)
-            .filter(|loss| loss == agreed)
+            .filter(|loss| loss == agreed && tablet.may_forfeit())
             .and_then(|_| tablet.rows.forfeit(&map))
     };
     let job = slot.on(start).await.ok_or_else(|| Error::internal("its loss has changed"))?;
@@ -56,6 +56,11 @@ pub async fn segments(node: &Node, slot: &Arc<Slot>, agreed: &Loss) -> Result<()
 }
 
 impl Tablet {
+    /// A prepared layout would replace the mark of the loss.
+    pub(super) fn may_forfeit(&self) -> bool {
+        self.ledger.prepared.values().all(|prepared| prepared.batch.layout.is_none())
+    }
+
     pub fn is_forfeited(&self) -> bool {
         self.ledger.layout.as_ref().is_some_and(|layout| layout.version == Layout::FORFEITED)
     }

@@ -61,15 +61,18 @@ pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
         }
         match &change {
             Change::Move(to) => hand_over(&node, &slot, *to).await,
-            Change::Forfeit(loss) => {
-                match forfeit::segments(&node, &slot, loss).await {
-                    Ok(()) => tracing::warn!("tablet {} has given up its lost rows", slot.info.id),
-                    Err(error) => {
-                        tracing::warn!("tablet {} could not give up its lost rows: {error}", slot.info.id)
-                    }
+            Change::Forfeit(loss) => match forfeit::segments(&node, &slot, loss).await {
+                // No transaction's lease is handed over, or its new layout could hide the loss.
+                Ok(()) => {
+                    tracing::warn!("tablet {} has given up its lost rows", slot.info.id);
+                    slot.settled().await;
+                    reassign(&node, &slot, node.host.node).await;
                 }
-                hand_over(&node, &slot, node.host.node).await;
-            }
+                Err(error) => {
+                    tracing::warn!("tablet {} could not give up its lost rows: {error}", slot.info.id);
+                    hand_over(&node, &slot, node.host.node).await;
+                }
+            },
             Change::Split(_) | Change::Merge(_) => {}
         }
         change

@@ -281,7 +281,7 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
         return Some(Change::Move(to));
     }
     if let Some(Wish::Forfeit(..)) = wish {
-        let loss = tablet.rows.loss(info.id, &map)?;
+        let loss = tablet.rows.loss(info.id, &map).filter(|_| tablet.may_forfeit())?;
         return forfeit::is_wished(wish, &loss, &map).map(|_| Change::Forfeit(loss));
     }
     match tablet.saving.health() {
