@@ -79,6 +79,7 @@ fn declared_type(oid: u32) -> Result<Type> {
     match oid {
         0 => Ok(Type::Unknown),
         _ => Type::from_oid(oid)
+            .map(|ty| ty.unlimited())
             .ok_or_else(|| Error::unsupported(format_args!("a parameter of the type with OID {oid}"))),
     }
 }

@@ -37,7 +37,7 @@ impl Session {
             Command::Show(name) => return self.show(name.as_deref()),
             Command::Prepare { name, types, text } => {
                 let types: Vec<_> =
-                    types.iter().map(|ty| Ok(lg_bind::data_type(ty)?.base())).collect::<Result<_>>()?;
+                    types.iter().map(|ty| Ok(lg_bind::data_type(ty)?.unlimited())).collect::<Result<_>>()?;
                 let statement = self.prepare(text, &types).await?;
                 self.keep_statement(name, statement).map(|()| "PREPARE")?
             }
