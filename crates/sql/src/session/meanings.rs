@@ -107,6 +107,19 @@ impl Session {
         Ok(())
     }
 
+    /// As [`Session::fix_snapshot`], for a statement that neither reads nor writes.
+    pub(super) async fn count_as_first(&mut self) -> Result<()> {
+        if self.transaction.has_run
+            || self.progress.alone
+            || self.choose_isolation() != Isolation::RepeatableRead
+        {
+            return Ok(());
+        }
+        self.node.store.refresh().await?;
+        self.begin_work();
+        self.fix_snapshot().await
+    }
+
     /// Call before a SERIALIZABLE block shows what it has read by `catalog`. Its leases keep out no change to a view
     /// or a name, and rows in new storage may look older than a loss of those leases.
     pub(super) async fn keep_serial(&mut self, catalog: &Catalog, own: Option<&Meanings>) -> Result<()> {

@@ -19,6 +19,15 @@ use crate::syntax::{Command, Modes};
 
 impl Session {
     pub(super) async fn utility(&mut self, command: &Command) -> Result<Output> {
+        if matches!(
+            command,
+            Command::Prepare { .. }
+                | Command::Deallocate(_)
+                | Command::Close(_)
+                | Command::Hint { tag: "ANALYZE", .. }
+        ) {
+            self.count_as_first().await?;
+        }
         let tag = match command {
             Command::Set { name, value, local } => {
                 if *local && self.is_outside_block() {
