@@ -94,7 +94,7 @@ impl Connection {
                 self.execute_apart(&mut named, last).await?
             }
             Kind::Planned(planning) if let Purpose::Declare { name, binary, hold } = &planning.purpose => {
-                if !hold && last && !self.session.in_script {
+                if !hold && self.session.is_outside_block() {
                     self.session.check_in_block("DECLARE CURSOR")?;
                 }
                 bound.arguments.wanted = (!hold).then_some(0);

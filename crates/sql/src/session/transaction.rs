@@ -39,6 +39,8 @@ pub struct Transaction {
     pub has_run: bool,
     /// It ran `LOCK TABLE`, which takes no snapshot.
     pub holds_tables: bool,
+    /// A pipeline has run a statement in it, so PostgreSQL would put the next in a block.
+    pub is_pipelined: bool,
     /// From `pg_current_xact_id`.
     pub id: Option<i64>,
     /// Roughly, the work that its commit will be.
@@ -209,6 +211,11 @@ impl Session {
             ));
         }
         Ok(())
+    }
+
+    /// Without `BEGIN` too, all of a script is in a block, and a pipeline from its second statement.
+    pub fn is_outside_block(&self) -> bool {
+        self.transaction.is_idle() && !self.transaction.is_pipelined && !self.in_script
     }
 
     pub fn check_in_block(&self, command: &str) -> Result<()> {

@@ -64,7 +64,7 @@ impl Session {
                 self.portals.close_since(0);
                 "CLOSE CURSOR ALL"
             }
-            Command::DiscardAll if self.transaction.is_idle() && !self.in_script => {
+            Command::DiscardAll if self.is_outside_block() => {
                 self.txn.detach_all();
                 self.portals.close_since(0);
                 self.statements.remove_named();
@@ -77,7 +77,7 @@ impl Session {
             Command::Lock { tables, mode, bars_readers, nowait } => {
                 self.lock_tables(tables, *mode, *bars_readers, *nowait).await.map(|()| "LOCK TABLE")?
             }
-            Command::Hint { tag: "VACUUM", .. } if self.in_script || !self.transaction.is_idle() => {
+            Command::Hint { tag: "VACUUM", .. } if !self.is_outside_block() => {
                 return Err(error!(ACTIVE_TRANSACTION, "VACUUM cannot run inside a transaction block"));
             }
             Command::Hint { tag, tables } => {
@@ -90,10 +90,6 @@ impl Session {
             _ => return Err(Error::internal("this command belongs to the connection")),
         };
         Ok(Output::done(tag))
-    }
-
-    fn is_outside_block(&self) -> bool {
-        self.progress.alone && !self.in_script
     }
 
     /// A value of `None` resets.
