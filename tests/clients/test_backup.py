@@ -25,6 +25,8 @@ CREATE VIEW owing AS SELECT id FROM accounts WHERE balance < 0;
 CREATE VIEW debtors AS SELECT count(*) FROM owing;
 CREATE ROLE analyst LOGIN PASSWORD 'only reads';
 GRANT SELECT ON accounts TO analyst;
+ALTER TABLE transfers OWNER TO analyst;
+REVOKE DELETE ON transfers FROM analyst;
 """
 # Each transfer is taken from an account in the same transaction.
 IMBALANCE = "SELECT (SELECT sum(balance) FROM {}) + (SELECT sum(amount) FROM {})"
@@ -88,7 +90,7 @@ def test_a_new_cluster_carries_on(source, own_cluster):
     as_analyst = make_conninfo(own_cluster.urls[0], user="analyst", password="only reads")
     with psycopg.connect(as_analyst, autocommit=True) as db:
         assert db.execute("SELECT count(*) FROM accounts").fetchone() == (50_001,)
-        for forbidden in ("DELETE FROM accounts", "SELECT leasegrid_definitions()"):
+        for forbidden in ("DELETE FROM accounts", "DELETE FROM transfers", "SELECT leasegrid_definitions()"):
             with pytest.raises(psycopg.errors.InsufficientPrivilege):
                 db.execute(forbidden)
     with pytest.raises(AssertionError, match="already has"):

@@ -39,7 +39,39 @@ pub enum Privilege {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Access {
     pub owner: String,
-    pub grants: BTreeMap<String, BTreeSet<Privilege>>,
+    grants: BTreeMap<String, BTreeSet<Privilege>>,
+}
+
+/// Among the grants, the key of what has been revoked from the owner. No role has this name.
+const WAIVED: &str = "";
+
+impl Access {
+    pub fn owned_by(owner: &str) -> Access {
+        Access { owner: owner.into(), grants: BTreeMap::new() }
+    }
+
+    pub fn grants(&self) -> impl Iterator<Item = (&str, &BTreeSet<Privilege>)> {
+        self.grants.iter().map(|(grantee, held)| (&**grantee, held)).filter(|(grantee, _)| *grantee != WAIVED)
+    }
+
+    /// What owning it no longer gives.
+    pub fn waived(&self) -> impl Iterator<Item = Privilege> {
+        self.grants.get(WAIVED).into_iter().flatten().copied()
+    }
+
+    pub fn names(&self, role: &str) -> bool {
+        self.owner == role || self.grants.contains_key(role)
+    }
+
+    /// Grants, or revokes.
+    pub fn set(&mut self, grantee: &str, privileges: &[Privilege], is_held: bool) {
+        let of_owner = (grantee == self.owner).then_some((WAIVED, !is_held));
+        for (key, is_listed) in [(grantee, is_held)].into_iter().chain(of_owner) {
+            let listed = self.grants.entry(key.into()).or_default();
+            if is_listed { listed.extend(privileges) } else { listed.retain(|own| !privileges.contains(own)) }
+        }
+        self.grants.retain(|_, listed| !listed.is_empty());
+    }
 }
 
 impl Catalog {
@@ -73,25 +105,29 @@ impl Catalog {
     /// Whether it may change any relation's definition, which `TRUNCATE` does too.
     pub fn may_define(&self, role: &str) -> bool {
         let of_views = self.views.values().map(|view| &view.access);
-        let mut others = of_views.chain(self.sequences.values().map(|sequence| &sequence.access));
+        let of_tables = self.tables.values().map(|table| &table.access);
+        let mut all =
+            of_views.chain(of_tables).chain(self.sequences.values().map(|sequence| &sequence.access));
         self.may_create(role)
             || self.tables.keys().any(|name| self.check_privilege(role, name, Privilege::Truncate).is_ok())
-            || others.any(|access| self.is_member(role, &access.owner))
+            || all.any(|access| self.is_member(role, &access.owner))
     }
 
     /// Whether it may write the rows of any table.
     pub fn may_write(&self, role: &str) -> bool {
         let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete, Privilege::Truncate];
         let may = |name: &String| writes.iter().any(|&write| self.check_privilege(role, name, write).is_ok());
-        self.may_create(role) || self.tables.keys().any(may)
+        let owns_one = self.tables.values().any(|table| self.is_member(role, &table.access.owner));
+        self.may_create(role) || owns_one || self.tables.keys().any(may)
     }
 
     pub fn check_privilege(&self, role: &str, relation: &str, privilege: Privilege) -> Result<()> {
         let access = self.access(relation).ok_or_else(|| no_such_relation(relation))?;
-        let granted = |(grantee, privileges): (&String, &BTreeSet<Privilege>)| {
+        let granted = |(grantee, privileges): (&str, &BTreeSet<Privilege>)| {
             privileges.contains(&privilege) && (grantee == PUBLIC || self.is_member(role, grantee))
         };
-        if self.acts_as(role, &access.owner) || access.grants.iter().any(granted) {
+        let as_owner = self.is_member(role, &access.owner) && access.waived().all(|own| own != privilege);
+        if self.is_superuser(role) || as_owner || access.grants().any(granted) {
             return Ok(());
         }
         Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for relation {relation}"))

@@ -307,8 +307,8 @@ fn classes(catalog: &Catalog) -> Rows {
 
 /// In PostgreSQL's notation: `analyst=r/admin`.
 fn grants(catalog: &Catalog, relation: &Relation) -> Option<Vec<Value>> {
-    let grants = &catalog.access(relation.name).filter(|access| !access.grants.is_empty())?.grants;
-    let items = grants.iter().map(|(grantee, privileges)| {
+    let access = catalog.access(relation.name).filter(|access| access.grants().next().is_some())?;
+    let items = access.grants().map(|(grantee, privileges)| {
         let letters: String =
             privileges.iter().map(|&privilege| char::from(b"rawdDU"[privilege as usize])).collect();
         format!("{}={letters}/{}", if grantee == lg_catalog::PUBLIC { "" } else { grantee }, relation.owner)

@@ -77,12 +77,13 @@ impl Script {
     }
 
     fn access(&mut self, kind: &str, name: &str, access: &Access) {
-        self.after_rows.push(format!("ALTER {kind} {name} OWNER TO {}", quoted(&access.owner)));
-        for (grantee, privileges) in &access.grants {
+        let (owner, word) = (quoted(&access.owner), |privilege| format!("{privilege:?}").to_uppercase());
+        self.after_rows.push(format!("ALTER {kind} {name} OWNER TO {owner}"));
+        self.after_rows
+            .extend(access.waived().map(|own| format!("REVOKE {} ON {name} FROM {owner}", word(own))));
+        for (grantee, privileges) in access.grants() {
             let grantee = if grantee == PUBLIC { "PUBLIC".into() } else { quoted(grantee) };
-            let grant = |privilege| {
-                format!("GRANT {} ON {name} TO {grantee}", format!("{privilege:?}").to_uppercase())
-            };
+            let grant = |&privilege| format!("GRANT {} ON {name} TO {grantee}", word(privilege));
             self.after_rows.extend(privileges.iter().map(grant));
         }
     }

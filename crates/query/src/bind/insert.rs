@@ -126,6 +126,9 @@ impl Binder<'_> {
 
     fn on_conflict(&mut self, table: &Table, alias: &str, on: &ast::OnConflict) -> Result<OnConflict> {
         let arbiters = arbiters(table, on.arbiter.as_ref())?;
+        if on.arbiter.is_some() {
+            self.privileges.extend([(table.name.clone(), Privilege::Select)]);
+        }
         let Some(assignments) = &on.set else { return Ok(OnConflict { arbiters, update: None }) };
         if on.arbiter.is_none() {
             return Err(error!(
@@ -133,7 +136,7 @@ impl Binder<'_> {
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"
             ));
         }
-        self.privileges.extend([Privilege::Update, Privilege::Select].map(|own| (table.name.clone(), own)));
+        self.privileges.extend([(table.name.clone(), Privilege::Update)]);
         let mut update = self.over_rows(table, &[alias, "excluded"], "ON CONFLICT DO UPDATE", |binder| {
             let set = binder.assignments(table, assignments)?;
             Ok(Update {

@@ -423,7 +423,7 @@ impl Editor<'_> {
     }
 
     fn own_access(&self) -> Access {
-        Access { owner: self.session.role.to_string(), ..Access::default() }
+        Access::owned_by(&self.session.role)
     }
 
     /// `false` if the name is taken and that is no error.

@@ -50,7 +50,7 @@ fn carry<T: Clone + PartialEq>(
 fn names_role(catalog: &Catalog, role: &str) -> bool {
     let relations = catalog.tables.keys().chain(catalog.views.keys()).chain(catalog.sequences.keys());
     let mut accesses = relations.filter_map(|name| catalog.access(name));
-    accesses.any(|access| access.owner == role || access.grants.contains_key(role))
+    accesses.any(|access| access.names(role))
         || catalog.roles.values().any(|member| member.member_of.contains(role))
 }
 

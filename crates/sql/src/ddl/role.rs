@@ -112,11 +112,7 @@ impl Editor<'_> {
             }
             self.role(name)?;
             let catalog = &mut self.catalog;
-            let names_it = |relation: &&String| {
-                catalog
-                    .access(relation)
-                    .is_some_and(|own| own.owner == *name || own.grants.contains_key(name))
-            };
+            let names_it = |relation: &&String| catalog.access(relation).is_some_and(|own| own.names(name));
             if *name == *self.session.role {
                 return Err(still_needed(name, "This session"));
             } else if let Some(relation) = catalog
@@ -178,14 +174,7 @@ impl Editor<'_> {
                 GrantOn::Entry => return refuse([(*revoke, "revoking CONNECT or USAGE (use NOLOGIN)")]),
             };
             for relation in relations {
-                let grants = &mut self.access(&relation)?.grants;
-                let held = grants.entry(grantee.clone()).or_default();
-                if *revoke {
-                    held.retain(|own| !privileges.contains(own))
-                } else {
-                    held.extend(privileges)
-                }
-                grants.retain(|_, held| !held.is_empty());
+                self.access(&relation)?.set(grantee, privileges, !revoke);
             }
         }
         Ok(())

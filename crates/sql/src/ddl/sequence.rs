@@ -54,10 +54,9 @@ impl Editor<'_> {
             counter: 0,
             first: 1,
             owned_by: column.map(|(table, position)| (table.oid, position)),
-            access: lg_catalog::Access {
-                owner: column.map_or(&*self.session.role, |(table, _)| &table.access.owner).into(),
-                ..Default::default()
-            },
+            access: lg_catalog::Access::owned_by(
+                column.map_or(&*self.session.role, |(table, _)| &table.access.owner),
+            ),
         };
         self.put_sequence(sequence, options, true)
     }
