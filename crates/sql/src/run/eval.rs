@@ -19,6 +19,10 @@ use crate::session::Session;
 pub(super) struct Attempt<'a> {
     session: &'a Session,
     inputs: Inputs<'a>,
+    /// It follows `set_config`, also within a statement.
+    context: Context,
+    /// Those that this expression's own calls have replaced, each with the number of answers before that call.
+    replaced: &'a [(usize, Context)],
     /// In the order in which the expression asks for them.
     answers: RefCell<Answers>,
     asked: Cell<usize>,
@@ -48,7 +52,8 @@ impl Env for Attempt<'_> {
     }
 
     fn context(&self) -> &Context {
-        self.inputs.context
+        let earlier = self.replaced.iter().find(|(answers, _)| self.asked.get() <= *answers);
+        earlier.map_or(&self.context, |(_, context)| context)
     }
 
     fn volatile(&self, draw: &dyn Fn() -> Result<Value>) -> Result<Value> {
@@ -103,14 +108,27 @@ impl Session {
         Attempt {
             session: self,
             inputs,
+            context: self.by_present_settings(inputs.context),
+            replaced: &[],
             answers: RefCell::default(),
             asked: Cell::new(0),
             unanswered: Cell::new(None),
         }
     }
 
-    fn attempt(&self, expr: &Expr, inputs: Inputs, answers: &mut Answers) -> Result<Step> {
-        let attempt = Attempt { answers: RefCell::new(std::mem::take(answers)), ..self.env(inputs) };
+    pub(super) fn by_present_settings(&self, context: &Context) -> Context {
+        Context { now: context.now, ..self.output_context() }
+    }
+
+    fn attempt(
+        &self,
+        expr: &Expr,
+        inputs: Inputs,
+        answers: &mut Answers,
+        replaced: &[(usize, Context)],
+    ) -> Result<Step> {
+        let attempt =
+            Attempt { answers: RefCell::new(std::mem::take(answers)), replaced, ..self.env(inputs) };
         let result = expr.eval(&attempt);
         *answers = attempt.answers.into_inner();
         match attempt.unanswered.take() {
@@ -145,11 +163,14 @@ impl Session {
 
     /// `rows_left` counts this row and those like it that follow, for which a sequence is asked at once.
     pub async fn evaluate(&mut self, expr: &Expr, inputs: Inputs<'_>, rows_left: usize) -> Result<Value> {
-        let mut answers = Vec::new();
+        let (mut answers, mut replaced) = (Vec::new(), Vec::new());
         loop {
-            match self.attempt(expr, inputs, &mut answers)? {
+            match self.attempt(expr, inputs, &mut answers, &replaced)? {
                 Step::Done(value) => return Ok(value),
                 Step::Asks(id, request) => {
+                    if Call::numbered(id)? == Call::SetConfig {
+                        replaced.push((answers.len(), self.by_present_settings(inputs.context)));
+                    }
                     let answer = self.call(request, rows_left).await?;
                     // The call was the whole expression, so another attempt would only repeat its answer.
                     if matches!(expr.kind, Kind::External(own) if own == id) && count_calls(&expr.args) == 0 {
@@ -207,7 +228,7 @@ impl Session {
             let mut result = Vec::with_capacity(exprs.len());
             for (column, expr) in exprs.iter().enumerate() {
                 let mut answers = Vec::new();
-                result.push(match self.attempt(expr, arguments.over(row), &mut answers)? {
+                result.push(match self.attempt(expr, arguments.over(row), &mut answers, &[])? {
                     Step::Done(value) => value,
                     Step::Asks(_, request) => {
                         requests.push(request);
@@ -222,7 +243,7 @@ impl Session {
         {
             answers.push(Ok(token));
             if let Step::Done(value) =
-                self.attempt(&exprs[column], arguments.over(&rows[row]), &mut answers)?
+                self.attempt(&exprs[column], arguments.over(&rows[row]), &mut answers, &[])?
             {
                 results[row][column] = value;
             }

@@ -134,7 +134,7 @@ impl Session {
     async fn optimize(&mut self, part: &Arc<Part>, execution: &Execution) -> Result<Query> {
         let request = Request {
             params: execution.arguments.params.clone(),
-            context: execution.arguments.context,
+            context: self.by_present_settings(&execution.arguments.context),
             results: execution.results.clone(),
             system: Arc::new(self.system()),
             workers: self.settings.workers,

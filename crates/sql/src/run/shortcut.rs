@@ -215,7 +215,13 @@ impl Trial<'_> {
                     own.push(group);
                 }
             }
-            let values = by_rows::reduce(call, &column.ty, (&own, made.len()), &inputs, arguments.context)?;
+            let values = by_rows::reduce(
+                call,
+                &column.ty,
+                (&own, made.len()),
+                &inputs,
+                self.session.by_present_settings(&arguments.context),
+            )?;
             made.iter_mut().zip(values).for_each(|(row, value)| row[column.id] = value);
         }
         Ok(made)
@@ -245,7 +251,8 @@ impl Trial<'_> {
         ordinal: &Option<Column>,
         row: &Values,
     ) -> Result<Vec<Values>> {
-        let (mut made, context) = (Vec::<Values>::new(), self.execution.arguments.context);
+        let (mut made, context) =
+            (Vec::<Values>::new(), self.session.by_present_settings(&self.execution.arguments.context));
         for (column, call) in calls {
             let items = by_rows::items(call, |arg| self.value(arg, row), self.too_many() + 1, context)?;
             made.resize(made.len().max(items.len()), row.clone());
