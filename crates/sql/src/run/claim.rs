@@ -20,7 +20,7 @@ pub(super) struct Claim {
     /// An entry has all that is read before the grant brings its row.
     entries_suffice: bool,
     /// The grant checks each entry against its row, so the first page may have some that are out of date.
-    is_checked: bool,
+    pub is_checked: bool,
 }
 
 pub(super) struct Candidates {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::vec;
 
-use lg_types::{Error, KeyRange, Result, Timestamp, error};
+use lg_types::{Error, HashSet, Key, KeyRange, Result, Timestamp, error};
 use lg_value::{Expr, Value};
 
 use super::claim::Claim;
@@ -47,6 +47,8 @@ pub(super) struct Progress {
     earlier_writes: Option<Vec<Writes>>,
     /// Rows of the source that a lock which skips has yet to try.
     candidates: Vec<Values>,
+    /// The keys that have reached the lock, if a row may come by both an old and a new index entry.
+    met: Option<HashSet<Key>>,
 }
 
 enum Origin {
@@ -185,6 +187,7 @@ impl Session {
             read_by: None,
             earlier_writes: None,
             candidates: Vec::new(),
+            met: None,
         };
         for (place, step) in pipeline.steps.iter().enumerate() {
             if let Step::Limit { offset, count } = step {
@@ -213,6 +216,7 @@ impl Session {
                         Origin::Found(rows.into_iter())
                     }
                     _ if let Some(claim) = Claim::of(self, pipeline, lookup, demand, execution) => {
+                        progress.met = claim.is_checked.then(HashSet::default);
                         Origin::Lookup(Box::pin(self.open_claim(lookup, claim, execution)).await?)
                     }
                     _ => {
@@ -414,6 +418,9 @@ impl Session {
                     for (target, earlier) in lock.targets.iter().zip(progress.earlier_writes.iter().flatten())
                     {
                         rows.retain(|row| !self.has_written_since(target, row, earlier));
+                    }
+                    if let (Some(met), [target]) = (&mut progress.met, &lock.targets[..]) {
+                        rows.retain(|row| met.insert(target.stored.layout.key_of(&row[target.start..])));
                     }
                     let read_by = *progress.read_by.get_or_insert_with(|| self.node.host.clock.now());
                     rows = Box::pin(self.lock(lock, rows, execution, progress.seen.as_ref(), read_by)).await?
