@@ -12,10 +12,22 @@ use crate::plan::{
 };
 
 pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
-    let mut plan = plan.map_inputs(|input| decorrelate(input, names));
+    beneath_limit(plan, false, names)
+}
+
+/// With `is_limited`, only a select list stands between `plan` and a limit.
+fn beneath_limit(plan: Plan, is_limited: bool, names: &mut Names) -> Plan {
+    let is_limited =
+        plan.op.stops_early() || is_limited && matches!(plan.op, Op::Compute(_) | Op::Apply { .. });
+    let mut plan = plan.map_inputs(|input| beneath_limit(input, is_limited, names));
+    let keeps_order = |left: &Plan| is_ordered(left) || is_limited && is_union(left);
     match plan.op {
         Op::Apply { kind: JoinKind::Try(failure), inner } => {
-            join_if_safe(plan.inputs.remove(0), failure, *inner, names)
+            let left = plan.inputs.remove(0);
+            match keeps_order(&left) {
+                true => left.apply(JoinKind::Try(failure), *inner),
+                false => join_if_safe(left, failure, *inner, names),
+            }
         }
         Op::Apply { kind, inner } => {
             let is_held = matches!(inner.op, Op::Held(_));
@@ -24,7 +36,7 @@ pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
             let is_one_row = inner.has_one_row() || is_held;
             let is_scalar = matches!(kind, JoinKind::Mark(_)) || kind == JoinKind::Inner && is_one_row;
             let has_join = |plan: Plan| plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
-            if is_scalar && is_ordered(&left) && has_join(trial(&left, &kind, &inner, names)) {
+            if is_scalar && keeps_order(&left) && has_join(trial(&left, &kind, &inner, names)) {
                 return in_order(left, kind, inner, names);
             }
             join(left, kind, inner, names)
@@ -53,6 +65,13 @@ fn is_ordered(plan: &Plan) -> bool {
     }
 }
 
+fn is_union(plan: &Plan) -> bool {
+    match plan.op {
+        Op::Filter(_) | Op::Compute(_) | Op::Limit { .. } | Op::Apply { .. } => is_union(&plan.inputs[0]),
+        _ => matches!(plan.op, Op::Union { .. }),
+    }
+}
+
 /// A `Try` joins a batch of rows at a time, and leaves them in their order.
 fn in_order(left: Plan, kind: JoinKind, inner: Plan, names: &mut Names) -> Plan {
     let failure = names.column("failure", Type::Text);
@@ -63,7 +82,6 @@ fn in_order(left: Plan, kind: JoinKind, inner: Plan, names: &mut Names) -> Plan 
 /// A subquery in a branch needs no guard if it cannot fail and becomes plain joins.
 fn join_if_safe(left: Plan, failure: Column, inner: Plan, names: &mut Names) -> Plan {
     if let Op::Apply { kind, inner: subquery } = &inner.op
-        && !is_ordered(&left)
         && !subquery.ops().into_iter().any(may_fail)
     {
         let subquery = decorrelate((**subquery).clone(), names);

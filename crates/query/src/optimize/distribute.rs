@@ -25,6 +25,8 @@ const MIN_SPREAD_SORT: f64 = 20_000.0;
 const MAX_HEAP_BYTES: f64 = 8e6;
 /// A shorter series stays at the gateway, and so in order.
 const MIN_SPREAD_SERIES: u64 = 100_000;
+/// Each side of a union that keeps its order has buffers of its own, so a large one of more sides is mixed.
+const MAX_ORDERED_SIDES: usize = 32;
 
 /// With no workers, the gateway runs the whole query.
 #[derive(Clone, Copy)]
@@ -40,15 +42,41 @@ impl Width {
 }
 
 pub fn distribute(plan: Plan, estimator: &Estimator, width: Width, names: &mut Names) -> Plan {
-    Distributor { estimator, width, names, is_limited: false }.place(plan).gathered()
+    Distributor { estimator, width, names, order: Order::Seen }.place(plan).gathered()
 }
 
 struct Distributor<'a> {
     estimator: &'a Estimator,
     width: Width,
     names: &'a mut Names,
-    /// A limit takes the first rows of the plan that is placed next.
-    is_limited: bool,
+    /// Of the plan that is placed next.
+    order: Order,
+}
+
+/// What comes of the order of a plan's rows.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Order {
+    #[default]
+    Unseen,
+    Seen,
+    /// A limit takes the first.
+    Chooses,
+}
+
+impl Order {
+    fn beneath(self, op: &Op) -> Order {
+        match op {
+            _ if op.stops_early() => Order::Chooses,
+            Op::Filter(_) | Op::Compute(_) | Op::Expand { .. } | Op::Apply { .. } | Op::Limit { .. } => self,
+            Op::Window(window) if window.partition.is_empty() && window.order.is_empty() => Order::Chooses,
+            Op::Aggregate(Aggregate { keys, calls, .. })
+                if keys.is_empty() && calls.iter().any(|(_, call)| call.follows_rows()) =>
+            {
+                Order::Seen
+            }
+            _ => Order::Unseen,
+        }
+    }
 }
 
 struct Placed {
@@ -112,7 +140,7 @@ impl Placed {
 
 impl Distributor<'_> {
     fn place(&mut self, mut plan: Plan) -> Placed {
-        let is_limited = std::mem::take(&mut self.is_limited);
+        let order = std::mem::take(&mut self.order);
         if plan.inputs.is_empty() {
             plan.spread = self.width.workers > 0 && Width::spreads(&plan.op);
             return Placed::anywhere(plan);
@@ -122,12 +150,14 @@ impl Distributor<'_> {
             Op::Join(_) => return self.join(plan, at_gateway),
             Op::Union { .. } => {
                 let place = |input| {
-                    self.is_limited = is_limited;
+                    self.order = order;
                     self.place(input)
                 };
                 let inputs: Vec<_> = plan.inputs.drain(..).map(place).collect();
                 // A later side may be a fallback, for when the earlier have too few rows.
-                plan.spread = !at_gateway && !is_limited && inputs.iter().all(|input| input.plan.spread);
+                let is_small = inputs.len() <= MAX_ORDERED_SIDES || plan.rows < MIN_SPREAD_SORT;
+                let keeps_order = order == Order::Chooses || order == Order::Seen && is_small;
+                plan.spread = !at_gateway && !keeps_order && inputs.iter().all(|input| input.plan.spread);
                 plan.inputs = inputs
                     .into_iter()
                     .map(|input| if plan.spread { input.plan } else { input.gathered() })
@@ -140,8 +170,7 @@ impl Distributor<'_> {
             let row_bytes = self.estimator.bytes(&plan.inputs[0]) / plan.inputs[0].rows.max(1.0);
             keep.take_if(|kept| *kept as f64 * row_bytes > MAX_HEAP_BYTES);
         }
-        self.is_limited =
-            plan.op.stops_early() || is_limited && matches!(plan.op, Op::Filter(_) | Op::Compute(_));
+        self.order = order.beneath(&plan.op);
         let mut input = self.place(plan.take_input(0));
         if at_gateway {
             input = Placed::anywhere(input.gathered());

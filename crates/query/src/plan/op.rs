@@ -237,6 +237,11 @@ pub enum Reduce {
 }
 
 impl Call {
+    /// Its result lists the rows in the order in which they come.
+    pub fn follows_rows(&self) -> bool {
+        matches!(self.reduce, Reduce::Array | Reduce::Concat) && self.order.is_empty()
+    }
+
     pub fn new(reduce: Reduce, args: Vec<Expr>) -> Call {
         Call { reduce, args, distinct: false, filter: None, order: Vec::new() }
     }
