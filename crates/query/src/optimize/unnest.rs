@@ -99,17 +99,14 @@ impl Unnester<'_> {
 
     fn aggregate(&mut self, mut plan: Plan, case: &[Column]) -> Option<Plan> {
         let own = self.renamed(&mut plan, case);
-        let input = plan.take_input(0);
+        let mut input = plan.take_input(0);
         let Op::Aggregate(aggregate) = &mut plan.op else { return None };
-        let follows_rows = |(_, call): &(_, Call)| {
-            matches!(call.reduce, Reduce::Array | Reduce::Concat) && call.order.is_empty()
-        };
-        if aggregate.calls.iter().any(follows_rows)
-            && is_listed(&input)
-            && !is_sorted(&input)
-            && !lists_own_items(&input, &own)
-        {
-            return None;
+        let mut lists = Vec::from_iter(aggregate.calls.iter_mut().filter(|(_, call)| call.follows_rows()));
+        let stays_in_order = is_sorted(&input) || is_cut(&input) || lists_own_items(&input, &own);
+        if !lists.is_empty() && is_listed(&input) && !stays_in_order {
+            lists.iter().all(|(_, call)| !call.distinct).then_some(())?;
+            let place = self.place_in_list(&mut input, &own)?;
+            lists.iter_mut().for_each(|(_, call)| call.order.push(place.clone()));
         }
         // Without keys it has a row even for no input.
         let (kind, counts) = match aggregate.keys.is_empty() {
@@ -147,7 +144,13 @@ impl Unnester<'_> {
             }
             _ => Vec::new(),
         };
-        let is_own_list = lists_own_items(&input, case) && !order.is_empty();
+        let mut is_own_list = lists_own_items(&input, case) && !order.is_empty();
+        if input.ops().into_iter().any(|op| matches!(op, Op::Scan(_)))
+            && let Some(place) = self.place_in_list(&mut input, case)
+        {
+            is_own_list = true;
+            order.push(place);
+        }
         if is_sorted(&input) || is_listed(&input) && !is_own_list {
             return None;
         }
@@ -160,6 +163,27 @@ impl Unnester<'_> {
             None => return None,
         };
         Some(self.cut(rows, case, order, skipped..read))
+    }
+
+    /// If each of `plan`'s rows comes from an item of an outer row's array, a key that restores their order after joins.
+    fn place_in_list(&mut self, plan: &mut Plan, case: &[Column]) -> Option<SortKey> {
+        let is_list = lists_own_items(plan, case);
+        // Several partners of one item may have an order of their own.
+        let is_plain = |kind: &JoinKind, partners: &Plan| {
+            !kind.shows()[1] || !is_listed(partners) && !is_sorted(partners)
+        };
+        let side = match &mut plan.op {
+            Op::Expand { ordinal, .. } if is_list => {
+                let place = ordinal.get_or_insert_with(|| self.names.column("ordinality", Type::Int8));
+                return Some(SortKey::ascending(place.expr()));
+            }
+            Op::Filter(_) | Op::Compute(_) | Op::Apply { kind: JoinKind::Try(_), .. } => 0,
+            Op::Apply { kind, inner } if is_plain(kind, inner) => 0,
+            Op::Join(join) if !join.kind.tracks_right() && is_plain(&join.kind, &plan.inputs[1]) => 0,
+            Op::Join(join) if join.kind == JoinKind::Inner && is_plain(&join.kind, &plan.inputs[0]) => 1,
+            _ => return None,
+        };
+        self.place_in_list(&mut plan.inputs[side], case)
     }
 
     /// The rows at these `places` among each case's, in `order`.
@@ -217,6 +241,14 @@ fn is_sorted(plan: &Plan) -> bool {
             is_sorted(&plan.inputs[0])
         }
         _ => false,
+    }
+}
+
+/// Its rows leave a limit, which [`Unnester::cut`] puts in order.
+fn is_cut(plan: &Plan) -> bool {
+    match plan.op {
+        Op::Filter(_) | Op::Compute(_) => is_cut(&plan.inputs[0]),
+        _ => matches!(plan.op, Op::Limit { .. }),
     }
 }
 
