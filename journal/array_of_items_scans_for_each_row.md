@@ -5,3 +5,4 @@
 - **Cause:** a join may mix the items, so the subquery was never answered for many rows at once.
 - **Fix:** the items are numbered, and the list, or a limit, is sorted by that number.
 - **Test:** `test_an_arrays_items_meet_a_table_at_once_and_keep_their_order` in `tests/clients/test_differential_orders.py`.
+- **What is left:** the same over `VALUES` (`tests/faults/open/list_of_values_scans_for_each_row.py`).

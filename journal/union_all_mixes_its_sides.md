@@ -6,3 +6,4 @@
 - **Fix:** where the order shows, each side is gathered by itself, and they are read in turn. Under a limit, a subquery in the select list keeps that order. A large union of over 32 sides is still mixed if no limit chooses from it, since each side needs buffers.
 - **Cost:** the gateway computes what stands above such a union, and a later side waits once its buffers are full.
 - **Test:** `test_the_sides_of_a_union_come_in_order` in `tests/clients/test_differential_orders.py`.
+- **What is left:** workers start all sides at once, so one that the limit never reaches can still fail (`tests/faults/open/unread_side_of_union_fails.py`).

@@ -23,7 +23,7 @@ def servers(cluster, postgres_url):
             theirs.execute("SET max_parallel_workers_per_gather = 0")
             for db in ours, theirs:
                 db.execute(TABLES)
-                # A hundred times what these need, and far less than a scan for each row would.
+                # Far more than these need, and far less than a scan for each row would.
                 db.execute("SET statement_timeout = '120s'")
             yield ours, theirs
 
@@ -65,6 +65,9 @@ KNOWN = "(SELECT id FROM or_u WHERE a < -5 AND id % 3 > 0)"
         f"(SELECT x FROM unnest(ar) x WHERE x IN {KNOWN} LIMIT 1)",
         f"(SELECT x FROM unnest(ar) x WHERE x IN {KNOWN} ORDER BY x LIMIT 1)",
         f"ARRAY(SELECT x FROM unnest(ar) x WHERE x IN {KNOWN} LIMIT 2)",
+        f"ARRAY(SELECT x FROM generate_series(a + 3, a, -1) x WHERE x IN {KNOWN})",
+        f"ARRAY(SELECT x FROM generate_subscripts(ar, 1) x WHERE ar[x] IN {KNOWN})",
+        f"cardinality(ARRAY(SELECT DISTINCT x FROM unnest(ar) x WHERE x IN {KNOWN}))",
         f"EXISTS (SELECT FROM unnest(ar) x WHERE x IN {KNOWN})",
     ],
 )

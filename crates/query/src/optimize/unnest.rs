@@ -102,10 +102,13 @@ impl Unnester<'_> {
         let mut input = plan.take_input(0);
         let Op::Aggregate(aggregate) = &mut plan.op else { return None };
         let mut lists = Vec::from_iter(aggregate.calls.iter_mut().filter(|(_, call)| call.follows_rows()));
-        let stays_in_order = is_sorted(&input) || is_cut(&input) || lists_own_items(&input, &own);
-        if !lists.is_empty() && is_listed(&input) && !stays_in_order {
+        let is_cut = matches!(beneath_expressions(&input), Op::Limit { .. });
+        let stays_in_order = is_sorted(&input) || is_cut || lists_own_items(&input, &own);
+        // Groups have no order, which is worth using if each run would read a table.
+        let has_none = scans(&input) && matches!(beneath_expressions(&input), Op::Aggregate(_));
+        if !lists.is_empty() && is_listed(&input) && !stays_in_order && !has_none {
             lists.iter().all(|(_, call)| !call.distinct).then_some(())?;
-            let place = self.place_in_list(&mut input, &own)?;
+            let place = self.place_in_list(&mut input, &|list| list.inputs[0].is_unit())?;
             lists.iter_mut().for_each(|(_, call)| call.order.push(place.clone()));
         }
         // Without keys it has a row even for no input.
@@ -145,8 +148,8 @@ impl Unnester<'_> {
             _ => Vec::new(),
         };
         let mut is_own_list = lists_own_items(&input, case) && !order.is_empty();
-        if input.ops().into_iter().any(|op| matches!(op, Op::Scan(_)))
-            && let Some(place) = self.place_in_list(&mut input, case)
+        if scans(&input)
+            && let Some(place) = self.place_in_list(&mut input, &|list| lists_own_items(list, case))
         {
             is_own_list = true;
             order.push(place);
@@ -165,9 +168,9 @@ impl Unnester<'_> {
         Some(self.cut(rows, case, order, skipped..read))
     }
 
-    /// If each of `plan`'s rows comes from an item of an outer row's array, a key that restores their order after joins.
-    fn place_in_list(&mut self, plan: &mut Plan, case: &[Column]) -> Option<SortKey> {
-        let is_list = lists_own_items(plan, case);
+    /// If each of `plan`'s rows comes from an item of a list that `suits`, a key that restores their order after joins.
+    fn place_in_list(&mut self, plan: &mut Plan, suits: &dyn Fn(&Plan) -> bool) -> Option<SortKey> {
+        let is_list = matches!(plan.op, Op::Expand { .. }) && suits(plan);
         // Several partners of one item may have an order of their own.
         let is_plain = |kind: &JoinKind, partners: &Plan| {
             !kind.shows()[1] || !is_listed(partners) && !is_sorted(partners)
@@ -183,7 +186,7 @@ impl Unnester<'_> {
             Op::Join(join) if join.kind == JoinKind::Inner && is_plain(&join.kind, &plan.inputs[0]) => 1,
             _ => return None,
         };
-        self.place_in_list(&mut plan.inputs[side], case)
+        self.place_in_list(&mut plan.inputs[side], suits)
     }
 
     /// The rows at these `places` among each case's, in `order`.
@@ -244,12 +247,15 @@ fn is_sorted(plan: &Plan) -> bool {
     }
 }
 
-/// Its rows leave a limit, which [`Unnester::cut`] puts in order.
-fn is_cut(plan: &Plan) -> bool {
-    match plan.op {
-        Op::Filter(_) | Op::Compute(_) => is_cut(&plan.inputs[0]),
-        _ => matches!(plan.op, Op::Limit { .. }),
+fn beneath_expressions(plan: &Plan) -> &Op {
+    match &plan.op {
+        Op::Filter(_) | Op::Compute(_) => beneath_expressions(&plan.inputs[0]),
+        op => op,
     }
+}
+
+fn scans(plan: &Plan) -> bool {
+    plan.ops().into_iter().any(|op| matches!(op, Op::Scan(_)))
 }
 
 /// Some of its rows come from a list or a series. People count on their order, and a series may be all but endless.

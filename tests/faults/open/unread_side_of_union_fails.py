@@ -1,0 +1,21 @@
+"""A side of UNION ALL that its LIMIT never reaches fails the statement. The control's side cannot fail."""
+
+import asyncio
+import os
+import sys
+
+from lib import ask, cluster, verdict
+
+DIVISOR = "id" if os.environ.get("CONTROL") == "1" else "id - id"
+QUERY = f"SELECT id FROM t WHERE id + 0 = 59000 UNION ALL SELECT 1 / ({DIVISOR}) FROM t LIMIT 1"
+
+
+async def main():
+    with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+        made = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 60000)"
+        assert await ask(c, 1, made) == []
+        got = [await ask(c, 1, QUERY) for _ in range(20)]
+        return verdict("59000, as in PostgreSQL 18", got, all(own == [["59000"]] for own in got))
+
+
+sys.exit(asyncio.run(main()))
