@@ -7,7 +7,8 @@ import sys
 from lib import ask, cluster, verdict
 
 DIVISOR = "id" if os.environ.get("CONTROL") == "1" else "id - id"
-QUERY = f"SELECT id FROM t WHERE id + 0 = 59000 UNION ALL SELECT 1 / ({DIVISOR}) FROM t LIMIT 1"
+QUERY = f"""SET leasegrid.workers = 4; SELECT id FROM t WHERE id + 0 * length(md5(repeat(id::text, 100))) = 59000
+    UNION ALL SELECT id FROM t WHERE 1 / ({DIVISOR}) = 1 LIMIT 1"""
 
 
 async def main():
