@@ -147,7 +147,7 @@ impl Statement {
 
     fn simplify(&self, root: Rooted) -> Result<(Rooted, Names)> {
         let (mut names, Request { params, .. }) = (self.names(), &self.request);
-        names.skip_past(&root.plan);
+        names.skip_to(root.plan.next_id());
         let root =
             optimize::simplify(root, params, &self.part.common.tables, &mut names, &self.request.evaluator());
         lg_memory::check().map(|()| (root, names))

@@ -11,6 +11,7 @@ use crate::plan::{Ids, JoinKind, Op, Plan, expr};
 
 /// Each branch has the conditions of all before it, so copying all would take quadratic room.
 const MAX_GUARDS: usize = 32;
+const MAX_GUARD_SIZE: usize = 200;
 
 impl Binder<'_> {
     /// What `ask` makes of a subquery. Its steps must give one row for each that they take.
@@ -45,8 +46,13 @@ impl Binder<'_> {
         // Sets are expanded after the steps.
         let items = steps::adds(level.expand.as_slice());
         let is_usable = |own: &Expr| usable(own) && !expr::is_volatile(own) && !expr::reads(own, &items);
-        let nearest = level.guards.iter().skip(level.guards.len().saturating_sub(MAX_GUARDS));
-        let guards: Vec<_> = nearest.filter_map(|own| own.copy().ok()).filter(is_usable).collect();
+        let (mut guards, mut room) = (Vec::new(), MAX_GUARD_SIZE);
+        for own in level.guards.iter().rev().take(MAX_GUARDS).filter_map(|own| own.copy().ok()) {
+            if let Some(left) = room.checked_sub(expr::size(&own)).filter(|_| is_usable(&own)) {
+                room = left;
+                guards.insert(0, own);
+            }
+        }
         // Where a condition fails, the expression fails too, or has stopped before.
         (!guards.is_empty()).then(|| expr::test(Kind::Attempt, vec![expr::all(guards)]))
     }

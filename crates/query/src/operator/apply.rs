@@ -17,7 +17,7 @@ use lg_value::{Expr, RowWriter, Type, Value};
 use super::{Worker, positions};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::optimize::unnest;
-use crate::plan::{Column, JoinKind, Names, Plan, Rooted, expr};
+use crate::plan::{Column, Id, JoinKind, Names, Plan, Rooted, expr};
 use crate::statement::Statement;
 
 /// Planning and starting a query takes as long as reading this many rows.
@@ -33,8 +33,8 @@ type Rewrite = fn(Plan, &[Column], Batch, &mut Names) -> Option<Plan>;
 struct Apply {
     statement: Arc<Statement>,
     kind: JoinKind,
-    /// The operator and all beneath it, whose columns' numbers are taken.
-    whole: Plan,
+    /// The operator and all beneath it have taken the columns' numbers below this.
+    next_id: Id,
     inner: Rooted,
     /// The outer columns that it reads, and their positions.
     params: Vec<Column>,
@@ -45,6 +45,7 @@ struct Apply {
 }
 
 pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Result<Batches> {
+    lg_memory::check()?;
     let mut inner = inner.clone();
     let guard = matches!(kind, JoinKind::Try(_))
         .then(|| expr::all(inner.take_input(0).op.exprs().into_iter().cloned().collect()));
@@ -55,7 +56,7 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
     let apply = Apply {
         statement: worker.site.statement()?,
         kind: kind.clone(),
-        whole: plan.clone(),
+        next_id: plan.next_id(),
         inner: Rooted {
             plan: inner,
             columns: added.iter().filter(|own| !plan.op.defined().contains(own)).cloned().collect(),
@@ -158,7 +159,7 @@ impl Apply {
         }
         let (cases, case_of) = distinct(values);
         let mut names = self.statement.names();
-        names.skip_past(&self.whole);
+        names.skip_to(self.next_id);
         let number = names.column("case", Type::Int4);
         let columns = [std::slice::from_ref(&number), &self.params].concat();
         let table = Batch::from_rows(batch::types(&columns), &cases)?;

@@ -12,6 +12,7 @@ mod predicate;
 mod prune;
 mod pushdown;
 mod sieve;
+mod sink;
 mod unnest;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use distribute::Width;
 pub use estimate::{Estimator, ScanFacts};
 pub use prune::prune;
 pub use pushdown::push;
+pub use sink::sink_subqueries;
 pub use unnest::{over_cases, unnest};
 
 use crate::bind::drop_from_dead_branches;
@@ -39,6 +41,7 @@ pub fn simplify(
     let Rooted { mut plan, columns } = root;
     plan.each_expr(&mut |expr| expr.rewrite(&mut |expr| fold(expr, params, eval)));
     spare_dead_reductions(&mut plan);
+    sink_subqueries(&mut plan);
     plan = push(decorrelate::decorrelate(plan, names), Vec::new());
     plan.each_node(&mut |node| {
         // Workers would begin on the input, and report its errors.

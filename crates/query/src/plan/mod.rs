@@ -51,11 +51,9 @@ impl Names {
         &self.0[id]
     }
 
-    /// Avoids the numbers that another copy of these names has handed out in `plan`.
-    pub fn skip_past(&mut self, plan: &Plan) {
-        let ops = plan.ops();
-        let highest = ops.iter().flat_map(|op| op.defined()).map(|column| column.id + 1).max();
-        self.0.resize(self.0.len().max(highest.unwrap_or(0)), "".into());
+    /// Avoids the numbers below `id`, which another copy of these names has handed out.
+    pub fn skip_to(&mut self, id: Id) {
+        self.0.resize(self.0.len().max(id), "".into());
     }
 
     pub fn count(&self) -> usize {
@@ -210,6 +208,11 @@ impl Plan {
 
     pub fn any_expr(&self, test: impl FnMut(&Expr) -> bool) -> bool {
         self.ops().into_iter().flat_map(Op::exprs).any(test)
+    }
+
+    /// Above the numbers of all columns that it defines.
+    pub fn next_id(&self) -> Id {
+        self.ops().iter().flat_map(|op| op.defined()).map(|column| column.id + 1).max().unwrap_or(0)
     }
 
     /// The columns of enclosing queries that it reads.

@@ -97,6 +97,11 @@ impl Block {
             // Any error about a value leaves the query to the engine.
             JoinKind::Try(failure) => {
                 self.add(Plan::unit().compute(vec![(failure.clone(), expr::null(failure.ty.clone()))]))?;
+                // Its guard would make it wait for rows that its result may be the key to.
+                let stands_alone = inner.op.nested().is_some_and(|own| own.outer_ids().is_empty());
+                if stands_alone && !inner.outer_ids().is_empty() {
+                    return self.add(Plan::unit().then(inner.op));
+                }
                 return self.join(JoinKind::Left, inner);
             }
             JoinKind::Mark(mark) => Ids::from_iter([mark.id]),

@@ -23,7 +23,7 @@ use lg_value::{Expr, Kind, Layout, Type};
 use self::allowance::{Allowance, weight};
 pub use self::bypass::{Bypass, Bypasses, Pieces};
 use self::order::{Demand, Planner};
-use crate::optimize::{prune, push};
+use crate::optimize::{prune, push, sink_subqueries};
 use crate::plan::{Access, Column, Id, JoinKind, Names, Op, Plan, Reach, Rooted, SetCall, Source, expr};
 
 /// A larger plan takes longer to put in order than to run in the engine.
@@ -198,7 +198,7 @@ fn take_session_calls(plan: &mut Plan, names: &mut Names) -> Vec<(Id, Expr)> {
 }
 
 /// Without the columns that nobody reads, so that rows are narrow.
-fn numbered_from_zero(Rooted { plan, mut columns }: Rooted) -> (Rooted, Names) {
+fn numbered_from_zero(Rooted { mut plan, mut columns }: Rooted) -> (Rooted, Names) {
     fn prune_all(plan: &mut Plan, wanted: &[Column]) {
         prune(plan, wanted);
         plan.each_node(&mut |node| match &mut node.op {
@@ -212,6 +212,7 @@ fn numbered_from_zero(Rooted { plan, mut columns }: Rooted) -> (Rooted, Names) {
             _ => {}
         });
     }
+    sink_subqueries(&mut plan);
     let (mut plan, mut names, mut fresh) = (push(plan, Vec::new()), Names::default(), HashMap::default());
     prune_all(&mut plan, &columns);
     let mut number = |id: &mut Id, ty: &Type| {

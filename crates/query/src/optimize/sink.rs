@@ -1,0 +1,82 @@
+//! Moves a subquery in a branch beneath the inner join whose condition reads it, so that the condition can be a key.
+//!
+//! It may then run for more rows, which is safe as its errors are values.
+
+use lg_value::{Expr, Kind};
+
+use crate::plan::{Ids, JoinKind, Op, Plan, expr};
+
+pub fn sink_subqueries(plan: &mut Plan) {
+    plan.each_node(&mut |node| {
+        node.op.nested_mut().into_iter().for_each(sink_subqueries);
+        if let Op::Filter(conditions) = &node.op {
+            sink_chain(&mut node.inputs[0], &Vec::from_iter(conditions.iter().flat_map(Expr::conjuncts)));
+        }
+    });
+}
+
+/// The lowest goes first, since a later one may read it.
+fn sink_chain(plan: &mut Plan, conditions: &[&Expr]) {
+    let Op::Apply { kind, inner } = &plan.op else { return };
+    sink_chain(&mut plan.inputs[0], conditions);
+    let (JoinKind::Try(failure), Some(subquery)) = (kind, inner.op.nested()) else { return };
+    let (own, mut tested, mut beside) = (Ids::from_iter([failure.id]), Ids::default(), Ids::default());
+    for condition in conditions.iter().filter(|condition| expr::reads(condition, &own)) {
+        tested.extend(expr::ids([*condition]));
+        if let Kind::Compare(_) = condition.kind {
+            beside.extend(expr::ids(condition.args.iter().filter(|operand| expr::reads(operand, &own))));
+        }
+    }
+    let guard = expr::ids(inner.inputs[0].op.exprs());
+    let sinking = Sinking { op: &plan.op, read: subquery.outer_ids(), guard, tested, beside };
+    if !sinking.tested.is_empty() && !subquery.any_expr(expr::is_volatile) && sinking.place(&mut plan.inputs[0], false) {
+        *plan = plan.take_input(0);
+    }
+}
+
+/// A [`JoinKind::Try`], and the columns that bear on its place.
+struct Sinking<'a> {
+    op: &'a Op,
+    read: Ids,
+    guard: Ids,
+    /// What the conditions that read it read, and what their operands that read it do.
+    tested: Ids,
+    beside: Ids,
+}
+
+impl Sinking<'_> {
+    /// Puts it in `plan`, if it `must` or if that takes it beneath a join that its conditions span.
+    fn place(&self, plan: &mut Plan, must: bool) -> bool {
+        let all = plan.ids();
+        let sides = match &plan.op {
+            Op::Join(join) if join.kind == JoinKind::Inner => 2,
+            Op::Join(join) if join.kind == JoinKind::Left => 1,
+            Op::Filter(_) | Op::Apply { .. } => 1,
+            _ => 0,
+        };
+        let others = |side: usize| &all - &plan.inputs[side].ids();
+        let fitting = (0..sides).map(|side| (side, others(side))).filter(|(_, rest)| self.read.is_disjoint(rest));
+        let best =
+            fitting.max_by_key(|(_, rest)| [&self.beside, &self.guard].map(|ids| ids.is_disjoint(rest)));
+        if let Some((side, rest)) = best {
+            let spans = sides == 2 && !self.tested.is_disjoint(&rest);
+            // Only a join that it must get beneath is worth the loss of its guard, or of what stands beside it.
+            let loses = !self.guard.is_disjoint(&rest) || !self.beside.is_disjoint(&rest);
+            if spans || !loses {
+                let mut op = self.op.clone();
+                if let Some(inner) = op.nested_mut().filter(|_| !self.guard.is_disjoint(&rest)) {
+                    inner.inputs[0] = Plan::unit();
+                }
+                let guard = op.nested().map(|inner| expr::ids(inner.inputs[0].op.exprs())).unwrap_or_default();
+                let (read, tested, beside) = (self.read.clone(), self.tested.clone(), self.beside.clone());
+                if (Sinking { op: &op, read, guard, tested, beside }).place(&mut plan.inputs[side], spans) {
+                    return true;
+                }
+            }
+        }
+        if must {
+            *plan = std::mem::replace(plan, Plan::unit()).then(self.op.clone());
+        }
+        must
+    }
+}
