@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_types::{HashMap, Result};
+use lg_types::{Error, HashMap, Result};
 use lg_value::Value;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -61,5 +61,7 @@ pub(crate) type Holds = Mutex<HashMap<Source, Arc<OnceCell<Result<HeldRows>>>>>;
 pub struct Results {
     /// The rows of the shared queries that the session has run.
     pub given: HashMap<usize, Arc<Vec<Vec<Value>>>>,
+    /// The errors of those that failed, which wait until something reads them.
+    pub failed: HashMap<usize, Error>,
     pub(crate) held: Arc<Holds>,
 }

@@ -221,6 +221,11 @@ impl Statement {
 
     /// The rows of a system table or a shared `WITH` query, read once in the statement.
     async fn hold(self: &Arc<Self>, source: Source) -> Result<HeldRows> {
+        if let Source::Shared(index) = &source
+            && let Some(error) = self.request.results.failed.get(index)
+        {
+            return Err(error.clone());
+        }
         let is_given =
             matches!(&source, Source::Shared(index) if self.request.results.given.contains_key(index));
         let holds = if is_given { &self.given } else { &self.request.results.held };

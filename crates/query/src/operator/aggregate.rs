@@ -58,7 +58,8 @@ fn streaming(worker: Worker, aggregate: Aggregate, mut input: Batches) -> Batche
         let (eval, memory) = (&worker.site.eval, worker.site.budget.reservation());
         let (mut groups, mut rows, mut hashing) = (Groups::new(&aggregate, eval, true)?, 0, true);
         while let Some(batch) = input.try_next().await? {
-            memory.try_grow(collected(&aggregate, &batch)?).map_err(|_| memory::exhausted("an aggregate's input"))?;
+            let bytes = collected(&aggregate, &batch)?.min(cost(&aggregate, &batch));
+            memory.try_grow(bytes).map_err(|_| memory::exhausted("an aggregate's input"))?;
             groups.add(&batch)?;
             rows += batch.rows;
             if !hashing || groups.is_full() {

@@ -43,6 +43,7 @@ pub fn simplify(
     spare_dead_reductions(&mut plan);
     sink_subqueries(&mut plan);
     plan = push(decorrelate::decorrelate(plan, names), Vec::new());
+    drop_idle_raising(&mut plan);
     plan.each_node(&mut |node| {
         // Workers would begin on the input, and report its errors.
         if rows_read(&node.op) == Some(0) {
@@ -96,6 +97,29 @@ fn spare_dead_reductions(plan: &mut Plan) {
     let reductions: Ids = reducing.flat_map(Op::defined).map(|column| column.id).collect();
     if !reductions.is_empty() {
         plan.each_expr(&mut |expr| drop_from_dead_branches(expr, &reductions));
+    }
+}
+
+/// A subquery that became a plain join has no error to raise. Looking for one would go row by row.
+fn drop_idle_raising(plan: &mut Plan) {
+    let mut nulls = Ids::default();
+    for op in plan.ops() {
+        if let Op::Compute(columns) = op {
+            let is_null = |value| expr::as_constant(value) == Some(&Value::Null);
+            nulls.extend(columns.iter().filter(|(_, value)| is_null(value)).map(|(column, _)| column.id));
+        }
+    }
+    let mut drop_raising = |part: &mut Expr| {
+        if let (Kind::Case, [raised, _, _]) = (&part.kind, &part.args[..])
+            && expr::is_raising(raised)
+            && raised.args[0].kind == Kind::Coalesce
+            && raised.args[0].args.iter().all(|own| expr::as_column(own).is_some_and(|id| nulls.contains(&id)))
+        {
+            *part = part.args.remove(2);
+        }
+    };
+    if !nulls.is_empty() {
+        plan.each_expr(&mut |expr| expr.rewrite(&mut drop_raising));
     }
 }
 

@@ -53,10 +53,9 @@ fn branches(condition: &Expr) -> Vec<Vec<Expr>> {
 
 /// What alternatives over both sides of a join demand of the side that has the columns `own`.
 pub fn weakened(condition: &Expr, own: &Ids) -> Option<Expr> {
-    // A subquery in a branch may be read only after all that stands before it.
-    let mut raises = |part: &Expr| matches!(part.kind, Kind::Call(function) if function.name() == "rethrow");
     let narrow = |mut branch: Vec<Expr>| {
-        branch.retain(|part| !part.any(&mut raises));
+        // A subquery in a branch may be read only after all that stands before it.
+        branch.retain(|part| !part.any(&mut expr::is_raising));
         branch.retain(|part| expr::reads(part, own) && expr::ids([part]).is_subset(own));
         (!branch.is_empty()).then(|| expr::all(branch))
     };

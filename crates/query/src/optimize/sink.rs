@@ -29,7 +29,7 @@ fn sink_chain(plan: &mut Plan, conditions: &[&Expr]) {
     }
     let guard = expr::ids(inner.inputs[0].op.exprs());
     let sinking = Sinking { op: &plan.op, read: subquery.outer_ids(), guard, tested, beside };
-    if !sinking.tested.is_empty() && !subquery.any_expr(expr::is_volatile) && sinking.place(&mut plan.inputs[0], false) {
+    if !sinking.tested.is_empty() && sinking.place(&mut plan.inputs[0], false) {
         *plan = plan.take_input(0);
     }
 }

@@ -95,6 +95,11 @@ pub fn reads(expr: &Expr, ids: &Ids) -> bool {
     expr.any(&mut |expr| as_column(expr).is_some_and(|id| ids.contains(&id)))
 }
 
+/// It raises the error of a subquery in a branch, if that has one.
+pub fn is_raising(expr: &Expr) -> bool {
+    matches!(expr.kind, Kind::Call(function) if function.name() == "rethrow")
+}
+
 /// It calls the session, so only the gateway can compute it.
 pub fn needs_gateway(expr: &Expr) -> bool {
     expr.any(&mut |expr| matches!(expr.kind, Kind::External(id) if id != ONLY_ROW))

@@ -132,6 +132,9 @@ impl Session {
                     let wanted =
                         if let StageResult::Param { yields: Yields::Value, .. } = result { 2 } else { ALL };
                     let rows = match self.first_rows(pipeline, execution, wanted).await {
+                        Err(error) if body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None) => {
+                            return Err(error);
+                        }
                         Err(error) => keep_failure(*result, error, execution).map(|()| Vec::new())?,
                         Ok(rows) => rows,
                     };
@@ -152,6 +155,7 @@ impl Session {
             };
             self.meet_table_locks(body).await?;
             match *result {
+                StageResult::Shared(index) if execution.results.failed.contains_key(&index) => {}
                 StageResult::Shared(index) => drop(execution.results.given.insert(index, Arc::new(rows))),
                 StageResult::Param { number, yields: Yields::Array, .. } => {
                     execution.arguments.params[number] = Value::Array(rows.concat())
@@ -176,9 +180,13 @@ impl Session {
     }
 }
 
-/// The error of a subquery in a branch waits until a row reaches it.
+/// The error of a stage that may stand in a branch waits until a row reaches it.
 fn keep_failure(result: StageResult, error: Error, execution: &mut Execution) -> Result<()> {
-    let StageResult::Param { number, catches: true, .. } = result else { return Err(error) };
-    execution.arguments.params[number + 1] = lg_value::catch(error)?;
+    let caught = lg_value::catch(error.clone())?;
+    match result {
+        StageResult::Shared(index) => drop(execution.results.failed.insert(index, error)),
+        StageResult::Param { number, catches: true, .. } => execution.arguments.params[number + 1] = caught,
+        StageResult::Param { .. } => return Err(error),
+    }
     Ok(())
 }
