@@ -21,7 +21,11 @@ pub fn order(mut plan: Plan, estimator: &mut Estimator) -> Plan {
 }
 
 fn is_inner_join(plan: &Plan) -> bool {
-    matches!(&plan.op, Op::Join(join) if join.kind == JoinKind::Inner && !join.on.iter().any(expr::is_volatile))
+    let Op::Join(join) = &plan.op else { return false };
+    // A scalar subquery stays beside its table, since the two together may give a key.
+    let adds_scalar =
+        || join.on.is_empty() && plan.inputs[1].has_one_row() && !is_inner_join(&plan.inputs[0]);
+    join.kind == JoinKind::Inner && !join.on.iter().any(expr::is_volatile) && !adds_scalar()
 }
 
 fn flatten(plan: Plan) -> (Vec<Plan>, Vec<Expr>) {

@@ -113,7 +113,10 @@ fn drop_idle_raising(plan: &mut Plan) {
         if let (Kind::Case, [raised, _, _]) = (&part.kind, &part.args[..])
             && expr::is_raising(raised)
             && raised.args[0].kind == Kind::Coalesce
-            && raised.args[0].args.iter().all(|own| expr::as_column(own).is_some_and(|id| nulls.contains(&id)))
+            && raised.args[0]
+                .args
+                .iter()
+                .all(|own| expr::as_column(own).is_some_and(|id| nulls.contains(&id)))
         {
             *part = part.args.remove(2);
         }

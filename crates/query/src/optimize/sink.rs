@@ -55,7 +55,8 @@ impl Sinking<'_> {
             _ => 0,
         };
         let others = |side: usize| &all - &plan.inputs[side].ids();
-        let fitting = (0..sides).map(|side| (side, others(side))).filter(|(_, rest)| self.read.is_disjoint(rest));
+        let fitting =
+            (0..sides).map(|side| (side, others(side))).filter(|(_, rest)| self.read.is_disjoint(rest));
         let best =
             fitting.max_by_key(|(_, rest)| [&self.beside, &self.guard].map(|ids| ids.is_disjoint(rest)));
         if let Some((side, rest)) = best {
@@ -67,7 +68,8 @@ impl Sinking<'_> {
                 if let Some(inner) = op.nested_mut().filter(|_| !self.guard.is_disjoint(&rest)) {
                     inner.inputs[0] = Plan::unit();
                 }
-                let guard = op.nested().map(|inner| expr::ids(inner.inputs[0].op.exprs())).unwrap_or_default();
+                let guard =
+                    op.nested().map(|inner| expr::ids(inner.inputs[0].op.exprs())).unwrap_or_default();
                 let (read, tested, beside) = (self.read.clone(), self.tested.clone(), self.beside.clone());
                 if (Sinking { op: &op, read, guard, tested, beside }).place(&mut plan.inputs[side], spans) {
                     return true;

@@ -132,7 +132,9 @@ impl Session {
                     let wanted =
                         if let StageResult::Param { yields: Yields::Value, .. } = result { 2 } else { ALL };
                     let rows = match self.first_rows(pipeline, execution, wanted).await {
-                        Err(error) if body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None) => {
+                        Err(error)
+                            if body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None) =>
+                        {
                             return Err(error);
                         }
                         Err(error) => keep_failure(*result, error, execution).map(|()| Vec::new())?,
