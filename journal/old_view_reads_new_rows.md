@@ -6,5 +6,5 @@
   REPEATABLE READ chose its catalog before its snapshot in the same way.
 - **Fix** (`sql/src/session/meanings.rs`): once a statement has its snapshot, it checks that its views and indexed tables are still those of its plan, or starts again.
   REPEATABLE READ takes the catalog that its snapshot shows. Both rest on [trust ending before a change commits](old_definition_after_new_one.md).
-- **Cost:** no message, unless a change is under way. Views have no versions, so a statement that reads one starts again after any change to the catalog between its plan and its snapshot.
+- **Cost:** no message, unless a change is under way.
 - **Test:** `tests/faults/fixed/old_view_reads_new_rows.py`.

@@ -48,6 +48,9 @@ pub struct View {
     pub query: Definition,
     pub columns: Vec<(String, Type)>,
     pub access: Access,
+    /// How often its query was replaced. That is stored beside the rest, where older formats have nothing.
+    #[serde(skip)]
+    pub version: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -403,13 +403,18 @@ impl Session {
     }
 
     /// Binds the query of a definition, in the present catalog. A constant that fails matters only if it `runs` now.
-    pub async fn bound_query(&mut self, query: &ast::Query, runs: bool) -> Result<lg_query::Bound> {
+    pub async fn bound_query(
+        &mut self,
+        query: &ast::Query,
+        runs: bool,
+    ) -> Result<(lg_query::Bound, Option<Arc<Meanings>>)> {
         self.venue.heavy().await;
         let system = self.system();
         let mut bound = system.namespace().query(query)?;
         self.check_privileges(&bound, system.namespace().catalog)?;
         system.failing_constant().filter(|_| runs).map_or(Ok(()), |error| Err(*error))?;
-        bound.read_literals(|| self.context()).map(|_| bound)
+        let meanings = Meanings::of(&bound, system.namespace().catalog);
+        bound.read_literals(|| self.context()).map(|_| (bound, meanings))
     }
 
     fn check_privileges(&self, bound: &lg_query::Bound, catalog: &Catalog) -> Result<()> {

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use lg_catalog::{Catalog, Role};
+use lg_catalog::{Catalog, Role, View};
 use lg_txn::{Gateway, Locking, Reading, Watched, Watchers};
 use lg_types::{Key, KeyRange, Mode, Result, Span, TableId, error};
 use lg_value::{Column, Layout, Row, Type, Value, key};
@@ -320,14 +320,14 @@ pub async fn save(txn: &mut lg_txn::Session, old: &Catalog, new: &Catalog) -> Re
     let mut writes: Vec<_> = headers.into_iter().map(|(key, row)| (key, Some(row))).collect();
     if number_in(format.first().map(|(_, row)| row))? < Some(FORMAT) {
         // These were upgraded as they were read. Later writes replace them.
-        differences(Section::Tables, &BTreeMap::new(), &old.tables, &mut writes)?;
-        differences(Section::Views, &BTreeMap::new(), &old.views, &mut writes)?;
+        differences(Section::Tables, &BTreeMap::new(), &old.tables, |_| Value::Null, &mut writes)?;
+        differences(Section::Views, &BTreeMap::new(), &old.views, view_version, &mut writes)?;
     }
     let unchanged = writes.len();
-    differences(Section::Tables, &old.tables, &new.tables, &mut writes)?;
-    differences(Section::Views, &old.views, &new.views, &mut writes)?;
-    differences(Section::Sequences, &old.sequences, &new.sequences, &mut writes)?;
-    differences(Section::Roles, &old.roles, &new.roles, &mut writes)?;
+    differences(Section::Tables, &old.tables, &new.tables, |_| Value::Null, &mut writes)?;
+    differences(Section::Views, &old.views, &new.views, view_version, &mut writes)?;
+    differences(Section::Sequences, &old.sequences, &new.sequences, |_| Value::Null, &mut writes)?;
+    differences(Section::Roles, &old.roles, &new.roles, |_| Value::Null, &mut writes)?;
     let changed = writes[unchanged..].iter().map(|(key, _)| key.clone()).collect();
     let unused =
         old.sequences.values().filter(|old| new.sequences.values().all(|new| new.counter != old.counter));
@@ -352,10 +352,15 @@ pub fn definition_at(key: &Key) -> Option<(&'static str, String)> {
     kinds.into_iter().find(|(own, _)| *own as i64 == *section).map(|(_, kind)| (kind, name.clone()))
 }
 
+fn view_version(view: &View) -> Value {
+    Value::Int(view.version.into())
+}
+
 fn differences<T: Serialize>(
     section: Section,
     old: &BTreeMap<String, Arc<T>>,
     new: &BTreeMap<String, Arc<T>>,
+    number: fn(&T) -> Value,
     writes: &mut Vec<(Key, Option<Row>)>,
 ) -> Result<()> {
     let gone = old.keys().filter(|name| !new.contains_key(*name));
@@ -364,7 +369,7 @@ fn differences<T: Serialize>(
         new.iter().filter(|(name, new)| !old.get(*name).is_some_and(|old| Arc::ptr_eq(old, new)))
     {
         let bytes = postcard::to_stdvec(definition).map_err(lg_types::Error::internal)?;
-        let (key, row) = row(section, name, Value::Bytes(bytes), Value::Null);
+        let (key, row) = row(section, name, Value::Bytes(bytes), number(definition));
         writes.push((key, Some(row)));
     }
     Ok(())
@@ -378,10 +383,12 @@ fn empty() -> Catalog {
 }
 
 pub fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
+    fn parse<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+        postcard::from_bytes(bytes)
+            .map_err(|_| error!(DATA_CORRUPTED, "the definition of \"{name}\" is damaged"))
+    }
     fn add<T: DeserializeOwned>(all: &mut BTreeMap<String, Arc<T>>, name: &str, bytes: &[u8]) -> Result<()> {
-        let definition = postcard::from_bytes(bytes)
-            .map_err(|_| error!(DATA_CORRUPTED, "the definition of \"{name}\" is damaged"))?;
-        all.insert(name.into(), Arc::new(definition));
+        all.insert(name.into(), Arc::new(parse(name, bytes)?));
         Ok(())
     }
     // The header comes first.
@@ -408,7 +415,10 @@ pub fn decode(rows: &[(Key, Row)]) -> Result<Catalog> {
                 add(&mut old.views, name, bytes)?
             }
             (Some(1), [Value::Text(name), Value::Bytes(bytes), _]) => add(&mut catalog.tables, name, bytes)?,
-            (Some(2), [Value::Text(name), Value::Bytes(bytes), _]) => add(&mut catalog.views, name, bytes)?,
+            (Some(2), [Value::Text(name), Value::Bytes(bytes), version]) => {
+                let view = View { version: version.as_int().unwrap_or(0) as u32, ..parse(name, bytes)? };
+                catalog.views.insert(name.to_string(), Arc::new(view));
+            }
             (Some(3), [Value::Text(name), Value::Bytes(bytes), _]) => {
                 add(&mut catalog.sequences, name, bytes)?
             }
@@ -431,6 +441,7 @@ mod tests {
     fn only_a_view_of_format_2_keeps_the_older_rules() {
         let query = "SELECT coalesce(pg_typeof(1), 'none') AS a";
         let view = lg_catalog::View {
+            version: 0,
             oid: 1,
             name: "v".into(),
             query: lg_catalog::Definition::text(query),
@@ -455,6 +466,7 @@ mod tests {
             Section::Roles,
             &BTreeMap::new(),
             &[("analyst".into(), role.clone())].into(),
+            |_| Value::Null,
             &mut writes,
         )
         .unwrap();

@@ -9,7 +9,6 @@ use super::column::{check_not_null_names, row_id_column};
 use super::constraint::Declared;
 use crate::program::{Insert, Program};
 use crate::run::{Arguments, Count, Output};
-use crate::session::Meanings;
 use crate::settings::boolean;
 use crate::syntax::refuse;
 use crate::system::Vocabulary;
@@ -92,7 +91,7 @@ impl Editor<'_> {
         query: &ast::Query,
         if_not_exists: bool,
     ) -> Result<Output> {
-        let bound = self.session.bound_query(query, true).await?;
+        let (bound, meanings) = self.session.bound_query(query, true).await?;
         refuse([(!bound.params.is_empty(), "a parameter in CREATE TABLE AS")])?;
         for (name, ty) in bound.table_columns() {
             self.plain_column(&mut table, name, ty)?;
@@ -102,13 +101,13 @@ impl Editor<'_> {
         let require_lease = std::mem::take(&mut table.require_lease);
         table.id = self.storage_to_fill(&table, None).await?;
         let (insert, _) = Insert::of_given(Vocabulary::beside(&self.catalog), &table.clone().into(), &[])?;
-        let meanings = Meanings::of(&bound, &self.session.catalog());
         let program = Program::new(bound, &self.session.unreadable_indexes())?.feeding(insert)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
-        self.session.meanings = meanings;
+        self.session.meanings.clone_from(&meanings);
         let output = self.session.run(&program, &arguments).await;
         self.session.meanings = None;
         let count: Count = output?.count;
+        self.session.keep_serial(&self.session.catalog(), meanings.as_deref()).await?;
         // The catalog may have changed meanwhile.
         self.catalog.tables.remove(&table.name);
         self.finish_fills().await?;

@@ -30,9 +30,11 @@ impl Editor<'_> {
         let named = create.columns.iter().map(|name| (name.clone(), Type::Text)).collect();
         let (query, columns) = self.resolver()?.view(&create.query, &named)?;
         // This checks the role's privileges, and that what is stored can be run.
-        let bound = self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?, false).await?;
+        let (bound, _) =
+            self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?, false).await?;
         refuse([(changes_anything(&bound), "a view that locks rows or calls a function that acts")])?;
         let changes_precision = old.as_ref().is_some_and(|old| !columns.starts_with(&old.columns));
+        let version = old.as_ref().map_or(0, |old| old.version.wrapping_add(1));
         let (oid, access) = match old {
             Some(old) if self.keeps_columns(&old, &query, &columns) => (old.oid, old.access.clone()),
             Some(_) => {
@@ -43,9 +45,10 @@ impl Editor<'_> {
             }
             None => (self.new_oid(), self.own_access()),
         };
-        self.catalog
-            .views
-            .insert(name.clone(), Arc::new(View { oid, name: name.clone(), query, columns, access }));
+        self.catalog.views.insert(
+            name.clone(),
+            Arc::new(View { oid, name: name.clone(), query, columns, access, version }),
+        );
         self.check_view_depth(&name)?;
         if changes_precision {
             self.update_precisions_above(name);

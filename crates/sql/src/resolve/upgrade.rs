@@ -125,6 +125,7 @@ impl View {
     /// With a query that only has the right columns.
     fn outline(&self) -> lg_catalog::View {
         lg_catalog::View {
+            version: 0,
             oid: self.oid,
             name: self.name.clone(),
             query: Definition::text(super::view::select_nulls(&self.columns)),

@@ -18,7 +18,7 @@ use super::skip::SPARE_CANDIDATES;
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values};
 use crate::heavy::LIGHT_ROWS;
 use crate::program::{Pipeline, Recheck, Source, Step, Target};
-use crate::session::Session;
+use crate::session::{Meanings, Session};
 
 /// A demand for every row.
 pub const ALL: usize = usize::MAX;
@@ -28,6 +28,8 @@ pub struct Stream {
     pipeline: Arc<Pipeline>,
     execution: Execution,
     progress: Progress,
+    /// If it locks.
+    meanings: Option<Arc<Meanings>>,
 }
 
 /// How far a pipeline has come.
@@ -134,8 +136,10 @@ impl Session {
             }
             rows => rows?,
         };
-        let more = (!matches!(progress.origin, Origin::Finished))
-            .then(|| Box::new(Stream { pipeline: pipeline.clone(), execution: execution.clone(), progress }));
+        let meanings = self.meanings.clone().filter(|_| locks);
+        let more = (!matches!(progress.origin, Origin::Finished)).then(|| {
+            Box::new(Stream { pipeline: pipeline.clone(), execution: execution.clone(), progress, meanings })
+        });
         Ok(Output { more, ..Output::rows("SELECT", Count::Returned, rows) })
     }
 
@@ -154,7 +158,7 @@ impl Session {
     pub async fn next_rows(&mut self, stream: &mut Stream, wanted: usize) -> Result<Option<Vec<Values>>> {
         match self.advance(&stream.pipeline, &stream.execution, &mut stream.progress, wanted).await {
             Err(error) => Err(self.txn.cause_of(error).await),
-            rows => rows,
+            rows => self.confirm_views(stream.meanings.as_deref()).await.and(rows),
         }
     }
 

@@ -7,29 +7,28 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Oid, View};
+use lg_catalog::{Catalog, Oid};
 use lg_txn::Isolation;
 use lg_types::{Result, error};
 
 use super::Session;
+use crate::statement::{Planning, Reliance};
 use crate::store;
 
-#[derive(Clone)]
+#[derive(Clone, Copy, PartialEq)]
 enum Meaning {
-    Table { oid: Oid, version: u32 },
-    View(Arc<View>),
+    Table(Oid, u32),
+    View(Oid, u32),
 }
 
 impl Meaning {
-    fn holds_in(&self, catalog: &Catalog, name: &str) -> bool {
-        match self {
-            Meaning::Table { oid, version } => {
-                catalog.tables.get(name).is_some_and(|now| (now.oid, now.version) == (*oid, *version))
-            }
-            Meaning::View(view) => catalog.views.get(name).is_some_and(|now| {
-                (now.oid, &now.query, &now.columns) == (view.oid, &view.query, &view.columns)
-            }),
-        }
+    fn of(name: &str, catalog: &Catalog) -> Option<Meaning> {
+        let table = catalog.tables.get(name).map(|table| Meaning::Table(table.oid, table.version));
+        table.or_else(|| catalog.views.get(name).map(|view| Meaning::View(view.oid, view.version)))
+    }
+
+    fn is_view(self) -> bool {
+        matches!(self, Meaning::View(..))
     }
 }
 
@@ -43,14 +42,13 @@ pub struct Meanings {
 impl Meanings {
     pub fn of(bound: &lg_query::Bound, catalog: &Catalog) -> Option<Arc<Meanings>> {
         let indexed = bound.tables.iter().filter(|table| !table.indexes.is_empty());
-        let mut by_name =
-            BTreeMap::from_iter(indexed.map(|table| {
-                (table.name.clone(), Meaning::Table { oid: table.oid, version: table.version })
-            }));
+        let mut by_name = BTreeMap::from_iter(
+            indexed.map(|table| (table.name.clone(), Meaning::Table(table.oid, table.version))),
+        );
         let mut names = Vec::from_iter(bound.relations.iter().map(String::as_str));
         while let Some(name) = names.pop() {
             if let Some(view) = catalog.views.get(name)
-                && by_name.insert(name.into(), Meaning::View(view.clone())).is_none()
+                && by_name.insert(name.into(), Meaning::View(view.oid, view.version)).is_none()
             {
                 names.extend(view.reads(catalog));
             }
@@ -62,28 +60,58 @@ impl Meanings {
         self.by_name.is_empty()
     }
 
-    /// Whether they have held all the time until `latest`. Views have no versions, so after any change one may have
-    /// been replaced and put back.
-    fn have_lasted(&self, latest: &Catalog) -> bool {
-        let has_lasted = |(name, meaning): (&String, &Meaning)| {
-            matches!(meaning, Meaning::Table { .. }) && meaning.holds_in(latest, name)
-        };
-        latest.version == self.version || self.by_name.iter().all(has_lasted)
+    pub fn has_views(&self) -> bool {
+        self.by_name.values().any(|meaning| meaning.is_view())
+    }
+
+    /// The first name, of those that `count`, which means something else in `catalog`.
+    fn changed_in(&self, catalog: &Catalog, count: fn(Meaning) -> bool) -> Option<&str> {
+        let mut counted = self.by_name.iter().filter(|(_, meaning)| count(**meaning));
+        counted.find(|(name, meaning)| Meaning::of(name, catalog) != Some(**meaning)).map(|(name, _)| &**name)
+    }
+
+    fn check_in(&self, catalog: &Catalog, count: fn(Meaning) -> bool) -> Result<()> {
+        if catalog.version != self.version
+            && let Some(name) = self.changed_in(catalog, count)
+        {
+            return Err(error!(STALE_PLAN, "\"{name}\" was redefined while the statement ran"));
+        }
+        Ok(())
     }
 }
 
 impl Session {
     /// Call when the running statement has a snapshot or has read without one, and before it uses a row.
-    pub async fn confirm_meanings(&mut self) -> Result<()> {
-        let is_settled = self.transaction.draft.is_some() || self.transaction.has_catalog_of_snapshot;
-        let Some(meanings) = self.meanings.as_ref().filter(|_| !is_settled) else { return Ok(()) };
-        if !self.node.store.is_trusted() {
+    pub async fn confirm_meanings(&self) -> Result<()> {
+        let Some(meanings) = &self.meanings else { return Ok(()) };
+        self.confirm(meanings, |_| true).await
+    }
+
+    /// Call after a statement has taken leases, which may have brought it later rows. Their tablets speak for tables.
+    pub async fn confirm_views(&self, meanings: Option<&Meanings>) -> Result<()> {
+        let Some(meanings) = meanings.filter(|own| own.has_views()) else { return Ok(()) };
+        self.confirm(meanings, Meaning::is_view).await
+    }
+
+    async fn confirm(&self, meanings: &Meanings, count: fn(Meaning) -> bool) -> Result<()> {
+        if self.transaction.draft.is_some() || self.transaction.has_catalog_of_snapshot {
+            return Ok(());
+        } else if !self.node.store.is_trusted() {
             Box::pin(self.node.confirm_catalog()).await?;
         }
-        if !meanings.have_lasted(&self.node.store.known().catalog) {
-            return Err(error!(STALE_PLAN, "a definition changed while the statement began"));
+        meanings.check_in(&self.node.store.known().catalog, count)
+    }
+
+    /// For a block's first statement, which may have answered by `planning` before there was a snapshot.
+    pub(super) async fn fix_snapshot_after(&mut self, planning: &Planning) -> Result<()> {
+        self.fix_snapshot().await?;
+        if planning.reliance == Reliance::OnLatest
+            && !self.progress.acted
+            && !self.plans_from(&planning.catalog)
+        {
+            return Err(error!(STALE_PLAN, "a definition changed while the transaction began"));
         }
-        Ok(())
+        planning.meanings.iter().try_for_each(|meanings| meanings.check_in(&self.catalog(), Meaning::is_view))
     }
 
     /// REPEATABLE READ has its snapshot from its first statement, even if that reads nothing. Its catalog was
@@ -120,9 +148,12 @@ impl Session {
         self.fix_snapshot().await
     }
 
-    /// Call before a SERIALIZABLE block shows what it has read by `catalog`. Its leases keep out no change to a view
+    /// Call before a SERIALIZABLE transaction shows or saves what it has read by `catalog`. Its leases keep out no change to a view
     /// or a name, and rows in new storage may look older than a loss of those leases.
-    pub(super) async fn keep_serial(&mut self, catalog: &Catalog, own: Option<&Meanings>) -> Result<()> {
+    pub async fn keep_serial(&mut self, catalog: &Catalog, own: Option<&Meanings>) -> Result<()> {
+        if self.transaction.isolation() != Isolation::Serializable {
+            return Ok(());
+        }
         let earlier = std::mem::replace(&mut self.transaction.meanings.version, catalog.version);
         if earlier != 0 && earlier != catalog.version {
             self.txn.vouch().await?;
@@ -132,7 +163,7 @@ impl Session {
             own.iter().filter(|_| self.transaction.draft.is_none()).flat_map(|own| &own.by_name)
         {
             if !self.transaction.meanings.by_name.contains_key(name) {
-                self.transaction.meanings.by_name.insert(name.clone(), meaning.clone());
+                self.transaction.meanings.by_name.insert(name.clone(), *meaning);
             }
         }
         Ok(())
@@ -145,14 +176,8 @@ impl Session {
             Some(draft) => draft.base.clone(),
             None => self.node.confirm_catalog().await.map(|()| self.catalog())?,
         };
-        match self
-            .transaction
-            .meanings
-            .by_name
-            .iter()
-            .find(|(name, meaning)| !meaning.holds_in(&latest, name))
-        {
-            Some((name, _)) => Err(error!(
+        match self.transaction.meanings.changed_in(&latest, |_| true) {
+            Some(name) => Err(error!(
                 SERIALIZATION_FAILURE,
                 "could not serialize access: \"{name}\" was redefined after this transaction read it"
             )),

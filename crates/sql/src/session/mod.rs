@@ -434,11 +434,10 @@ impl Session {
             watch.over(Box::pin(self.rebind(bound))).await?;
         }
         bound.arguments.context = self.context();
-        let (Kind::Planned(Planning { program, purpose, catalog, meanings, reliance, .. }), arguments) =
-            (&bound.statement.kind, &bound.arguments)
-        else {
+        let (Kind::Planned(planning), arguments) = (&bound.statement.kind, &bound.arguments) else {
             return Err(Error::internal("a statement lost its plan"));
         };
+        let Planning { program, purpose, catalog, meanings, reliance, .. } = planning;
         self.follow_catalog(catalog)?;
         let writes =
             program.write_command.filter(|_| !matches!(purpose, Purpose::Explain { analyze: false }));
@@ -459,12 +458,18 @@ impl Session {
         self.progress.has_one_row = matches!(program.point, Some(Point::Compute(_)));
         self.venue.heavy_if(program.may_be_slow || arguments.are_heavy()).await;
         self.meanings.clone_from(meanings);
+        // Views are checked once it has all its leases, so it leaves none to its commit or its owner.
+        let reads_views = meanings.as_ref().is_some_and(|own| own.has_views());
+        if reads_views {
+            self.progress.later = Later::Nothing;
+        }
         let output = match *purpose {
             Purpose::Explain { analyze } => {
                 watch.over(Box::pin(self.explain(program, analyze, arguments))).await
             }
             Purpose::Send
                 if self.progress.alone
+                    && !reads_views
                     && !self.txn.has_ranges()
                     && !self.txn.has_missed_leases()
                     && (program.runs_at_owner() || self.releases_at_owner(program, arguments)?) =>
@@ -475,12 +480,19 @@ impl Session {
         };
         self.meanings = None;
         let output = output?;
+        if reads_views
+            && program.bodies().any(|body| body.writing().is_some() || body.source().lock().is_some())
+        {
+            watch.over(Box::pin(self.confirm_views(meanings.as_deref()))).await?;
+        }
         if !self.progress.alone {
             self.txn.note_sources(&program.sources);
-            if self.transaction.isolation() == lg_txn::Isolation::Serializable && *reliance != Reliance::None
-            {
-                watch.over(Box::pin(self.keep_serial(catalog, meanings.as_deref()))).await?;
-            }
+        }
+        if self.transaction.level == Isolation::Serializable
+            && *reliance != Reliance::None
+            && (!self.progress.alone || writes.is_some() && meanings.is_some())
+        {
+            watch.over(Box::pin(self.keep_serial(catalog, meanings.as_deref()))).await?;
         }
         if self.progress.alone && output.more.is_none() {
             self.commit_before_rows().await?;
@@ -489,7 +501,7 @@ impl Session {
             }
         } else if pins_catalog {
             // Also after a statement that read nothing. After an acquire, it then shows all that the lease promises.
-            watch.over(Box::pin(self.fix_snapshot())).await?;
+            watch.over(Box::pin(self.fix_snapshot_after(planning))).await?;
         }
         Ok(output)
     }
