@@ -222,7 +222,14 @@ pub fn pull_up(mut plan: Plan, outer: &Ids, names: &mut Names) -> Option<(Plan, 
         Op::Filter(conditions) => (conditions.extract_if(.., correlated).collect(), 1),
         Op::Join(join) if join.kind == JoinKind::Inner => (join.on.extract_if(.., correlated).collect(), 2),
         Op::Join(join) if !join.kind.tracks_right() => (Vec::new(), 1),
-        Op::Compute(_) | Op::Expand { .. } | Op::Apply { kind: JoinKind::Try(_), .. } => (Vec::new(), 1),
+        Op::Compute(_) | Op::Expand { .. } => (Vec::new(), 1),
+        Op::Apply { kind: JoinKind::Try(_), inner } => {
+            // A guard only spares work, and less than a join does.
+            if !inner.inputs[0].outer_ids().is_disjoint(outer) {
+                inner.inputs[0] = Plan::unit();
+            }
+            (Vec::new(), 1)
+        }
         Op::Aggregate(aggregate) if !aggregate.keys.is_empty() => {
             return group_by_correlation(plan, outer, names);
         }
