@@ -47,7 +47,15 @@ impl Editor<'_> {
         for alike in ordered.chunk_by(|a, b| a.0 == b.0) {
             let changes = alike.iter().map(|(_, change)| *change);
             match alike[0].0 {
-                Pass::Types => self.change_types(&mut table, changes).await?,
+                Pass::Types => {
+                    for late in &ordered {
+                        if let (Pass::LateDrops, Change::DropColumn { name, .. }) = late {
+                            let position = table.position(name)?;
+                            self.drop_rules_of(&mut table, position).await?;
+                        }
+                    }
+                    self.change_types(&mut table, changes).await?
+                }
                 Pass::Columns => self.add_columns(&mut table, changes).await?,
                 _ => {
                     for change in changes {
@@ -154,10 +162,7 @@ impl Editor<'_> {
 
     /// Takes along the constraints, indexes and sequences that involve it.
     async fn drop_column(&mut self, table: &mut Table, position: usize) -> Result<()> {
-        while let Some(index) = table.indexes.iter().position(|index| index.columns.contains(&position)) {
-            self.drop_index(table, index).await?;
-        }
-        table.checks.retain(|check| !check.columns.contains(&position));
+        self.drop_rules_of(table, position).await?;
         for sequence in self.sequences_of(table, Some(position)) {
             self.catalog.sequences.remove(&sequence);
         }
@@ -165,6 +170,14 @@ impl Editor<'_> {
         if table.key.contains(&position) {
             self.drop_primary_key(table).await?;
         }
+        Ok(())
+    }
+
+    async fn drop_rules_of(&mut self, table: &mut Table, position: usize) -> Result<()> {
+        while let Some(index) = table.indexes.iter().position(|index| index.columns.contains(&position)) {
+            self.drop_index(table, index).await?;
+        }
+        table.checks.retain(|check| !check.columns.contains(&position));
         Ok(())
     }
 
