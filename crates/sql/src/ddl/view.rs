@@ -34,7 +34,9 @@ impl Editor<'_> {
             self.session.bound_query(&lg_syntax::query(&query.sql(&self.catalog))?, false).await?;
         refuse([(changes_anything(&bound), "a view that locks rows or calls a function that acts")])?;
         let changes_precision = old.as_ref().is_some_and(|old| !columns.starts_with(&old.columns));
-        let version = old.as_ref().map_or(0, |old| old.version.wrapping_add(1));
+        let version = old.as_ref().map_or(0, |old| {
+            old.version.wrapping_add(((&old.query, &old.columns) != (&query, &columns)).into())
+        });
         let (oid, access) = match old {
             Some(old) if self.keeps_columns(&old, &query, &columns) => (old.oid, old.access.clone()),
             Some(_) => {

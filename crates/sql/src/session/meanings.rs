@@ -12,6 +12,7 @@ use lg_txn::Isolation;
 use lg_types::{Result, error};
 
 use super::Session;
+use crate::program::{Body, Source};
 use crate::statement::{Planning, Reliance};
 use crate::store;
 
@@ -77,6 +78,18 @@ impl Meanings {
             return Err(error!(STALE_PLAN, "\"{name}\" was redefined while the statement ran"));
         }
         Ok(())
+    }
+}
+
+/// A plain insert saves only what its snapshot showed. One of constants has no snapshot.
+pub(super) fn may_meet_later_rows(body: &Body) -> bool {
+    match body {
+        _ if body.source().lock().is_some() => true,
+        Body::Select(_) => false,
+        Body::Insert(insert) => {
+            insert.on_conflict.is_some() || matches!(insert.source.source, Source::Values(_))
+        }
+        Body::Modify(_) => true,
     }
 }
 

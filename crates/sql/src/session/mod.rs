@@ -394,8 +394,10 @@ impl Session {
             if stale {
                 self.draw_afresh_for(&bound.statement);
                 watch.over(Box::pin(self.node.store.refresh())).await?;
-                // Waiting behind one change after another is no sign of trouble.
-                if matches!(&bound.statement.kind, Kind::Planned(planning) if !self.plans_from(&planning.catalog))
+                // Waiting behind one change after another is no sign of trouble. But nothing makes a view's change wait.
+                if let Kind::Planned(planning) = &bound.statement.kind
+                    && !self.plans_from(&planning.catalog)
+                    && !(wrote && planning.meanings.as_ref().is_some_and(|own| own.has_views()))
                 {
                     tries -= 1;
                 }
@@ -480,9 +482,7 @@ impl Session {
         };
         self.meanings = None;
         let output = output?;
-        if reads_views
-            && program.bodies().any(|body| body.writing().is_some() || body.source().lock().is_some())
-        {
+        if reads_views && program.bodies().any(meanings::may_meet_later_rows) {
             watch.over(Box::pin(self.confirm_views(meanings.as_deref()))).await?;
         }
         if !self.progress.alone {
