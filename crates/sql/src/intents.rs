@@ -44,14 +44,23 @@ impl Call for Note {
 
 impl Call for SendNotes {
     const METHOD: u16 = 0x713;
-    type Reply = Result<(Versions, bool)>;
+    type Reply = Result<Sent>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sent {
+    versions: Versions,
+    has_gaps: bool,
+    /// It has never kept notes, or they went with an earlier disk.
+    is_blank: bool,
 }
 
 /// What may have been changed after some version of the catalog.
 #[derive(Default)]
 pub struct Missed {
     pub keys: BTreeSet<Key>,
-    /// A node has lost some notes: it had no room for them and has since restarted, or cannot read them.
+    /// A node has lost some notes: it had no room for them and has since restarted, or cannot read them. Or all six
+    /// that noted a change may be gone.
     pub has_gaps: bool,
 }
 
@@ -59,6 +68,7 @@ struct Notes {
     file: Chronicle,
     versions: Versions,
     has_gaps: bool,
+    is_blank: bool,
     /// The file lacks some of this.
     is_unsaved: bool,
 }
@@ -87,7 +97,8 @@ impl Intents {
             let this = this.clone();
             tokio::spawn(async move {
                 let notes = this.own().await;
-                responder.reply(&Ok((notes.versions.clone(), notes.has_gaps)));
+                let Notes { ref versions, has_gaps, is_blank, .. } = *notes;
+                responder.reply(&Ok(Sent { versions: versions.clone(), has_gaps, is_blank }));
             });
         });
         intents
@@ -125,12 +136,21 @@ impl Intents {
     /// What the live nodes have noted of versions after `version`.
     pub async fn since(&self, version: u64) -> Result<Missed> {
         let mut missed = Missed::default();
-        for (_, (versions, has_gaps)) in ask_live_nodes(&*self.control, &self.net, &SendNotes).await? {
+        // Its log stays where it was when it was lost, unlike its group.
+        let map = self.control.map();
+        let first = map.tablet_at(TableId::CATALOG, &Key::default()).into_iter();
+        let mut unknowing = BTreeSet::from_iter(first.flat_map(|first| first.log_stores()));
+        for (node, sent) in ask_live_nodes(&*self.control, &self.net, &SendNotes).await? {
+            let Sent { versions, has_gaps, is_blank } = sent;
             missed
                 .keys
                 .extend(versions.into_iter().filter(|(_, noted)| *noted > version).map(|(key, _)| key));
             missed.has_gaps |= has_gaps;
+            if !is_blank {
+                unknowing.remove(&node);
+            }
         }
+        missed.has_gaps |= unknowing.len() >= SHARDS;
         Ok(missed)
     }
 
@@ -152,7 +172,7 @@ impl Intents {
     /// A full disk is no error, since dropping a table is what makes room.
     async fn save(&self, notes: &mut Notes, change: Option<Vec<u8>>) -> io::Result<()> {
         let disk = &*self.disk;
-        notes.is_unsaved = true;
+        (notes.is_unsaved, notes.is_blank) = (true, false);
         let saved = match change.filter(|_| notes.file.takes_changes()) {
             Some(change) => notes.file.append(disk, &[change.into()]).await,
             None => {
@@ -175,18 +195,19 @@ impl Intents {
             Some(known) => known,
             None => {
                 // A file that cannot be read must not keep the catalog from changing.
-                let (versions, has_gaps) = self.read().await.unwrap_or((Versions::new(), true));
+                let (versions, has_gaps) = self.read().await.unwrap_or((None, true));
+                let (is_blank, versions) = (versions.is_none(), versions.unwrap_or_default());
                 // Written even if it is empty, since only a file that exists can be marked without room.
-                Notes { file: FILE, versions, has_gaps, is_unsaved: true }
+                Notes { file: FILE, versions, has_gaps, is_blank, is_unsaved: true }
             }
         };
         MutexGuard::map(notes, |notes| notes.insert(known))
     }
 
-    async fn read(&self) -> io::Result<(Versions, bool)> {
-        let mut versions = Versions::new();
+    async fn read(&self) -> io::Result<(Option<Versions>, bool)> {
+        let mut versions = None;
         for frame in FILE.read(&*self.disk).await? {
-            merge(&mut versions, postcard::from_bytes(&frame).map_err(io::Error::other)?);
+            merge(versions.get_or_insert_default(), postcard::from_bytes(&frame).map_err(io::Error::other)?);
         }
         Ok((versions, FILE.is_stale(&*self.disk).await?))
     }

@@ -116,7 +116,7 @@ pub fn describe_changes(spare: &lg_sql::SpareCopy) -> Vec<String> {
         "role" => format!("role {name:?}: the latest changes to it, its password or the roles granted to it"),
         _ => format!("{kind} {name:?}: the latest changes to its definition or its grants"),
     };
-    let unknown = "the catalog: any of its latest changes and grants, since full or damaged disks have no record of them";
+    let unknown = "the catalog: any of its latest changes and grants, since full, damaged or lost disks have no record of them";
     spare.changed.iter().map(line).chain(spare.has_gaps.then(|| unknown.into())).collect()
 }
 
