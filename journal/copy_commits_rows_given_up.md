@@ -9,3 +9,4 @@
 - **Cost.** A round trip to the new tablets for each such statement.
 - **Tests.** In `tests/faults/long`: `copy_commits_rows_given_up.py`, `index_commits_entries_given_up.py` and `alter_replaces_table_by_copy_given_up.py`.
   None shows a loss between the statement and its `COMMIT`: in each try, the three lost disks had already ended the transaction's leases.
+  Two tests of new layouts in `crates/tablet/tests/owner/losses.rs` do, one for each guard.

@@ -1,9 +1,10 @@
-//! Logs that more than two nodes have lost.
+//! Logs and segments that more than two nodes have lost.
 
-use lg_tablet::protocol::Prepare;
-use lg_txn::Table;
+use lg_shard::Disk;
+use lg_tablet::protocol::{Hold, Lock, Prepare, Writes};
+use lg_txn::{Locking, Table};
 use lg_types::cluster::{Loss, LossKind, NodeState, Wish};
-use lg_types::{KeyRange, NodeId, SqlState};
+use lg_types::{KeyRange, Mode, NodeId, Span, SqlState};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -65,4 +66,65 @@ async fn a_prepare_is_named_only_with_the_loss_of_a_tablet_that_it_waits_for() {
     assert_eq!(tablets.rolled_back_with(std::slice::from_ref(&lost)).await, [(OTHER, at(1).to_range())]);
     let elsewhere = Loss { ranges: vec![between(4, 9).to_range()], ..lost };
     assert_eq!(tablets.rolled_back_with(&[elsewhere]).await, []);
+}
+
+fn reported_loss(c: &Cluster) -> Option<Loss> {
+    c.control.reports()[&c.tablet(TABLE, 0).id].loss.clone()
+}
+
+/// Its log is whole, so it still grants leases.
+async fn with_lost_segments() -> (Cluster, Loss) {
+    let c = Cluster::start().await;
+    c.load(0..100, 1).await;
+    sleep(20 * SECOND).await;
+    for disk in c.disks.values() {
+        for file in disk.list("segments").await.unwrap() {
+            disk.remove(&format!("segments/{}", file.name)).await.unwrap();
+        }
+    }
+    for &node in c.disks.keys() {
+        c.kill(node);
+        c.boot(node).await;
+        sleep(5 * SECOND).await;
+    }
+    let loss = reported_loss(&c).unwrap();
+    assert_eq!(loss.kind, LossKind::Segments);
+    (c, loss)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_layout_cannot_commit_over_rows_that_were_given_up_under_its_lease() {
+    let (c, loss) = with_lost_segments().await;
+    let (mut load, whole) = (c.gateway.session("test"), vec![Span::Range(KeyRange::default())]);
+    load.lock(Table::system(TABLE), whole, Locking::without_rows(Mode::Exclusive)).await.unwrap();
+    load.set_layout(TABLE, layout(2));
+    c.control.wish(c.owner(), Wish::Forfeit(loss, c.now()));
+    sleep(3 * SECOND).await;
+    assert_eq!(reported_loss(&c).map(|loss| loss.kind), Some(LossKind::Forfeited));
+
+    assert_eq!(state(load.commit().await), SqlState::SERIALIZATION_FAILURE);
+    sleep(3 * SECOND).await;
+    assert_eq!(reported_loss(&c).map(|loss| loss.kind), Some(LossKind::Forfeited));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepared_layout_does_not_hide_that_rows_were_given_up() {
+    let (c, loss) = with_lost_segments().await;
+    let (txn, once, span) = (c.txn(), c.once(), Span::Range(KeyRange::default()));
+    let mut whole = Lock { spans: vec![span.clone()], ..lock(txn, 0) };
+    whole.window.max_rows = 0;
+    let holds = vec![Hold { span, token: c.ask(TABLE, 0, whole).await.unwrap().token, user: None }];
+    let new_layout = Writes { holds, layout: Some(layout(2)), ..Writes::default() };
+    let row = c.commit(txn, &c.lock(OTHER, txn, 1).await.unwrap().0, 1, 5).writes;
+    let participants = vec![(TABLE, KeyRange::default()), (OTHER, KeyRange::default())];
+    for (table, writes) in [(TABLE, new_layout), (OTHER, row)] {
+        c.ask(table, 1, Prepare { once, txn, writes, participants: participants.clone() }).await.unwrap();
+    }
+    // A wish lapses, so `accept-loss` repeats it.
+    for _ in 0..30 {
+        c.control.wish(c.owner(), Wish::Forfeit(loss.clone(), c.now()));
+        sleep(SECOND).await;
+    }
+    assert_eq!(c.get(OTHER, 1).await, Some(5), "it has committed");
+    assert_eq!(reported_loss(&c).map(|loss| loss.kind), Some(LossKind::Forfeited));
 }
