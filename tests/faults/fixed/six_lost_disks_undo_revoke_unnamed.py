@@ -15,7 +15,9 @@ from loss import accept_loss
 
 async def main():
     with cluster("--memory-mib 256 --row-cache-mib 8 --threads 1", 14) as c:
-        assert await ask(c, 1, "CREATE TABLE t (k int PRIMARY KEY); CREATE ROLE reader; GRANT SELECT ON t TO reader") == []
+        assert (
+            await ask(c, 1, "CREATE TABLE t (k int PRIMARY KEY); CREATE ROLE reader; GRANT SELECT ON t TO reader") == []
+        )
         await asyncio.sleep(3)
         keepers = [i for i in c.members if Path(c.dir(i), "copies/catalog").exists()]
         [[owner]] = await ask(c, 1, "SELECT owner FROM leasegrid.tablets WHERE table_name = '(catalog)'")
@@ -33,7 +35,9 @@ async def main():
         c.wait_healthy(8)
         print(said := accept_loss(c, spared[0]))
         got = await ask(c, spared[0], "SELECT has_table_privilege('reader', 't', 'SELECT')")
-        is_told = any(words in said for words in ('"t": the latest changes', "any of its latest changes", "may not be named"))
+        is_told = any(
+            words in said for words in ('"t": the latest changes', "any of its latest changes", "may not be named")
+        )
         return verdict("revoked, or named", f"privilege {got}, named: {is_told}", got != [["t"]] or is_told)
 
 
