@@ -6,7 +6,6 @@
 - **Cause:** the insert drew the id of the last run's last write, and the tablet answered with that one's outcome.
 - **Fix:** a node goes on asking until every tablet has answered once. Until then a one-row write, an acquire, and a commit that owes leases
   first ask their own tablets, and only then draw an id. Any other commit has heard from its tablets through its leases.
-- **What is left:** these are still drawn first, and could repeat in the same way: the key of a row in a table without one, which then fails with `23505`,
-  and the ids of a release, of a `lease_use`, and of an acquire whose closed tablet is not its first.
+- **What is left:** see [ids_drawn_for_a_closed_tablet](ids_drawn_for_a_closed_tablet.md).
 - **Cost:** while some tablet has been closed since a node's first login, that node's first write to each other tablet takes one more round.
 - **Test:** `a_new_run_asks_a_tablet_before_it_draws_an_id_for_it`, and `tests/faults/long/write_taken_for_one_of_the_last_run.py`.

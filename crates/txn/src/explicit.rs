@@ -222,6 +222,9 @@ impl Session {
         leases: &[(Span, Token)],
         due_since: Option<Timestamp>,
     ) -> Result<FewMap<Token, Span>> {
+        if self.gateway.has_unheard_tablets() {
+            Box::pin(self.hear_owners(route.table.id, leases)).await?;
+        }
         let (identity, role) = (Identity::new(&self.gateway), &self.role);
         let release = |leg: &Leg<_>| Release {
             once: identity.once,
@@ -230,6 +233,16 @@ impl Session {
             due_since,
         };
         self.live_among(route, leases, release).await
+    }
+
+    async fn hear_owners(&self, table: TableId, leases: &[(Span, Token)]) -> Result<()> {
+        for (span, _) in leases {
+            match self.gateway.hear_within(table, &span.to_range()).await {
+                Err(dropped) if dropped.state == SqlState::STALE_PLAN => break,
+                heard => heard?,
+            }
+        }
+        Ok(())
     }
 
     async fn live_among<O: Op<Output = Vec<(Token, Span)>>>(

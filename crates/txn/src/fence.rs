@@ -104,6 +104,10 @@ impl Session {
     /// user's, and that answer moves this node's clock past it.
     async fn become_user(&self, table: TableId, named: Span, token: Token) -> Result<(RequestId, Used)> {
         let route = Route::acting(table);
+        if self.gateway.has_unheard_tablets() {
+            // Only the lease's owners know which tablets the identity is for.
+            Box::pin(self.ask_about_one(table, named.clone(), token, Errand::Nothing)).await?;
+        }
         loop {
             let identity = Identity::new(&self.gateway);
             // A client that has hung up may have tried again elsewhere. If it hangs up after this, its retry has

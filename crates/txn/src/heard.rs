@@ -1,7 +1,7 @@
 //! Keeps a node that has just started from sending a tablet an id of its last run, whose outcome that would recall.
 //!
-//! Any answer of a tablet lifts this node's clock past the ids that it has seen. A commit's id is drawn after its leases
-//! were granted, so only a request that brings no lease needs to ask first.
+//! Any answer of a tablet lifts this node's clock past the ids that it has seen. So a request's id is drawn only once each
+//! tablet that it is for has answered. The grants that a commit or a batch of acquires rests on count too.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -55,10 +55,22 @@ impl Gateway {
         }
     }
 
-    /// Call before drawing an id for the tablets of `keys`.
+    /// Whether some tablet has yet to answer this run.
+    pub(crate) fn has_unheard_tablets(&self) -> bool {
+        self.heard.is_incomplete.load(Acquire)
+    }
+
+    /// Call before drawing an id for the tablets of `range`.
+    pub(crate) async fn hear_within(&self, table: TableId, range: &KeyRange) -> Result<()> {
+        let map = self.control.map();
+        let starts = map.tablets_in(table, range).map(|tablet| (&tablet.range.start).max(&range.start));
+        self.hear_from(table, Vec::from_iter(starts)).await
+    }
+
+    /// The same, for the tablets of `keys`.
     pub(crate) async fn hear_from(&self, table: TableId, keys: impl IntoIterator<Item = &Key>) -> Result<()> {
         for key in keys {
-            if !self.heard.is_incomplete.load(Acquire) {
+            if !self.has_unheard_tablets() {
                 break;
             }
             let tablet = self.atlas.tablet_at(table, key);

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use lg_tablet::Config;
 use lg_tablet::protocol::*;
-use lg_txn::{Gateway, Table};
+use lg_txn::{Gateway, LeaseName, Table, Terms};
 use lg_types::cluster::NodeState;
-use lg_types::{Host, Mode, NodeId, SqlState};
+use lg_types::{Host, Mode, NodeId, Span, SqlState};
 use lg_value::Change;
 use tokio::time::sleep;
 
@@ -290,4 +290,30 @@ async fn a_new_run_asks_a_tablet_before_it_draws_an_id_for_it() {
         c.network.crash(node);
     }
     assert_eq!(c.get(TABLE, 1).await, Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_run_asks_a_tablet_before_it_releases_there() {
+    let c = Cluster::start().await;
+    c.load(1..3, 0).await;
+    let view = c.control.join(&Host::simulated(NodeId(96), Duration::ZERO, 0));
+    c.control.set_state(NodeId(96), NodeState::Removed);
+    let (node, leap) = (NodeId(97), c.now().plus(60 * SECOND));
+    let start = |node, clock| {
+        let host = Host::simulated(node, Duration::ZERO, 0);
+        host.clock.observe(clock);
+        let gateway = Gateway::start(host, c.network.start(node), view.clone());
+        let _unfinished = gateway.clone().hear_every_tablet();
+        gateway.session("test")
+    };
+    let terms = Terms { mode: Mode::Exclusive, ttl: 60 * SECOND, wait: SECOND, attach: false, name: None };
+    let keys = vec![Span::Key(key(1)), Span::Key(key(2))];
+    let tokens = start(NodeId(98), c.now()).acquire(Table::system(TABLE), keys, &terms).await.unwrap();
+    start(node, leap).use_lease(TABLE, key(1), tokens[0]).await.unwrap();
+    c.network.crash(node);
+    let mut session = start(node, leap);
+    session.use_lease(TABLE, key(2), tokens[1]).await.unwrap();
+    assert!(session.acts_under_lease(TABLE, &key(2)));
+    c.network.crash(node);
+    assert!(start(node, leap).release(LeaseName::Keyed(TABLE, key(2), tokens[1])).await.unwrap());
 }
