@@ -32,6 +32,8 @@ pub struct Snapshots {
     oldest: Timestamp,
     /// The same, for a successor that has only this epoch's log.
     pub oldest_logged: Timestamp,
+    /// When a gateway last asked for the time, to take one.
+    pub last_taken: Option<Instant>,
     pins: BTreeMap<Timestamp, Pinned>,
     readings: VecDeque<(Instant, Timestamp)>,
 }

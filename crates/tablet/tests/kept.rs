@@ -222,3 +222,26 @@ async fn deaths_do_not_renew_a_snapshot_whose_gateway_is_silent() {
     }
     assert_eq!(state(c.ask(TABLE, 0, read(0, Some(at))).await), SqlState::SNAPSHOT_TOO_OLD);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_the_gateways_next_tick() {
+    for is_pinned_at_once in [true, false] {
+        let c = Cluster::with(Config { split_rate: 1e9, flush_bytes: 4 << 10, ..Config::default() }).await;
+        c.load(0..10, 1).await;
+        c.ask(TABLE, 0, Now).await.unwrap();
+        let (ended, live) = (Vec::from_iter((0..100).map(|_| c.now())), c.now());
+        if is_pinned_at_once {
+            join_all(ended.iter().chain([&live]).map(|&at| c.ask(TABLE, 0, Pin { at }))).await;
+        }
+        let tick = async {
+            sleep(SECOND / 4).await;
+            c.ask(TABLE, 0, Unpin { times: ended }).await.unwrap();
+            c.ask(TABLE, 0, Pin { at: live }).await.unwrap();
+        };
+        tokio::join!(tick, async {
+            c.load(0..1000, 2).await;
+            hand_over(&c).await;
+        });
+        assert_eq!(value_at(&c, 0, live).await, Some(1), "pinned at once: {is_pinned_at_once}");
+    }
+}

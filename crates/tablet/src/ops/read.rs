@@ -194,6 +194,7 @@ impl Serve for Now {
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Timestamp, After)> {
         let arrived = tablet.arrival(progress);
+        tablet.snapshots.last_taken = Some(tablet.uptime.instant());
         match tablet.ledger.prepared.values().find(|prepared| prepared.batch.at <= arrived) {
             Some(prepared) => Err(Need::Holder(Holder::Txn(prepared.txn)).into()),
             None => Ok((tablet.host.clock.now(), After::Confirmed)),

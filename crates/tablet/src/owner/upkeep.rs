@@ -9,7 +9,7 @@ use lg_log::{Health, Lsn};
 use lg_rows::{Edit, Job};
 use lg_types::cluster::{ClusterMap, Loss, NodeState, TabletInfo, Wish};
 use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId, Timestamp};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::slot::Slot;
 use super::{Node, forfeit, recut};
@@ -29,6 +29,9 @@ const SHORT_LOG: u64 = 256 << 10;
 /// What writers may add during that flush. On a slow link a load would otherwise refill the log, and
 /// copying it would stop reads and renewals for seconds.
 const LAST_GROWTH: u64 = 2 << 20;
+
+/// A gateway pins a statement's snapshot at its next tick, within 250 ms. The rest is for the way here.
+const PIN_DELAY: Duration = Duration::from_millis(350);
 
 /// The bytes of log that a flush allows a large prepare for each second, and the most that it waits for one. Writers
 /// wait for the flush, and give up after twice as long.
@@ -96,6 +99,7 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         }
         // Only now, since most young snapshots end during the flush.
         if matches!(change, Some(Change::Move(_))) {
+            await_pins(slot, flushed_at).await;
             slot.on(Tablet::keep_snapshots_for_move).await;
         }
         if (!flush_due || change.is_some() && !failed)
@@ -116,6 +120,18 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
         if failed || must_rest {
             sleep(RETRY_DELAY).await;
         }
+    }
+}
+
+/// A successor cannot read a snapshot that the last flush has passed, and this owner may not have heard of it yet.
+async fn await_pins(slot: &Arc<Slot>, flushed_at: Instant) {
+    let pins_due = slot.on(move |tablet| {
+        let due = tablet.snapshots.last_taken?.min(flushed_at) + PIN_DELAY;
+        tablet.write_limit.get_or_insert(tablet.saving.appended() + LAST_GROWTH);
+        Some(due)
+    });
+    if let Some(due) = pins_due.await.filter(|due| *due > Instant::now()) {
+        sleep_until(due).await;
     }
 }
 
