@@ -109,6 +109,8 @@ async fn two_prepares_at_a_merged_tablet(c: &Cluster) {
     sleep(SECOND).await;
     let (committed, ()) = tokio::join!(session.commit(), async {
         sleep(SECOND * 3 / 2).await;
+        // An unused tablet would first have to save a ceiling, and the gateway's end would cancel the prepare meanwhile.
+        c.lock(OTHER, c.txn(), 0).await.unwrap();
         c.control.cut_off(NodeId(98), false);
     });
     assert_eq!((parts().len(), state(committed)), (1, SqlState::OUTCOME_UNKNOWN));
