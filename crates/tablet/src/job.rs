@@ -128,6 +128,11 @@ pub trait Serve: Send + 'static {
         None
     }
 
+    /// Whether its transaction may hold keys for other such requests, which its success must leave held.
+    fn is_part(&self) -> bool {
+        false
+    }
+
     /// Whether it asks for more than the earlier request of its identity did. One that was made for several
     /// tablets does, if they have merged meanwhile.
     fn goes_beyond(&self, _: &Outcome, _: &Tablet) -> bool {
@@ -221,8 +226,10 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Job for Call<O, R> 
                 Outcome::Failed(error) => Err(*error),
                 outcome => self.op.recall(outcome).ok_or_else(reused),
             };
+            if result.is_err() || !self.op.is_part() {
+                self.give_up(tablet);
+            }
             self.result = Some(result.map_err(Refusal::Failed));
-            self.give_up(tablet);
             return Ok(After::Settled);
         }
         let is_full = matches!(tablet.saving.health(), Health::Full(_));

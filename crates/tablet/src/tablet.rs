@@ -88,6 +88,8 @@ pub struct Tablet {
     /// Stores may refuse a new lease with a token below this.
     pub floor: Token,
     first_floor: Option<Token>,
+    /// Transactions that hold the rest of a batch, each with a token under all that its parts will bring.
+    batches: Vec<(TxnId, Token)>,
     /// See [`Locked::rekeyed`](crate::protocol::Locked::rekeyed). It is not logged, so a new owner assumes the worst.
     pub rekeyed: Timestamp,
     /// The undecided or unsaved writers that may change a row's key.
@@ -167,6 +169,7 @@ impl Tablet {
             expired: BTreeMap::new(),
             floor: Token::default(),
             first_floor: from.first_floor,
+            batches: Vec::new(),
             issued_at: None,
             serving: false,
             last_tick: Instant::now(),
@@ -541,10 +544,17 @@ impl Tablet {
         cost
     }
 
+    /// Keeps the floor from passing `token` while `txn` lasts.
+    pub fn expect_more_parts(&mut self, txn: TxnId, token: Token) {
+        self.batches.retain(|&(other, _)| other != txn && self.locks.held_by(Holder::Txn(other)) > 0);
+        self.batches.push((txn, token.max(self.floor)));
+    }
+
     /// Lets stores forget all fences but those of young and live leases.
     fn append_with_floor(&mut self, at_most: Option<Token>) {
         let below = Token(self.host.clock.now().minus(FLOOR_LAG).min(self.saved_ceiling).0);
-        let below = below.min(at_most.unwrap_or(below));
+        self.batches.retain(|&(txn, _)| self.locks.held_by(Holder::Txn(txn)) > 0);
+        let below = self.batches.iter().map(|&(_, token)| token).chain(at_most).fold(below, Token::min);
         let exclusive = self.locks.claims().filter(|claim| claim.mode == Mode::Exclusive);
         let fences =
             exclusive.filter_map(|claim| Some(Fence { span: claim.span.clone(), token: claim.token? }));

@@ -165,11 +165,16 @@ impl Acquire {
     /// A large batch comes in parts, and its transaction holds the keys of those that are still to come.
     fn let_go(&self, tablet: &mut Tablet) {
         let (holder, locks) = (Holder::Txn(self.txn), &mut tablet.locks);
-        let are_brought = self.spans.iter().all(|(_, brought)| brought.is_some());
+        let (are_brought, mut held_since) = (self.is_part(), None);
         if are_brought {
+            let mut spans = self.spans.iter().filter_map(|(span, _)| span.clip(&tablet.range));
+            held_since = spans.find_map(|span| Some(locks.claim_on(holder, &span, self.mode)?.1));
             locks.give_up(holder, self.spans.iter().filter_map(|(span, _)| span.clip(&tablet.range)));
         }
         if are_brought && locks.held_by(holder) > 0 {
+            if let Some(since) = held_since {
+                tablet.expect_more_parts(self.txn, since);
+            }
             tablet.wake_granted(false);
         } else {
             tablet.free(holder, false);
@@ -257,6 +262,10 @@ impl Serve for Acquire {
         let tokens = leases.iter().map(|(token, _)| *token).collect();
         tablet.log_leases(self.once, &mut leases);
         Ok((tokens, After::Saved))
+    }
+
+    fn is_part(&self) -> bool {
+        self.spans.iter().all(|(_, brought)| brought.is_some())
     }
 
     fn goes_beyond(&self, outcome: &Outcome, _: &Tablet) -> bool {

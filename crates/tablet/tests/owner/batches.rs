@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use lg_tablet::protocol::{LeaseHolder, LeaseInfo, ListLeases, Unlock};
+use lg_tablet::Config;
+use lg_tablet::protocol::{Acquire, Hold, KeepAlive, LeaseHolder, LeaseInfo, ListLeases, Unlock};
 use lg_txn::Terms;
-use lg_types::{HashMap, Mode, Span, SqlState};
+use lg_types::{HashMap, Mode, Span, SqlState, Token};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -102,4 +103,40 @@ async fn overlapping_tries_of_a_named_batch_get_the_same_leases() {
             assert_eq!(first.release_all().await, Ok(3000));
         }
     }
+}
+
+/// Holds rows -1 and -2, and returns the parts that make explicit leases of them.
+async fn two_parts(c: &Cluster) -> [Acquire; 2] {
+    let txn = c.txn();
+    for id in [-1, -2] {
+        c.lock(TABLE, txn, id).await.unwrap();
+    }
+    [-1, -2].map(|id| Acquire { txn, spans: vec![(at(id), Some(Token(c.now().0)))], ..c.acquiring(at(id)) })
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_between_parts_leave_the_later_tokens_good() {
+    let c = Cluster::with(Config { flush_bytes: 2 << 10, ..Config::default() }).await;
+    let ([first, second], epoch) = (two_parts(&c).await, c.tablet(TABLE, 0).epoch);
+    c.ask(TABLE, -1, first).await.unwrap();
+    for round in 0..5 {
+        c.load(1..200, round).await;
+        sleep(SECOND).await;
+        c.ask(TABLE, 0, KeepAlive { txns: vec![second.txn] }).await.unwrap();
+    }
+    let user = Some(second.once.id);
+    let hold = Hold { span: at(-2), token: c.ask(TABLE, -2, second).await.unwrap()[0], user };
+    c.load(1..200, 9).await;
+    sleep(SECOND).await;
+    c.write_under(&hold, -2, 1).await.unwrap();
+    assert_eq!(c.tablet(TABLE, 0).epoch, epoch, "a store refused a token");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_is_sent_again_leaves_the_rest_held() {
+    let c = Cluster::start().await;
+    let [first, second] = two_parts(&c).await;
+    let granted = c.ask(TABLE, -1, first.clone()).await.unwrap();
+    assert_eq!(c.ask(TABLE, -1, first).await, Ok(granted));
+    c.ask(TABLE, -2, second).await.unwrap();
 }
