@@ -1,6 +1,6 @@
 # Renewals on thin links
 
-**Mostly fixed. One run in ten still misses the limit, so the script stays in `tests/faults/open`.**
+**Partly fixed, so the script stays in `tests/faults/open`.** The figures here are from before [a correction](jitter_passes_for_a_thin_link.md), since which two runs in three have missed the limit.
 
 - **Found by** a model that looked into `renewals_past_the_peak`.
 - **Showed:** on links of 500 kbit/s, one insert of 100 kB gave renewals a p99 of 1.3 s. The control had 37 ms.

@@ -193,19 +193,21 @@ impl Limit {
             self.bytes = (self.bytes * ideal.min(MAX_GROWTH)).min(ceiling.max(self.bytes));
         }
         self.is_starting &= before < START && queueing <= LONG_QUEUE_MICROS;
-        let least = self.least(before, round.was_full);
+        let shortest = round.samples.iter().map(|sample| sample.0).min().unwrap_or_default();
+        let least = self.least(before, round.was_full, shortest as f64);
         self.bytes = self.bytes.max(least).max(MIN_RATE * queueing.min(1e6));
     }
 
     /// How low this round may take the limit. Under the floor it follows a far longer queue than the target.
-    fn least(&mut self, before: f64, was_full: bool) -> f64 {
+    /// Such a queue delays every packet, and jitter only some. So it goes by the round's `shortest`.
+    fn least(&mut self, before: f64, was_full: bool, shortest: f64) -> f64 {
         let (queueing, packet) = (self.queueing as f64, PACKET_BYTES as f64);
         let is_at_bottom = before <= packet.max(1.1 * MIN_RATE * queueing);
         let believed =
             if is_at_bottom { self.foreign + FOREIGN_STEP_MICROS } else { self.foreign * FOREIGN_KEPT };
         self.foreign = believed.min(queueing);
         let least = match was_full {
-            _ if queueing > LONG_QUEUE_MICROS.max(1.25 * self.foreign) => packet,
+            _ if shortest > LONG_QUEUE_MICROS.max(1.25 * self.foreign) => packet,
             true if self.is_starting => (2.0 * before).min(START),
             true if self.foreign > LONG_QUEUE_MICROS => (2.0 * before).min(FLOOR),
             true => (MAX_GROWTH * before).min(FLOOR),
@@ -228,6 +230,17 @@ mod tests {
             sum += limit.bytes();
         }
         assert!(sum / 3000 > FLOOR as u64 * 2 / 3, "{} bytes", sum / 3000);
+    }
+
+    #[test]
+    fn jitter_does_not_pass_for_a_thin_link() {
+        let mut limit = Limit::default();
+        for arrival in 1..=3000 {
+            limit.was_reached();
+            let queueing = if arrival % 3 == 0 { 2000 } else { 25_000 + arrival * 7919 % 35_000 };
+            limit.observe(PACKET_BYTES, &News { queueing, ..News::default() }, arrival * 15_000);
+            assert!(arrival < 200 || !limit.is_thin(), "{} bytes", limit.bytes());
+        }
     }
 
     #[test]

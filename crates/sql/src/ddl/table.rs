@@ -107,6 +107,9 @@ impl Editor<'_> {
         let output = self.session.run(&program, &arguments).await;
         self.session.meanings = None;
         let count: Count = output?.count;
+        if program.bodies().any(|body| body.source().lock().is_some()) {
+            self.session.confirm_views(meanings.as_deref()).await?;
+        }
         self.session.keep_serial(&self.session.catalog(), meanings.as_deref()).await?;
         // The catalog may have changed meanwhile.
         self.catalog.tables.remove(&table.name);
