@@ -188,3 +188,34 @@ def test_subqueries_keep_the_order_of_rows(db, postgres_url, workers):
         differing = [q for q in sorted(queries) if db.execute(q).fetchall() != postgres.execute(q).fetchall()]
         assert not differing, "\n".join(differing)
         db.execute("DROP TABLE br_t, br_u")
+
+
+AROUND_DEFAULTS = [
+    "SELECT t.id, (SELECT w.s FROM br_u w WHERE w.id = {x}) FROM br_t t",
+    "SELECT t.id, (SELECT count(*) FROM br_u w WHERE w.t < {x}) FROM br_t t",
+    "SELECT t.id, (SELECT {x} FROM br_u w WHERE w.t = t.id ORDER BY w.id LIMIT 1) FROM br_t t",
+    "SELECT t.id, CASE WHEN t.n > 0 THEN (SELECT w.s FROM br_u w WHERE w.id = {x}) END FROM br_t t",
+    "SELECT t.id FROM br_t t WHERE NOT EXISTS (SELECT FROM br_u w WHERE w.id = 9 * {x})",
+    "SELECT t.id, t.n IN (SELECT w.t FROM br_u w WHERE w.id = {x}) FROM br_t t",
+    "SELECT t.id, l.* FROM br_t t LEFT JOIN LATERAL (SELECT {x} FROM br_u w WHERE w.t = t.id) l ON true",
+    "SELECT t.id, l.* FROM br_t t, LATERAL (SELECT {x} UNION ALL SELECT w.t FROM br_u w WHERE w.id = {x}) l",
+    "SELECT ARRAY(SELECT (SELECT w.s FROM br_u w WHERE w.id = {x}) FROM (SELECT * FROM br_t ORDER BY -id) t)",
+    "UPDATE br_t t SET v = (SELECT w.t FROM br_u w WHERE w.id = {x})",
+]
+DEFAULTS = [
+    "coalesce(t.v, (SELECT min(id) FROM br_u))",
+    "coalesce(t.v, (SELECT s::int FROM br_u WHERE id = 2))",
+    "coalesce(t.v, (SELECT id FROM br_u WHERE id < 0), (SELECT max(id) - 1 FROM br_u))",
+    "coalesce(t.v, (SELECT id FROM br_u))",
+    "coalesce(t.n, (SELECT max(s::int) FROM br_u))",
+    "CASE WHEN t.n > 1 THEN (7 IN (SELECT nullif(t, 4) FROM br_u))::int ELSE t.id END",
+]
+
+
+def test_defaults_within_subqueries(db, postgres_url):
+    with psycopg.connect(postgres_url, autocommit=True) as postgres:
+        for connection in db, postgres:
+            connection.execute(TABLES.format(rows=90))
+        for statement in (form.format(x=x) for form in AROUND_DEFAULTS for x in DEFAULTS):
+            assert outcome(db, statement) == outcome(postgres, statement), statement
+        db.execute("DROP TABLE br_t, br_u")

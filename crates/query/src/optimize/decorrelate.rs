@@ -12,15 +12,39 @@ use crate::plan::{
 };
 
 pub fn decorrelate(plan: Plan, names: &mut Names) -> Plan {
-    beneath_limit(plan, false, names)
+    beneath(Reader::Other, plan, names)
 }
 
-/// With `is_limited`, only a select list stands between `plan` and a limit.
-fn beneath_limit(plan: Plan, is_limited: bool, names: &mut Names) -> Plan {
-    let is_limited =
-        plan.op.stops_early() || is_limited && matches!(plan.op, Op::Compute(_) | Op::Apply { .. });
-    let mut plan = plan.map_inputs(|input| beneath_limit(input, is_limited, names));
-    let keeps_order = |left: &Plan| is_ordered(left) || is_limited && is_union(left);
+/// What reads a plan's rows, past any select list.
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    Limit,
+    /// An aggregate of all of them, which their order does not change.
+    Total,
+    Other,
+}
+
+fn beneath(reader: Reader, mut plan: Plan, names: &mut Names) -> Plan {
+    let reader = match &plan.op {
+        op if op.stops_early() => Reader::Limit,
+        Op::Aggregate(Aggregate { keys, calls, .. })
+            if keys.is_empty() && !calls.iter().any(|(_, call)| call.follows_rows()) =>
+        {
+            Reader::Total
+        }
+        Op::Compute(_) | Op::Apply { .. } => reader,
+        Op::Filter(_) if reader == Reader::Total => reader,
+        _ => Reader::Other,
+    };
+    if let Op::Apply { kind, inner } = &mut plan.op
+        && !matches!(kind, JoinKind::Try(_))
+    {
+        hoist_defaults(inner, &mut plan.inputs[0]);
+    }
+    let mut plan = plan.map_inputs(|input| beneath(reader, input, names));
+    let keeps_order = |left: &Plan| {
+        reader != Reader::Total && is_ordered(left) || reader == Reader::Limit && is_union(left)
+    };
     match plan.op {
         Op::Apply { kind: JoinKind::Try(failure), inner } => {
             let left = plan.inputs.remove(0);
@@ -41,7 +65,35 @@ fn beneath_limit(plan: Plan, is_limited: bool, names: &mut Names) -> Plan {
             }
             join(left, kind, inner, names)
         }
+        // Planned for one outer row, what `in_order` made may become a plain join. Its check would mislead estimates.
+        Op::Filter(mut conditions) => {
+            if let Op::Compute(columns) = &plan.inputs[0].op
+                && let [(failure, value)] = &columns[..]
+                && failure.ty == Type::Text
+                && *value == expr::null(Type::Text)
+            {
+                let idle = has_not_failed(failure);
+                conditions.retain(|condition| *condition != idle);
+            }
+            plan.inputs.remove(0).filter(conditions)
+        }
         _ => plan,
+    }
+}
+
+/// Moves to `left` each subquery in `inner` that reads no row, and whose branch `left`'s row alone decides. Then
+/// `coalesce(outer, (SELECT ..))` reads one side, and can be a key.
+fn hoist_defaults(inner: &mut Plan, left: &mut Plan) {
+    inner.inputs.iter_mut().for_each(|input| hoist_defaults(input, left));
+    let Op::Apply { kind: JoinKind::Try(_), inner: guarded } = &inner.op else { return };
+    let guard = guarded.inputs[0].outer_ids();
+    if !guard.is_empty()
+        && guarded.op.nested().is_some_and(Plan::stands_alone)
+        && !guarded.any_expr(expr::is_volatile)
+        && guard.is_subset(&left.ids())
+    {
+        let below = inner.take_input(0);
+        *left = std::mem::replace(left, Plan::unit()).then(std::mem::replace(inner, below).op);
     }
 }
 
@@ -75,8 +127,13 @@ fn is_union(plan: &Plan) -> bool {
 /// A `Try` joins a batch of rows at a time, and leaves them in their order.
 fn in_order(left: Plan, kind: JoinKind, inner: Plan, names: &mut Names) -> Plan {
     let failure = names.column("failure", Type::Text);
-    let raised = Typer::default().call("rethrow", vec![failure.expr()]).expect("it takes a text");
-    left.apply(JoinKind::Try(failure), Plan::unit().apply(kind, inner)).filter(vec![expr::is_null(raised)])
+    let check = has_not_failed(&failure);
+    left.apply(JoinKind::Try(failure), Plan::unit().apply(kind, inner)).filter(vec![check])
+}
+
+/// True, or else it raises `failure`.
+fn has_not_failed(failure: &Column) -> Expr {
+    expr::is_null(Typer::default().call("rethrow", vec![failure.expr()]).expect("it takes a text"))
 }
 
 /// A subquery in a branch needs no guard if it cannot fail and becomes plain joins.

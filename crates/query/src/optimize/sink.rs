@@ -28,7 +28,12 @@ fn sink_chain(plan: &mut Plan, conditions: &[&Expr]) {
         }
     }
     let guard = expr::ids(inner.inputs[0].op.exprs());
-    let sinking = Sinking { op: &plan.op, read: subquery.outer_ids(), guard, tested, beside };
+    let (read, mut joined) = (subquery.outer_ids(), Joined::default());
+    if !read.is_empty() {
+        joined.conditions.extend(conditions.iter().copied().cloned());
+        joined.add(&plan.inputs[0]);
+    }
+    let sinking = Sinking { op: &plan.op, read, guard, tested, beside, joined: &joined };
     if !sinking.tested.is_empty() && sinking.place(&mut plan.inputs[0], false) {
         *plan = plan.take_input(0);
     }
@@ -42,6 +47,7 @@ struct Sinking<'a> {
     /// What the conditions that read it read, and what their operands that read it do.
     tested: Ids,
     beside: Ids,
+    joined: &'a Joined,
 }
 
 impl Sinking<'_> {
@@ -60,7 +66,9 @@ impl Sinking<'_> {
         let best =
             fitting.max_by_key(|(_, rest)| [&self.beside, &self.guard].map(|ids| ids.is_disjoint(rest)));
         if let Some((side, rest)) = best {
-            let spans = sides == 2 && !self.tested.is_disjoint(&rest);
+            let spans = sides == 2
+                && !self.tested.is_disjoint(&rest)
+                && (self.read.is_disjoint(&all) || self.gives_only_key(&plan.inputs[side], &rest));
             // Only a join that it must get beneath is worth the loss of its guard, or of what stands beside it.
             let loses = !self.guard.is_disjoint(&rest) || !self.beside.is_disjoint(&rest);
             if spans || !loses {
@@ -71,7 +79,9 @@ impl Sinking<'_> {
                 let guard =
                     op.nested().map(|inner| expr::ids(inner.inputs[0].op.exprs())).unwrap_or_default();
                 let (read, tested, beside) = (self.read.clone(), self.tested.clone(), self.beside.clone());
-                if (Sinking { op: &op, read, guard, tested, beside }).place(&mut plan.inputs[side], spans) {
+                if (Sinking { op: &op, read, guard, tested, beside, ..*self })
+                    .place(&mut plan.inputs[side], spans)
+                {
                     return true;
                 }
             }
@@ -80,5 +90,41 @@ impl Sinking<'_> {
             *plan = std::mem::replace(plan, Plan::unit()).then(self.op.clone());
         }
         must
+    }
+
+    /// One that reads the row will run for all of `side`'s rows, which is worth it only to spare a join every pair.
+    fn gives_only_key(&self, side: &Plan, rest: &Ids) -> bool {
+        let own = Ids::from_iter(self.op.defined().iter().map(|column| column.id));
+        let near = &side.ids() | &own;
+        let (keys, others): (Vec<&Expr>, Vec<&Expr>) =
+            self.joined.conditions.iter().partition(|test| expr::reads(test, &own));
+        let (mut reached, mut tables) = (side.ids(), Vec::from_iter(&self.joined.tables));
+        tables.retain(|table| table.is_disjoint(&reached));
+        while let Some(next) = tables
+            .iter()
+            .position(|table| others.iter().any(|test| expr::equated(test, &reached, table).is_some()))
+        {
+            reached.extend(tables.swap_remove(next));
+        }
+        let mut keys = keys.into_iter().filter_map(|test| expr::equated(test, &near, rest));
+        keys.any(|[key, other]| expr::reads(key, &own) && !expr::reads(other, &reached))
+    }
+}
+
+/// The columns of each table in a tree of joins, and the conditions on them.
+#[derive(Default)]
+struct Joined {
+    tables: Vec<Ids>,
+    conditions: Vec<Expr>,
+}
+
+impl Joined {
+    fn add(&mut self, plan: &Plan) {
+        if matches!(plan.op, Op::Join(_) | Op::Filter(_) | Op::Apply { .. }) {
+            self.conditions.extend(plan.op.exprs().into_iter().flat_map(Expr::conjuncts).cloned());
+            plan.inputs.iter().for_each(|input| self.add(input));
+        } else {
+            self.tables.push(plan.ids());
+        }
     }
 }
