@@ -1,15 +1,15 @@
 //! One attempt at a plan: opens its sites, watches them, and yields the rows that reach the gateway.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, TryStreamExt};
 use lg_mux::{Lane, NetError, Receiver, Sender};
 use lg_types::cluster::ClusterMap;
 use lg_types::{Error, NodeId, Result, error};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::batch::{Batch, Batches};
 use crate::operator::Worker;
@@ -31,13 +31,16 @@ pub struct Staged {
     pub memory: Memory,
 }
 
+/// The streams that keep the workers' sites open.
+type Orders = Mutex<Vec<(NodeId, Sender)>>;
+
 /// Dropping it ends the query on every node.
 pub struct Run {
     /// First, so that the site has ended by the time its operators are dropped.
     pub site: OpenSite,
     pub names: Names,
     output: Batches,
-    orders: Vec<Sender>,
+    orders: Arc<Orders>,
     /// Gains a permit for each site whose counts have been added to the gateway's.
     counted: Arc<Semaphore>,
 }
@@ -75,9 +78,13 @@ impl Run {
             for (node, mut sender, reports) in admitted? {
                 sender.send(site::encode(&Order::Start)).await.map_err(|cause| lost(node, cause))?;
                 site.spawn(watch_site(site.clone(), node, reports, counted.clone()));
-                orders.push(sender);
+                orders.push((node, sender));
             }
             statement.progress.workers.fetch_max(roster.workers, Relaxed);
+        }
+        let orders = Arc::new(Mutex::new(orders));
+        for &side in site.reached.keys() {
+            site.spawn_at(Some(side), announce(side, Arc::downgrade(&orders)));
         }
         site.start()?;
         let result: Vec<_> = root.columns.iter().map(Column::expr).collect();
@@ -86,19 +93,39 @@ impl Run {
     }
 
     pub async fn next(&mut self) -> Result<Option<Batch>> {
-        unless_failed(&self.site.0, self.output.try_next()).await
+        tokio::select! {
+            biased;
+            // Once the result is whole, the failure is of something that it did not need.
+            error = self.site.0.failure.wait() => match self.output.try_next().now_or_never() {
+                Some(Ok(None)) => Ok(None),
+                _ => Err(error.clone()),
+            },
+            outcome = self.output.try_next() => outcome,
+        }
     }
 
     /// Adds every site's counters to the gateway's.
     pub async fn count(&mut self) -> Result<()> {
-        for orders in &mut self.orders {
-            orders.send(site::encode(&Order::Count)).await?;
-        }
+        let sites = send_to_all(&self.orders, Order::Count).await?;
         unless_failed(&self.site.0, async {
-            self.counted.acquire_many(self.orders.len() as u32).await.map(drop).map_err(Error::internal)
+            self.counted.acquire_many(sites as u32).await.map(drop).map_err(Error::internal)
         })
         .await
     }
+}
+
+/// Returns to how many.
+async fn send_to_all(orders: &Orders, order: Order) -> Result<usize> {
+    let mut orders = orders.lock().await;
+    for (node, sender) in orders.iter_mut() {
+        sender.send(site::encode(&order)).await.map_err(|cause| lost(*node, cause))?;
+    }
+    Ok(orders.len())
+}
+
+async fn announce(side: usize, orders: Weak<Orders>) -> Result<()> {
+    let Some(orders) = orders.upgrade() else { return Ok(()) };
+    send_to_all(&orders, Order::Reach(side)).await.map(drop)
 }
 
 async fn unless_failed<T>(site: &Site, work: impl Future<Output = Result<T>>) -> Result<T> {

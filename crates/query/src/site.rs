@@ -110,6 +110,8 @@ impl Open for Assign {
 pub enum Order {
     Start,
     Count,
+    /// A union has come to its side of this number.
+    Reach(usize),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,10 +144,12 @@ pub struct Site {
     pub eval: Evaluator,
     pub budget: Arc<Budget>,
     pub scans: Vec<ScanWork>,
-    /// These three are keyed by the numbers in the plan.
+    /// These four are keyed by the numbers in the plan.
     pub inboxes: HashMap<usize, Inbox>,
     pub broadcasts: HashMap<usize, SetOnce<Arc<Built>>>,
     pub sieves: HashMap<usize, Sieve>,
+    /// For each of [`later_sides`], whether its union has come to it.
+    pub reached: HashMap<usize, SetOnce<()>>,
     pub counters: Vec<Counters>,
     pub spilled: AtomicU64,
     /// The first error. The site's streams stay open after it, so that the gateway hears of the cause
@@ -202,6 +206,7 @@ impl Site {
             engine: engine.clone(),
             eval: Evaluator { context, system: statement.as_ref().map(|statement| statement.system()) },
             counters: nodes.iter().map(|_| Counters::default()).collect(),
+            reached: later_sides(&plan).map(|side| (side.number, SetOnce::new())).collect(),
             plan: plan.clone(),
             spilled: AtomicU64::new(0),
             failure: SetOnce::new(),
@@ -229,8 +234,13 @@ impl Site {
         let joins = nodes.iter().filter(|node| matches!(node.op, Op::Join(_)));
         let built_for: HashMap<_, _> =
             joins.map(|join| (join.inputs[0].number, join.inputs[1].number)).collect();
+        // The innermost side comes last, and so counts.
+        let side_of: HashMap<_, _> = later_sides(&self.plan)
+            .flat_map(|side| side.nodes().into_iter().map(|node| (node.number, side.number)))
+            .collect();
         // Backwards, so that a join's built side comes before its probing side.
         for node in nodes.into_iter().rev() {
+            let side = side_of.get(&node.number).copied();
             match &node.op {
                 Op::Exchange(route) if is_here(&node.inputs[0]) => {
                     let is_sorted = matches!(route, Route::Sorted);
@@ -241,14 +251,14 @@ impl Site {
                         opened.insert(node.number, outbox.clone());
                         self.outboxes.lock().push(outbox.clone());
                         for worker in sharers {
-                            self.spawn(exchange::produce(worker.clone(), node, outbox.clone())?);
+                            self.spawn_at(side, exchange::produce(worker.clone(), node, outbox.clone())?);
                         }
                     }
                 }
                 Op::Join(join) if join.broadcast && is_here(node) => {
                     let (building, site, number) =
                         (join::build(&workers[0], join, node)?, self.clone(), node.number);
-                    self.spawn(async move {
+                    self.spawn_at(side, async move {
                         building.await.map(|built| drop(site.broadcasts[&number].set(built)))
                     });
                 }
@@ -278,6 +288,27 @@ impl Site {
         });
     }
 
+    /// Holds `work` back until a union has come to `side`, if there is one.
+    pub fn spawn_at(
+        self: &Arc<Self>,
+        side: Option<usize>,
+        work: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        let site = self.clone();
+        self.spawn(async move {
+            if let Some(side) = side {
+                site.reached[&side].wait().await;
+            }
+            work.await
+        });
+    }
+
+    pub fn reach(&self, side: usize) {
+        if let Some(reached) = self.reached.get(&side) {
+            let _ = reached.set(());
+        }
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ended.is_cancelled()
     }
@@ -294,6 +325,13 @@ impl Site {
             .collect();
         Report::Counted { operators, spilled: self.spilled.load(Relaxed) }
     }
+}
+
+/// The sides of the gateway's unions whose fragments wait their turn, so that not all hold memory at once.
+fn later_sides(plan: &Plan) -> impl Iterator<Item = &Plan> {
+    let unions = plan.nodes().into_iter().filter(|node| matches!(node.op, Op::Union { .. }) && !node.spread);
+    let has_fragments = |side: &&Plan| side.nodes().iter().any(|node| node.spread);
+    unions.flat_map(|union| union.inputs.iter().skip(1)).filter(has_fragments)
 }
 
 /// Makes an error of a panic.
@@ -350,6 +388,7 @@ pub async fn serve(engine: Arc<Engine>, assign: Assign, mut reports: Sender, mut
             let Ok(Some(order)) = order else { return Ok(()) };
             match decode(&order)? {
                 Order::Start => site.start()?,
+                Order::Reach(side) => site.reach(side),
                 Order::Count => reports.send(encode(&site.count())).await?,
             }
         }

@@ -88,9 +88,14 @@ impl Worker {
                 Ok(batch)
             }),
             Op::Union { sources, .. } => {
-                let branch = |(input, source): (&Plan, &Vec<Expr>)| self.project(source, input);
-                stream::iter(plan.inputs.iter().zip(sources).map(branch).collect::<Result<Vec<_>>>()?)
-                    .flatten()
+                let side =
+                    |(input, source): (&Plan, &Vec<Expr>)| Ok((input.number, self.project(source, input)?));
+                let site = self.site.clone();
+                stream::iter(plan.inputs.iter().zip(sources).map(side).collect::<Result<Vec<_>>>()?)
+                    .flat_map(move |(number, rows)| {
+                        site.reach(number);
+                        rows
+                    })
                     .boxed()
             }
             Op::Limit { offset, count } => {

@@ -25,7 +25,7 @@ const MIN_SPREAD_SORT: f64 = 20_000.0;
 const MAX_HEAP_BYTES: f64 = 8e6;
 /// A shorter series stays at the gateway, and so in order.
 const MIN_SPREAD_SERIES: u64 = 100_000;
-/// Each side of a union that keeps its order has buffers of its own, so a large one of more sides is mixed.
+/// Each side of a union that keeps its order waits for the one before, so a large one of more sides is mixed.
 const MAX_ORDERED_SIDES: usize = 32;
 
 /// With no workers, the gateway runs the whole query.
