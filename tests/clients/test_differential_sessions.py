@@ -134,6 +134,32 @@ def test_set_config_governs_the_rest_of_its_statement(both, sql):
     both(observe)
 
 
+def test_an_owners_rights_pass_on_with_the_table(both):
+    def observe(url):
+        with with_table(url, "n int PRIMARY KEY", "VALUES (1)") as admin:
+            admin.execute("""CREATE USER ses_a PASSWORD 'secret'; CREATE USER ses_b PASSWORD 'secret';
+                GRANT CREATE ON SCHEMA public TO ses_a; GRANT SELECT ON ses TO ses_b; ALTER TABLE ses OWNER TO ses_a""")
+            a, b = (connect(url, user=user, password="secret") for user in ("ses_a", "ses_b"))
+            uses = ["SELECT n FROM ses", "UPDATE ses SET n = 1", "DELETE FROM ses WHERE false"]
+            steps = [
+                (a, ["REVOKE SELECT, UPDATE, DELETE ON ses FROM ses_a", "BEGIN", "LOCK ses", "ROLLBACK"]),
+                (a, ["CREATE VIEW ses_v AS SELECT n FROM ses", "SELECT * FROM ses_v", "DROP VIEW ses_v"]),
+                (a, ["CREATE TABLE ses_c AS SELECT n FROM ses", "GRANT UPDATE ON ses TO ses_a", *uses]),
+                (admin, ["ALTER TABLE ses OWNER TO ses_b"]),
+                (a, uses),
+                (b, uses),
+                (admin, ["ALTER TABLE ses OWNER TO ses_a"]),
+                (a, uses),
+                (b, uses),
+            ]
+            seen = [(sql, outcome(db, sql)) for db, statements in steps for sql in statements]
+            a.close(), b.close()
+            admin.execute("DROP ROLE ses_b; DROP TABLE ses; REVOKE CREATE ON SCHEMA public FROM ses_a; DROP ROLE ses_a")
+            return seen
+
+    both(observe)
+
+
 def test_rights_of_an_owner_and_of_a_conflict_target(both):
     def observe(url):
         with with_table(url, "n int CONSTRAINT ses_key PRIMARY KEY, m int", "VALUES (1, 1)") as admin:

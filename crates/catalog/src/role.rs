@@ -66,11 +66,19 @@ impl Access {
     /// Grants, or revokes.
     pub fn set(&mut self, grantee: &str, privileges: &[Privilege], is_held: bool) {
         let of_owner = (grantee == self.owner).then_some((WAIVED, !is_held));
-        for (key, is_listed) in [(grantee, is_held)].into_iter().chain(of_owner) {
+        for (key, is_listed) in [(grantee, is_held && of_owner.is_none())].into_iter().chain(of_owner) {
             let listed = self.grants.entry(key.into()).or_default();
             if is_listed { listed.extend(privileges) } else { listed.retain(|own| !privileges.contains(own)) }
         }
         self.grants.retain(|_, listed| !listed.is_empty());
+    }
+
+    /// What was granted to the old owner or the new becomes part of owning it.
+    pub fn hand_over(&mut self, owner: &str) {
+        let old = std::mem::replace(&mut self.owner, owner.into());
+        let held: Vec<_> =
+            [&old, owner].into_iter().filter_map(|role| self.grants.remove(role)).flatten().collect();
+        self.set(owner, &held, true);
     }
 }
 
@@ -95,6 +103,10 @@ impl Catalog {
 
     pub fn acts_as(&self, role: &str, other: &str) -> bool {
         self.is_superuser(role) || self.is_member(role, other)
+    }
+
+    pub fn owns(&self, role: &str, relation: &str) -> bool {
+        self.access(relation).is_some_and(|access| self.is_member(role, &access.owner))
     }
 
     pub fn may_create(&self, role: &str) -> bool {

@@ -411,6 +411,8 @@ impl Session {
         self.venue.heavy().await;
         let system = self.system();
         let mut bound = system.namespace().query(query)?;
+        // What an owner has revoked from itself counts when a view is read.
+        bound.relations.retain(|relation| runs || !system.namespace().catalog.owns(&self.role, relation));
         self.check_privileges(&bound, system.namespace().catalog)?;
         system.failing_constant().filter(|_| runs).map_or(Ok(()), |error| Err(*error))?;
         let meanings = Meanings::of(&bound, system.namespace().catalog);

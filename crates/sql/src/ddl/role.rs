@@ -140,7 +140,7 @@ impl Editor<'_> {
         let sequences =
             self.catalog.tables.get(relation).map(|table| self.sequences_of(table, None)).unwrap_or_default();
         for relation in sequences.iter().map(String::as_str).chain([relation]) {
-            self.access(relation)?.owner = owner.into();
+            self.access(relation)?.hand_over(owner);
         }
         Ok(())
     }

@@ -169,7 +169,9 @@ impl Session {
         let wait = if nowait { Wait::For(Duration::ZERO) } else { self.patience() };
         for name in tables {
             let stored = Stored::new(self.system().namespace().table_to_write(name)?);
-            self.catalog().check_privilege(&self.role, &name.name, Privilege::Update)?;
+            if !self.catalog().owns(&self.role, &name.name) {
+                self.catalog().check_privilege(&self.role, &name.name, Privilege::Update)?;
+            }
             self.txn.lock_whole(stored.storage(), mode, wait).await?;
             self.txn.note_table_lock(stored.table.id);
             if bars_readers {
