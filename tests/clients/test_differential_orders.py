@@ -51,6 +51,15 @@ def test_the_sides_of_a_union_come_in_order(servers, sql):
     assert [ours.execute(sql).fetchall() for _ in range(10)] == [expected] * 10
 
 
+def test_a_side_of_a_union_that_is_not_reached_does_not_run(servers):
+    sql = """SELECT count(*) FROM (SELECT id FROM or_t WHERE md5(repeat(id::text, 100)) <> ''
+        UNION ALL SELECT id FROM or_u WHERE 1 / (id + a) = 1 LIMIT {}) s"""
+    for db in servers:
+        assert db.execute(sql.format(30000)).fetchall() == [(30000,)]
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            db.execute(sql.format(60001))
+
+
 KNOWN = "(SELECT id FROM or_u WHERE a < -5 AND id % 3 > 0)"
 
 

@@ -1,4 +1,4 @@
-"""A side of UNION ALL that its LIMIT never reaches fails the statement. The control's side cannot fail."""
+"""A side of UNION ALL that its LIMIT never reaches must not fail the statement. The control's side cannot fail."""
 
 import asyncio
 import os
