@@ -26,12 +26,12 @@ SAFE = [
     "t.n = 1",
     "t.n > 1 AND t.v > 1",
     "t.n > 0 AND random() < 2",
-    "t.n + random(0, 0) = 2",
+    "t.n + floor(random())::int = 2",
     "t.id < 0",
     "t.n > 0 AND current_setting('br.flag') = 'y'",
     "t.n IN (SELECT id FROM br_u WHERE id < 3)",
 ]
-RISKY = ["t.n < 2", "t.v > 2", "t.v IS NULL", "t.id = 8", "t.id + random(0, 0) < 0"]
+RISKY = ["t.n < 2", "t.v > 2", "t.v IS NULL", "t.id = 8", "t.id + floor(random())::int < 0"]
 NUMBERS = [
     "(SELECT 12 / t.n)",
     "(SELECT sum(u.s::int)::int FROM br_u u WHERE u.t = t.id)",
@@ -43,7 +43,7 @@ NUMBERS = [
     "(SELECT u.id / t.n FROM br_u u WHERE u.id > t.v ORDER BY u.id LIMIT 1)",
     "(SELECT max(id) + 1 FROM br_u)",
     "(SELECT s::int FROM br_u WHERE id = 2 FOR SHARE)",
-    "(SELECT 12 / t.n + random(0, 0))",
+    "(SELECT 12 / t.n + floor(random())::int)",
     "cardinality(ARRAY(SELECT u.s::int FROM br_u u WHERE u.t = t.id))",
     "(WITH RECURSIVE c (k) AS (SELECT 12 / t.n UNION SELECT k / 2 FROM c) SELECT count(*)::int FROM c)",
     "(WITH RECURSIVE c (k) AS (SELECT 9 UNION SELECT k / 2 FROM c) SELECT max(k) FROM c WHERE k = t.id)",
@@ -53,7 +53,7 @@ FAILING = [
     "(SELECT id FROM br_u)",
     "(SELECT s::int FROM br_u WHERE id = 1 FOR UPDATE)",
     "(SELECT id FROM br_u FOR SHARE)",
-    "(SELECT max(s::int + random(0, 0)) FROM br_u)",
+    "(SELECT max(s::int + floor(random())::int) FROM br_u)",
     "(t.id IN (SELECT s::int FROM br_u))::int",
 ]
 TESTS = [
@@ -76,13 +76,15 @@ class Statements:
 
     def number(self, depth=1):
         when, one, other = self.pick(RISKY if self.chance(0.1) else SAFE), self.subquery(depth), self.subquery(depth)
-        never = self.pick(["t.id < 0", "t.id + random(0, 0) < 0", "t.id = 3" if self.chance(0.2) else "t.n > 9"])
+        never = self.pick(
+            ["t.id < 0", "t.id + floor(random())::int < 0", "t.id = 3" if self.chance(0.2) else "t.n > 9"]
+        )
         return self.pick(
             [
                 f"CASE WHEN {when} THEN {one} END",
                 f"CASE WHEN NOT ({when}) THEN -1 WHEN {one} > 3 THEN {other} ELSE 0 END",
                 f"CASE t.n WHEN 0 THEN 0 WHEN 1 THEN {one} ELSE {other} END",
-                f"CASE t.n + random(0, 0) WHEN 0 THEN 0 ELSE {one} END",
+                f"CASE t.n + floor(random())::int WHEN 0 THEN 0 ELSE {one} END",
                 f"CASE WHEN {never} THEN {self.pick(FAILING)} WHEN {when} THEN {one} END",
                 f"coalesce(nullif(t.n = 0, false)::int, {one}, {other}, t.id, {self.pick(FAILING)})",
                 f"({when} AND {one} > 3)::int",
@@ -135,7 +137,7 @@ HARMLESS = [
     "(SELECT max(u.id) FROM br_u u WHERE u.t = t.id)",
     "(SELECT count(*) FROM br_u u WHERE u.t = t.n)",
     "(SELECT max(s) FROM br_u)",
-    "(SELECT max(repeat(s, 200) || random(0, 0)) FROM br_u)",
+    "(SELECT max(repeat(s, 200) || floor(random())::int) FROM br_u)",
     "EXISTS (SELECT FROM br_u u WHERE u.t = t.id)",
     "t.id IN (SELECT t * 2 FROM br_u)",
     "CASE WHEN t.n > 0 THEN (SELECT u.s FROM br_u u WHERE u.id = t.id) END",
@@ -200,6 +202,10 @@ AROUND_DEFAULTS = [
     "SELECT t.id, l.* FROM br_t t LEFT JOIN LATERAL (SELECT {x} FROM br_u w WHERE w.t = t.id) l ON true",
     "SELECT t.id, l.* FROM br_t t, LATERAL (SELECT {x} UNION ALL SELECT w.t FROM br_u w WHERE w.id = {x}) l",
     "SELECT ARRAY(SELECT (SELECT w.s FROM br_u w WHERE w.id = {x}) FROM (SELECT * FROM br_t ORDER BY -id) t)",
+    "SELECT t.id, w.id FROM br_t t JOIN br_u w ON w.t = t.id WHERE t.n = 1 OR t.v = {x}",
+    "SELECT t.id, w.id, {x} FROM br_t t LEFT JOIN br_u w ON w.t = t.id WHERE t.n = 1 OR w.id > {x}",
+    "SELECT t.id FROM br_t t JOIN br_u w ON w.t = t.id WHERE t.id < 0 AND {x} > 1 OR t.id > 99 AND {x} > 2",
+    "UPDATE br_t t SET v = {x} FROM br_u w WHERE w.id = t.id",
     "UPDATE br_t t SET v = (SELECT w.t FROM br_u w WHERE w.id = {x})",
 ]
 DEFAULTS = [

@@ -21,6 +21,7 @@ enum Reader {
     Limit,
     /// An aggregate of all of them, which their order does not change.
     Total,
+    Join,
     Other,
 }
 
@@ -33,7 +34,8 @@ fn beneath(reader: Reader, mut plan: Plan, names: &mut Names) -> Plan {
             Reader::Total
         }
         Op::Compute(_) | Op::Apply { .. } => reader,
-        Op::Filter(_) if reader == Reader::Total => reader,
+        Op::Filter(_) if reader != Reader::Limit => reader,
+        Op::Join(_) => Reader::Join,
         _ => Reader::Other,
     };
     if let Op::Apply { kind, inner } = &mut plan.op
@@ -50,7 +52,7 @@ fn beneath(reader: Reader, mut plan: Plan, names: &mut Names) -> Plan {
             let left = plan.inputs.remove(0);
             match keeps_order(&left) {
                 true => left.apply(JoinKind::Try(failure), *inner),
-                false => join_if_safe(left, failure, *inner, names),
+                false => join_if_safe(left, failure, *inner, reader, names),
             }
         }
         Op::Apply { kind, inner } => {
@@ -137,7 +139,7 @@ fn has_not_failed(failure: &Column) -> Expr {
 }
 
 /// A subquery in a branch needs no guard if it cannot fail and becomes plain joins.
-fn join_if_safe(left: Plan, failure: Column, inner: Plan, names: &mut Names) -> Plan {
+fn join_if_safe(left: Plan, failure: Column, mut inner: Plan, reader: Reader, names: &mut Names) -> Plan {
     if let Op::Apply { kind, inner: subquery } = &inner.op
         && !subquery.ops().into_iter().any(may_fail)
     {
@@ -147,7 +149,27 @@ fn join_if_safe(left: Plan, failure: Column, inner: Plan, names: &mut Names) -> 
                 .compute(vec![(failure, expr::null(Type::Text))]);
         }
     }
+    // A value that reads no row is tried once, and joined as a table would be, so that filters can get beneath joins.
+    // Beneath a join it stays in its place, where it may give a key.
+    if let Op::Apply { kind: JoinKind::Inner, inner: subquery } = &inner.op
+        && reader != Reader::Join
+        && subquery.stands_alone()
+        && subquery.ops().into_iter().all(only_reads_tables)
+        && !subquery.any_expr(expr::is_volatile)
+        && left.nodes().iter().any(|node| matches!(node.op, Op::Join(_)))
+    {
+        inner.inputs[0] = Plan::unit();
+        return left.join(JoinKind::Inner, Plan::unit().apply(JoinKind::Try(failure), inner), Vec::new());
+    }
     left.apply(JoinKind::Try(failure), inner)
+}
+
+/// So it ends, and locks nothing.
+fn only_reads_tables(op: &Op) -> bool {
+    matches!(
+        op,
+        Op::Scan(_) | Op::Filter(_) | Op::Compute(_) | Op::Join(_) | Op::Aggregate(_) | Op::Sort { .. }
+    ) || !may_fail(op)
 }
 
 /// Or never end.
