@@ -64,4 +64,6 @@ pub struct Results {
     /// The errors of those that failed, which wait until something reads them.
     pub failed: HashMap<usize, Error>,
     pub(crate) held: Arc<Holds>,
+    /// The queries that were shared as the statement ran. Their numbers count down from the highest.
+    pub(crate) shared_late: Arc<Mutex<Vec<Rooted>>>,
 }

@@ -219,6 +219,13 @@ impl Statement {
         ScanFacts { table, rows: located.rows() as f64, sample }
     }
 
+    /// Makes it a shared query, which runs when it is first read.
+    pub fn run_once(&self, query: Rooted) -> Source {
+        let mut late = self.request.results.shared_late.lock();
+        late.push(query);
+        Source::Shared(usize::MAX - (late.len() - 1))
+    }
+
     /// The rows of a system table or a shared `WITH` query, read once in the statement.
     async fn hold(self: &Arc<Self>, source: Source) -> Result<HeldRows> {
         if let Source::Shared(index) = &source
@@ -251,7 +258,9 @@ impl Statement {
                     }
                 }
                 Source::Shared(index) => {
-                    let mut rows = self.nested(self.part.common.shared[*index].clone());
+                    let late = || self.request.results.shared_late.lock()[usize::MAX - index].clone();
+                    let mut rows =
+                        self.nested(self.part.common.shared.get(*index).cloned().unwrap_or_else(late));
                     while let Some(batch) = rows.try_next().await? {
                         self.held_memory
                             .try_grow(batch.bytes())

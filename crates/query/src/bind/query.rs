@@ -185,7 +185,7 @@ impl Binder<'_> {
         )])?;
         let differs = rooted.plan.any_expr(expr::is_volatile)
             || self.leases(&rooted.plan)
-            || mentions(within, &name) > 1 && depends_on_order(&rooted.plan);
+            || mentions(within, &name) > 1 && rooted.plan.depends_on_order();
         if differs && rooted.plan.stands_alone() {
             let types = Vec::from_iter(rooted.columns.iter().map(|column| column.ty.clone()));
             let source = Source::Shared(self.share(rooted));
@@ -334,16 +334,4 @@ pub fn rename(headings: &mut [String], alias: &ast::Alias) -> Result<()> {
     }
     headings.iter_mut().zip(&alias.columns).for_each(|(heading, column)| heading.clone_from(column));
     Ok(())
-}
-
-/// Two runs on one snapshot may differ, because rows reach an operator in no fixed order.
-fn depends_on_order(plan: &Plan) -> bool {
-    let inexact = |(column, call): &(Column, Call)| {
-        matches!(call.reduce, Reduce::Any | Reduce::Array | Reduce::Concat)
-            || matches!(column.ty, Type::Float4 | Type::Float8)
-    };
-    plan.ops().into_iter().any(|op| match op {
-        Op::Aggregate(aggregate) => aggregate.calls.iter().any(inexact),
-        other => matches!(other, Op::Limit { .. } | Op::Window(_)),
-    })
 }

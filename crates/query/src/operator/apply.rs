@@ -3,6 +3,7 @@
 //! It runs either for each row, planned with that row's values in place so that it reads only the keys that they select,
 //! or once for many rows, [unnested](crate::optimize::unnest). Whichever would read less is chosen for each batch.
 
+mod choices;
 mod guarded;
 
 use std::sync::Arc;
@@ -53,7 +54,7 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
     let (passed, added): (Vec<Column>, Vec<Column>) =
         plan.output.iter().cloned().partition(|column| outer.contains(column));
     let params: Vec<_> = outer.iter().filter(|column| read.contains(&column.id)).cloned().collect();
-    let apply = Apply {
+    let mut apply = Apply {
         statement: worker.site.statement()?,
         kind: kind.clone(),
         next_id: plan.next_id(),
@@ -68,6 +69,9 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
     };
     let (mut input, schema) = (worker.start(&plan.inputs[0])?, batch::schema(batch::types(outer)));
     if let Some(guard) = guard {
+        if !apply.params.is_empty() {
+            choices::hold(&mut apply.inner, &apply.statement);
+        }
         return Ok(apply.guarded(input, schema, expr::positioned(&guard, outer)?, worker.site.eval.clone()));
     }
     Ok(Box::pin(try_stream! {

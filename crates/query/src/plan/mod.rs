@@ -234,6 +234,18 @@ impl Plan {
         !ops.iter().any(is_outer) && self.outer_ids().is_empty()
     }
 
+    /// Two runs on one snapshot may differ, because rows reach an operator in no fixed order.
+    pub fn depends_on_order(&self) -> bool {
+        let inexact = |(column, call): &(Column, Call)| {
+            matches!(call.reduce, Reduce::Any | Reduce::Array | Reduce::Concat)
+                || matches!(column.ty, Type::Float4 | Type::Float8)
+        };
+        self.ops().into_iter().any(|op| match op {
+            Op::Aggregate(aggregate) => aggregate.calls.iter().any(inexact),
+            other => matches!(other, Op::Limit { .. } | Op::Window(_)),
+        })
+    }
+
     /// The places of the shared queries that it reads, once for each time.
     pub fn shared_reads(&self) -> Vec<usize> {
         let index = |op: &Op| {
