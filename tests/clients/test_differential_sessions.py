@@ -102,7 +102,8 @@ def test_a_pipeline_is_a_block_from_its_second_statement(url, command, outside, 
             (["SHOW timezone"], inside),
             ([], outside),
             (["SELECT 1", "COMMIT"], outside),
-            (["VACUUM ses"], outside),
+            (["VACUUM ses"], inside),
+            (["DISCARD ALL"], outside),
         ]:
             for rest in [], ["SELECT 1"]:
                 assert pipeline(db.pgconn, [*before, command, *rest])[len(before)] == expected, (before, rest)

@@ -500,10 +500,10 @@ impl Connection {
                     self.resume(&mut portal, Some(limit), last).await?;
                 } else {
                     let output = self.run(bound, &portal.formats, limit, last).await?;
-                    // PostgreSQL commits those two at once.
+                    // PostgreSQL commits `DISCARD ALL` at once.
                     let transaction = &mut self.session.transaction;
                     transaction.is_pipelined |=
-                        transaction.started && !matches!(output.command, "" | "VACUUM" | "DISCARD ALL");
+                        transaction.started && !matches!(output.command, "" | "DISCARD ALL");
                     portal.columns = bound.statement.columns.clone().or(portal.columns);
                     portal.state = State::Running(output);
                 }
