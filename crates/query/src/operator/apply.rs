@@ -3,7 +3,6 @@
 //! It runs either for each row, planned with that row's values in place so that it reads only the keys that they select,
 //! or once for many rows, [unnested](crate::optimize::unnest). Whichever would read less is chosen for each batch.
 
-mod choices;
 mod guarded;
 
 use std::sync::Arc;
@@ -15,7 +14,7 @@ use futures::TryStreamExt;
 use lg_types::{Error, HashMap, Result, SqlState};
 use lg_value::{Expr, RowWriter, Type, Value};
 
-use super::{Worker, positions};
+use super::{Worker, choices, positions};
 use crate::batch::{self, BATCH_BYTES, BATCH_ROWS, Batch, Batches};
 use crate::optimize::unnest;
 use crate::plan::{Column, Id, JoinKind, Names, Plan, Rooted, expr};
@@ -68,10 +67,10 @@ pub fn apply(worker: &Worker, kind: &JoinKind, inner: &Plan, plan: &Plan) -> Res
         added,
     };
     let (mut input, schema) = (worker.start(&plan.inputs[0])?, batch::schema(batch::types(outer)));
+    if !apply.params.is_empty() {
+        choices::hold(&mut apply.inner, &apply.statement);
+    }
     if let Some(guard) = guard {
-        if !apply.params.is_empty() {
-            choices::hold(&mut apply.inner, &apply.statement);
-        }
         return Ok(apply.guarded(input, schema, expr::positioned(&guard, outer)?, worker.site.eval.clone()));
     }
     Ok(Box::pin(try_stream! {

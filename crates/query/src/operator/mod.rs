@@ -4,6 +4,7 @@ mod accumulator;
 mod aggregate;
 mod apply;
 pub mod by_rows;
+mod choices;
 mod expand;
 mod fold;
 mod frame;

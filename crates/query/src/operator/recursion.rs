@@ -14,9 +14,10 @@ use crate::plan::{Column, Op, Plan, Recursive, Rooted, Source};
 
 pub fn recursive(worker: &Worker, recursive: &Recursive, plan: &Plan) -> Result<Batches> {
     let Recursive { table, columns, sources: [first, later], step, distinct } = recursive.clone();
-    let step =
+    let mut step =
         Rooted { plan: step.compute(columns.iter().cloned().zip(later).collect()), columns: columns.clone() };
     let (site, statement) = (worker.site.clone(), worker.site.statement()?);
+    super::choices::hold(&mut step, &statement);
     let mut round = worker.project(&first, &plan.inputs[0])?;
     Ok(Box::pin(try_stream! {
         let (mut seen, memory) = (HashSet::default(), site.budget.reservation());

@@ -1,4 +1,4 @@
-//! A subquery that runs for batch after batch must make each arbitrary choice only once, such as which rows a `LIMIT`
+//! A subquery or a recursion's step, which runs again and again, must make each arbitrary choice only once, such as which rows a `LIMIT`
 //! takes. Otherwise `IN` would test each batch against other rows.
 
 use crate::optimize::push;
@@ -16,9 +16,17 @@ fn hold_within(plan: &mut Plan, read: &Ids, statement: &Statement) {
     if !plan.depends_on_order() {
         return;
     }
-    let chooses_alone = |node: &Plan| node.depends_on_order() && node.stands_alone();
-    // A condition on the outer row that moves beneath the choice makes that a part of its own for each row.
-    let is_repeated = push(plan.clone(), Vec::new()).nodes().into_iter().any(chooses_alone);
+    let chooses_alone =
+        |node: &Plan| node.depends_on_order() && node.stands_alone() && !node.any_expr(expr::is_volatile);
+    let tests_choice = |node: &Plan| match (&node.op, &node.inputs[..]) {
+        (Op::Filter(tests), [input]) => input.depends_on_order() && !expr::ids(tests).is_subset(&input.ids()),
+        _ => false,
+    };
+    // If every condition on the outer row moves beneath the choice, each row has a choice of its own.
+    let is_repeated = push(plan.clone(), Vec::new())
+        .nodes()
+        .into_iter()
+        .any(|node| chooses_alone(node) || tests_choice(node));
     plan.each_node(&mut |node| {
         if is_repeated && chooses_alone(node) {
             let columns: Vec<Column> =
