@@ -148,7 +148,7 @@ ops! {
     0x436 BarReaders => (),
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
-    0x439 Obstacles => Vec<(Holder, Option<NodeId>)>,
+    0x439 Obstacles => Vec<Holder>,
     0x43a Watch => Watched,
     0x43b BarWatchers => Watchers,
 }
@@ -419,7 +419,7 @@ pub struct Blockers {
     pub txns: Vec<TxnId>,
 }
 
-/// The holders that any of `txns` waits for here, or stands in line for. An explicit lease comes with its user's gateway.
+/// The holders that any of `txns` waits for here, or stands in line for. Explicit leases are among them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Obstacles {
     pub txns: Vec<TxnId>,

@@ -9,7 +9,6 @@ use lg_tablet::protocol::{Applied, Apply, Count, Hold, Wait};
 use lg_types::{Error, Key, Mode, Result, Span, SqlState, TableId, Timestamp, Token, TxnId};
 use lg_value::Change;
 
-use crate::attached::Asker;
 use crate::deadline::{Deadline, Overdue};
 use crate::holder::Holder;
 use crate::lock::write_under_shared_lease;
@@ -54,8 +53,7 @@ impl Session {
             return Err(write_under_shared_lease());
         }
         let (token, under) = lease.map(|lease| (lease.token, lease.hold())).unzip();
-        let asker = self.attached.asker(self.number);
-        let asking = Asking { asker, under, wait, relies_since: self.statement.relies_since };
+        let asking = Asking { session: self.number, under, wait, relies_since: self.statement.relies_since };
         let apply = pin!(self.gateway.apply(table, key, change, asking, cancel));
         let applied = self.attached.guard(token.as_slice(), apply).await?;
         if let Some(token) = token.filter(|_| change.plan.releases && applied.affected) {
@@ -74,7 +72,7 @@ impl Session {
 
 /// How a statement comes by its key.
 struct Asking {
-    asker: Asker,
+    session: u32,
     under: Option<Hold>,
     wait: Wait,
     relies_since: Option<Timestamp>,
@@ -92,7 +90,7 @@ impl Gateway {
         table: Table,
         key: &Key,
         change: &Change,
-        Asking { asker, under, wait, relies_since }: Asking,
+        Asking { session, under, wait, relies_since }: Asking,
         cancel: impl Future<Output = Error>,
     ) -> Result<Applied> {
         let identity = Identity::new(self);
@@ -111,7 +109,7 @@ impl Gateway {
         };
         let asked = pin!(self.ask(Route::saving(table), key, request));
         let mut answer = pin!(async {
-            let answer = holder.wait(asker, deadline, asked).await;
+            let answer = holder.wait(session, deadline, asked).await;
             answer.unwrap_or_else(|Overdue| Err(unknown("its owner did not answer within the time limit")))
         });
         let cause = tokio::select! {

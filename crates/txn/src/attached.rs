@@ -1,10 +1,7 @@
 //! The explicit leases that a connection acts under.
 
-use std::sync::Arc;
-
 use lg_tablet::protocol::Hold;
 use lg_types::{Key, KeyRange, Mode, RequestId, Result, Span, SqlState, TableId, Token};
-use parking_lot::Mutex;
 
 use crate::few::FewMap;
 use crate::lost::{Heir, Lost};
@@ -31,28 +28,11 @@ impl Lease {
     }
 }
 
-/// Where each lease begins. Its connection's waits share it, so that a search can follow a lease to them.
-type Starts = Arc<Mutex<FewMap<Token, (TableId, Key)>>>;
-
-/// The connection that asks for a lease.
-#[derive(Clone)]
-pub(crate) struct Asker {
-    pub session: u32,
-    starts: Option<Starts>,
-}
-
-impl Asker {
-    pub fn has_any(&self, leases: &[Token]) -> bool {
-        let has = |starts: &Starts| leases.iter().any(|token| starts.lock().contains_key(token));
-        self.starts.as_ref().is_some_and(has)
-    }
-}
-
 /// No two of them overlap. One that has ended stays, so that its keys keep failing.
 #[derive(Default)]
 pub(crate) struct Attached {
     by_start: FewMap<(TableId, Key), Lease>,
-    starts: Starts,
+    starts: FewMap<Token, (TableId, Key)>,
     /// How many of them are ranges.
     pub ranges: usize,
     /// A write under each of these may still be on its way. `true` once we have begun to shut it out.
@@ -64,20 +44,16 @@ pub(crate) struct Attached {
 
 impl Attached {
     pub fn len(&self) -> usize {
-        self.by_start.len()
-    }
-
-    pub fn asker(&self, session: u32) -> Asker {
-        Asker { session, starts: (!self.by_start.is_empty()).then(|| self.starts.clone()) }
+        self.starts.len()
     }
 
     pub fn get(&self, token: Token) -> Option<&Lease> {
-        self.by_start.get(self.starts.lock().get(&token)?)
+        self.by_start.get(self.starts.get(&token)?)
     }
 
     /// Runs `write`, and leaves these leases unsettled if it is dropped or its outcome is unknown.
     pub async fn guard<T>(&mut self, tokens: &[Token], write: impl Future<Output = Result<T>>) -> Result<T> {
-        let attached = tokens.iter().filter(|token| self.starts.lock().contains_key(token));
+        let attached = tokens.iter().filter(|token| self.starts.contains_key(token));
         self.unsettled.extend(attached.map(|&token| (token, false)));
         let result = write.await;
         if !result.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
@@ -99,20 +75,20 @@ impl Attached {
         self.displace(lease.table, &lease.span);
         let start = (lease.table, lease.span.start().clone());
         self.ranges += usize::from(lease.is_range());
-        self.starts.lock().insert(lease.token, start.clone());
+        self.starts.insert(lease.token, start.clone());
         self.by_start.insert(start, lease);
     }
 
     fn remove(&mut self, token: Token) -> Option<Lease> {
         self.unsettled.remove(&token);
-        let lease = self.by_start.remove(&self.starts.lock().remove(&token)?)?;
+        let lease = self.by_start.remove(&self.starts.remove(&token)?)?;
         self.ranges -= usize::from(lease.is_range());
         Some(lease)
     }
 
     /// Counts the leases that overlap `span` as lost.
     pub fn displace(&mut self, table: TableId, span: &Span) {
-        if self.by_start.is_empty() {
+        if self.starts.is_empty() {
             return;
         }
         for token in self.overlapping(table, span).map(|lease| lease.token).collect::<Vec<_>>() {

@@ -190,8 +190,7 @@ impl Session {
                     _ => gateway.each(route, spans, lock).await,
                 }
             });
-            let grants =
-                holder.wait(self.attached.asker(self.number), deadline, pin!(try_join_all(asks))).await??;
+            let grants = holder.wait(self.number, deadline, pin!(try_join_all(asks))).await??;
             for (Claims { table, keys, .. }, grants) in round.into_iter().zip(grants) {
                 for (leg, grant) in grants {
                     in_time = in_time.and(self.check_not_overtaken(table.id, &grant));

@@ -176,10 +176,16 @@ impl Session {
         token: Token,
         errand: Errand,
     ) -> Result<Option<Span>> {
-        match self.ask_about(table, &[(named.clone(), token)], errand).await?.remove(&token) {
-            Some(whole) if whole != named => {
-                Ok(Box::pin(self.ask_about(table, &[(whole, token)], errand)).await?.remove(&token))
+        // With one identity for both requests, the first tablet recalls that it found the lease live.
+        let mut identity = None;
+        let mut ask = async |span: Span| match errand {
+            Errand::Release(due_since) => {
+                self.release_part(Route::acting(table), &[(span, token)], due_since, &mut identity).await
             }
+            _ => self.ask_about(table, &[(span, token)], errand).await,
+        };
+        match ask(named.clone()).await?.remove(&token) {
+            Some(whole) if whole != named => Ok(Box::pin(ask(whole)).await?.remove(&token)),
             live => Ok(live),
         }
     }
@@ -202,12 +208,14 @@ impl Session {
                 live
             }
             Errand::Release(due_since) if leases.len() <= PART => {
-                self.release_part(Route::acting(table), leases, due_since).await
+                self.release_part(Route::acting(table), leases, due_since, &mut None).await
             }
             Errand::Release(due_since) => {
                 let (route, mut live) = (acting_on(table, leases.len()), FewMap::default());
                 let parts =
-                    Vec::from_iter(leases.chunks(PART).map(|part| self.release_part(route, part, due_since)));
+                    Vec::from_iter(leases.chunks(PART).map(|part| async move {
+                        self.release_part(route, part, due_since, &mut None).await
+                    }));
                 for part in Box::pin(try_join_all(parts)).await? {
                     live.extend(part.iter().map(|(token, span)| (*token, span.clone())));
                 }
@@ -221,11 +229,12 @@ impl Session {
         route: Route,
         leases: &[(Span, Token)],
         due_since: Option<Timestamp>,
+        identity: &mut Option<Identity>,
     ) -> Result<FewMap<Token, Span>> {
         if self.gateway.has_unheard_tablets() {
             Box::pin(self.hear_owners(route.table.id, leases)).await?;
         }
-        let (identity, role) = (Identity::new(&self.gateway), &self.role);
+        let (identity, role) = (&*identity.get_or_insert_with(|| Identity::new(&self.gateway)), &self.role);
         let release = |leg: &Leg<_>| Release {
             once: identity.once,
             leases: references(leg),

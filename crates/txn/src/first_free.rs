@@ -56,7 +56,7 @@ impl Session {
             }
         });
         let (_, (taken, grant)) =
-            holder.wait(self.attached.asker(self.number), Deadline::start(Wait::Skip), pin!(asked)).await??;
+            holder.wait(self.number, Deadline::start(Wait::Skip), pin!(asked)).await??;
         if taken.contains(&true) {
             let footprint = self.note_grant(table, &grant);
             for ((key, _), _) in rows.iter().zip(&taken).filter(|(_, is_taken)| **is_taken) {

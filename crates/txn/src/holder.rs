@@ -12,11 +12,10 @@ use lg_mux::Lane;
 use lg_tablet::IsDecided;
 use lg_tablet::protocol::{KeepAlive, Request, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
-use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, Token, TxnId};
+use lg_types::{HashMap, HashSet, Mode, Result, Span, TabletId, Timestamp, TxnId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use crate::attached::Asker;
 use crate::deadline::{Deadline, Overdue};
 use crate::few::FewMap;
 use crate::gateway::TICK;
@@ -56,7 +55,7 @@ pub(crate) struct Holding {
 }
 
 pub(crate) struct Waiting {
-    asker: Asker,
+    session: u32,
     /// The gateway's tick wakes it then, so that a wait needs no timer of its own.
     overdue: Option<(Instant, Waker)>,
 }
@@ -68,17 +67,6 @@ impl Holders {
 
     pub fn find<T>(&self, txn: TxnId, mut with: impl FnMut(&mut Holding) -> T) -> Option<T> {
         self.0.all().find_map(|holders| holders.lock().get_mut(&txn).map(&mut with))
-    }
-
-    /// Those that are asking for a lease, on a connection that has one of these explicit ones.
-    pub fn waiting_with(&self, leases: &[Token]) -> Vec<TxnId> {
-        let mut txns = Vec::new();
-        self.for_each(|txn, holding| {
-            txns.extend(
-                holding.waiting.as_ref().is_some_and(|waiting| waiting.asker.has_any(leases)).then_some(txn),
-            );
-        });
-        txns
     }
 
     pub fn wake_overdue(&self) {
@@ -224,14 +212,14 @@ impl Holder {
     /// Runs requests that may queue for leases.
     pub async fn wait<T>(
         &self,
-        asker: Asker,
+        session: u32,
         deadline: Deadline,
         mut requests: Pin<&mut impl Future<Output = Result<T>>>,
     ) -> Result<Result<T>, Overdue> {
         let (overdue_at, mut is_new) = (deadline.overdue_at(), true);
         let note = |waker: &Waker| {
             let overdue = overdue_at.map(|at| (at, waker.clone()));
-            self.with(|holding| holding.waiting.replace(Waiting { asker: asker.clone(), overdue }))
+            self.with(|holding| holding.waiting.replace(Waiting { session, overdue }))
         };
         let mut queued = Queued { holder: self, answered: false, is_overdue: false };
         let answer = poll_fn(|context| {
@@ -336,9 +324,8 @@ impl Gateway {
     /// The numbers of the sessions that are asking for a lease.
     pub fn waiting_sessions(&self) -> HashSet<u32> {
         let mut sessions = HashSet::default();
-        self.holders.for_each(|_, holding| {
-            sessions.extend(holding.waiting.as_ref().map(|waiting| waiting.asker.session))
-        });
+        self.holders
+            .for_each(|_, holding| sessions.extend(holding.waiting.as_ref().map(|waiting| waiting.session)));
         sessions
     }
 

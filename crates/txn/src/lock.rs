@@ -203,17 +203,13 @@ impl Session {
         if locking.any_order {
             let deadline = Deadline::start(wait);
             let mut all = Box::pin(gateway.each(route, spans, |leg| request(leg, usize::MAX, deadline)));
-            grants = holder.wait(self.attached.asker(self.number), deadline, all.as_mut()).await??;
+            grants = holder.wait(self.number, deadline, all.as_mut()).await??;
         } else {
             let (mut rest, mut left) = (Some(KeyRange::default()), locking.max_spans);
             while let Some(within) = rest.take_if(|_| left > 0) {
                 let deadline = Deadline::start(wait);
                 let step = pin!(gateway.step(route, spans, &within, move |leg| request(leg, left, deadline)));
-                let Some((leg, grant)) =
-                    holder.wait(self.attached.asker(self.number), deadline, step).await??
-                else {
-                    break;
-                };
+                let Some((leg, grant)) = holder.wait(self.number, deadline, step).await?? else { break };
                 left = left.saturating_sub(leg.items.len() - grant.skipped.len());
                 rest = leg.rest(&within, route.reverse).filter(|rest| !reaching(spans, rest).is_empty());
                 grants.push((leg, grant));

@@ -97,9 +97,8 @@ impl Session {
             }
         };
         let route = Route::reading(table);
-        let (_, grant) = holder
-            .wait(self.attached.asker(self.number), deadline, pin!(self.gateway.ask(route, key, lock)))
-            .await??;
+        let (_, grant) =
+            holder.wait(self.number, deadline, pin!(self.gateway.ask(route, key, lock))).await??;
         let in_time = self.check_not_overtaken(table.id, &grant);
         let footprint = self.note_grant(table, &grant);
         footprint.granted(table, span.clone(), mode, grant.token);

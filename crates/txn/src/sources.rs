@@ -7,15 +7,13 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lg_tablet::protocol::{AreReadersBarred, Bar, BarReaders, Wait};
-use lg_types::{HashSet, Key, Mode, Result, Span, TableId, Token, TxnId};
+use lg_types::{HashSet, Key, Mode, Result, Span, TableId, Token};
 use tokio::time::sleep;
 
 use crate::route::Route;
 use crate::{Gateway, Session, Table};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
-/// For a connection with no explicit lease. There may be many, and few are in anyone's way.
-const LOOK_AGAIN_RARELY: Duration = Duration::from_millis(500);
 
 impl Session {
     /// The transaction has leased all of `table`, and its lock is `ACCESS EXCLUSIVE`.
@@ -43,8 +41,6 @@ impl Session {
                 continue;
             }
             let explicit = HashSet::from_iter(self.attached.iter().map(|lease| lease.token));
-            let own = (read.is_some() && self.holds_leases()).then(|| self.txn.holder(&gateway).id);
-            let may_be_awaited = own.is_some() || !explicit.is_empty();
             let turns = self.turns(table, &first, Mode::Shared, wait);
             let turn = async {
                 match read {
@@ -57,7 +53,7 @@ impl Session {
                 biased;
                 turn = turn => turn?,
                 // No search for deadlocks follows an explicit lease to its connection.
-                passed = gateway.await_held_up_by(table.id, &explicit, own), if may_be_awaited => passed?,
+                passed = gateway.await_held_up_by(table.id, &explicit), if !explicit.is_empty() => passed?,
             }
         }
         Ok(())
@@ -70,17 +66,12 @@ impl Gateway {
         Ok(self.ask(route, &Key::default(), |_| AreReadersBarred).await?.1)
     }
 
-    /// Ends once whoever bars the readers of `table` waits for one of these explicit leases, or through another for `own`.
-    async fn await_held_up_by(
-        &self,
-        table: TableId,
-        leases: &HashSet<Token>,
-        own: Option<TxnId>,
-    ) -> Result<()> {
+    /// Ends once whoever bars the readers of `table` waits for one of these explicit leases.
+    async fn await_held_up_by(&self, table: TableId, leases: &HashSet<Token>) -> Result<()> {
         loop {
-            sleep(if leases.is_empty() { LOOK_AGAIN_RARELY } else { LOOK_AGAIN }).await;
+            sleep(LOOK_AGAIN).await;
             if let Some(bar) = self.bar_on(table).await?
-                && self.waits_for_any(bar.txn, leases, own).await
+                && self.waits_for_any(bar.txn, leases).await
             {
                 return Ok(());
             }

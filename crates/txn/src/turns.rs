@@ -8,7 +8,6 @@ use std::pin::pin;
 use lg_tablet::protocol::{AwaitTurn, Lock, Locked as Grant, Wait};
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, Timestamp};
 
-use crate::attached::Asker;
 use crate::deadline::Deadline;
 use crate::explicit::NO_ROWS;
 use crate::holder::Holder;
@@ -18,7 +17,7 @@ use crate::{Gateway, Session, Table};
 pub(crate) struct Turns<'a, 's> {
     gateway: &'a Gateway,
     holder: &'a Holder,
-    asker: Asker,
+    session: u32,
     route: Route,
     spans: &'s [Span],
     mode: Mode,
@@ -38,7 +37,7 @@ impl Session {
         Turns {
             gateway: &self.gateway,
             holder: self.txn.holder(&self.gateway),
-            asker: self.attached.asker(self.number),
+            session: self.number,
             route: Route::reading(table),
             spans,
             mode,
@@ -113,6 +112,6 @@ impl<'s> Turns<'_, 's> {
 
     /// Owners get their time to answer even when none is left to queue.
     async fn wait<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
-        self.holder.wait(self.asker.clone(), Deadline::start(self.deadline.left()), pin!(requests)).await?
+        self.holder.wait(self.session, Deadline::start(self.deadline.left()), pin!(requests)).await?
     }
 }

@@ -43,6 +43,8 @@ impl Editor<'_> {
         let mut ordered = Vec::from_iter(changes.iter().map(|change| (Pass::of(change, changes), change)));
         ordered.sort_by_key(|(pass, _)| *pass);
         let mut table = self.lease_table(name).await?;
+        // Its tablets have the new version, even if every change turns out to be skipped.
+        self.put_table(&table);
         self.session.txn.bar_readers(table.id).await?;
         for alike in ordered.chunk_by(|a, b| a.0 == b.0) {
             let changes = alike.iter().map(|(_, change)| *change);

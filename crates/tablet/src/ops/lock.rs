@@ -1,7 +1,7 @@
 //! Transaction leases, which live only in memory.
 
 use lg_lease::{ClaimView, Holder, Term, Turn};
-use lg_types::{Key, NodeId, Span, Token, TxnId, error};
+use lg_types::{Key, Span, Token, TxnId, error};
 
 use super::commit::GATEWAY_PATIENCE;
 use super::table_lock::bar;
@@ -154,15 +154,10 @@ impl Serve for Blockers {
 }
 
 impl Serve for Obstacles {
-    type Answer = Vec<(Holder, Option<NodeId>)>;
+    type Answer = Vec<Holder>;
 
-    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Self::Answer, After)> {
-        let gateway = |holder| match holder {
-            Holder::Lease(token) => tablet.ledger.leases.get(&token).map(|lease| lease.user.0.issuer()),
-            _ => None,
-        };
-        let holders = tablet.locks.obstacles(&self.txns).into_iter();
-        Ok((holders.map(|holder| (holder, gateway(holder))).collect(), After::Confirmed))
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<Holder>, After)> {
+        Ok((tablet.locks.obstacles(&self.txns), After::Confirmed))
     }
 }
 

@@ -37,24 +37,11 @@ impl Call for WaitingAt {
     type Reply = Vec<Waiter>;
 }
 
-/// Asks a gateway for the waiting transactions of the connections that have these explicit leases.
-#[derive(Serialize, Deserialize)]
-struct WaitingWith(Vec<Token>);
-
-impl Call for WaitingWith {
-    const METHOD: u16 = 0x504;
-    type Reply = Vec<TxnId>;
-}
-
 impl Gateway {
     pub(crate) fn serve_waits(self: &Arc<Self>) {
         let gateway = self.clone();
         self.net.serve::<WaitingAt>(move |_, WaitingAt(txns), responder| {
             responder.reply(&gateway.waiting_at(txns))
-        });
-        let gateway = self.clone();
-        self.net.serve::<WaitingWith>(move |_, WaitingWith(leases), responder| {
-            responder.reply(&gateway.holders.waiting_with(&leases))
         });
         let gateway = self.clone();
         self.net.serve::<Suspects>(move |_, Suspects { table, txns }, _| {
@@ -90,35 +77,18 @@ impl Gateway {
         answers.into_iter().filter_map(|answer| answer?.ok()).flatten().collect()
     }
 
-    /// Whether owners say that `txn` waits for one of these explicit `leases`, also by way of others. A wait for `own`
-    /// counts too if it leads through an explicit lease, since the search for deadlocks finds only the rest.
-    pub(crate) async fn waits_for_any(
-        &self,
-        txn: TxnId,
-        leases: &HashSet<Token>,
-        own: Option<TxnId>,
-    ) -> bool {
-        let (mut met, mut new, mut sought) = (BTreeSet::from([txn]), vec![txn], None);
-        let mut others = BTreeMap::<NodeId, Vec<Token>>::new();
+    /// Whether owners say that `txn` waits for one of these explicit leases, also by way of other transactions.
+    pub(crate) async fn waits_for_any(&self, txn: TxnId, leases: &HashSet<Token>) -> bool {
+        let (mut met, mut new) = (BTreeSet::from([txn]), vec![txn]);
         while !new.is_empty() {
             let waiting = self.waiters_among(std::mem::take(&mut new)).await;
             let asks = by_keys(&waiting).into_iter().map(|(keys, txns)| (keys, Obstacles { txns }));
-            for obstacle in self.gather(asks).await {
-                match obstacle {
-                    (Holder::Lease(token), _) if leases.contains(&token) => return true,
-                    (Holder::Lease(token), Some(gateway)) => others.entry(gateway).or_default().push(token),
-                    (Holder::Txn(txn), _) if Some(txn) == sought => return true,
-                    (Holder::Txn(txn), _) if met.insert(txn) => new.push(txn),
+            for holder in self.gather(asks).await {
+                match holder {
+                    Holder::Lease(token) if leases.contains(&token) => return true,
+                    Holder::Txn(txn) if met.insert(txn) => new.push(txn),
                     _ => {}
                 }
-            }
-            if new.is_empty() {
-                let ask = |(node, leases)| {
-                    self.searches.wait(self.net.call(node, Lane::Commit, &WaitingWith(leases)))
-                };
-                let answers = join_all(std::mem::take(&mut others).into_iter().map(ask)).await;
-                let users = answers.into_iter().filter_map(|answer| answer?.ok()).flatten();
-                (new, sought) = (users.filter(|&txn| met.insert(txn)).collect(), own);
             }
         }
         false
