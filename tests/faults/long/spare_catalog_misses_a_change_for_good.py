@@ -26,13 +26,15 @@ async def main():
         before = await tablets(c)
         keeper, group = before["(catalog)"]
         gateway = max(set(c.members) - group - {1})
-        table = next(name for name in TABLES if before[name][0] not in group | {gateway})
+        table = next(name for name in TABLES if before[name][0] not in group | {1, gateway})
         conn = await connect(c, gateway)
         await conn.q(f"BEGIN; TRUNCATE {table}")
+        # A change first waits for each node that may trust its catalog, and the paused one must not be among them.
+        await asyncio.sleep(5)
         # A short pause, so that the kill falls inside the commit.
         c.signal(before[table][0], signal.SIGSTOP)
         commit = asyncio.ensure_future(conn.q("COMMIT"))
-        await asyncio.sleep(0.15)
+        await asyncio.sleep(0.4)
         if not CONTROL:
             c.kill(gateway)
         c.signal(before[table][0], signal.SIGCONT)
