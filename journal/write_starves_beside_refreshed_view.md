@@ -5,3 +5,6 @@
 - **Cause:** any replacement raised the view's version, every write checked that at its end, and those tries were not counted.
 - **Fix:** the same query keeps its version. A plain insert has only its snapshot's rows, and is not checked again. Other writes give up after ten tries.
 - **Test:** `tests/faults/fixed/write_starves_beside_refreshed_view.py`.
+- **The test had a race,** which failed a run of CI. If its first job stopped on the other text, the second job's first round did change the view,
+  and the `UPDATE` in a block got the documented `40001`. Forcing that order gave the error 3 times of 3, and never with the same text.
+  The test now ends each job and resets the view before the next. Its statements, rate and limits are the same.

@@ -12,8 +12,8 @@ SOURCE = "items" if os.environ.get("CONTROL") == "1" else "shown"
 VIEW = "CREATE OR REPLACE VIEW shown AS SELECT id FROM items"
 
 
-async def refresh(conn, endings):
-    for ending in itertools.cycle(endings):
+async def refresh(conn, endings, stop):
+    for ending in itertools.takewhile(lambda _: not stop.is_set(), itertools.cycle(endings)):
         await conn.q(VIEW + ending)
         await asyncio.sleep(0.2)
 
@@ -27,12 +27,16 @@ async def main():
         copy = f"INSERT INTO report SELECT id FROM {SOURCE}"
         update = f"UPDATE report r SET id = s.id FROM {SOURCE} s WHERE s.id = r.id AND r.id % 4 = 0"
         for write, endings in (copy, varied), (update, same):
-            job = asyncio.create_task(refresh(await connect(c, 1), endings))
+            # Otherwise this job's first round would change the text that the last job left.
+            await conn.q(VIEW)
+            stop = asyncio.Event()
+            job = asyncio.create_task(refresh(await connect(c, 1), endings, stop))
             got += [
                 await ask(c, 2, sql, 60) for sql in (f"BEGIN; INSERT INTO report VALUES (0); {write}; COMMIT", write)
             ]
             assert not job.done()
-            job.cancel()
+            stop.set()
+            await job
         return verdict([[]] * 4, got, got == [[]] * 4)
 
 
